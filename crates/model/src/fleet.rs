@@ -1,0 +1,62 @@
+//! What hosts say about themselves.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Ledger, Text};
+
+/// A host's registration.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostInfo {
+    pub name: Text,
+    pub epoch: Epoch,
+    /// Other names by which callers dial this host: `ip`, `name` or either with `:port`.
+    pub addresses: Vec<Text>,
+    /// Every `service.name` that has recorded here lately, sorted.
+    pub services: Vec<Text>,
+    /// How long a stock SDK on this host may hold a span; zero where none has exported lately.
+    pub export_delay_ms: u32,
+}
+
+/// One pool's cumulative counts and present state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStatus {
+    /// Grows with every report of an epoch, across agent restarts, so that a late report never undoes a newer one.
+    pub sequence: u64,
+    pub ledger: Ledger,
+    /// The age of the oldest record that the pool still holds.
+    pub history_ms: u64,
+    /// The pool has filled and evicts, so `history_ms` is all the history that it can hold.
+    pub evicting: bool,
+    pub pins: u64,
+    pub pinned_bytes: u64,
+    pub dropped_records: u64,
+}
+
+/// A host in the store's roster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterEntry {
+    pub info: HostInfo,
+    /// The last few epochs that this host lost.
+    pub lost_epochs: Vec<Epoch>,
+    /// It deregistered or expired. It can still be named, but roll calls do not wait for it.
+    pub departed: bool,
+}
+
+/// The durations of one operation's requests on one host since its last report.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sketch {
+    pub service: Text,
+    pub operation: Text,
+    /// (logarithmic bucket, requests).
+    pub buckets: Vec<(u16, u32)>,
+}
+
+/// The fleet's limit for one operation: a request that takes longer is slow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Threshold {
+    pub service: Text,
+    pub operation: Text,
+    pub slow_ns: u64,
+    /// The number of requests behind the figure.
+    pub samples: u64,
+}

@@ -1,0 +1,15 @@
+//! The vocabulary that every part of Backtrail shares. Nothing here does I/O or reads a clock.
+
+mod fleet;
+mod id;
+pub mod proto;
+pub mod record;
+mod seal;
+pub mod trail;
+mod trigger;
+
+pub use compact_str::CompactString as Text;
+pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};
+pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};
+pub use seal::{Attempt, Chunk, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket, TriggerNote};
+pub use trigger::{Cause, Class, Counts, Ledger, Refusal, RefusalReason, Shedding, Trigger, TriggerId};

@@ -1,0 +1,140 @@
+//! Scanning protobuf in place. Spans stay encoded from the application to the reader, so nothing on the way
+//! decodes more than the fields that it needs.
+
+/// One field's value. Groups, which OTLP never uses, count as malformed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Value<'a> {
+    Varint(u64),
+    Fixed64(u64),
+    Bytes(&'a [u8]),
+    Fixed32(u32),
+}
+
+/// The fields of one message, as (number, value). Iteration stops at the first malformed field.
+#[derive(Clone, Debug)]
+pub struct Fields<'a> {
+    rest: &'a [u8],
+}
+
+impl<'a> Fields<'a> {
+    #[inline]
+    pub fn new(message: &'a [u8]) -> Self {
+        Self { rest: message }
+    }
+
+    /// The bytes not read yet. After the last field it is empty, unless the message was malformed.
+    #[inline]
+    pub fn rest(&self) -> &'a [u8] {
+        self.rest
+    }
+}
+
+impl<'a> Iterator for Fields<'a> {
+    type Item = (u32, Value<'a>);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut rest = self.rest;
+        let tag = u32::try_from(read_varint(&mut rest)?).ok().filter(|&tag| tag >= 8)?;
+        let value = match tag & 7 {
+            0 => Value::Varint(read_varint(&mut rest)?),
+            1 => Value::Fixed64(u64::from_le_bytes(rest.split_off(..8)?.try_into().ok()?)),
+            2 => {
+                let len = usize::try_from(read_varint(&mut rest)?).ok()?;
+                Value::Bytes(rest.split_off(..len)?)
+            }
+            5 => Value::Fixed32(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?)),
+            _ => return None,
+        };
+        self.rest = rest;
+        Some((tag >> 3, value))
+    }
+}
+
+#[inline]
+pub fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+#[inline]
+pub fn write_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+#[inline]
+pub fn write_field(out: &mut Vec<u8>, number: u32, value: Value<'_>) {
+    let mut tag = |wire_type: u32| write_varint(out, u64::from(number << 3 | wire_type));
+    match value {
+        Value::Varint(value) => {
+            tag(0);
+            write_varint(out, value);
+        }
+        Value::Fixed64(value) => {
+            tag(1);
+            out.extend_from_slice(&value.to_le_bytes());
+        }
+        Value::Bytes(bytes) => {
+            tag(2);
+            write_varint(out, bytes.len() as u64);
+            out.extend_from_slice(bytes);
+        }
+        Value::Fixed32(value) => {
+            tag(5);
+            out.extend_from_slice(&value.to_le_bytes());
+        }
+    }
+}
+
+/// The fields of an OTLP `Span` that Backtrail itself acts on. IDs are big-endian, as they are printed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SpanHead<'a> {
+    pub id: u64,
+    pub parent: u64,
+    pub name: &'a [u8],
+    pub kind: u8,
+    pub start_unix_ns: u64,
+    pub end_unix_ns: u64,
+    pub failed: bool,
+    pub status_message: &'a [u8],
+}
+
+impl<'a> SpanHead<'a> {
+    pub fn scan(span: &'a [u8]) -> Self {
+        let id = |bytes: &[u8]| bytes.try_into().map_or(0, u64::from_be_bytes);
+        let mut head = Self::default();
+        for field in Fields::new(span) {
+            match field {
+                (2, Value::Bytes(bytes)) => head.id = id(bytes),
+                (4, Value::Bytes(bytes)) => head.parent = id(bytes),
+                (5, Value::Bytes(name)) => head.name = name,
+                (6, Value::Varint(kind)) => head.kind = kind as u8,
+                (7, Value::Fixed64(start)) => head.start_unix_ns = start,
+                (8, Value::Fixed64(end)) => head.end_unix_ns = end,
+                (15, Value::Bytes(status)) => Fields::new(status).for_each(|field| match field {
+                    (2, Value::Bytes(message)) => head.status_message = message,
+                    (3, Value::Varint(code)) => head.failed = code == 2,
+                    _ => {}
+                }),
+                _ => {}
+            }
+        }
+        head
+    }
+
+    /// `None` where the start is zero or the end lies before it.
+    pub fn duration_ns(&self) -> Option<u64> {
+        self.end_unix_ns.checked_sub(self.start_unix_ns).filter(|_| self.start_unix_ns != 0)
+    }
+}

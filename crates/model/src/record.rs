@@ -1,0 +1,235 @@
+//! Records: the one format of what a host knows about a trace, in the ring, in the pool and on the wire.
+//!
+//! Integers are little-endian and nothing is aligned.
+//!
+//! ```text
+//! header  0 length of the whole record: u24    3 kind: u8    4 source: u24    7 flags: u8
+//!         8 trace ID: 16 bytes                24 visit: u64
+//! Begin   start_unix_ns: u64, parent span: u64, trail length: u8, trail, operation
+//! Span    an OTLP `Span` message without its `trace_id` field
+//! Call    span: u64, number: u32, dialled length: u8, dialled, service
+//! Reply   number: u32, response trail
+//! End     the number of Span, Call and Reply records that the visit wrote or dropped: u32
+//! ```
+//!
+//! A visit's ID is unique within its trace. Visit zero marks a *loose* span, from an SDK that keeps no counts.
+//! A visit's records may come in any order, since its threads write to different chunks.
+//!
+//! `source` names a [`crate::Source`] in the numbering of whoever holds the record: a ring's own table, then the
+//! pool's, which the agent also uses on the wire. It is set on Begin and Span records.
+
+use crate::trail::{Crumbs, Trail};
+use crate::{Crumb, TraceId};
+
+pub const HEADER_LEN: usize = 32;
+pub const MAX_LEN: usize = (1 << 24) - 1;
+pub const LOOSE_VISIT: u64 = 0;
+
+/// The `kind` byte.
+pub mod kind {
+    pub const BEGIN: u8 = 1;
+    pub const SPAN: u8 = 2;
+    pub const CALL: u8 = 3;
+    pub const REPLY: u8 = 4;
+    pub const END: u8 = 5;
+}
+
+/// The bits of the `flags` byte.
+pub mod flag {
+    /// Begin, Span: automatic triggers apply. Without it only an explicit trigger flags the trace.
+    pub const AUTOMATIC: u8 = 1;
+    /// Begin, top Span: the visit is the request's entry or a queue consumer, or cannot be told from one.
+    pub const ENTRY: u8 = 2;
+    /// Span: the visit's own span, which covers the work that its caller waited for.
+    pub const TOP: u8 = 4;
+    /// Span: its status is an error.
+    pub const FAILED: u8 = 8;
+    /// Span: the SDK has already fired the error trigger for it.
+    pub const FIRED: u8 = 16;
+    /// Call: a message, for which no reply is expected.
+    pub const MESSAGE: u8 = 1;
+    /// Reply: the caller dialled the replier itself, or the route is declared free of retries and mirrors.
+    pub const DIRECT: u8 = 1;
+    /// End: written by the agent for a visit whose process died. Its count is meaningless.
+    pub const CRASHED: u8 = 1;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub trace: TraceId,
+    pub visit: u64,
+    pub source: u32,
+    pub flags: u8,
+}
+
+impl Header {
+    /// The header of a record of `len` bytes in all, at most [`MAX_LEN`].
+    #[inline]
+    pub fn to_bytes(self, kind: u8, len: usize) -> [u8; HEADER_LEN] {
+        let mut bytes = [0; HEADER_LEN];
+        bytes[..4].copy_from_slice(&(len as u32 | u32::from(kind) << 24).to_le_bytes());
+        bytes[4..8].copy_from_slice(&(self.source & 0xff_ffff | u32::from(self.flags) << 24).to_le_bytes());
+        bytes[8..24].copy_from_slice(&self.trace.0);
+        bytes[24..].copy_from_slice(&self.visit.to_le_bytes());
+        bytes
+    }
+}
+
+/// Text fields are raw bytes from a client: they may not be UTF-8.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Body<'a> {
+    /// `parent_span` is from the inbound `traceparent`, and zero where the trace began. `trail` is the inbound
+    /// `bt` value, if any.
+    Begin {
+        start_unix_ns: u64,
+        parent_span: u64,
+        trail: &'a [u8],
+        operation: &'a [u8],
+    },
+    Span(&'a [u8]),
+    /// `span` is the parent in the outbound `traceparent`, and `number` is unique within the visit. `dialled` is a
+    /// host name or address, and `service` the `service.name` of every possible receiver; either may be empty.
+    Call {
+        span: u64,
+        number: u32,
+        dialled: &'a [u8],
+        service: &'a [u8],
+    },
+    /// The call was answered. A call that timed out or failed has no Reply.
+    Reply {
+        number: u32,
+        trail: &'a [u8],
+    },
+    End {
+        records: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub header: Header,
+    pub body: Body<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed record")]
+pub struct Malformed;
+
+impl<'a> Record<'a> {
+    /// Reads the record at the start of `bytes`, and returns it with its length. A span's content is not checked.
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Result<(Self, usize), Malformed> {
+        Self::try_parse(bytes).ok_or(Malformed)
+    }
+
+    #[inline]
+    fn try_parse(bytes: &'a [u8]) -> Option<(Self, usize)> {
+        let mut rest = bytes;
+        let [a, b, c, kind, d, e, f, flags] = take(&mut rest)?;
+        let len = u32::from_le_bytes([a, b, c, 0]) as usize;
+        let (trace, visit) = (TraceId(take(&mut rest)?), u64::from_le_bytes(take(&mut rest)?));
+        let header = Header { trace, visit, source: u32::from_le_bytes([d, e, f, 0]), flags };
+        let rest = &mut bytes.get(HEADER_LEN..len)?;
+        let body = match kind {
+            kind::SPAN => Body::Span(rest),
+            _ if visit == LOOSE_VISIT => return None,
+            kind::BEGIN => Body::Begin {
+                start_unix_ns: u64::from_le_bytes(take(rest)?),
+                parent_span: u64::from_le_bytes(take(rest)?),
+                trail: take_short(rest)?,
+                operation: rest,
+            },
+            kind::CALL => Body::Call {
+                span: u64::from_le_bytes(take(rest)?),
+                number: u32::from_le_bytes(take(rest)?),
+                dialled: take_short(rest)?,
+                service: rest,
+            },
+            kind::REPLY => Body::Reply { number: u32::from_le_bytes(take(rest)?), trail: rest },
+            kind::END => Body::End { records: u32::from_le_bytes(take(rest)?) },
+            _ => return None,
+        };
+        (!trace.is_zero()).then_some((Self { header, body }, len))
+    }
+
+    /// Appends the record, which must fit in [`MAX_LEN`]. A trail or address is cut at 255 bytes.
+    #[inline]
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        let short = |text: &'a [u8]| &text[..text.len().min(255)];
+        let mut write = |kind: u8, parts: &[&[u8]]| {
+            let len = HEADER_LEN + parts.iter().map(|part| part.len()).sum::<usize>();
+            debug_assert!(len <= MAX_LEN);
+            out.extend_from_slice(&self.header.to_bytes(kind, len));
+            parts.iter().for_each(|part| out.extend_from_slice(part));
+        };
+        match self.body {
+            Body::Begin { start_unix_ns, parent_span, trail, operation } => {
+                let (start, parent, trail) = (start_unix_ns.to_le_bytes(), parent_span.to_le_bytes(), short(trail));
+                write(kind::BEGIN, &[&start, &parent, &[trail.len() as u8], trail, operation]);
+            }
+            Body::Span(span) => write(kind::SPAN, &[span]),
+            Body::Call { span, number, dialled, service } => {
+                let (span, number, dialled) = (span.to_le_bytes(), number.to_le_bytes(), short(dialled));
+                write(kind::CALL, &[&span, &number, &[dialled.len() as u8], dialled, service]);
+            }
+            Body::Reply { number, trail } => write(kind::REPLY, &[&number.to_le_bytes(), trail]),
+            Body::End { records } => write(kind::END, &[&records.to_le_bytes()]),
+        }
+    }
+
+    /// The hosts that this record's trail names.
+    pub fn crumbs(&self) -> impl Iterator<Item = Crumb> + 'a {
+        match self.body {
+            Body::Begin { trail, .. } => Trail::parse(trail).map(|trail| trail.crumbs).unwrap_or_default(),
+            Body::Reply { trail, .. } => Crumbs::of_reply(trail),
+            _ => Crumbs::default(),
+        }
+        .iter()
+    }
+}
+
+/// The records in `bytes`, each with its own bytes. The first malformed one ends the sequence with an error.
+#[inline]
+pub fn records(mut bytes: &[u8]) -> impl Iterator<Item = Result<(Record<'_>, &[u8]), Malformed>> {
+    std::iter::from_fn(move || {
+        let all = std::mem::take(&mut bytes);
+        (!all.is_empty()).then(|| {
+            let (record, len) = Record::parse(all)?;
+            bytes = &all[len..];
+            Ok((record, &all[..len]))
+        })
+    })
+}
+
+#[inline]
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
+#[inline]
+fn take_short<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let [len] = take(bytes)?;
+    bytes.split_off(..usize::from(len))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_kind_round_trips_and_every_truncation_is_refused() {
+        let header = Header { trace: 9.into(), visit: 3, source: 70_000, flags: 5 };
+        for body in [
+            Body::Begin { start_unix_ns: 1, parent_span: 2, trail: b"trail", operation: b"GET /" },
+            Body::Span(b"bytes"),
+            Body::Call { span: 4, number: 5, dialled: b"host-1", service: b"rates" },
+            Body::Reply { number: 5, trail: b"1" },
+            Body::End { records: 6 },
+        ] {
+            let mut bytes = Vec::new();
+            Record { header, body }.append_to(&mut bytes);
+            assert_eq!(Record::parse(&bytes), Ok((Record { header, body }, bytes.len())));
+            assert!((0..bytes.len()).all(|len| Record::parse(&bytes[..len]).is_err()));
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! What a coordinator hands to the store.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cause, Class, Text, TraceId};
+
+/// Where spans come from: an OTLP resource and scope.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Source {
+    /// The name of the agent that recorded the spans.
+    pub host: Text,
+    /// The resource's `service.name`.
+    pub service: Text,
+    /// An encoded `Resource`. The agent adds `host.name` where it is absent.
+    #[serde(with = "serde_bytes")]
+    pub resource: Vec<u8>,
+    pub resource_schema_url: Text,
+    /// An encoded `InstrumentationScope`.
+    #[serde(with = "serde_bytes")]
+    pub scope: Vec<u8>,
+    pub scope_schema_url: Text,
+}
+
+/// Spans of one trace that share a source. Their content comes from clients and may be malformed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SpanGroup {
+    pub source: Arc<Source>,
+    pub count: u32,
+    /// Repeats of protobuf field 2 (as in `ScopeSpans`), each an OTLP `Span` without its `trace_id`.
+    pub bytes: Vec<u8>,
+}
+
+/// One collection of one trace by one coordinator process, which never uses a ticket twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// A collection's name across the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Drawn at random when the coordinator starts.
+    pub sealer: u64,
+    pub ticket: Ticket,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GapReason {
+    Crashed,
+    Evicted,
+    Unreachable,
+    Running,
+    Unanswered,
+    Unverified,
+}
+
+impl GapReason {
+    pub fn name(self) -> &'static str {
+        ["crashed", "evicted", "unreachable", "running", "unanswered", "unverified"][self as usize]
+    }
+}
+
+/// One thing that a revision lacks.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gap {
+    /// `None` only where nothing identifies the host.
+    pub host: Option<Text>,
+    pub reason: GapReason,
+    pub detail: Text,
+    /// The span under which the missing work belongs, or zero.
+    pub parent_span: u64,
+}
+
+/// A trigger as a stored trace shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TriggerNote {
+    /// `api` for a trigger that came through the query API.
+    pub host: Text,
+    pub class: Class,
+    pub unix_us: u64,
+    pub cause: Cause,
+}
+
+/// A revision in one line. It describes the whole revision, earlier ones included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Headline {
+    /// Of the entry visit, or else of the earliest visit or span that was collected.
+    pub service: Text,
+    pub operation: Text,
+    pub start_unix_ns: u64,
+    pub duration_ns: u64,
+    pub spans: u64,
+    pub hosts: u32,
+}
+
+/// Spans sent ahead of their seal. They stay invisible until a seal of the same attempt commits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub trace: TraceId,
+    pub attempt: Attempt,
+    pub class: Class,
+    /// From zero.
+    pub index: u32,
+    pub spans: Vec<SpanGroup>,
+}
+
+/// A request to write revision `base + 1`. It commits only if the trace's latest revision is `base`.
+///
+/// The revision's spans are those of revision `base`, of the attempt's chunks and of `spans`, where identical spans
+/// of one source count once. Its gaps, triggers, headline and skeleton replace those of revision `base`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seal {
+    pub trace: TraceId,
+    /// With `base`, this identifies the seal, so sending it again is harmless.
+    pub attempt: Attempt,
+    pub base: u32,
+    /// The highest class among `triggers`.
+    pub class: Class,
+    /// The attempt's chunks `0..chunks`, all acknowledged already, belong to this revision.
+    pub chunks: u32,
+    pub spans: Vec<SpanGroup>,
+    /// Empty exactly when the revision is complete.
+    pub gaps: Vec<Gap>,
+    /// The first is the trigger that stored the trace.
+    pub triggers: Vec<TriggerNote>,
+    pub headline: Headline,
+    /// The evidence behind the verdict, which only coordinators read, to make the next revision.
+    pub skeleton: Vec<u8>,
+}

@@ -1,0 +1,115 @@
+//! The text of trails. Crumbs have a fixed width, so an SDK only splices text; trails are decoded for flagged
+//! traces alone.
+//!
+//! ```text
+//! going down, tracestate key "bt":   1 <span: 16 hex> <number: 1-8 hex> . <caller> [<entry> [<passed> ...]]
+//! coming back, "backtrail-trail":    1 <replier> [<served> ...] [. <anything>]
+//! crumb:                             12 base64url characters: 48 bits of host, then 24 of epoch
+//! ```
+//!
+//! A crumb whose host is zero ([`UNKNOWN_CRUMB`]) holds the place of a process that has not met its agent yet.
+
+use crate::{Crumb, HostId};
+
+pub const TRACESTATE_KEY: &str = "bt";
+pub const REPLY_HEADER: &str = "backtrail-trail";
+pub const VERSION: u8 = b'1';
+pub const CRUMB_LEN: usize = 12;
+pub const UNKNOWN_CRUMB: [u8; CRUMB_LEN] = [b'A'; CRUMB_LEN];
+/// The most crumbs in either direction. It keeps the `tracestate` entry under 128 characters.
+pub const MAX_CRUMBS: usize = 8;
+
+const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+const NOT_A_DIGIT: u8 = 0x80;
+const DIGITS: [u8; 256] = {
+    let mut digits = [NOT_A_DIGIT; 256];
+    let mut value = 0;
+    while value < 64 {
+        digits[ALPHABET[value] as usize] = value as u8;
+        value += 1;
+    }
+    digits
+};
+
+impl Crumb {
+    pub fn to_text(self) -> [u8; CRUMB_LEN] {
+        let bits = u128::from(self.host.0) << 24 | u128::from(self.epoch_tag);
+        std::array::from_fn(|place| ALPHABET[(bits >> (66 - 6 * place)) as usize & 63])
+    }
+
+    /// `None` for malformed text and for [`UNKNOWN_CRUMB`].
+    #[inline]
+    pub fn from_text(text: &[u8; CRUMB_LEN]) -> Option<Self> {
+        let digits = text.map(|byte| DIGITS[usize::from(byte)]);
+        let number = |digits: &[u8]| digits.iter().fold(0, |bits, &digit| bits << 6 | u64::from(digit));
+        let crumb = Self { host: HostId(number(&digits[..8])), epoch_tag: number(&digits[8..]) as u32 };
+        (digits.iter().all(|&digit| digit != NOT_A_DIGIT) && crumb.host.0 != 0).then_some(crumb)
+    }
+}
+
+/// The crumbs of one trail, nearest host first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Crumbs<'a>(&'a [[u8; CRUMB_LEN]]);
+
+impl<'a> Crumbs<'a> {
+    /// A truncated last crumb, and crumbs past the limit, are ignored.
+    fn new(text: &'a [u8]) -> Self {
+        let (crumbs, _) = text.as_chunks();
+        Self(&crumbs[..crumbs.len().min(MAX_CRUMBS)])
+    }
+
+    /// The crumbs of a response trail; none if it is malformed.
+    pub fn of_reply(text: &'a [u8]) -> Self {
+        match text {
+            [VERSION, rest @ ..] => Self::new(rest.split(|&byte| byte == b'.').next().unwrap_or_default()),
+            _ => Self::default(),
+        }
+    }
+
+    /// The caller going down, or the replier coming back.
+    pub fn nearest(self) -> Option<Crumb> {
+        Crumb::from_text(self.0.first()?)
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Crumb> + 'a {
+        self.0.iter().filter_map(Crumb::from_text)
+    }
+}
+
+/// The value of a request's `bt` entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trail<'a> {
+    /// With `number`, the call that carried this trail.
+    pub span: u64,
+    pub number: u32,
+    pub crumbs: Crumbs<'a>,
+}
+
+impl<'a> Trail<'a> {
+    pub fn parse(text: &'a [u8]) -> Option<Self> {
+        let (span, rest) = text.strip_prefix(&[VERSION])?.split_at_checked(16)?;
+        let dot = rest.iter().take(9).position(|&byte| byte == b'.').filter(|&dot| dot > 0)?;
+        Some(Self { span: hex(span)?, number: hex(&rest[..dot])? as u32, crumbs: Crumbs::new(&rest[dot + 1..]) })
+    }
+}
+
+fn hex(digits: &[u8]) -> Option<u64> {
+    digits.iter().try_fold(0, |value, &digit| Some(value << 4 | u64::from(char::from(digit).to_digit(16)?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Epoch;
+
+    #[test]
+    fn a_truncated_trail_keeps_its_whole_crumbs() {
+        let crumb = Crumb::new(HostId::of("host-7"), Epoch(0x1234_5678_9abc));
+        let text = [b"100f067aa0ba902b71f.".as_slice(), &crumb.to_text(), &UNKNOWN_CRUMB, b"abc"].concat();
+        let trail = Trail::parse(&text).unwrap();
+        assert_eq!((trail.span, trail.number), (0x00f0_67aa_0ba9_02b7, 31));
+        assert_eq!(trail.crumbs.iter().collect::<Vec<_>>(), [crumb]);
+        assert_eq!(Crumbs::of_reply(&[b"1".as_slice(), &crumb.to_text(), b".x"].concat()).nearest(), Some(crumb));
+        assert_eq!(Trail::parse(b"200f067aa0ba902b71f."), None);
+    }
+}

@@ -1,0 +1,154 @@
+//! Triggers, their outcomes, and the ledger that counts them.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Epoch, HostId, Text, TraceId};
+
+/// A greater class has priority. `class as usize` indexes per-class arrays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    Slow,
+    Error,
+    Manual,
+}
+
+impl Class {
+    pub const ALL: [Self; 3] = [Self::Slow, Self::Error, Self::Manual];
+
+    pub fn name(self) -> &'static str {
+        ["slow", "error", "manual"][self as usize]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TriggerId {
+    pub host: HostId,
+    pub epoch: Epoch,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trigger {
+    pub id: TriggerId,
+    pub class: Class,
+    /// See [`Cause::kind`].
+    pub kind: u32,
+    /// On the origin's clock; for display only.
+    pub unix_us: u64,
+}
+
+/// Why a trigger fired. Any field may be empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cause {
+    pub rule: Text,
+    pub service: Text,
+    pub operation: Text,
+    /// A short label for the sort of failure, with no IDs or numbers in it.
+    pub error: Text,
+}
+
+impl Cause {
+    /// Shedding is fair between kinds, so that a rare failure survives a flood of a common one.
+    pub fn kind(&self) -> u32 {
+        let parts = [&self.service, &self.operation, &self.error];
+        parts.iter().fold(0, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed)) as u32
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalReason {
+    /// Shed because the coordinators are at capacity.
+    Overload,
+    /// A host had no room left for the trace's pin.
+    PinSpace,
+    /// The application's trigger lane was full.
+    LaneFull,
+    /// The store's disks have no room for this class.
+    StoreFull,
+    /// The origin's pool was lost while the trigger was pending.
+    OriginLost,
+    /// A manual trigger for a trace that no host holds.
+    NotFound,
+    /// The trace is past a stated limit.
+    TooLarge,
+}
+
+impl RefusalReason {
+    pub const ALL: [Self; 7] = [
+        Self::Overload,
+        Self::PinSpace,
+        Self::LaneFull,
+        Self::StoreFull,
+        Self::OriginLost,
+        Self::NotFound,
+        Self::TooLarge,
+    ];
+
+    pub fn name(self) -> &'static str {
+        ["overload", "pin_space", "lane_full", "store_full", "origin_lost", "not_found", "too_large"][self as usize]
+    }
+}
+
+/// One refused trace, kept so that a lookup can say why it is absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    pub trace: TraceId,
+    pub class: Class,
+    pub reason: RefusalReason,
+    pub host: HostId,
+}
+
+/// Cumulative counts of one class of triggers. What has no outcome yet is pending, so the counts always balance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub fired: u64,
+    pub merged: u64,
+    pub stored: u64,
+    /// Indexed by `RefusalReason as usize`.
+    pub refused: [u64; RefusalReason::ALL.len()],
+}
+
+impl Counts {
+    pub fn refused_total(&self) -> u64 {
+        self.refused.iter().sum()
+    }
+
+    pub fn pending(&self) -> u64 {
+        self.fired.saturating_sub(self.merged + self.stored + self.refused_total())
+    }
+}
+
+/// One origin's counts, indexed by `Class as usize`.
+pub type Ledger = [Counts; Class::ALL.len()];
+
+/// What a coordinator admits. The default admits everything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shedding {
+    /// Classes below this one are refused outright, and classes above it are admitted.
+    pub class: Option<Class>,
+    /// Within `class`: the highest [`TraceId::shed_rank`] admitted for each common kind, sorted by kind.
+    pub kinds: Vec<(u32, u16)>,
+    /// Within `class`: the highest rank admitted for every other kind.
+    pub other_kinds: u16,
+}
+
+impl Shedding {
+    /// The highest rank admitted, or `None` if none is.
+    pub fn highest_rank(&self, class: Class, kind: u32) -> Option<u16> {
+        match Some(class).cmp(&self.class) {
+            std::cmp::Ordering::Greater => Some(u16::MAX),
+            std::cmp::Ordering::Less => None,
+            std::cmp::Ordering::Equal => {
+                let place = self.kinds.binary_search_by_key(&kind, |&(kind, _)| kind);
+                Some(place.map_or(self.other_kinds, |place| self.kinds[place].1))
+            }
+        }
+    }
+
+    pub fn admits(&self, trace: TraceId, class: Class, kind: u32) -> bool {
+        self.highest_rank(class, kind).is_some_and(|highest| trace.shed_rank() <= highest)
+    }
+}

@@ -1,0 +1,114 @@
+//! Frames: a batch of messages on a byte stream.
+//!
+//! ```text
+//! 0 payload length: u32 LE    4 version: u8    5 length before compression, or zero if stored: u32 LE    9 payload
+//! ```
+//!
+//! The payload is postcard messages end to end, as one LZ4 block if it is compressed.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const VERSION: u8 = 1;
+pub const HEADER_LEN: usize = 9;
+/// The most bytes in a payload, before or after compression. It leaves room for the largest record.
+pub const MAX_PAYLOAD: usize = 32 << 20;
+/// A batch is cut into frames of about this size.
+const TARGET_PAYLOAD: usize = 512 << 10;
+const SMALLEST_WORTH_COMPRESSING: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    #[error("the peer speaks wire version {0}, and this node speaks {VERSION}")]
+    Version(u8),
+    #[error("a frame of {0} bytes is over the limit of {MAX_PAYLOAD}")]
+    TooLarge(usize),
+    #[error("a frame is corrupt")]
+    Corrupt,
+}
+
+/// Encodes and decodes frames, reusing one scratch buffer.
+#[derive(Debug, Default)]
+pub struct Codec {
+    scratch: Vec<u8>,
+}
+
+impl Codec {
+    /// Appends the messages to `out`, as one frame or several.
+    pub fn encode<T: Serialize>(&mut self, messages: &[T], compress: bool, out: &mut Vec<u8>) {
+        self.scratch.clear();
+        for (place, message) in messages.iter().enumerate() {
+            postcard::to_io(message, &mut self.scratch).expect("messages are plain data and a Vec never fills");
+            if self.scratch.len() >= TARGET_PAYLOAD || place + 1 == messages.len() {
+                self.finish_frame(compress, out);
+            }
+        }
+    }
+
+    fn finish_frame(&mut self, compress: bool, out: &mut Vec<u8>) {
+        let compress = compress && self.scratch.len() >= SMALLEST_WORTH_COMPRESSING;
+        let compressed = compress.then(|| lz4_flex::block::compress(&self.scratch));
+        let payload = compressed.as_ref().unwrap_or(&self.scratch);
+        let raw_len = if compress { self.scratch.len() as u32 } else { 0 };
+        out.extend_from_slice(&(payload.len() as u32).to_le_bytes());
+        out.push(VERSION);
+        out.extend_from_slice(&raw_len.to_le_bytes());
+        out.extend_from_slice(payload);
+        self.scratch.clear();
+    }
+
+    /// Passes on the messages of every whole frame at the start of `input`, and returns the bytes that they took.
+    pub fn decode<T: DeserializeOwned>(&mut self, input: &[u8], mut each: impl FnMut(T)) -> Result<usize, FrameError> {
+        let mut rest = input;
+        while let Some((&[a, b, c, d, version, e, f, g, h], body)) = rest.split_first_chunk::<HEADER_LEN>() {
+            let (len, raw_len) = (u32::from_le_bytes([a, b, c, d]) as usize, u32::from_le_bytes([e, f, g, h]) as usize);
+            if version != VERSION {
+                return Err(FrameError::Version(version));
+            }
+            if len.max(raw_len) > MAX_PAYLOAD {
+                return Err(FrameError::TooLarge(len.max(raw_len)));
+            }
+            let Some((mut payload, after)) = body.split_at_checked(len) else { break };
+            if raw_len > 0 {
+                if self.scratch.len() < raw_len {
+                    self.scratch.resize(raw_len, 0);
+                }
+                let written = lz4_flex::block::decompress_into(payload, &mut self.scratch[..raw_len]);
+                payload = &self.scratch[..written.ok().filter(|&len| len == raw_len).ok_or(FrameError::Corrupt)?];
+            }
+            while !payload.is_empty() {
+                let (message, unread) = postcard::take_from_bytes(payload).map_err(|_| FrameError::Corrupt)?;
+                each(message);
+                payload = unread;
+            }
+            rest = after;
+        }
+        Ok(input.len() - rest.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_survives_any_split_of_its_stream() {
+        let sent: Vec<String> = (0..5).map(|place| "span ".repeat(place * 40_000)).collect();
+        for compress in [false, true] {
+            let (mut codec, mut stream) = (Codec::default(), Vec::new());
+            codec.encode(&sent, compress, &mut stream);
+            for cut in [0, 3, HEADER_LEN, stream.len() / 2, stream.len() - 1] {
+                let mut got = Vec::<String>::new();
+                let used = codec.decode(&stream[..cut], |message| got.push(message)).unwrap();
+                codec.decode(&stream[used..], |message| got.push(message)).unwrap();
+                assert_eq!(got, sent);
+            }
+        }
+    }
+
+    #[test]
+    fn a_frame_from_another_version_is_named() {
+        let error = Codec::default().decode::<u8>(&[1, 0, 0, 0, 9, 0, 0, 0, 0, 1], drop).unwrap_err();
+        assert!(matches!(error, FrameError::Version(9)));
+    }
+}

@@ -1,0 +1,5 @@
+//! The messages between Backtrail's nodes, and their framing. Nothing here does I/O.
+
+pub mod frame;
+pub mod link;
+pub mod store;

@@ -1,0 +1,109 @@
+//! What a coordinator asks of the store.
+//!
+//! The store's client batches these requests, finds the right replica, and retries until it has an answer, so every
+//! request that has a reply gets exactly one, in any order.
+
+use backtrail_model::{
+    Attempt, Chunk, Epoch, HostId, HostInfo, HostStatus, Refusal, RefusalReason, RosterEntry, Seal, Text, Threshold,
+    Ticket, TraceId, Trigger, TriggerId,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreRequest {
+    Chunk(Chunk),
+    Seal(Box<Seal>),
+    /// Reads the latest revision's evidence, from a replica known to be current.
+    Prior {
+        trace: TraceId,
+        ticket: Ticket,
+    },
+    /// Sent every 250 ms or so, one at a time.
+    Sync(Box<Sync>),
+    /// Answers [`StoreReply::IsPending`]. It has no reply.
+    Pending {
+        query: u64,
+        pending: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreReply {
+    /// `Ok` once a majority has the chunk on disk.
+    Chunk {
+        attempt: Attempt,
+        index: u32,
+        result: Result<(), RefusalReason>,
+    },
+    Seal {
+        attempt: Attempt,
+        result: SealResult,
+    },
+    /// `None` if the trace has no revision.
+    Prior {
+        ticket: Ticket,
+        prior: Option<Prior>,
+    },
+    Sync(Box<Synced>),
+    /// A store node was asked for a trace that it lacks, and wants to know whether it is being collected.
+    IsPending {
+        query: u64,
+        trace: TraceId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SealResult {
+    /// A majority has the revision on disk. A repeat of a committed seal gets this answer too.
+    Committed,
+    /// The trace's latest revision is not the seal's base. The attempt's chunks stay, for a seal on the new base.
+    Conflict,
+    Refused(RefusalReason),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prior {
+    pub revision: u32,
+    /// The time since that revision was committed.
+    pub age_ms: u64,
+    pub triggers: Vec<backtrail_model::TriggerNote>,
+    pub gaps: Vec<backtrail_model::Gap>,
+    pub headline: backtrail_model::Headline,
+    #[serde(with = "serde_bytes")]
+    pub skeleton: Vec<u8>,
+}
+
+/// What a coordinator has learned since its last sync. Applying it twice is harmless.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sync {
+    pub coordinator: Text,
+    /// The version of the roster that the coordinator has; zero for none.
+    pub roster_version: u64,
+    /// Registrations that differ from that roster. A new epoch makes the host's former one lost, and its pending
+    /// triggers refused. An epoch that is already lost never comes back.
+    pub registered: Vec<HostInfo>,
+    pub departed: Vec<HostId>,
+    pub statuses: Vec<(HostId, Epoch, HostStatus)>,
+    /// Kept within a budget, and not through consensus.
+    pub refusals: Vec<Refusal>,
+    /// The first outcome of each API trigger counts.
+    pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
+    /// Every few seconds, for the fleet page.
+    pub thresholds: Option<Vec<Threshold>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ManualOutcome {
+    Stored,
+    Merged,
+    Refused(RefusalReason),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Synced {
+    /// The whole roster and its version (never zero), if the coordinator's differs.
+    pub roster: Option<(u64, Vec<RosterEntry>)>,
+    /// Pending API triggers, whose host is [`HostId::API`]. Each goes to one coordinator, in every answer until it
+    /// has an outcome, and moves to another when that one has not synced for 700 ms.
+    pub manual: Vec<(TraceId, Trigger)>,
+}
