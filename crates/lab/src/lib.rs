@@ -1,0 +1,4 @@
+//! Load, faults and checking for Backtrail.
+
+pub mod content;
+pub mod random;
