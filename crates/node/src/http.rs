@@ -1,0 +1,67 @@
+//! The HTTP listener's connections.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::Stream;
+use crate::security::{HANDSHAKE_TIMEOUT, accept};
+
+/// Further connections wait in the kernel's backlog.
+const MAX_CONNECTIONS: usize = 4096;
+/// How long a connection may take over a request's headers, or stay idle.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long requests under way may run on after shutdown begins.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// A running HTTP listener. Dropping this leaves it running until its shutdown token is cancelled.
+#[derive(Debug)]
+pub struct HttpServer {
+    pub address: SocketAddr,
+    task: JoinHandle<()>,
+}
+
+impl HttpServer {
+    pub(crate) fn start(socket: TcpListener, tls: Option<TlsAcceptor>, app: Router, stop: CancellationToken) -> Self {
+        let address = socket.local_addr().expect("a listener is bound");
+        let task = tokio::spawn(async move {
+            let (open, places) = (GracefulShutdown::new(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+            let next = async || (places.clone().acquire_owned().await, accept(&socket).await.0);
+            while let Some((place, client)) = stop.run_until_cancelled(next()).await {
+                let serving = serve(client, tls.clone(), app.clone(), open.watcher());
+                tokio::spawn(async move { (serving.await, drop(place)) });
+            }
+            drop(socket);
+            timeout(GRACE, open.shutdown()).await.ok();
+        });
+        Self { address, task }
+    }
+
+    /// Waits until shutdown has begun and the requests under way have had their time.
+    pub async fn stopped(self) {
+        self.task.await.ok();
+    }
+}
+
+/// A failure here is the client's to see, so none is logged.
+async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, app: Router, watcher: Watcher) -> Option<()> {
+    let stream = match tls {
+        Some(tls) => Stream::Tls(Box::new(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await.ok()?.ok()?.into())),
+        None => Stream::Plain(socket),
+    };
+    let connection = (http1::Builder::new().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT))
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(app));
+    watcher.watch(connection).await.ok()
+}

@@ -1,0 +1,46 @@
+//! What every Backtrail node shares: settings, mutual TLS, the HTTP listener and metrics.
+//!
+//! ```no_run
+//! # use backtrail_node::{Node, NodeConfig, Role};
+//! # async fn run(config: NodeConfig, shutdown: tokio_util::sync::CancellationToken) -> anyhow::Result<()> {
+//! let node = Node::new(&config, Role::Coordinator)?;
+//! let links = node.metrics.counter("links_total", "Links that agents have opened.");
+//! let http = node.serve_http(axum::Router::new(), shutdown.clone())?;
+//! let listener = node.security.listen("127.0.0.1:7420".parse()?, &[Role::Agent])?;
+//! node.set_ready(true);
+//! while let Some(incoming) = shutdown.run_until_cancelled(listener.accept()).await {
+//!     links.inc();
+//!     tokio::spawn(async move {
+//!         if let Ok((_stream, _peer)) = incoming.handshake().await { /* serve the link */ }
+//!     });
+//! }
+//! http.stopped().await;
+//! # Ok(()) }
+//! ```
+
+mod backoff;
+pub mod certificates;
+mod config;
+pub mod guard;
+mod http;
+mod metrics;
+mod node;
+pub mod parse;
+mod security;
+mod stream;
+mod throttle;
+mod tls;
+
+pub use backoff::Backoff;
+pub use config::{NodeConfig, Role};
+pub use guard::Token;
+pub use http::HttpServer;
+pub use metrics::Metrics;
+pub use node::Node;
+pub use prometheus;
+pub use security::{Incoming, Listener, Peer, Security};
+pub use stream::Stream;
+pub use throttle::Throttle;
+pub use tls::api_client_config;
+#[doc(hidden)]
+pub use tracing;

@@ -1,0 +1,82 @@
+//! A node's identity and the services that every role has.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, ensure};
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use axum::{Router, middleware};
+use backtrail_model::ClusterKey;
+use tokio_util::sync::CancellationToken;
+
+use crate::guard::{self, Token, Tokens};
+use crate::security::{bind, is_loopback};
+use crate::{HttpServer, Metrics, NodeConfig, Role, Security};
+
+/// Clones share their metrics and readiness.
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub name: String,
+    pub cluster_key: ClusterKey,
+    pub security: Security,
+    pub metrics: Metrics,
+    http: SocketAddr,
+    tokens: Arc<Tokens>,
+    ready: Arc<AtomicBool>,
+}
+
+impl Node {
+    /// Reads the certificates and tokens, and refuses settings that would expose the node.
+    pub fn new(config: &NodeConfig, role: Role) -> anyhow::Result<Self> {
+        let http = config.http.unwrap_or((Ipv4Addr::LOCALHOST, role.default_http_port()).into());
+        ensure!(
+            is_loopback(http) || (config.tls_dir.is_some() && config.token_file.is_some()),
+            "--http {http} is not a loopback address, so it needs --tls-dir and --token-file (`backtrail init` writes both)"
+        );
+        let tokens = Tokens {
+            everything: config.token_file.as_deref().map(Token::read).transpose().context("--token-file")?,
+            metrics: config
+                .metrics_token_file
+                .as_deref()
+                .map(Token::read)
+                .transpose()
+                .context("--metrics-token-file")?,
+        };
+        let metrics = Metrics::new(role);
+        let build = metrics.gauge_vec("build_info", "Always 1, labelled with the release.", &["version"]);
+        build.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);
+        Ok(Self {
+            name: config.name.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
+            cluster_key: config.cluster_key,
+            security: Security::new(config.tls_dir.as_deref(), role).context("--tls-dir")?,
+            metrics,
+            http,
+            tokens: tokens.into(),
+            ready: Arc::default(),
+        })
+    }
+
+    /// Sets what `/ready` answers. A node starts unready.
+    pub fn set_ready(&self, ready: bool) {
+        self.ready.store(ready, Ordering::Relaxed);
+    }
+
+    /// Binds `--http` and serves `routes`, `/metrics` and `/ready` in a task until `shutdown`. Call it inside a runtime.
+    pub fn serve_http(&self, routes: Router, shutdown: CancellationToken) -> anyhow::Result<HttpServer> {
+        let (metrics, ready) = (self.metrics.clone(), self.ready.clone());
+        let metrics = async move || ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], metrics.render());
+        let ready = async move || match ready.load(Ordering::Relaxed) {
+            true => (StatusCode::OK, "ready\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+        };
+        let app = routes
+            .route("/metrics", get(metrics))
+            .layer(middleware::from_fn_with_state(self.tokens.clone(), guard::admit))
+            .layer(middleware::from_fn(guard::same_origin))
+            .route("/ready", get(ready));
+        let tls = self.security.tls.as_ref().filter(|_| !is_loopback(self.http)).map(|tls| tls.https.clone());
+        Ok(HttpServer::start(bind(self.http).context("--http")?, tls, app, shutdown))
+    }
+}

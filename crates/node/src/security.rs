@@ -1,0 +1,164 @@
+//! Connections between nodes: plain TCP on loopback, or mutual TLS anywhere.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+
+use crate::certificates::{holder, server_name};
+use crate::tls::Tls;
+use crate::{Role, Stream, throttled};
+
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A whole fleet dials a coordinator as soon as it restarts.
+const BACKLOG: u32 = 4096;
+const NEEDS_TLS: &str = "is not a loopback address, so it needs --tls-dir (`backtrail init` writes one)";
+
+/// How this node listens and dials. The default is plain TCP, which never leaves loopback.
+#[derive(Clone, Default)]
+pub struct Security {
+    pub(crate) tls: Option<Arc<Tls>>,
+}
+
+impl Security {
+    pub fn new(tls_dir: Option<&Path>, role: Role) -> anyhow::Result<Self> {
+        Ok(Self { tls: tls_dir.map(|dir| Tls::load(dir, role)).transpose()?.map(Arc::new) })
+    }
+
+    /// Listens for nodes of the given roles. Call it inside a runtime.
+    pub fn listen(&self, address: SocketAddr, roles: &'static [Role]) -> anyhow::Result<Listener> {
+        ensure!(self.tls.is_some() || is_loopback(address), "{address} {NEEDS_TLS}");
+        Ok(Listener { socket: bind(address)?, tls: self.tls.clone(), roles })
+    }
+
+    /// Fails if `address` can never be dialled, so that a node can say so when it starts. It resolves no name.
+    pub fn check_dialable(&self, address: &str) -> anyhow::Result<()> {
+        ensure!(self.tls.is_some() || address.parse().map_or(true, is_loopback), "{address} {NEEDS_TLS}");
+        Ok(())
+    }
+
+    /// Dials `host:port`, where a node of `role` must answer. It gives up after ten seconds.
+    pub async fn connect(&self, address: &str, role: Role) -> io::Result<Stream> {
+        let connect = async {
+            let allowed = |resolved: &SocketAddr| self.tls.is_some() || is_loopback(*resolved);
+            let resolved: Vec<_> = tokio::net::lookup_host(address).await?.filter(allowed).collect();
+            if resolved.is_empty() {
+                return Err(io::Error::new(ErrorKind::PermissionDenied, format!("{address} {NEEDS_TLS}")));
+            }
+            let socket = TcpStream::connect(&resolved[..]).await?;
+            socket.set_nodelay(true)?;
+            Ok(match &self.tls {
+                Some(tls) => Stream::Tls(Box::new(tls.dialer.connect(server_name(role), socket).await?.into())),
+                None => Stream::Plain(socket),
+            })
+        };
+        timeout(HANDSHAKE_TIMEOUT, connect).await?
+    }
+}
+
+impl std::fmt::Debug for Security {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Security").field("tls", &self.tls.is_some()).finish()
+    }
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    tls: Option<Arc<Tls>>,
+    roles: &'static [Role],
+}
+
+impl Listener {
+    pub fn address(&self) -> SocketAddr {
+        self.socket.local_addr().expect("a listener is bound")
+    }
+
+    /// The next connection. It is safe to cancel, and rides out errors such as running out of files.
+    pub async fn accept(&self) -> Incoming {
+        let (socket, address) = accept(&self.socket).await;
+        Incoming { socket, address, tls: self.tls.clone(), roles: self.roles }
+    }
+}
+
+/// A connection from someone as yet unknown.
+pub struct Incoming {
+    socket: TcpStream,
+    address: SocketAddr,
+    tls: Option<Arc<Tls>>,
+    roles: &'static [Role],
+}
+
+impl Incoming {
+    /// Checks the peer's certificate and role, and logs a refusal. Call it in the connection's own task, so that a
+    /// slow peer holds up no other.
+    pub async fn handshake(self) -> io::Result<(Stream, Peer)> {
+        let Self { socket, address, tls, roles } = self;
+        let Some(tls) = tls else {
+            return Ok((Stream::Plain(socket), Peer { address, role: None, name: None }));
+        };
+        let handshake = async {
+            let stream = timeout(HANDSHAKE_TIMEOUT, tls.peers.accept(socket)).await??;
+            match stream.get_ref().1.peer_certificates().and_then(|chain| holder(chain.first()?)) {
+                Some((role, name)) if roles.contains(&role) => {
+                    Ok((Stream::Tls(Box::new(stream.into())), Peer { address, role: Some(role), name }))
+                }
+                _ => Err(io::Error::new(ErrorKind::PermissionDenied, "its certificate's role may not use this port")),
+            }
+        };
+        handshake.await.inspect_err(|error| throttled!(warn, %address, %error, "refused a connection"))
+    }
+}
+
+/// Who dialled.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub address: SocketAddr,
+    /// `None` without TLS, where the peer is on this machine and is taken at its word.
+    pub role: Option<Role>,
+    /// `None` also for a certificate that a role's nodes share.
+    pub name: Option<String>,
+}
+
+impl Peer {
+    pub fn may_act_as(&self, role: Role) -> bool {
+        self.role.is_none_or(|held| held == role)
+    }
+
+    pub fn may_be_named(&self, name: &str) -> bool {
+        self.name.as_deref().is_none_or(|held| held == name)
+    }
+}
+
+pub(crate) fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
+pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        // Accepted sockets inherit these.
+        socket.set_nodelay(true)?;
+        socket.set_keepalive(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => {
+                throttled!(warn, %error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+    }
+}
