@@ -1,0 +1,124 @@
+//! What the API needs of a store node.
+
+use async_trait::async_trait;
+use backtrail_model::{HostStatus, Ledger, Refusal, RosterEntry, Threshold, TraceId};
+use backtrail_pack::{Extent, Location};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The answer cannot be known now. The text says why, to an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+/// Where a seal or chunk is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// The [`Commit::position`] of its pack.
+    pub position: u64,
+    pub location: Location,
+}
+
+/// One committed revision. Its spans are those of its own entries and of every earlier revision's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    pub committed_unix_us: u64,
+    /// In order of their index.
+    pub chunks: Vec<Stored>,
+    pub seal: Stored,
+}
+
+/// Why a trace has no revision.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Absence {
+    Unknown,
+    Pending,
+    Refused(Refusal),
+    Expired,
+}
+
+/// One committed pack.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Commit {
+    /// Its place in the shard's order of commits: above zero, rising, and the same on every replica for ever.
+    pub position: u64,
+    pub committed_unix_us: u64,
+    /// At least the first [`backtrail_pack::Directory::head_len`] bytes of the pack.
+    pub head: Bytes,
+    /// The places in its directory of the seals that became revisions here: not repeats, and not losers.
+    pub sealed: Vec<u32>,
+}
+
+/// This node's replica of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replica {
+    pub shard: u32,
+    /// Exactly one replica of a shard should lead it at a time. That one forwards its traces.
+    pub leads: bool,
+    /// Commits below this position have expired.
+    pub oldest_position: u64,
+    /// The last position given to [`Store::set_forwarded`] for this shard on any node, or an earlier one.
+    pub forwarded: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetHost {
+    pub entry: RosterEntry,
+    /// The present epoch's last report.
+    pub status: HostStatus,
+    /// The counts of the host's lost epochs, whose pending triggers have become refused.
+    pub lost: Ledger,
+    /// The time since that report; `None` if there was none.
+    pub report_age_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fleet {
+    pub hosts: Vec<FleetHost>,
+    /// The counts of hosts that the roster no longer lists.
+    pub forgotten: Ledger,
+    /// The counts of triggers that came through the API.
+    pub api: Ledger,
+    pub thresholds: Vec<Threshold>,
+}
+
+/// A store node. Only [`Store::replicas`] and [`Store::commits`] are about this node alone; the other methods answer
+/// for the cluster, asking other nodes where they must, and give up within a few seconds.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// The number of shards, which never changes.
+    fn shards(&self) -> u32;
+
+    /// For each of these traces of one shard, its revisions from the first. Any replica may give revisions that it
+    /// has, but only one known to be current may say that there are none.
+    async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>>;
+
+    /// Why a trace has no revision.
+    async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable>;
+
+    /// A note or block that passes [`backtrail_pack::is_intact`], from another replica if this one's does not.
+    async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable>;
+
+    /// The replicas that this node holds.
+    fn replicas(&self) -> Vec<Replica>;
+
+    /// Up to `limit` of the local replica's commits after position `after`, in order, leaving none out but expired
+    /// ones. Empty at the end of what the replica has applied.
+    async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable>;
+
+    /// Passes the question to [`crate::Api::answer`] on a node whose replica of the shard is current: this node if
+    /// it can, and the next if one fails.
+    async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable>;
+
+    /// Records, for every replica, that the shard's commits up to `position` have been forwarded.
+    async fn set_forwarded(&self, shard: u32, position: u64) -> Result<(), Unavailable>;
+
+    /// Commits a manual trigger.
+    async fn trigger(&self, trace: TraceId) -> Result<(), Unavailable>;
+
+    /// At most a few seconds stale.
+    async fn fleet(&self) -> Result<Fleet, Unavailable>;
+
+    /// The store nodes, shards and coordinators as this node sees them: the body of `GET /api/v1/cluster`.
+    async fn cluster(&self) -> serde_json::Value;
+}

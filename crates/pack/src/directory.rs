@@ -1,0 +1,121 @@
+//! The list of a pack's entries.
+
+use std::ops::Range;
+
+use backtrail_model::{Attempt, Class, TraceId};
+use serde::{Deserialize, Serialize};
+
+use crate::section::{self, PackError, VERSION};
+
+const MAGIC: [u8; 3] = *b"BTP";
+const PREFIX_LEN: usize = 8;
+
+/// A range of a pack's bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u32,
+    pub len: u32,
+}
+
+impl Extent {
+    pub fn range(self) -> Range<usize> {
+        self.offset as usize..self.offset as usize + self.len as usize
+    }
+
+    /// These bytes of `pack`.
+    pub fn of(self, pack: &[u8]) -> Result<&[u8], PackError> {
+        pack.get(self.range()).ok_or(PackError::Corrupt)
+    }
+
+    fn moved(self, by: u32) -> Result<Self, PackError> {
+        Ok(Self { offset: self.offset.checked_add(by).ok_or(PackError::Corrupt)?, ..self })
+    }
+}
+
+/// Where an entry lies in its pack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// For [`crate::Note::parse`].
+    pub note: Extent,
+    /// With `slot`, for [`crate::Content::read`].
+    pub block: Extent,
+    pub slot: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    Seal { base: u32, chunks: u32 },
+    Chunk { index: u32 },
+}
+
+/// One seal or chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub trace: TraceId,
+    pub attempt: Attempt,
+    pub class: Class,
+    pub part: Part,
+    pub location: Location,
+}
+
+/// A pack's entries, in the order in which they were given to the [`crate::Packer`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Directory {
+    pub entries: Vec<Entry>,
+}
+
+impl Directory {
+    /// Reads and checks the directory alone. `pack` may stop anywhere after it.
+    pub fn parse(pack: &[u8]) -> Result<Self, PackError> {
+        Ok(Self::parse_with_end(pack)?.0)
+    }
+
+    /// Reads the directory of a whole pack, and checks every byte of the pack. Nothing is decompressed.
+    pub fn verify(pack: &[u8]) -> Result<Self, PackError> {
+        let (directory, mut checked) = Self::parse_with_end(pack)?;
+        let locations = || directory.entries.iter().map(|entry| entry.location);
+        let blocks = locations().filter(|location| location.slot == 0).map(|location| location.block);
+        for extent in locations().map(|location| location.note).chain(blocks) {
+            if extent.range().start != checked {
+                return Err(PackError::Corrupt);
+            }
+            section::open(extent.of(pack)?)?;
+            checked = extent.range().end;
+        }
+        if checked == pack.len() { Ok(directory) } else { Err(PackError::Corrupt) }
+    }
+
+    /// The length of the pack's *head*: the bytes up to the end of its last note.
+    pub fn head_len(&self) -> usize {
+        self.entries.last().map_or(0, |entry| entry.location.note.range().end)
+    }
+
+    fn parse_with_end(pack: &[u8]) -> Result<(Self, usize), PackError> {
+        let &[b, t, p, version, w, x, y, z] = pack.first_chunk::<PREFIX_LEN>().ok_or(PackError::Corrupt)?;
+        if [b, t, p] != MAGIC {
+            return Err(PackError::Corrupt);
+        } else if version != VERSION {
+            return Err(PackError::Version(version));
+        }
+        let extent = Extent { offset: PREFIX_LEN as u32, len: u32::from_le_bytes([w, x, y, z]) };
+        let (notes_len, mut entries): (u32, Vec<Entry>) = postcard::from_bytes(section::open(extent.of(pack)?)?)?;
+        let end = extent.offset.checked_add(extent.len).ok_or(PackError::Corrupt)?;
+        for Entry { location, .. } in &mut entries {
+            location.note = location.note.moved(end)?;
+            location.block = location.block.moved(end)?.moved(notes_len)?;
+        }
+        Ok((Self { entries }, end as usize))
+    }
+}
+
+/// Joins a pack. The entries' extents count from the start of `notes` and of `blocks`.
+pub(crate) fn join(entries: &[Entry], notes: &[u8], blocks: &[u8]) -> Vec<u8> {
+    let mut pack = Vec::with_capacity(32 + entries.len() * 64 + notes.len() + blocks.len());
+    pack.extend_from_slice(&MAGIC);
+    pack.extend_from_slice(&[VERSION, 0, 0, 0, 0]);
+    let extent = section::write(&mut pack, |out| section::append(out, &(notes.len() as u32, entries)));
+    pack[4..PREFIX_LEN].copy_from_slice(&extent.len.to_le_bytes());
+    pack.extend_from_slice(notes);
+    pack.extend_from_slice(blocks);
+    pack
+}

@@ -1,0 +1,26 @@
+//! Packs: many seals and chunks in one immutable string of bytes, built by a coordinator and kept as it is by every
+//! replica.
+//!
+//! ```text
+//! pack     "BTP", version: u8, directory length: u32 LE, directory, notes, blocks
+//! section  checksum of the rest: xxh3, u64 LE; version: u8; content
+//! ```
+//!
+//! The directory, each note and each block is a section, so any of them can be read and checked alone.
+//!
+//! - The *directory* lists the [`Entry`]s. It is all that a store node reads on ingest.
+//! - An entry's [`Note`] is what search needs of it, uncompressed.
+//! - A *block* holds a few whole entries and their sources, compressed together.
+
+mod block;
+mod directory;
+mod note;
+mod packer;
+mod section;
+pub mod term;
+
+pub use block::{Content, Effort, Evidence};
+pub use directory::{Directory, Entry, Extent, Location, Part};
+pub use note::{FILTER_BLOCK, Note, Outline, Verdict};
+pub use packer::{Item, Packer};
+pub use section::{PackError, VERSION, is_intact};

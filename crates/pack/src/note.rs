@@ -1,0 +1,143 @@
+//! Notes: what search knows of an entry without decompressing it.
+
+use backtrail_model::{Cause, Class, Gap, GapReason, Headline, Seal, TriggerNote};
+use sbbf_rs_safe::Filter;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::section::{self, PackError};
+use crate::{Extent, Item, term};
+
+/// The bytes in one block of a split-block Bloom filter, as Parquet specifies it.
+pub const FILTER_BLOCK: usize = 32;
+const BITS_PER_TERM: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Complete,
+    /// Nothing is known to be missing.
+    Unverified,
+    Partial,
+}
+
+impl Verdict {
+    pub fn of(gaps: &[Gap]) -> Self {
+        match gaps {
+            [] => Self::Complete,
+            _ if gaps.iter().all(|gap| gap.reason == GapReason::Unverified) => Self::Unverified,
+            _ => Self::Partial,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        ["complete", "unverified", "partial"][self as usize]
+    }
+}
+
+/// The fields of a revision that search filters and sorts by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// The request's start, or its first trigger's time where the start is unknown.
+    pub start_unix_ns: u64,
+    pub duration_ns: u64,
+    pub spans: u64,
+    pub class: Class,
+    pub verdict: Verdict,
+    /// A hash of the class and of [`Outline::cause`]'s service, operation and error.
+    pub kind: u64,
+}
+
+impl Outline {
+    pub fn of(class: Class, headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap]) -> Self {
+        let fired_unix_ns = triggers.first().map_or(0, |trigger| trigger.unix_us.saturating_mul(1000));
+        let cause = Self::cause(headline, triggers);
+        let parts = [&cause.service, &cause.operation, &cause.error];
+        Self {
+            start_unix_ns: if headline.start_unix_ns == 0 { fired_unix_ns } else { headline.start_unix_ns },
+            duration_ns: headline.duration_ns,
+            spans: headline.spans,
+            class,
+            verdict: Verdict::of(gaps),
+            kind: parts.iter().fold(class as u64, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed)),
+        }
+    }
+
+    /// Why a trace was kept: the cause of its first trigger of the highest class. Where that names no service or
+    /// operation, the headline's stand in.
+    pub fn cause(headline: &Headline, triggers: &[TriggerNote]) -> Cause {
+        let highest = triggers.iter().rev().max_by_key(|trigger| trigger.class);
+        let mut cause = highest.map(|trigger| trigger.cause.clone()).unwrap_or_default();
+        if cause.service.is_empty() {
+            cause.service = headline.service.clone();
+        }
+        if cause.operation.is_empty() {
+            cause.operation = headline.operation.clone();
+        }
+        cause
+    }
+
+    fn of_seal(seal: &Seal) -> Self {
+        Self::of(seal.class, &seal.headline, &seal.triggers, &seal.gaps)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Note<'a> {
+    /// `None` for a chunk.
+    pub outline: Option<Outline>,
+    /// A split-block Bloom filter of the entry's [`term`]s: one block or more.
+    pub filter: &'a [u8],
+}
+
+impl<'a> Note<'a> {
+    pub fn parse(section: &'a [u8]) -> Result<Self, PackError> {
+        let (outline, filter) = postcard::take_from_bytes(section::open(section)?)?;
+        let is_whole = !filter.is_empty() && filter.len().is_multiple_of(FILTER_BLOCK);
+        if is_whole { Ok(Self { outline, filter }) } else { Err(PackError::Corrupt) }
+    }
+}
+
+/// Writes notes, reusing its buffers.
+#[derive(Default)]
+pub(crate) struct NoteWriter {
+    hashes: Vec<u64>,
+    seen: Vec<u64>,
+}
+
+impl NoteWriter {
+    pub fn write(&mut self, item: Item<'_>, out: &mut Vec<u8>) -> Extent {
+        self.hashes.clear();
+        let mut add = |term: term::Term<'_>| self.hashes.push(term.hash());
+        item.spans().iter().for_each(|group| term::of_group(group, &mut add));
+        if let Some(seal) = item.seal() {
+            term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut add);
+        }
+        let blocks = filter_blocks(self.count_distinct());
+        let mut filter = Filter::new(FILTER_BLOCK * 8, blocks);
+        for &hash in &self.hashes {
+            filter.insert_hash(hash);
+        }
+        section::write(out, |out| {
+            section::append(out, &item.seal().map(Outline::of_seal));
+            out.extend_from_slice(filter.as_bytes());
+        })
+    }
+
+    /// Counts the bits that the hashes set in a sparse bitmap, which is at most 3% under the true number.
+    fn count_distinct(&mut self) -> usize {
+        let words = (self.hashes.len() / 4).next_power_of_two();
+        self.seen.clear();
+        self.seen.resize(words, 0);
+        for &hash in &self.hashes {
+            self.seen[(hash >> 6) as usize & (words - 1)] |= 1 << (hash & 63);
+        }
+        self.seen.iter().map(|word| word.count_ones() as usize).sum()
+    }
+}
+
+/// Sizes have four significant bits, so that many filters share a size and can be searched as one column.
+fn filter_blocks(terms: usize) -> usize {
+    let blocks = (terms * BITS_PER_TERM).div_ceil(FILTER_BLOCK * 8).max(1);
+    blocks.next_multiple_of(1 << blocks.ilog2().saturating_sub(3))
+}

@@ -1,0 +1,160 @@
+//! Terms: the facts about a trace that search can ask for.
+//!
+//! The same walk fills an entry's filter and later confirms a match, so the two cannot disagree.
+
+use backtrail_model::proto::{Fields, Value};
+use backtrail_model::{Gap, Headline, SpanGroup, TriggerNote};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Values nested deeper in arrays and maps are stored and shown, but not searched.
+const MAX_DEPTH: u8 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Term<'a> {
+    Host(&'a [u8]),
+    Service(&'a [u8]),
+    Operation(&'a [u8]),
+    /// A service, and an operation of that service.
+    Endpoint(&'a [u8], &'a [u8]),
+    /// A key and a value as text: integers and whole doubles in decimal, booleans as `true` or `false`.
+    Attribute(&'a [u8], &'a [u8]),
+    /// A key and the bits of a double that is not whole.
+    Fraction(&'a [u8], u64),
+}
+
+impl Term<'_> {
+    /// Part of the pack format.
+    #[inline]
+    pub fn hash(self) -> u64 {
+        let pair = |tag: u64, first: &[u8], second: &[u8]| {
+            let product = u128::from(xxh3_64(first) ^ tag) * u128::from(xxh3_64(second).rotate_left(23) | 1);
+            (product >> 64) as u64 ^ product as u64
+        };
+        match self {
+            Self::Host(host) => xxh3_64_with_seed(host, 1),
+            Self::Service(service) => xxh3_64_with_seed(service, 2),
+            Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
+            Self::Endpoint(service, operation) => pair(4, service, operation),
+            Self::Attribute(key, value) => pair(5, key, value),
+            Self::Fraction(key, bits) => pair(6, key, &bits.to_le_bytes()),
+        }
+    }
+}
+
+/// The terms that a seal adds to those of its spans: a host that is only named still finds the trace.
+pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each: &mut impl FnMut(Term<'_>)) {
+    each(Term::Service(headline.service.as_bytes()));
+    of_operation(headline.service.as_bytes(), headline.operation.as_bytes(), each);
+    let hosts = gaps.iter().filter_map(|gap| gap.host.as_ref()).chain(triggers.iter().map(|trigger| &trigger.host));
+    hosts.for_each(|host| each(Term::Host(host.as_bytes())));
+}
+
+/// The terms of a group's source and spans, with repeats.
+pub fn of_group(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
+    let service = group.source.service.as_bytes();
+    each(Term::Host(group.source.host.as_bytes()));
+    each(Term::Service(service));
+    of_attributes(&group.source.resource, 1, each);
+    of_attributes(&group.source.scope, 3, each);
+    for field in Fields::new(&group.bytes) {
+        if let (2, Value::Bytes(span)) = field {
+            of_span(service, span, each);
+        }
+    }
+}
+
+#[inline]
+fn of_operation(service: &[u8], operation: &[u8], each: &mut impl FnMut(Term<'_>)) {
+    each(Term::Operation(operation));
+    each(Term::Endpoint(service, operation));
+}
+
+#[inline]
+fn of_span(service: &[u8], span: &[u8], each: &mut impl FnMut(Term<'_>)) {
+    for field in Fields::new(span) {
+        match field {
+            (9, Value::Bytes(pair)) => of_pair(pair, each),
+            (5, Value::Bytes(name)) => of_operation(service, name, each),
+            (11, Value::Bytes(event)) => of_attributes(event, 3, each),
+            (13, Value::Bytes(link)) => of_attributes(link, 4, each),
+            // Jaeger and its users know a failed span by this tag.
+            (15, Value::Bytes(status)) if Fields::new(status).any(|field| field == (3, Value::Varint(2))) => {
+                each(Term::Attribute(b"error", b"true"));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn of_attributes(message: &[u8], number: u32, each: &mut impl FnMut(Term<'_>)) {
+    for field in Fields::new(message) {
+        match field {
+            (found, Value::Bytes(pair)) if found == number => of_pair(pair, each),
+            _ => {}
+        }
+    }
+}
+
+#[inline]
+fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
+    // Nearly every attribute is a short key and then a short string, which needs no general parser.
+    if let [0x0a, key_len @ ..0x80, rest @ ..] = pair
+        && let Some((key, [0x12, value_len @ ..0x80, value @ ..])) = rest.split_at_checked(usize::from(*key_len))
+        && value.len() == usize::from(*value_len)
+    {
+        return match value {
+            [0x0a, len, text @ ..] if text.len() == usize::from(*len) => each(Term::Attribute(key, text)),
+            _ => of_value(key, value, 0, each),
+        };
+    }
+    let (key, value) = split_pair(pair);
+    of_value(key, value, 0, each);
+}
+
+/// The key and the encoded `AnyValue` of a `KeyValue`.
+pub fn split_pair(pair: &[u8]) -> (&[u8], &[u8]) {
+    Fields::new(pair).fold((&[], &[]), |(key, value), field| match field {
+        (1, Value::Bytes(key)) => (key, value),
+        (2, Value::Bytes(value)) => (key, value),
+        _ => (key, value),
+    })
+}
+
+/// An array has the terms of its elements, and a map those of its members under `key.member`.
+fn of_value(key: &[u8], value: &[u8], depth: u8, each: &mut impl FnMut(Term<'_>)) {
+    let members = |list| {
+        Fields::new(list).filter_map(|field| if let (1, Value::Bytes(member)) = field { Some(member) } else { None })
+    };
+    match Fields::new(value).filter(|&(number, _)| number <= 7).last() {
+        Some((1 | 7, Value::Bytes(text))) => each(Term::Attribute(key, text)),
+        Some((2, Value::Varint(flag))) => each(Term::Attribute(key, if flag == 0 { b"false" } else { b"true" })),
+        Some((3, Value::Varint(number))) => of_integer(key, number as i64, each),
+        Some((4, Value::Fixed64(bits))) => of_double(key, f64::from_bits(bits), each),
+        Some((5, Value::Bytes(array))) if depth < MAX_DEPTH => {
+            members(array).for_each(|element| of_value(key, element, depth + 1, each));
+        }
+        Some((6, Value::Bytes(map))) if depth < MAX_DEPTH => {
+            for (member, value) in members(map).map(split_pair) {
+                // The cap keeps a long key over many members from costing their product.
+                if key.len() <= 1024 {
+                    of_value(&[key, b".", member].concat(), value, depth + 1, each);
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+#[inline]
+fn of_integer(key: &[u8], number: i64, each: &mut impl FnMut(Term<'_>)) {
+    each(Term::Attribute(key, itoa::Buffer::new().format(number).as_bytes()));
+}
+
+/// The term of an attribute whose value is this double.
+pub fn of_double(key: &[u8], number: f64, each: &mut impl FnMut(Term<'_>)) {
+    if number as i64 as f64 == number {
+        of_integer(key, number as i64, each);
+    } else {
+        each(Term::Fraction(key, if number.is_nan() { f64::NAN } else { number }.to_bits()));
+    }
+}
