@@ -13,8 +13,10 @@ pub struct HostInfo {
     pub addresses: Vec<Text>,
     /// Every `service.name` that has recorded here lately, sorted.
     pub services: Vec<Text>,
-    /// How long a stock SDK on this host may hold a span; zero where none has exported lately.
+    /// How long an OpenTelemetry SDK on this host may hold a span; zero where none has exported lately.
     pub export_delay_ms: u32,
+    /// Loose spans have arrived lately, so an SDK here may lose spans and leave no sign.
+    pub uncounted: bool,
 }
 
 /// One pool's cumulative counts and present state.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Cause, Class, Text, TraceId};
@@ -29,7 +30,7 @@ pub struct SpanGroup {
     pub source: Arc<Source>,
     pub count: u32,
     /// Repeats of protobuf field 2 (as in `ScopeSpans`), each an OTLP `Span` without its `trace_id`.
-    pub bytes: Vec<u8>,
+    pub bytes: Bytes,
 }
 
 /// One collection of one trace by one coordinator process, which never uses a ticket twice.
