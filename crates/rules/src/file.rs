@@ -1,0 +1,208 @@
+//! The rules file.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::proto::SpanHead;
+use backtrail_model::record::{Header, flag};
+use backtrail_model::{Class, Source, Text};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer};
+use toml::Spanned;
+
+use crate::Redactor;
+use crate::attribute::{self, field};
+use crate::pattern::Pattern;
+
+const SAMPLE_SEED: u64 = 3;
+const MAX_RULES: usize = 1000;
+const MAX_NAME_LEN: usize = 64;
+
+/// What is wrong with a rules file, and on which line.
+#[derive(Debug, thiserror::Error)]
+pub enum RulesError {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("line {line}: rule {name:?} {problem}")]
+    Rule { line: usize, name: Text, problem: &'static str },
+}
+
+/// A checked rules file. The default flags requests that fail or are slow, and redacts nothing.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rules {
+    pub(crate) redact: Redactor,
+    ignore: Vec<Ignore>,
+    #[serde(rename = "rule")]
+    rules: Vec<Spanned<Rule>>,
+}
+
+/// Exempts operations from built-in triggers.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Ignore {
+    #[serde(default)]
+    service: Pattern,
+    #[serde(default)]
+    operation: Pattern,
+    triggers: Vec<BuiltIn>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum BuiltIn {
+    Failed,
+    Slow,
+    StillOpen,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Rule {
+    pub name: Text,
+    class: Option<RuleClass>,
+    #[serde(default)]
+    spans: Spans,
+    #[serde(default)]
+    service: Pattern,
+    #[serde(default)]
+    operation: Pattern,
+    failed: Option<bool>,
+    #[serde(default, rename = "min_duration", deserialize_with = "duration_ns")]
+    min_duration_ns: Option<u64>,
+    #[serde(default, deserialize_with = "attributes")]
+    attributes: Vec<(String, Pattern)>,
+    #[serde(default, deserialize_with = "share")]
+    sample: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum RuleClass {
+    Slow,
+    Error,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Spans {
+    Entry,
+    #[default]
+    Visit,
+    Any,
+}
+
+impl Rules {
+    pub fn parse(text: &str) -> Result<Self, RulesError> {
+        let mut file: Self = toml::from_str(text)?;
+        for (place, spanned) in file.rules.iter().enumerate() {
+            if let Some(problem) = spanned.get_ref().problem(&file.rules[..place]) {
+                let line = text.bytes().take(spanned.span().start).filter(|&byte| byte == b'\n').count() + 1;
+                return Err(RulesError::Rule { line, name: spanned.get_ref().name.clone(), problem });
+            }
+        }
+        file.rules.sort_by_key(|rule| std::cmp::Reverse(rule.get_ref().class()));
+        Ok(file)
+    }
+
+    /// Errors first, and otherwise in the file's order.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Rule> {
+        self.rules.iter().map(Spanned::get_ref)
+    }
+
+    pub(crate) fn ignores(&self, trigger: BuiltIn, service: &str, operation: &[u8]) -> bool {
+        self.ignore.iter().any(|ignore| {
+            ignore.triggers.contains(&trigger)
+                && ignore.service.matches(service.as_bytes())
+                && ignore.operation.matches(operation)
+        })
+    }
+}
+
+impl Rule {
+    fn problem(&self, earlier: &[Spanned<Self>]) -> Option<&'static str> {
+        let is_bare = [&self.service, &self.operation] == [&Pattern::default(); 2]
+            && (self.failed, self.min_duration_ns, self.sample) == (None, None, None)
+            && self.attributes.is_empty();
+        if self.name.is_empty() || self.name.len() > MAX_NAME_LEN {
+            Some("needs a name of 1 to 64 bytes")
+        } else if earlier.len() >= MAX_RULES {
+            Some("is past the limit of 1000 rules")
+        } else if earlier.iter().any(|rule| rule.get_ref().name == self.name) {
+            Some("has the name of an earlier rule")
+        } else {
+            is_bare.then_some("has no condition; to flag every request, write `sample = 1.0`")
+        }
+    }
+
+    pub fn class(&self) -> Class {
+        match (self.class, self.failed) {
+            (Some(RuleClass::Error), _) | (None, Some(true)) => Class::Error,
+            _ => Class::Slow,
+        }
+    }
+
+    /// Whether a span with these record flags can match.
+    pub fn applies_to(&self, flags: u8) -> bool {
+        let needed = match self.spans {
+            Spans::Entry => flag::TOP | flag::ENTRY,
+            Spans::Visit => flag::TOP,
+            Spans::Any => 0,
+        };
+        flags & needed == needed && self.failed.is_none_or(|failed| failed == (flags & flag::FAILED != 0))
+    }
+
+    /// The conditions that can be checked without reading the span.
+    pub fn may_match(&self, header: &Header, source: &Source) -> bool {
+        let place = || (header.trace.spread(SAMPLE_SEED) >> 11) as f64 / (1u64 << 53) as f64;
+        self.applies_to(header.flags)
+            && self.service.matches(source.service.as_bytes())
+            && self.sample.is_none_or(|share| place() < share)
+    }
+
+    /// The remaining conditions.
+    pub fn matches(&self, span: &[u8], head: &SpanHead<'_>, source: &Source) -> bool {
+        self.operation.matches(head.name)
+            && head.duration_ns() >= self.min_duration_ns
+            && self.attributes.iter().all(|(key, pattern)| {
+                let value = attribute::find(span, field::SPAN_ATTRIBUTES, key)
+                    .or_else(|| attribute::find(&source.resource, field::RESOURCE_ATTRIBUTES, key));
+                value
+                    .into_iter()
+                    .flat_map(attribute::with_elements)
+                    .any(|value| pattern.matches(&attribute::text(value)))
+            })
+    }
+}
+
+fn duration_ns<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
+    let advice = "write a duration in quotes and with its unit, like \"250ms\"";
+    let text = String::deserialize(input).map_err(|_| D::Error::custom(advice))?;
+    let duration = humantime::parse_duration(&text).map_err(|error| D::Error::custom(format!("{error}; {advice}")))?;
+    Ok(Some(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+}
+
+fn share<'de, D: Deserializer<'de>>(input: D) -> Result<Option<f64>, D::Error> {
+    let share = f64::deserialize(input).ok().filter(|share| (0.0..=1.0).contains(share));
+    share.map(Some).ok_or_else(|| D::Error::custom("write a share from 0 to 1, like 0.001 for 0.1%"))
+}
+
+/// TOML reads `http.route = "/"` as nested tables, so those are joined into one key again.
+fn attributes<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(String, Pattern)>, D::Error> {
+    let mut unread: Vec<_> = BTreeMap::<String, toml::Value>::deserialize(input)?.into_iter().collect();
+    let mut conditions = Vec::new();
+    while let Some((key, value)) = unread.pop() {
+        let text = match value {
+            toml::Value::String(text) => text,
+            toml::Value::Integer(value) => value.to_string(),
+            toml::Value::Float(value) => value.to_string(),
+            toml::Value::Boolean(value) => value.to_string(),
+            toml::Value::Table(table) if !table.is_empty() => {
+                unread.extend(table.into_iter().map(|(inner, value)| (format!("{key}.{inner}"), value)));
+                continue;
+            }
+            _ => return Err(D::Error::custom(format!("attribute {key:?} must be one string, number or boolean"))),
+        };
+        conditions.push((key, text.into()));
+    }
+    Ok(conditions)
+}

@@ -1,0 +1,179 @@
+//! The agent's side: which spans fire a trigger, and the durations that it reports.
+
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
+use backtrail_model::proto::SpanHead;
+use backtrail_model::record::{Header, flag};
+use backtrail_model::{Cause, Class, Sketch, Source, Text, Threshold, TraceId};
+
+use crate::file::BuiltIn;
+use crate::operations::{self, Operations};
+use crate::{Redactor, Rules, bucket, label};
+
+const MAX_OPERATIONS: usize = 2048;
+const MAX_OPERATIONS_PER_SERVICE: usize = 256;
+/// A new operation is reported at once, and then at doubling intervals within these bounds.
+const REPORT_INTERVAL_MS: (u64, u64) = (500, 10_000);
+/// The samples behind a threshold count for half after this long, so that a worse informed one can replace it.
+const THRESHOLD_HALF_LIFE_MS: u64 = 600_000;
+const FORGET_IDLE_MS: u64 = 86_400_000;
+const FORGET_UNJUDGED_MS: u64 = 30_000;
+const RECENT_TRACES: usize = 256;
+const REQUEST: u8 = flag::ENTRY | flag::TOP;
+
+/// Judges the spans of one host.
+#[derive(Debug)]
+pub struct Judge {
+    rules: Rules,
+    /// By record flags: whether such a span needs a closer look.
+    wanted: [bool; 256],
+    operations: Operations<Operation>,
+    has_samples: bool,
+    /// Traces for which an inner span has just fired, so that its thousand siblings do not.
+    recent: Vec<Option<(TraceId, Class)>>,
+}
+
+#[derive(Debug, Default)]
+struct Operation {
+    unreported: BTreeMap<u16, u32>,
+    seen_ms: u64,
+    report_ms: u64,
+    report_interval_ms: u64,
+    slow_ns: Option<u64>,
+    samples: u64,
+    informed_ms: u64,
+}
+
+impl Default for Judge {
+    fn default() -> Self {
+        let mut judge = Self {
+            rules: Rules::default(),
+            wanted: [false; 256],
+            operations: Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE),
+            has_samples: false,
+            recent: vec![None; RECENT_TRACES],
+        };
+        judge.set_rules(Rules::default());
+        judge
+    }
+}
+
+impl Judge {
+    /// Thresholds and unreported durations stay.
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.wanted = std::array::from_fn(|flags| {
+            let flags = flags as u8;
+            flags & flag::AUTOMATIC != 0
+                && (flags & REQUEST == REQUEST || rules.iter().any(|rule| rule.applies_to(flags)))
+        });
+        self.rules = rules;
+    }
+
+    pub fn redactor(&self) -> &Redactor {
+        &self.rules.redact
+    }
+
+    /// False where [`Self::span`] would do nothing with a span record that has these flags.
+    #[inline]
+    pub fn wants(&self, flags: u8) -> bool {
+        self.wanted[usize::from(flags)]
+    }
+
+    /// Whether a request that stays open for half the horizon should fire.
+    pub fn watches_open(&self, service: &str, operation: &[u8]) -> bool {
+        !self.rules.ignores(BuiltIn::StillOpen, service, operation)
+    }
+
+    /// Looks at one span record, and returns the trigger of the highest class that it fires.
+    pub fn span(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
+        if !self.wants(header.flags) {
+            return None;
+        }
+        let head = LazyCell::new(|| SpanHead::scan(span));
+        let is_request = header.flags & REQUEST == REQUEST;
+        let is_slow = is_request && self.time_request(&head, source, now_ms);
+        if header.flags & flag::FIRED != 0 {
+            return None;
+        }
+        let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
+        let (class, rule) = if is_request && header.flags & flag::FAILED != 0 && fires(BuiltIn::Failed) {
+            (Class::Error, "failed")
+        } else {
+            let rule =
+                self.rules.iter().find(|rule| rule.may_match(header, source) && rule.matches(span, &head, source));
+            let slow = || (is_slow && fires(BuiltIn::Slow)).then_some((Class::Slow, "slow"));
+            rule.map(|rule| (rule.class(), rule.name.as_str())).or_else(slow)?
+        };
+        if header.flags & flag::TOP == 0 {
+            let recent = &mut self.recent[usize::from(header.trace.shed_rank()) % RECENT_TRACES];
+            if recent.is_some_and(|(trace, fired)| trace == header.trace && fired >= class) {
+                return None;
+            }
+            *recent = Some((header.trace, class));
+        }
+        Some((class, self.cause(rule, span, source)))
+    }
+
+    /// Describes a trigger that `span` fired.
+    pub fn cause(&self, rule: &str, span: &[u8], source: &Source) -> Cause {
+        let head = SpanHead::scan(span);
+        Cause {
+            rule: rule.into(),
+            service: operations::name(source.service.as_bytes()),
+            operation: operations::name(head.name),
+            error: if head.failed { label::of_failure(span, &head, self.redactor()) } else { Text::default() },
+        }
+    }
+
+    /// Counts a request's duration, and says whether it is over the threshold.
+    fn time_request(&mut self, head: &SpanHead<'_>, source: &Source, now_ms: u64) -> bool {
+        let Some(duration_ns) = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS) else { return false };
+        let (service, name) = (operations::name(source.service.as_bytes()), operations::name(head.name));
+        let Some(operation) = self.operations.entry(service, name) else { return false };
+        let count = operation.unreported.entry(bucket::reported(duration_ns, operation.slow_ns)).or_default();
+        *count = count.saturating_add(1);
+        operation.seen_ms = now_ms;
+        self.has_samples = true;
+        operation.slow_ns.is_some_and(|slow_ns| duration_ns > slow_ns)
+    }
+
+    /// Whether any duration is still to be reported.
+    pub fn has_samples(&self) -> bool {
+        self.has_samples
+    }
+
+    /// The sketches that are due, for every coordinator. Call it about once a second while [`Self::has_samples`].
+    pub fn take_sketches(&mut self, now_ms: u64) -> Vec<Sketch> {
+        let mut sketches = Vec::new();
+        self.has_samples = false;
+        for (service, name, operation) in self.operations.iter_mut() {
+            if !operation.unreported.is_empty() && now_ms >= operation.report_ms {
+                let buckets = std::mem::take(&mut operation.unreported).into_iter().collect();
+                sketches.push(Sketch { service: service.clone(), operation: name.clone(), buckets });
+                let (shortest, longest) = REPORT_INTERVAL_MS;
+                operation.report_interval_ms = (2 * operation.report_interval_ms).clamp(shortest, longest);
+                operation.report_ms = now_ms + operation.report_interval_ms;
+            }
+            self.has_samples |= !operation.unreported.is_empty();
+        }
+        self.operations.retain(|operation, is_full| {
+            let limit = if is_full && operation.slow_ns.is_none() { FORGET_UNJUDGED_MS } else { FORGET_IDLE_MS };
+            now_ms.saturating_sub(operation.seen_ms) < limit
+        });
+        sketches
+    }
+
+    /// Takes one coordinator's answer. A threshold with less than half the samples of the one in use is passed
+    /// over, so a coordinator that restarts in an incident does not make the incident look normal.
+    pub fn set_thresholds(&mut self, thresholds: Vec<Threshold>, now_ms: u64) {
+        for threshold in thresholds {
+            let Some(operation) = self.operations.get_mut(&threshold.service, &threshold.operation) else { continue };
+            let halvings = 1 + now_ms.saturating_sub(operation.informed_ms) / THRESHOLD_HALF_LIFE_MS;
+            if threshold.samples >= operation.samples >> halvings.min(63) {
+                operation.slow_ns = Some(threshold.slow_ns);
+                (operation.samples, operation.informed_ms) = (threshold.samples, now_ms);
+            }
+        }
+    }
+}

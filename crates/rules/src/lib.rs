@@ -1,0 +1,20 @@
+//! Decides which requests are flagged with no code in the application. Nothing here does I/O or reads a clock.
+//!
+//! Each agent has a [`Judge`], which looks at spans and counts the durations of requests. Each coordinator has a
+//! [`Merger`], which adds up those counts from every host and answers with the fleet's thresholds.
+
+mod attribute;
+mod bucket;
+mod file;
+mod judge;
+mod label;
+mod merger;
+mod operations;
+mod pattern;
+mod redact;
+
+pub use file::{Rules, RulesError};
+pub use judge::Judge;
+pub use merger::{Merger, MergerConfig};
+pub use operations::OTHER_OPERATIONS;
+pub use redact::Redactor;

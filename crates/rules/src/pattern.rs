@@ -1,0 +1,67 @@
+//! Names with wildcards.
+
+use serde::Deserialize;
+
+/// Text in which `*` stands for any run of characters. The default matches everything.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "String")]
+pub struct Pattern {
+    /// The text between the stars; never empty.
+    parts: Vec<String>,
+}
+
+impl From<String> for Pattern {
+    fn from(text: String) -> Self {
+        Self { parts: text.split('*').map(String::from).collect() }
+    }
+}
+
+impl Default for Pattern {
+    fn default() -> Self {
+        String::from("*").into()
+    }
+}
+
+impl Pattern {
+    pub fn matches(&self, text: &[u8]) -> bool {
+        self.matches_by(text, |a, b| a == b)
+    }
+
+    pub fn matches_any_case(&self, text: &[u8]) -> bool {
+        self.matches_by(text, <[u8]>::eq_ignore_ascii_case)
+    }
+
+    fn matches_by(&self, text: &[u8], same: impl Fn(&[u8], &[u8]) -> bool) -> bool {
+        let [first, middle @ .., last] = &self.parts[..] else { return same(text, self.parts[0].as_bytes()) };
+        let Some(middle_len) = text.len().checked_sub(first.len() + last.len()) else { return false };
+        let (head, rest) = text.split_at(first.len());
+        let (mut rest, tail) = rest.split_at(middle_len);
+        same(head, first.as_bytes())
+            && same(tail, last.as_bytes())
+            && middle.iter().filter(|part| !part.is_empty()).all(|part| {
+                let place = rest.windows(part.len()).position(|window| same(window, part.as_bytes()));
+                place.inspect(|place| rest = &rest[place + part.len()..]).is_some()
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_star_stands_for_any_run() {
+        for (pattern, text, expected) in [
+            ("a", "a", true),
+            ("a", "ab", false),
+            ("", "a", false),
+            ("*", "", true),
+            ("a*a", "a", false),
+            ("GET /*/x*", "GET /v1/x", true),
+            ("*b**c*", "abxc", true),
+            ("*c*b*", "abxc", false),
+        ] {
+            assert_eq!(Pattern::from(pattern.to_owned()).matches(text.as_bytes()), expected, "{pattern} {text}");
+        }
+    }
+}
