@@ -23,6 +23,8 @@ pub struct Stored {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
     pub committed_unix_us: u64,
+    /// Its seal's [`backtrail_pack::Entry::complete`].
+    pub complete: bool,
     /// In order of their index.
     pub chunks: Vec<Stored>,
     pub seal: Stored,

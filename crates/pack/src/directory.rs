@@ -55,6 +55,8 @@ pub struct Entry {
     pub attempt: Attempt,
     pub class: Class,
     pub part: Part,
+    /// It is a seal with no gaps.
+    pub complete: bool,
     pub location: Location,
 }
 
