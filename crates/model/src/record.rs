@@ -52,6 +52,8 @@ pub mod flag {
     pub const DIRECT: u8 = 1;
     /// End: written by the agent for a visit whose process died. Its count is meaningless.
     pub const CRASHED: u8 = 1;
+    /// Any kind: the record came through OTLP, where an exporter may send it twice. Equal ones count once.
+    pub const REPEATABLE: u8 = 128;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -66,7 +66,7 @@ impl Content {
         let (evidence, groups) = postcard::from_bytes::<Stored<'_>>(rest)?;
         let spans = groups.into_iter().map(|(source, count, bytes)| {
             let source = sources.get(source as usize).ok_or(PackError::Corrupt)?.clone();
-            Ok(SpanGroup { source, count, bytes: bytes.to_vec() })
+            Ok(SpanGroup { source, count, bytes: bytes.to_vec().into() })
         });
         Ok(Self { evidence, spans: spans.collect::<Result<_, PackError>>()? })
     }
