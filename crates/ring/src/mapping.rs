@@ -1,0 +1,192 @@
+//! A mapped ring file, and the guard that keeps a truncated one from killing the process.
+//!
+//! Touching a page past the end of a file raises SIGBUS. The guard answers by putting private zero pages in place of
+//! the whole ring, so the access succeeds and the ring is then seen to have lost its magic number.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, OnceLock, PoisonError};
+use std::{io, ptr};
+
+use libc::{c_int, c_void};
+use memmap2::{MmapOptions, MmapRaw};
+
+use crate::layout::{Geometry, Header, MAGIC, SOURCES_CAPACITY, SOURCES_OFFSET};
+
+pub struct Mapping {
+    map: MmapRaw,
+    geometry: Geometry,
+    guard: usize,
+}
+
+impl Mapping {
+    /// Sizes a new file and maps it. Every page is allocated and mapped now, so that no append faults.
+    pub fn create(file: &File, geometry: Geometry) -> io::Result<Self> {
+        // SAFETY: the call only takes an open descriptor and two numbers.
+        match unsafe { libc::posix_fallocate(file.as_raw_fd(), 0, geometry.file_len() as libc::off_t) } {
+            0 => Self::guarded(MmapOptions::new().len(geometry.file_len()).populate().map_raw(file)?, geometry),
+            code => Err(io::Error::from_raw_os_error(code)),
+        }
+    }
+
+    pub fn open(file: &File) -> io::Result<Self> {
+        let geometry = Geometry::of_file(file.metadata()?.len()).ok_or(io::ErrorKind::InvalidData)?;
+        Self::guarded(MmapOptions::new().len(geometry.file_len()).map_raw(file)?, geometry)
+    }
+
+    fn guarded(map: MmapRaw, geometry: Geometry) -> io::Result<Self> {
+        PREVIOUS_HANDLER.get_or_init(install_handler);
+        let _lock = REGISTERING.lock().unwrap_or_else(PoisonError::into_inner);
+        let guard = GUARDED.iter().position(|range| range.start.load(Ordering::Relaxed) == 0);
+        let guard = guard.ok_or_else(|| io::Error::other("too many rings in one process"))?;
+        GUARDED[guard].len.store(map.len(), Ordering::SeqCst);
+        GUARDED[guard].start.store(map.as_ptr() as usize, Ordering::SeqCst);
+        Ok(Self { map, geometry, guard })
+    }
+
+    #[inline]
+    pub fn header(&self) -> &Header {
+        // SAFETY: the mapping is page-aligned, longer than a header, and lives as long as `self`. A header is all
+        // atomics, so any bytes are valid and another process may change them at any time.
+        unsafe { &*self.map.as_ptr().cast() }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.header().magic.load(Ordering::Acquire) == MAGIC
+    }
+
+    #[inline]
+    pub fn capacity(&self, chunk: usize) -> usize {
+        self.geometry.place(chunk).1
+    }
+
+    /// The caller has claimed the chunk. Bytes beyond its capacity are ignored.
+    #[inline]
+    pub fn write(&self, chunk: usize, position: u64, bytes: &[u8]) {
+        let (start, capacity) = self.geometry.place(chunk);
+        let at = position as usize & (capacity - 1);
+        if bytes.len() <= capacity - at {
+            return self.copy_in(start + at, bytes);
+        }
+        let (first, wrapped) = bytes.split_at(capacity - at);
+        self.copy_in(start + at, first);
+        self.copy_in(start, &wrapped[..wrapped.len().min(at)]);
+    }
+
+    /// Appends `len` bytes of the chunk, at most its capacity, to `out`.
+    pub fn read(&self, chunk: usize, position: u64, len: usize, out: &mut Vec<u8>) {
+        let (start, capacity) = self.geometry.place(chunk);
+        let at = position as usize & (capacity - 1);
+        let first = len.min(capacity - at);
+        self.copy_out(start + at, first, out);
+        self.copy_out(start, (len - first).min(at), out);
+    }
+
+    pub fn write_sources(&self, table: &[u8], from: usize) {
+        self.copy_in(SOURCES_OFFSET + from, &table[..table.len().min(SOURCES_CAPACITY)][from..]);
+        self.header().sources_len.store(table.len() as u64, Ordering::Release);
+    }
+
+    pub fn read_sources(&self, from: usize, to: usize, out: &mut Vec<u8>) {
+        self.copy_out(SOURCES_OFFSET + from.min(SOURCES_CAPACITY), to.min(SOURCES_CAPACITY).saturating_sub(from), out);
+    }
+
+    #[inline]
+    fn copy_in(&self, offset: usize, bytes: &[u8]) {
+        debug_assert!(offset + bytes.len() <= self.map.len());
+        // SAFETY: each caller keeps the range inside one chunk or the source table, to which no reference exists.
+        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.map.as_mut_ptr().add(offset), bytes.len()) }
+    }
+
+    fn copy_out(&self, offset: usize, len: usize, out: &mut Vec<u8>) {
+        assert!(offset + len <= self.map.len());
+        out.reserve(len);
+        // SAFETY: both ranges were checked just above. A client that breaks the protocol can change the bytes
+        // meanwhile, which is why they are checked only after this copy.
+        unsafe {
+            ptr::copy_nonoverlapping(self.map.as_ptr().add(offset), out.as_mut_ptr().add(out.len()), len);
+            out.set_len(out.len() + len);
+        }
+    }
+
+    /// Lets go of the file while keeping the addresses valid for threads that are still appending.
+    pub fn blank(&self) {
+        // SAFETY: the range is this mapping.
+        unsafe { blank(self.map.as_ptr() as usize, self.map.len()) };
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        GUARDED[self.guard].start.store(0, Ordering::SeqCst);
+    }
+}
+
+/// Makes this descriptor the ring's only reader, until it is closed. False if there is another.
+pub fn lock_for_reading(file: &File) -> bool {
+    let whole =
+        libc::flock { l_type: libc::F_WRLCK as _, l_whence: libc::SEEK_SET as _, l_start: 0, l_len: 0, l_pid: 0 };
+    // SAFETY: the descriptor is open, and `whole` outlives the call.
+    unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &whole) == 0 }
+}
+
+struct Range {
+    /// Zero in a free slot.
+    start: AtomicUsize,
+    len: AtomicUsize,
+}
+
+/// As many as Linux lets a process map by default. Slots that were never used take no memory.
+static GUARDED: [Range; 1 << 16] = [const { Range { start: AtomicUsize::new(0), len: AtomicUsize::new(0) } }; _];
+static REGISTERING: Mutex<()> = Mutex::new(());
+static PREVIOUS_HANDLER: OnceLock<libc::sigaction> = OnceLock::new();
+
+/// # Safety
+/// The range must be a ring's mapping.
+unsafe fn blank(start: usize, len: usize) -> bool {
+    let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    // SAFETY: a ring's content may change at any time, so nothing relies on it.
+    unsafe { libc::mmap(start as _, len, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) != libc::MAP_FAILED }
+}
+
+fn install_handler() -> libc::sigaction {
+    // SAFETY: all zeros is a valid `sigaction`, and `on_sigbus` has the signature that SA_SIGINFO asks for.
+    unsafe {
+        let (mut action, mut previous): (libc::sigaction, libc::sigaction) = std::mem::zeroed();
+        action.sa_sigaction = on_sigbus as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGBUS, &action, &mut previous);
+        previous
+    }
+}
+
+extern "C" fn on_sigbus(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes a valid `siginfo_t`.
+    let address = unsafe { (*info).si_addr() } as usize;
+    for range in &GUARDED {
+        let (start, len) = (range.start.load(Ordering::SeqCst), range.len.load(Ordering::SeqCst));
+        let holds = start != 0 && address.wrapping_sub(start) < len && range.start.load(Ordering::SeqCst) == start;
+        // SAFETY: the faulting thread is using this ring, so it stays mapped.
+        if holds && unsafe { blank(start, len) } {
+            return;
+        }
+    }
+    // The fault is not a ring's, so it goes where it would have gone without the guard.
+    // SAFETY: a previous handler has the signature that its flags state.
+    unsafe {
+        match PREVIOUS_HANDLER.get().filter(|previous| ![libc::SIG_DFL, libc::SIG_IGN].contains(&previous.sa_sigaction))
+        {
+            Some(previous) if previous.sa_flags & libc::SA_SIGINFO != 0 => {
+                type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+                std::mem::transmute::<usize, Handler>(previous.sa_sigaction)(signal, info, context);
+            }
+            Some(previous) => std::mem::transmute::<usize, extern "C" fn(c_int)>(previous.sa_sigaction)(signal),
+            None => {
+                libc::signal(signal, libc::SIG_DFL);
+                libc::raise(signal);
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Reading one ring: copy, then check. Nothing in the file is trusted.
+
+use std::sync::atomic::Ordering;
+
+use backtrail_model::record::Record;
+use backtrail_model::{Crumb, Epoch, HostId, Source};
+
+use crate::fired::{self, Fired};
+use crate::layout::{ALL_CHUNKS, CHUNKS, COUNTERS, DROPPED_RECORDS, LANES, SOURCES_CAPACITY, chunks_in};
+use crate::mapping::Mapping;
+
+/// How often to look for two equal readings of the cursors before settling for the last.
+const SNAPSHOT_TRIES: usize = 4;
+/// More drops than this between two drains mean a damaged counter, which must not reach the ledger.
+const MAX_PLAUSIBLE_DROPS: u64 = 1 << 40;
+
+/// Names a ring for its whole life, across restarts of the agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RingId(pub u64);
+
+/// What one ring had that is new. Apply the records before the triggers.
+#[derive(Debug)]
+pub struct Batch<'a> {
+    pub ring: RingId,
+    /// All the ring's sources. The list only grows, and every record's `source` is a place in it.
+    pub sources: &'a [Source],
+    /// Whole records that parse, in no particular order between threads.
+    pub records: &'a mut [u8],
+    pub triggers: &'a [Fired],
+    pub dropped_records: u64,
+    /// Indexed by `Class as usize`.
+    pub dropped_triggers: [u64; LANES],
+    /// The ring is damaged, so an unknown number of records is lost.
+    pub corrupt: bool,
+    /// The writer is gone, and this is the ring's last batch. It may come again after a restart.
+    pub closed: bool,
+}
+
+/// The owned side of a [`Batch`], used again for each.
+#[derive(Default)]
+pub struct Harvest {
+    pub records: Vec<u8>,
+    pub triggers: Vec<Fired>,
+    pub dropped: [u64; COUNTERS],
+    pub corrupt: bool,
+    /// Writers moved while the cursors were read, so a record may have overtaken an earlier one of another thread.
+    pub raced: bool,
+}
+
+impl Harvest {
+    pub fn clear(&mut self) {
+        self.records.clear();
+        self.triggers.clear();
+        (self.dropped, self.corrupt, self.raced) = ([0; COUNTERS], false, false);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.triggers.is_empty() && self.dropped == [0; COUNTERS] && !self.corrupt
+    }
+
+    pub fn as_batch<'a>(&'a mut self, ring: RingId, sources: &'a [Source], closed: bool) -> Batch<'a> {
+        Batch {
+            ring,
+            sources,
+            records: &mut self.records,
+            triggers: &self.triggers,
+            dropped_records: self.dropped[DROPPED_RECORDS],
+            dropped_triggers: std::array::from_fn(|class| self.dropped[class]),
+            corrupt: self.corrupt,
+            closed,
+        }
+    }
+
+    /// Checks the bytes from `start` on, and moves the triggers out. Whatever follows a malformed record is lost.
+    fn check(&mut self, start: usize, sources: &[Source]) {
+        let (mut read, mut kept) = (start, start);
+        while read < self.records.len() {
+            let rest = &self.records[read..];
+            if rest.get(3) == Some(&fired::KIND) {
+                let Some((fired, len)) = Fired::parse(rest, sources) else { break };
+                self.triggers.push(fired);
+                read += len;
+                continue;
+            }
+            let record = Record::parse(rest).ok().filter(|(record, _)| (record.header.source as usize) < sources.len());
+            let Some((_, len)) = record else { break };
+            if kept != read {
+                self.records.copy_within(read..read + len, kept);
+            }
+            (read, kept) = (read + len, kept + len);
+        }
+        self.corrupt |= read < self.records.len();
+        self.records.truncate(kept);
+    }
+}
+
+/// A reader's private copy of its place in a ring.
+pub struct Reader {
+    pub sources: Vec<Source>,
+    sources_len: usize,
+    consumed: [u64; CHUNKS],
+    counted: [u64; COUNTERS],
+    /// The chunks read since the last commit, and since the last audit.
+    uncommitted: u64,
+    lively: u64,
+}
+
+impl Reader {
+    /// Starts where the last reader committed.
+    pub fn new(mapping: &Mapping) -> Self {
+        let header = mapping.header();
+        // The last reader may have been killed halfway through parking a chunk.
+        header.active.fetch_or(ALL_CHUNKS, Ordering::Relaxed);
+        Self {
+            sources: Vec::new(),
+            sources_len: 0,
+            consumed: std::array::from_fn(|chunk| header.cursors[chunk].consumed()),
+            counted: std::array::from_fn(|counter| header.counted.0[counter].load(Ordering::Relaxed)),
+            uncommitted: 0,
+            lively: 0,
+        }
+    }
+
+    /// Starts after the last drain that the pool committed, and tells the writer who is reading.
+    pub fn resume(mapping: &Mapping, host: &str, epoch: Epoch, committed_sequence: u64) -> Self {
+        let header = mapping.header();
+        let staged = &header.staged.0;
+        let mut reader = Self::new(mapping);
+        let sequence = staged.sequence.load(Ordering::Acquire);
+        if staged.epoch.load(Ordering::Relaxed) == epoch.0 && (1..=committed_sequence).contains(&sequence) {
+            reader.consumed = std::array::from_fn(|chunk| staged.consumed[chunk].load(Ordering::Relaxed));
+            reader.counted = std::array::from_fn(|counter| staged.counted[counter].load(Ordering::Relaxed));
+        }
+        reader.uncommitted = ALL_CHUNKS;
+        reader.commit(mapping);
+        for (staged, &consumed) in staged.consumed.iter().zip(&reader.consumed) {
+            staged.store(consumed, Ordering::Relaxed);
+        }
+
+        for (shared, byte) in header.host_name.iter().zip(host.bytes().chain(std::iter::repeat(0))) {
+            shared.store(byte, Ordering::Relaxed);
+        }
+        let [host @ .., a, b, c, d] = Crumb::new(HostId::of(host), epoch).to_text();
+        header.crumb_epoch.store(u32::from_ne_bytes([a, b, c, d]), Ordering::Relaxed);
+        header.crumb_host.store(u64::from_ne_bytes(host), Ordering::Release);
+        reader
+    }
+
+    /// Adds what is new to `harvest`. An audit does not rely on the `active` bits, and parks the idle chunks.
+    pub fn read(&mut self, mapping: &Mapping, audit: bool, harvest: &mut Harvest) {
+        let header = mapping.header();
+        let mut ends = self.consumed;
+        let (moved, steady) = Self::snapshot(mapping, audit, &mut ends);
+        harvest.raced = !steady;
+        // After the cursors: a source is published before any record that uses it.
+        self.read_sources(mapping, harvest);
+        for chunk in chunks_in(moved) {
+            let (start, len) = (harvest.records.len(), ends[chunk].wrapping_sub(self.consumed[chunk]));
+            if len <= mapping.capacity(chunk) as u64 {
+                mapping.read(chunk, self.consumed[chunk], len as usize, &mut harvest.records);
+                harvest.check(start, &self.sources);
+            } else {
+                harvest.corrupt = true;
+            }
+        }
+        self.consumed = ends;
+        self.uncommitted |= moved;
+        self.lively |= moved;
+
+        for (counter, counted) in self.counted.iter_mut().enumerate() {
+            let dropped = header.dropped.0[counter].load(Ordering::Relaxed);
+            match dropped.wrapping_sub(std::mem::replace(counted, dropped)) {
+                new @ 0..MAX_PLAUSIBLE_DROPS => harvest.dropped[counter] = new,
+                _ => harvest.corrupt = true,
+            }
+        }
+        if audit {
+            self.audit(mapping, harvest);
+        }
+    }
+
+    /// Moves `ends` to the committed positions. Returns the chunks that moved, and whether two readings agreed.
+    /// Positions only grow, so readings that agree were all true at one instant: nothing is seen before a record
+    /// that was written ahead of it.
+    fn snapshot(mapping: &Mapping, audit: bool, ends: &mut [u64; CHUNKS]) -> (u64, bool) {
+        let header = mapping.header();
+        let mut moved = 0;
+        for _ in 0..SNAPSHOT_TRIES {
+            let mut steady = true;
+            for chunk in chunks_in(if audit { ALL_CHUNKS } else { header.active.load(Ordering::Acquire) }) {
+                let end = header.cursors[chunk].committed();
+                if std::mem::replace(&mut ends[chunk], end) != end {
+                    (moved, steady) = (moved | 1 << chunk, false);
+                }
+            }
+            if steady {
+                return (moved, true);
+            }
+        }
+        (moved, false)
+    }
+
+    fn read_sources(&mut self, mapping: &Mapping, harvest: &mut Harvest) {
+        let len = mapping.header().sources_len.load(Ordering::Acquire).min(SOURCES_CAPACITY as u64) as usize;
+        if len <= self.sources_len {
+            return;
+        }
+        let mut table = Vec::new();
+        mapping.read_sources(std::mem::replace(&mut self.sources_len, len), len, &mut table);
+        let mut rest = table.as_slice();
+        while let Ok((source, after)) = postcard::take_from_bytes(rest) {
+            self.sources.push(source);
+            rest = after;
+        }
+        if !rest.is_empty() {
+            // Later sources would get the wrong numbers.
+            (harvest.corrupt, self.sources_len) = (true, SOURCES_CAPACITY);
+        }
+    }
+
+    fn audit(&mut self, mapping: &Mapping, harvest: &mut Harvest) {
+        let header = mapping.header();
+        for chunk in chunks_in(!self.uncommitted) {
+            if header.cursors[chunk].consumed() != self.consumed[chunk] {
+                harvest.corrupt = true;
+                self.uncommitted |= 1 << chunk;
+            }
+        }
+        let lively = std::mem::take(&mut self.lively);
+        for chunk in chunks_in(header.active.fetch_or(lively, Ordering::Relaxed) & !lively) {
+            header.cursors[chunk].park(self.consumed[chunk], &header.active, 1 << chunk);
+        }
+    }
+
+    /// Notes in the ring how far the drain `sequence` has read, without freeing anything.
+    pub fn stage(&self, mapping: &Mapping, epoch: Epoch, sequence: u64) {
+        let staged = &mapping.header().staged.0;
+        staged.sequence.store(0, Ordering::Release);
+        staged.epoch.store(epoch.0, Ordering::Release);
+        for chunk in chunks_in(self.uncommitted) {
+            staged.consumed[chunk].store(self.consumed[chunk], Ordering::Release);
+        }
+        for (staged, &counted) in staged.counted.iter().zip(&self.counted) {
+            staged.store(counted, Ordering::Release);
+        }
+        staged.sequence.store(sequence, Ordering::Release);
+    }
+
+    /// Gives what has been read back to the writer.
+    pub fn commit(&mut self, mapping: &Mapping) {
+        let header = mapping.header();
+        for chunk in chunks_in(std::mem::take(&mut self.uncommitted)) {
+            header.cursors[chunk].consume(self.consumed[chunk]);
+        }
+        for (shared, &counted) in header.counted.0.iter().zip(&self.counted) {
+            shared.store(counted, Ordering::Release);
+        }
+        header.staged.0.sequence.store(0, Ordering::Release);
+    }
+}

@@ -1,0 +1,241 @@
+//! The agent's side: every ring in a folder.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use backtrail_model::Epoch;
+
+use crate::RINGS_FOLDER;
+use crate::mapping::{Mapping, lock_for_reading};
+use crate::reader::{Batch, Harvest, Reader, RingId};
+
+/// How often writers are checked for life, and idle chunks are parked.
+const AUDIT_INTERVAL: Duration = Duration::from_millis(250);
+/// A folder's time stamp moves in ticks, so a second change within a tick does not show. A folder is listed on
+/// every drain until this long after a change was seen.
+const STAMP_TICK: Duration = Duration::from_millis(20);
+/// A writer replaces a ruined ring well within this time. Until then whatever it writes is lost.
+const RUIN_GRACE: Duration = Duration::from_secs(2);
+/// A half-made ring of this age was left by a process that died making it.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+
+pub(crate) const RING_EXTENSION: &str = "ring";
+pub(crate) const UNFINISHED_EXTENSION: &str = "new";
+
+pub(crate) fn ring_path(folder: &Path, id: RingId) -> PathBuf {
+    folder.join(format!("{:016x}.{RING_EXTENSION}", id.0))
+}
+
+pub(crate) fn make_folder(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+pub(crate) fn open_ring(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
+}
+
+pub(crate) fn writer_is_gone(file: &File) -> bool {
+    file.try_lock_shared().is_ok()
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Drained {
+    /// The bytes of records read.
+    pub bytes: usize,
+    /// Writers moved while the cursors were being read, so an End or a trigger may have come ahead of a record
+    /// that another thread wrote before it. The next drain has that record.
+    pub again: bool,
+}
+
+enum State {
+    Sound(Mapping, Box<Reader>),
+    /// Truncated, overwritten, of another version or not ours to open, since this time.
+    Ruined(Instant),
+}
+
+struct Ring {
+    file: Option<File>,
+    state: State,
+    uncommitted: bool,
+    closed: bool,
+}
+
+/// Reads the rings of one host, each record exactly once even if the agent is killed:
+///
+/// 1. [`Rings::drain`] hands over what is new, under a sequence number that the caller chooses.
+/// 2. The caller stores it, and then that number, in its pool.
+/// 3. [`Rings::commit`] frees the space. It must come before any further drain once step 2 is done.
+///
+/// After a restart, the number in the pool tells [`Rings::open`] which side of step 2 the agent died on.
+pub struct Rings {
+    folder: PathBuf,
+    host: String,
+    epoch: Epoch,
+    committed_sequence: u64,
+    rings: BTreeMap<RingId, Ring>,
+    harvest: Harvest,
+    stamp: Option<(u64, i64, i64)>,
+    /// Until a listing has been made at or after this time, the folder may have changed unseen.
+    unsettled_until: Option<Instant>,
+    last_audit: Option<Instant>,
+}
+
+impl Rings {
+    /// `committed_sequence` is the last drain that the pool of `epoch` holds, or zero.
+    pub fn open(data_dir: &Path, host: &str, epoch: Epoch, committed_sequence: u64) -> io::Result<Self> {
+        let folder = data_dir.join(RINGS_FOLDER);
+        make_folder(&folder)?;
+        let mut rings = Self {
+            folder,
+            host: host.to_owned(),
+            epoch,
+            committed_sequence,
+            rings: BTreeMap::new(),
+            harvest: Harvest::default(),
+            stamp: None,
+            unsettled_until: None,
+            last_audit: None,
+        };
+        // Every staged drain is settled now, before its sequence number can be used again.
+        rings.list(Instant::now())?;
+        Ok(rings)
+    }
+
+    /// The number of rings being read.
+    pub fn len(&self) -> usize {
+        self.rings.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rings.is_empty()
+    }
+
+    /// Whether the ring still exists. One that vanished while no agent was running never has a closing batch.
+    pub fn contains(&self, ring: RingId) -> bool {
+        self.rings.contains_key(&ring)
+    }
+
+    /// Calls `take` for each ring that has news, with everything committed before this call began.
+    /// `sequence` is above zero and above that of every drain that the pool has stored.
+    pub fn drain(&mut self, now: Instant, sequence: u64, mut take: impl FnMut(Batch<'_>)) -> Drained {
+        self.discover(now);
+        let audit = self.last_audit.is_none_or(|last| now.saturating_duration_since(last) >= AUDIT_INTERVAL);
+        if audit {
+            self.last_audit = Some(now);
+        }
+        let mut drained = Drained::default();
+        let harvest = &mut self.harvest;
+        for (&id, ring) in self.rings.iter_mut().filter(|(_, ring)| !ring.closed) {
+            harvest.clear();
+            // Before reading, so that a closing batch has the writer's last record.
+            ring.closed = audit
+                && match &ring.file {
+                    Some(file) => writer_is_gone(file),
+                    None => fs::symlink_metadata(ring_path(&self.folder, id)).is_err(),
+                };
+            if let State::Sound(mapping, reader) = &mut ring.state {
+                reader.read(mapping, audit, harvest);
+                if !mapping.is_intact() {
+                    ring.state = State::Ruined(now);
+                } else if !harvest.is_empty() {
+                    reader.stage(mapping, self.epoch, sequence);
+                    ring.uncommitted = true;
+                }
+            }
+            let sources = match &ring.state {
+                State::Sound(_, reader) => reader.sources.as_slice(),
+                State::Ruined(since) => {
+                    harvest.clear();
+                    // A ring that cannot be opened has a writer that sees nothing wrong, and goes on writing.
+                    harvest.corrupt = ring.file.is_none() || now.saturating_duration_since(*since) < RUIN_GRACE;
+                    &[]
+                }
+            };
+            drained.bytes += harvest.records.len();
+            drained.again |= harvest.raced;
+            if ring.closed || !harvest.is_empty() {
+                take(harvest.as_batch(id, sources, ring.closed));
+            }
+        }
+        if audit && harvest.records.len() < harvest.records.capacity() / 4 {
+            harvest.records.shrink_to(1 << 20);
+        }
+        drained
+    }
+
+    /// Frees what has been drained, and removes the rings that have closed.
+    pub fn commit(&mut self) {
+        self.rings.retain(|&id, ring| {
+            if let (true, State::Sound(mapping, reader)) = (std::mem::take(&mut ring.uncommitted), &mut ring.state) {
+                reader.commit(mapping);
+            }
+            if ring.closed {
+                // If this fails, the ring is found again with nothing new in it.
+                let _ = fs::remove_file(ring_path(&self.folder, id));
+            }
+            !ring.closed
+        });
+    }
+
+    fn discover(&mut self, now: Instant) {
+        let stamp = fs::metadata(&self.folder).ok().map(|folder| (folder.ino(), folder.mtime(), folder.mtime_nsec()));
+        if std::mem::replace(&mut self.stamp, stamp) != stamp {
+            self.unsettled_until = Some(now + STAMP_TICK);
+        }
+        if let Some(until) = self.unsettled_until
+            && self.list(now).is_ok()
+            && now >= until
+        {
+            self.unsettled_until = None;
+        }
+    }
+
+    fn list(&mut self, now: Instant) -> io::Result<()> {
+        for entry in fs::read_dir(&self.folder)? {
+            let path = entry?.path();
+            let id = path.file_stem().and_then(|stem| u64::from_str_radix(stem.to_str()?, 16).ok()).map(RingId);
+            let Some(id) = id.filter(|id| !self.rings.contains_key(id)) else { continue };
+            if path == ring_path(&self.folder, id) {
+                if let Some(ring) = self.attach(&path, now)? {
+                    self.rings.insert(id, ring);
+                }
+            } else if path.extension().is_some_and(|extension| extension == UNFINISHED_EXTENSION) {
+                let age = fs::metadata(&path).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+                if age.is_some_and(|age| age > ABANDONED_AFTER) {
+                    let _ = fs::remove_file(&path);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// An error may pass, and leaves the folder unsettled so that the next drain tries again.
+    fn attach(&self, path: &Path, now: Instant) -> io::Result<Option<Ring>> {
+        let ring = |file, state| Ok(Some(Ring { file, state, uncommitted: false, closed: false }));
+        let file = match open_ring(path) {
+            Ok(file) => file,
+            Err(error) => {
+                return match error.raw_os_error() {
+                    Some(libc::EACCES) => ring(None, State::Ruined(now)),
+                    Some(libc::ENOENT | libc::EISDIR | libc::ELOOP | libc::ENXIO) => Ok(None),
+                    _ => Err(error),
+                };
+            }
+        };
+        if !lock_for_reading(&file) {
+            return Err(io::Error::other(format!("another agent is reading {}", path.display())));
+        }
+        match Mapping::open(&file) {
+            Ok(mapping) if mapping.is_intact() => {
+                let reader = Reader::resume(&mapping, &self.host, self.epoch, self.committed_sequence);
+                ring(Some(file), State::Sound(mapping, Box::new(reader)))
+            }
+            Err(error) if error.kind() != io::ErrorKind::InvalidData => Err(error),
+            _ => ring(Some(file), State::Ruined(now)),
+        }
+    }
+}

@@ -1,0 +1,299 @@
+//! The application's side. Appending takes no lock that could be waited for, and makes no system call.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use backtrail_model::trail::{CRUMB_LEN, UNKNOWN_CRUMB};
+use backtrail_model::{Source, record};
+
+use crate::RINGS_FOLDER;
+use crate::fired::{self, Firing};
+use crate::layout::{CHUNKS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, SOURCES_CAPACITY};
+use crate::mapping::{Mapping, lock_for_reading};
+use crate::reader::{Harvest, Reader, RingId};
+use crate::rings::{UNFINISHED_EXTENSION, make_folder, ring_path};
+
+/// How long a replaced ring is kept, for threads that were about to append to it.
+const RETIRED_FOR: Duration = Duration::from_secs(10);
+
+/// The chunk that a thread tries first. Each thread keeps one, and may use it with any number of writers.
+#[derive(Clone, Copy, Debug)]
+pub struct Lane(usize);
+
+impl Default for Lane {
+    /// Spreads threads over the small chunks.
+    fn default() -> Self {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        Self(LANES + THREADS.fetch_add(1, Ordering::Relaxed) % SMALL_CHUNKS)
+    }
+}
+
+/// One process's ring. Dropping it is what the agent sees as the death of the process.
+pub struct Writer {
+    /// Points to the last of `Upkeep::mappings`.
+    current: AtomicPtr<Mapping>,
+    max_append: usize,
+    upkeep: Mutex<Upkeep>,
+}
+
+struct Upkeep {
+    folder: PathBuf,
+    geometry: Geometry,
+    sources: Vec<u8>,
+    source_count: u32,
+    /// The current ring's file; `None` once the writer is closed.
+    file: Option<(File, PathBuf)>,
+    retired: Vec<Retired>,
+    /// Every ring that there has been. A replaced one gives back its memory but keeps its addresses, since a thread
+    /// may be paused for any time between loading `current` and using it.
+    mappings: Vec<Arc<Mapping>>,
+}
+
+struct Retired {
+    file: File,
+    mapping: Arc<Mapping>,
+    since: Instant,
+}
+
+impl Writer {
+    /// Makes a ring of `ring_bytes`, a power of two, under the agent's data directory. `source` gets number zero.
+    pub fn create(data_dir: &Path, ring_bytes: usize, source: &Source) -> io::Result<Self> {
+        let geometry = Geometry::new(ring_bytes).ok_or_else(|| {
+            let message = format!("a ring's size must be a power of two from 64 KiB to 1 GiB, not {ring_bytes} bytes");
+            io::Error::new(io::ErrorKind::InvalidInput, message)
+        })?;
+        let mut upkeep = Upkeep {
+            folder: std::path::absolute(data_dir)?.join(RINGS_FOLDER),
+            geometry,
+            sources: Vec::new(),
+            source_count: 0,
+            file: None,
+            retired: Vec::new(),
+            mappings: Vec::new(),
+        };
+        upkeep.add_source(source)?;
+        Ok(Self {
+            current: AtomicPtr::new(upkeep.make_ring()?),
+            max_append: geometry.place(CHUNKS - 1).1.min(record::MAX_LEN),
+            upkeep: Mutex::new(upkeep),
+        })
+    }
+
+    #[inline]
+    #[allow(unsafe_code)]
+    fn ring(&self) -> &Mapping {
+        // SAFETY: `current` points into `Upkeep::mappings`, from which nothing is removed while `self` lives.
+        unsafe { &*self.current.load(Ordering::Acquire) }
+    }
+
+    fn upkeep(&self) -> MutexGuard<'_, Upkeep> {
+        self.upkeep.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The most bytes that one append can take: a quarter of the ring, and under 16 MiB.
+    #[inline]
+    pub fn max_append(&self) -> usize {
+        self.max_append
+    }
+
+    /// Appends `count` whole records, or drops and counts them if no chunk has room.
+    #[inline]
+    pub fn append(&self, lane: &mut Lane, records: &[u8], count: u64) -> bool {
+        let ring = self.ring();
+        try_append(ring, lane.0, records) || append_elsewhere(ring, lane, records, DROPPED_RECORDS, count)
+    }
+
+    /// Appends a trigger to its class's lane or failing that to any chunk, or drops and counts it.
+    pub fn fire(&self, firing: &Firing<'_>) -> bool {
+        let (ring, class) = (self.ring(), firing.class as usize);
+        let mut buffer = [0; fired::MAX_LEN];
+        let record = firing.encode(&mut buffer);
+        try_append(ring, class, record) || append_elsewhere(ring, &mut Lane(LANES), record, class, 1)
+    }
+
+    /// The agent's crumb, or [`UNKNOWN_CRUMB`] until an agent has found the ring.
+    #[inline]
+    pub fn crumb(&self) -> [u8; CRUMB_LEN] {
+        let header = self.ring().header();
+        let host = header.crumb_host.load(Ordering::Acquire);
+        let mut crumb = UNKNOWN_CRUMB;
+        if host != 0 {
+            crumb[..8].copy_from_slice(&host.to_ne_bytes());
+            crumb[8..].copy_from_slice(&header.crumb_epoch.load(Ordering::Relaxed).to_ne_bytes());
+        }
+        crumb
+    }
+
+    /// The bytes of the agent's name; none until an agent has found the ring.
+    pub fn host_name(&self) -> impl Iterator<Item = u8> {
+        let header = self.ring().header();
+        let greeted = header.crumb_host.load(Ordering::Acquire) != 0;
+        header.host_name.iter().map(|byte| byte.load(Ordering::Relaxed)).take_while(move |&byte| greeted && byte != 0)
+    }
+
+    /// The records that the present ring has dropped.
+    pub fn dropped_records(&self) -> u64 {
+        self.ring().header().dropped.0[DROPPED_RECORDS].load(Ordering::Relaxed)
+    }
+
+    /// Returns the source's number, or an error if the table's 48 KiB are used up. It may block.
+    pub fn add_source(&self, source: &Source) -> io::Result<u32> {
+        let mut upkeep = self.upkeep();
+        let from = upkeep.sources.len();
+        let number = upkeep.add_source(source)?;
+        self.ring().write_sources(&upkeep.sources, from);
+        Ok(number)
+    }
+
+    /// Replaces a ring that was removed or ruined, and moves over what no agent has read. Call it a few times a
+    /// second, off the request thread. After an error the old ring stays in use.
+    pub fn maintain(&self, now: Instant) -> io::Result<()> {
+        let mut upkeep = self.upkeep();
+        let Some((file, path)) = &upkeep.file else { return Ok(()) };
+        let whole = |file: &fs::Metadata| file.len() == upkeep.geometry.file_len() as u64;
+        let ruined = !self.ring().is_intact() || !file.metadata().is_ok_and(|file| whole(&file));
+        if ruined || !path.try_exists()? {
+            let old = upkeep.mappings.last().cloned().expect("an open writer has a ring");
+            let (file, _) = upkeep.replace_ring(&self.current)?;
+            if ruined {
+                old.blank();
+                self.ring().header().dropped.0[DROPPED_RECORDS].fetch_add(1, Ordering::Relaxed);
+            } else {
+                upkeep.retired.push(Retired { file, mapping: old, since: now });
+            }
+        }
+        upkeep.retired.retain(|retired| {
+            // While an agent still has the old ring open, it reads the rest itself.
+            if lock_for_reading(&retired.file) {
+                self.take_over(&retired.mapping);
+            }
+            let keep = now.saturating_duration_since(retired.since) < RETIRED_FOR;
+            if !keep {
+                retired.mapping.blank();
+            }
+            keep
+        });
+        Ok(())
+    }
+
+    fn take_over(&self, old: &Mapping) {
+        let (mut reader, mut harvest, mut lane) = (Reader::new(old), Harvest::default(), Lane(LANES));
+        reader.read(old, false, &mut harvest);
+        reader.commit(old);
+        for (_, bytes) in record::records(&harvest.records).flatten() {
+            self.append(&mut lane, bytes, 1);
+        }
+        for fired in &harvest.triggers {
+            let [rule, operation, error] =
+                [&fired.cause.rule, &fired.cause.operation, &fired.cause.error].map(|text| text.as_bytes());
+            self.fire(&Firing {
+                trace: fired.trace,
+                class: fired.class,
+                unix_us: fired.unix_us,
+                rule,
+                operation,
+                error,
+            });
+        }
+        harvest.dropped[DROPPED_RECORDS] += u64::from(harvest.corrupt);
+        for (counter, dropped) in self.ring().header().dropped.0.iter().zip(harvest.dropped) {
+            counter.fetch_add(dropped, Ordering::Relaxed);
+        }
+    }
+
+    /// Ends the ring as the death of the process would. What was committed stays for the agent; later appends
+    /// go nowhere.
+    pub fn close(&self) {
+        let mut upkeep = self.upkeep();
+        upkeep.mappings.iter().for_each(|mapping| mapping.blank());
+        upkeep.retired.clear();
+        upkeep.file = None;
+    }
+}
+
+impl Upkeep {
+    fn add_source(&mut self, source: &Source) -> io::Result<u32> {
+        let encoded = postcard::to_stdvec(source).map_err(io::Error::other)?;
+        if self.sources.len() + encoded.len() > SOURCES_CAPACITY {
+            return Err(io::Error::other("a ring's resource and scopes must fit in 48 KiB"));
+        }
+        self.sources.extend(encoded);
+        self.source_count += 1;
+        Ok(self.source_count - 1)
+    }
+
+    /// Returns the old file.
+    fn replace_ring(&mut self, current: &AtomicPtr<Mapping>) -> io::Result<(File, PathBuf)> {
+        let old = self.file.take().expect("an open writer has a file");
+        match self.make_ring() {
+            Ok(ring) => current.store(ring, Ordering::Release),
+            Err(error) => {
+                self.file = Some(old);
+                return Err(error);
+            }
+        }
+        Ok(old)
+    }
+
+    /// The ring gets its name only once it is locked and whole, so the agent never sees it half made.
+    fn make_ring(&mut self) -> io::Result<*mut Mapping> {
+        let path = ring_path(&self.folder, RingId(rand::random()));
+        let unfinished = path.with_extension(UNFINISHED_EXTENSION);
+        let make = || {
+            make_folder(&self.folder)?;
+            let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&unfinished)?;
+            // A set-group-ID folder is how an operator lets in an agent that runs as another user.
+            if fs::metadata(&self.folder)?.mode() & libc::S_ISGID != 0 {
+                file.set_permissions(fs::Permissions::from_mode(0o660))?;
+            }
+            file.lock()?;
+            let mapping = Mapping::create(&file, self.geometry)?;
+            mapping.write_sources(&self.sources, 0);
+            mapping.header().magic.store(MAGIC, Ordering::Release);
+            fs::rename(&unfinished, &path)?;
+            Ok((file, Arc::new(mapping)))
+        };
+        let (file, mapping) = make().map_err(|error: io::Error| {
+            let _ = fs::remove_file(&unfinished);
+            io::Error::new(error.kind(), format!("cannot make a ring in {}: {error}", self.folder.display()))
+        })?;
+        let ring = Arc::as_ptr(&mapping).cast_mut();
+        self.file = Some((file, path));
+        self.mappings.push(mapping);
+        Ok(ring)
+    }
+}
+
+#[inline]
+fn try_append(ring: &Mapping, chunk: usize, bytes: &[u8]) -> bool {
+    let (header, len) = (ring.header(), bytes.len() as u64);
+    let cursor = &header.cursors[chunk];
+    let Some(position) = cursor.claim(len, ring.capacity(chunk) as u64, &header.active, 1 << chunk) else {
+        return false;
+    };
+    ring.write(chunk, position, bytes);
+    cursor.publish(position + len);
+    true
+}
+
+/// Tries the other small chunks and then the large ones, and moves the thread to the first that has room.
+#[cold]
+fn append_elsewhere(ring: &Mapping, lane: &mut Lane, bytes: &[u8], counter: usize, count: u64) -> bool {
+    let from = lane.0 - LANES;
+    let small = (1..=SMALL_CHUNKS).map(|step| LANES + (from + step) % SMALL_CHUNKS);
+    match small.chain(LANES + SMALL_CHUNKS..CHUNKS).find(|&chunk| try_append(ring, chunk, bytes)) {
+        // Staying in a large chunk would take the room of large spans.
+        Some(chunk) if chunk >= LANES + SMALL_CHUNKS => {}
+        Some(chunk) => lane.0 = chunk,
+        None => {
+            ring.header().dropped.0[counter].fetch_add(count, Ordering::Relaxed);
+            return false;
+        }
+    }
+    true
+}
