@@ -20,6 +20,9 @@ const MAX_NAME_LEN: usize = 64;
 /// What is wrong with a rules file, and on which line.
 #[derive(Debug, thiserror::Error)]
 pub enum RulesError {
+    /// A file that is being rewritten is empty for a moment, and must not turn redaction off.
+    #[error("the file is empty; for no rules, write a comment in it")]
+    Empty,
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
     #[error("line {line}: rule {name:?} {problem}")]
@@ -93,6 +96,9 @@ enum Spans {
 
 impl Rules {
     pub fn parse(text: &str) -> Result<Self, RulesError> {
+        if text.trim().is_empty() {
+            return Err(RulesError::Empty);
+        }
         let mut file: Self = toml::from_str(text)?;
         for (place, spanned) in file.rules.iter().enumerate() {
             if let Some(problem) = spanned.get_ref().problem(&file.rules[..place]) {

@@ -13,8 +13,10 @@ use crate::{Redactor, Rules, bucket, label};
 
 const MAX_OPERATIONS: usize = 2048;
 const MAX_OPERATIONS_PER_SERVICE: usize = 256;
-/// A new operation is reported at once, and then at doubling intervals within these bounds.
-const REPORT_INTERVAL_MS: (u64, u64) = (500, 10_000);
+/// The wait between reports grows by this step up to the limit. It must stay a small part of the operation's history,
+/// or a slow host that has reported outweighs the others that have not yet.
+const REPORT_STEP_MS: u64 = 50;
+const LONGEST_REPORT_INTERVAL_MS: u64 = 10_000;
 /// The samples behind a threshold count for half after this long, so that a worse informed one can replace it.
 const THRESHOLD_HALF_LIFE_MS: u64 = 600_000;
 const FORGET_IDLE_MS: u64 = 86_400_000;
@@ -151,8 +153,8 @@ impl Judge {
             if !operation.unreported.is_empty() && now_ms >= operation.report_ms {
                 let buckets = std::mem::take(&mut operation.unreported).into_iter().collect();
                 sketches.push(Sketch { service: service.clone(), operation: name.clone(), buckets });
-                let (shortest, longest) = REPORT_INTERVAL_MS;
-                operation.report_interval_ms = (2 * operation.report_interval_ms).clamp(shortest, longest);
+                operation.report_interval_ms =
+                    (operation.report_interval_ms + REPORT_STEP_MS).min(LONGEST_REPORT_INTERVAL_MS);
                 operation.report_ms = now_ms + operation.report_interval_ms;
             }
             self.has_samples |= !operation.unreported.is_empty();

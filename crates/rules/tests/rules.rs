@@ -1,0 +1,197 @@
+//! Built-in triggers, the rules file and redaction.
+
+mod support;
+
+use backtrail_model::proto::Value::{self, Bytes, Varint};
+use backtrail_model::record::{self, Body, Record, flag};
+use backtrail_model::{Class, Source};
+use backtrail_rules::{Judge, Rules};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use support::{REQUEST, header, message, source, span};
+
+const SAMPLE: &str = include_str!("../sample-rules.toml");
+const INNER: u8 = flag::AUTOMATIC;
+const VISIT: u8 = flag::AUTOMATIC | flag::TOP;
+
+fn judge(rules: &str) -> Judge {
+    let mut judge = Judge::default();
+    judge.set_rules(Rules::parse(rules).unwrap());
+    judge
+}
+
+/// One attribute, as field `number` of its message.
+fn attribute(number: u32, key: &str, value: (u32, Value<'_>)) -> Vec<u8> {
+    message(&[(number, Bytes(&message(&[(1, Bytes(key.as_bytes())), (2, Bytes(&message(&[value])))])))])
+}
+
+fn failure(text: &str) -> Vec<u8> {
+    message(&[(15, Bytes(&message(&[(2, Bytes(text.as_bytes())), (3, Varint(2))])))])
+}
+
+fn record_of(span: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Record { header: header(1, REQUEST), body: Body::Span(span) }.append_to(&mut bytes);
+    bytes
+}
+
+#[test]
+fn by_default_only_a_failed_entry_fires() {
+    let failed = [span("pay", 5), failure("")].concat();
+    for flags in 0..32 {
+        let fired = Judge::default().span(&header(1, flags), &failed, &source("payments"), 0);
+        let expected = (flags == REQUEST | flag::FAILED).then_some((Class::Error, "failed".into()));
+        assert_eq!(fired.map(|(class, cause)| (class, cause.rule)), expected);
+        assert_eq!(Judge::default().wants(flags), flags & REQUEST == REQUEST);
+    }
+}
+
+#[test]
+fn each_sample_rule_fires_on_its_own_conditions() {
+    let throttled = |value| [span("GET /", 5), attribute(9, "http.response.status_code", value)].concat();
+    let cases = [
+        ("rates", VISIT, span("POST /quote/v2", 250_000_000), Some((Class::Slow, "slow quote"))),
+        ("rates", VISIT, span("POST /quote/v2", 249_999_999), None),
+        ("rates", INNER, span("POST /quote/v2", 250_000_000), None),
+        ("rates", flag::TOP, span("POST /quote/v2", 250_000_000), None),
+        ("labels", VISIT, span("POST /quote/v2", 250_000_000), None),
+        ("labels", VISIT, throttled((3, Varint(429))), Some((Class::Error, "throttled in Europe"))),
+        ("labels", VISIT, throttled((1, Bytes(b"429"))), Some((Class::Error, "throttled in Europe"))),
+        ("labels", VISIT, throttled((3, Varint(200))), None),
+        ("payments", INNER | flag::FAILED, span("charge", 5), Some((Class::Error, "inner payment error"))),
+        ("payments", INNER, span("charge", 5), None),
+        ("labels", REQUEST | flag::FAILED, span("GET /healthz", 5), None),
+        ("labels", REQUEST | flag::FAILED, span("GET /", 5), Some((Class::Error, "failed"))),
+    ];
+    for (place, (service, flags, span, expected)) in cases.into_iter().enumerate() {
+        let source = Source { resource: attribute(1, "cloud.region", (1, Bytes(b"eu-west"))), ..source(service) };
+        let fired = judge(SAMPLE).span(&header(1, flags), &span, &source, 0);
+        assert_eq!(fired.as_ref().map(|(class, cause)| (*class, cause.rule.as_str())), expected, "case {place}");
+    }
+}
+
+#[test]
+fn a_thousand_inner_errors_of_one_trace_fire_once() {
+    let mut judge = judge(SAMPLE);
+    let mut fires = |trace| judge.span(&header(trace, INNER | flag::FAILED), &span("x", 5), &source("payments"), 0);
+    assert_eq!([1, 2].repeat(1000).into_iter().filter_map(&mut fires).count(), 2);
+}
+
+#[test]
+fn every_host_samples_the_same_traces_even_with_sequential_ids() {
+    let sampled = || {
+        let mut judge = judge("[[rule]]\nname = 'baseline'\nsample = 0.01");
+        let fires = |&trace: &u128| judge.span(&header(trace, VISIT), &span("x", 5), &source("s"), 0).is_some();
+        (1..100_000).filter(fires).collect::<Vec<_>>()
+    };
+    assert!((900..1100).contains(&sampled().len()));
+    assert_eq!(sampled(), sampled());
+}
+
+#[test]
+fn a_dotted_key_needs_no_quotes_and_an_array_matches_by_element() {
+    let array = message(&[(1, Bytes(&message(&[(1, Bytes(b"gold"))])))]);
+    let span = attribute(9, "customer.tiers", (5, Bytes(&array)));
+    let mut judge = judge("\u{feff}[[rule]]\r\nname = 'gold'\r\nattributes.customer.tiers = 'gold'\r\n");
+    assert!(judge.span(&header(1, VISIT), &span, &source("s"), 0).is_some());
+}
+
+#[test]
+fn a_bad_file_is_refused_with_its_line_and_cause() {
+    for (text, expected) in [
+        ("\n", ["empty", "write a comment"]),
+        ("[[rules]]\nname = 'a'", ["line 1", "unknown field `rules`"]),
+        ("[[rule]]\nname = 'a'\nmin_duration = 250", ["line 3", "like \"250ms\""]),
+        ("[[rule]]\nname = 'a'\nmin_duration = '250'", ["line 3", "like \"250ms\""]),
+        ("[[rule]]\nname = 'a'\nsample = 5", ["line 3", "from 0 to 1"]),
+        ("[[rule]]\nname = 'a'\nsample = nan", ["line 3", "from 0 to 1"]),
+        ("[[rule]]\nname = 'a'\nclass = 'manual'", ["line 3", "`slow` or `error`"]),
+        ("[[rule]]\nname = 'a'\nattributes = { a = [1] }", ["line 3", "one string, number or boolean"]),
+        ("\n[[rule]]\nname = 'a'", ["line 2", "has no condition"]),
+        ("[[rule]]\nname = 'a'\nsample = 1\n[[rule]]\nname = 'a'\nsample = 1", ["line 4", "earlier rule"]),
+        ("[[rule]]\nname = 'a'\nsample = 1\nredact = ['secret']", ["line 4", "unknown field `redact`"]),
+    ] {
+        let error = Rules::parse(text).unwrap_err().to_string();
+        assert!(expected.iter().all(|part| error.contains(part)), "{error}");
+    }
+}
+
+#[test]
+fn a_failure_is_labelled_without_ids_or_redacted_values() {
+    let exception = message(&[(11, Bytes(&attribute(3, "exception.type", (1, Bytes(b"KeyError")))))]);
+    for (rules, extra, expected) in [
+        ("# none", exception.clone(), "KeyError"),
+        ("redact = ['exception.*']", exception, "parcel of not found"),
+        ("# none", attribute(9, "http.response.status_code", (3, Varint(503))), "HTTP 503"),
+    ] {
+        let span = [extra, failure("parcel 8812 of a@b.example not found: Jo Smith")].concat();
+        assert_eq!(judge(rules).cause("failed", &span, &source("s")).error, expected);
+    }
+}
+
+/// A span with `value` in each place that can hold an attribute.
+fn span_holding(value: &[u8]) -> Vec<u8> {
+    let hidden = |number| attribute(number, "User.Email", (1, Bytes(value)));
+    let map_in_array = message(&[(1, Bytes(&message(&[(6, Bytes(&hidden(1)))])))]);
+    let parts = [
+        span("user.email", 5),
+        hidden(9),
+        attribute(9, "kept", (1, Bytes(b"user.email"))),
+        attribute(9, "nested", (5, Bytes(&map_in_array))),
+        attribute(9, "http.request.header.cookie", (1, Bytes(value))),
+        message(&[(11, Bytes(&hidden(3))), (13, Bytes(&hidden(4)))]),
+        failure("kept"),
+    ];
+    parts.concat()
+}
+
+#[test]
+fn redaction_replaces_each_named_value_and_nothing_else() {
+    let (judge, mut end, mut out) = (judge(SAMPLE), Vec::new(), Vec::new());
+    Record { header: header(1, 0), body: Body::End { records: 1 } }.append_to(&mut end);
+    let records = |value: &[u8]| [record_of(&span_holding(value)), end.clone()].concat();
+    judge.redactor().records(&records(b"jo@example.com"), &mut out);
+    assert_eq!(out, records(b"[redacted]"));
+
+    let source = |value: &[u8]| {
+        let [resource, scope] = [1, 3].map(|number| attribute(number, "user.email", (1, Bytes(value))));
+        Source { resource, scope, ..source("s") }
+    };
+    assert_eq!(judge.redactor().source(&source(b"jo@example.com")), source(b"[redacted]"));
+}
+
+#[test]
+fn redaction_holds_for_deep_and_for_full_size_spans() {
+    let secret = |number| attribute(number, "user.email", (1, Bytes(b"jo@")));
+    let deep = (0..500).fold(secret(1), |inner, _| attribute(1, "map", (6, Bytes(&inner))));
+    let name = vec![b'x'; record::MAX_LEN - record::HEADER_LEN - secret(9).len() - 5];
+    for span in [attribute(9, "map", (6, Bytes(&deep))), [message(&[(5, Bytes(&name))]), secret(9)].concat()] {
+        let mut out = Vec::new();
+        judge(SAMPLE).redactor().records(&record_of(&span), &mut out);
+        assert_eq!(Record::parse(&out).unwrap().1, out.len());
+        assert!(!out.windows(3).any(|bytes| bytes == b"jo@"));
+    }
+}
+
+#[test]
+fn mutated_files_and_spans_never_panic() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut mutate = |bytes: &[u8]| {
+        let mut bytes = bytes.to_vec();
+        for _ in 0..rng.random_range(1..4) {
+            let place = rng.random_range(0..bytes.len());
+            bytes[place] = rng.random();
+        }
+        bytes
+    };
+    let (mut judge, whole) = (judge(SAMPLE), span_holding(b"secret"));
+    for trace in 1..20_000 {
+        if let Err(error) = Rules::parse(&String::from_utf8_lossy(&mutate(SAMPLE.as_bytes()))) {
+            assert!(error.to_string().contains("line"));
+        }
+        let (span, mut out) = (mutate(&whole), Vec::new());
+        judge.span(&header(trace, REQUEST | flag::FAILED), &span, &source("payments"), 0);
+        judge.redactor().records(&record_of(&span), &mut out);
+        assert_eq!(Record::parse(&out).unwrap().1, out.len());
+    }
+}
