@@ -1,0 +1,150 @@
+//! Outbound hops, and the trails that go down with them and come back.
+
+use std::sync::atomic::Ordering;
+
+use backtrail_model::record::{HEADER_LEN, flag, kind};
+
+use crate::encode::{Buffer, cut};
+use crate::local::Local;
+use crate::span::Context;
+use crate::text::HeaderText;
+use crate::trail::{self, Back, MAX_REPLY_LEN};
+use crate::visit::{self, Visit};
+use crate::w3c::{self, MAX_TRACESTATE_LEN, TRACEPARENT_LEN, Traceparent};
+
+/// What the caller knows of a call's receiver. Either may be empty, but each helps to name a host that never replies.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peer<'a> {
+    /// The host name or address that is dialled, with or without a port.
+    pub dialled: &'a str,
+    /// The `service.name` of every possible receiver. A wrong name can hide a receiver; leave it empty if unsure.
+    pub service: &'a str,
+}
+
+/// Whether a reply can have come from one of several hosts that got the request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Route<'a> {
+    /// A proxy may have retried or mirrored the request. If the trace is flagged, a roll call finds out.
+    #[default]
+    Unknown,
+    /// The connection was made to this `host:port`. It counts as direct if the replier says that it listens there.
+    Dialled(&'a str),
+    /// Declares that nothing on the way retries or mirrors. If that is wrong, a partial trace can be called complete.
+    Direct,
+}
+
+/// One attempt at an outbound request or message; a retry is a new call. Dropping it leaves it unanswered.
+#[derive(Debug, Default)]
+#[must_use = "send the call's headers with the request"]
+pub struct Call {
+    context: Context,
+    number: u32,
+}
+
+impl Context {
+    /// Records a request whose parent is this span. Give it a span of its own first, if it should have one.
+    #[inline]
+    pub fn call(&self, peer: Peer<'_>) -> Call {
+        self.send(peer, 0)
+    }
+
+    /// Records a message, for which no reply is expected. Drop the call once its headers are in the message.
+    #[inline]
+    pub fn message(&self, peer: Peer<'_>) -> Call {
+        self.send(peer, flag::MESSAGE)
+    }
+
+    fn send(&self, peer: Peer<'_>, flags: u8) -> Call {
+        let Some((visit, number)) = self.visit.as_ref().and_then(|visit| visit.share(1)) else {
+            return Call::default();
+        };
+        // Half a name would name someone else.
+        let [dialled, service] = [peer.dialled, peer.service].map(|text| if text.len() > 255 { "" } else { text });
+        Local::with(|local| {
+            append(&visit, local, |record| {
+                const FIXED_LEN: usize = HEADER_LEN + 13;
+                let (fixed, len) = (record.block::<FIXED_LEN>(), FIXED_LEN + dialled.len() + service.len());
+                fixed[..HEADER_LEN].copy_from_slice(&visit.header(flags).to_bytes(kind::CALL, len));
+                fixed[HEADER_LEN..][..8].copy_from_slice(&self.span.to_le_bytes());
+                fixed[HEADER_LEN + 8..][..4].copy_from_slice(&number.to_le_bytes());
+                fixed[HEADER_LEN + 12] = dialled.len() as u8;
+                record.push(cut(dialled, 255));
+                record.push(cut(service, 255));
+            });
+        });
+        Call { context: Context { visit: Some(visit), span: self.span }, number }
+    }
+
+    /// The value of the response's [`REPLY_HEADER`](crate::REPLY_HEADER). It is `None` unless the request carried
+    /// a trail, so that none leaves the fleet. `listening_on` is this server's own `host:port`, or empty.
+    #[inline]
+    pub fn reply_trail(&self, listening_on: &str) -> Option<HeaderText<MAX_REPLY_LEN>> {
+        let visit = self.visit.as_ref().filter(|visit| visit.has_trail)?;
+        let served = visit.was_served.load(Ordering::Relaxed).then(|| visit.served.try_lock().ok()).flatten();
+        let served = served.as_ref().map_or(&[][..], |served| served);
+        let mut text = HeaderText::default();
+        trail::write_back(&mut text, &visit.shared.writer.crumb(), served, listening_on.as_bytes());
+        Some(text)
+    }
+}
+
+impl Call {
+    /// The request's `traceparent`. Outside a visit it is empty, and neither header should be sent.
+    #[inline]
+    pub fn traceparent(&self) -> HeaderText<TRACEPARENT_LEN> {
+        let Some(visit) = &self.context.visit else { return HeaderText::default() };
+        Traceparent { trace: visit.trace, span: self.context.span, flags: visit.trace_flags }.to_text()
+    }
+
+    /// The request's `tracestate`: the trail, then other vendors' members.
+    #[inline]
+    pub fn tracestate(&self) -> HeaderText<MAX_TRACESTATE_LEN> {
+        let mut text = HeaderText::default();
+        if let Some(visit) = &self.context.visit {
+            trail::write_down(&mut text, self.context.span, self.number, &visit.shared.writer.crumb(), &visit.passed);
+            w3c::append_others(&mut text, &visit.others);
+        }
+        text
+    }
+
+    /// Records that a response came, whatever its status. `trail` is its [`REPLY_HEADER`](crate::REPLY_HEADER), or
+    /// empty.
+    #[inline]
+    pub fn replied(self, trail: &(impl AsRef<[u8]> + ?Sized), route: Route<'_>) {
+        self.record_reply(trail.as_ref(), route);
+    }
+
+    fn record_reply(mut self, trail: &[u8], route: Route<'_>) {
+        let Some(visit) = self.context.visit.take() else { return };
+        let (back, own) = (Back::parse(trail), visit.shared.writer.crumb());
+        let direct = match route {
+            Route::Unknown => false,
+            Route::Dialled(dialled) => back.is_some_and(|back| back.proves_direct(dialled, &own)),
+            Route::Direct => true,
+        };
+        if let Some(back) = back.filter(|_| visit.has_trail)
+            && let Ok(mut served) = visit.served.try_lock()
+        {
+            back.add_to(&mut served, &own);
+            visit.was_served.store(true, Ordering::Relaxed);
+        }
+        let (trail, flags) = (back.map_or(&[][..], |back| back.text), if direct { flag::DIRECT } else { 0 });
+        Local::with(|local| {
+            append(&visit, local, |record| {
+                *record.block() = visit.header(flags).to_bytes(kind::REPLY, HEADER_LEN + 4 + trail.len());
+                *record.block() = self.number.to_le_bytes();
+                record.push(trail);
+            });
+            visit::release(visit, 1, local);
+        });
+    }
+}
+
+#[inline(always)]
+fn append(visit: &Visit, local: &mut Local, write: impl FnOnce(&mut Buffer)) {
+    let mut draft = local.drafts.take().unwrap_or_default();
+    write(&mut draft.buffer);
+    visit.append(local, &draft.buffer, 1);
+    draft.buffer.clear();
+    local.drafts.put(draft);
+}

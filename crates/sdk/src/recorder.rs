@@ -1,0 +1,225 @@
+//! A service's connection to its host's agent.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::time::{Duration, Instant};
+use std::{env, fmt, io, thread};
+
+use backtrail_model::trail::UNKNOWN_CRUMB;
+use backtrail_model::{Class, Source, TraceId};
+use backtrail_ring::{Firing, Writer};
+
+use crate::clock::{CLOCK, Clock};
+use crate::encode::{Buffer, key_of};
+use crate::span::Span;
+use crate::value::{Attributes, Value};
+use crate::visit::{self, Inbound};
+
+/// Where the agent keeps its pool and rings, unless `BACKTRAIL_DATA_DIR` says otherwise.
+pub const DEFAULT_DATA_DIR: &str = "/dev/shm/backtrail";
+const DEFAULT_RING_BYTES: usize = 16 << 20;
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Records one service's requests. Clones share one ring.
+///
+/// Keep it for the life of the process: dropping the last clone is what the agent sees as the process ending, and
+/// visits that are still open then are reported as crashed. The default recorder records nothing.
+#[derive(Clone, Default)]
+pub struct Recorder(Option<Arc<Owner>>);
+
+/// What visits need of their recorder. Spare visits keep it, so that beginning one touches no shared counter.
+pub(crate) struct Shared {
+    pub writer: Writer,
+    pub clock: &'static Clock,
+    pub automatic: bool,
+}
+
+struct Owner {
+    shared: Arc<Shared>,
+    source: Source,
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.shared.writer.close();
+    }
+}
+
+/// An instrumentation scope, valid with the recorder that made it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scope {
+    pub(crate) recorder: usize,
+    pub(crate) source: u32,
+}
+
+/// Why a trigger fires. Under overload, triggers are shed fairly between pairs of operation and error.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reason<'a> {
+    pub operation: &'a str,
+    /// A short label for the sort of failure.
+    pub error: &'a str,
+}
+
+impl Recorder {
+    /// `service` becomes the resource's `service.name`.
+    pub fn builder(service: &str) -> Builder {
+        let builder = Builder {
+            data_dir: env::var_os("BACKTRAIL_DATA_DIR").map_or(DEFAULT_DATA_DIR.into(), PathBuf::from),
+            ring_bytes: DEFAULT_RING_BYTES,
+            automatic: true,
+            resource: Buffer::default(),
+            source: Source { scope: encode_scope("backtrail", env!("CARGO_PKG_VERSION"), &[]), ..Source::default() },
+        };
+        builder
+            .attribute("service.name", service)
+            .attribute("telemetry.sdk.name", "backtrail")
+            .attribute("telemetry.sdk.language", "rust")
+            .attribute("telemetry.sdk.version", env!("CARGO_PKG_VERSION"))
+    }
+
+    /// Begins a visit, and returns its own span. The visit lasts until that span and every [`Span`],
+    /// [`Context`](crate::Context) and [`Call`](crate::Call) that came from it are gone.
+    #[inline]
+    pub fn visit(&self, operation: &str, inbound: Inbound<'_>) -> Span {
+        match &self.0 {
+            Some(owner) => visit::begin(&owner.shared, operation, &inbound),
+            None => Span::default(),
+        }
+    }
+
+    /// Flags a trace, during a visit or after it. False if the trigger was refused, which the agent then counts.
+    pub fn trigger(&self, trace: TraceId, class: Class, reason: Reason<'_>) -> bool {
+        self.0.as_ref().is_some_and(|owner| owner.shared.fire_explicit(trace, class, reason))
+    }
+
+    /// Registers a scope for [`Span::set_scope`]. Call it at start-up: it allocates and takes a lock.
+    pub fn scope(&self, name: &str, version: &str, schema_url: &str, attributes: Attributes<'_>) -> io::Result<Scope> {
+        let Some(owner) = &self.0 else { return Ok(Scope::default()) };
+        let scope = encode_scope(name, version, attributes);
+        let source = Source { scope, scope_schema_url: schema_url.into(), ..owner.source.clone() };
+        Ok(Scope { recorder: Arc::as_ptr(&owner.shared) as usize, source: owner.shared.writer.add_source(&source)? })
+    }
+
+    /// Whether an agent has found this recorder's ring. Until then records wait in the ring.
+    pub fn is_attached(&self) -> bool {
+        self.writer().is_some_and(|writer| writer.crumb() != UNKNOWN_CRUMB)
+    }
+
+    /// The records that found the ring full.
+    pub fn dropped_records(&self) -> u64 {
+        self.writer().map_or(0, Writer::dropped_records)
+    }
+
+    pub(crate) fn writer(&self) -> Option<&Writer> {
+        self.0.as_ref().map(|owner| &owner.shared.writer)
+    }
+}
+
+impl fmt::Debug for Recorder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Recorder").field(&self.0.as_ref().map(|owner| &owner.source.service)).finish()
+    }
+}
+
+impl Shared {
+    pub fn fire_explicit(&self, trace: TraceId, class: Class, reason: Reason<'_>) -> bool {
+        self.fire(trace, class, "explicit", reason.operation.as_bytes(), reason.error.as_bytes())
+    }
+
+    pub fn fire(&self, trace: TraceId, class: Class, rule: &str, operation: &[u8], error: &[u8]) -> bool {
+        let unix_us = self.clock.unix_ns(self.clock.origin()) / 1000;
+        !trace.is_zero() && self.writer.fire(&Firing { trace, class, unix_us, rule: rule.as_bytes(), operation, error })
+    }
+}
+
+fn encode_scope(name: &str, version: &str, attributes: Attributes<'_>) -> Vec<u8> {
+    let mut scope = Buffer::default();
+    scope.bytes_field(1, name.as_bytes());
+    scope.bytes_field(2, version.as_bytes());
+    scope.attributes(3, attributes);
+    scope.as_bytes().to_vec()
+}
+
+#[must_use]
+pub struct Builder {
+    data_dir: PathBuf,
+    ring_bytes: usize,
+    automatic: bool,
+    resource: Buffer,
+    source: Source,
+}
+
+impl Builder {
+    /// The agent's `--data-dir`. It need not exist yet.
+    pub fn data_dir(mut self, data_dir: impl Into<PathBuf>) -> Self {
+        self.data_dir = data_dir.into();
+        self
+    }
+
+    /// The ring's memory: a power of two from 64 KiB to 1 GiB, by default 16 MiB. A span can take a quarter of it.
+    pub fn ring_bytes(mut self, ring_bytes: usize) -> Self {
+        self.ring_bytes = ring_bytes;
+        self
+    }
+
+    /// With `false`, only explicit triggers flag this service's requests.
+    pub fn automatic_triggers(mut self, automatic: bool) -> Self {
+        self.automatic = automatic;
+        self
+    }
+
+    /// Sets an attribute of the resource.
+    pub fn attribute<'a>(mut self, key: &str, value: impl Into<Value<'a>>) -> Self {
+        let value = value.into();
+        if let ("service.name", Value::Text(service)) = (key, value) {
+            self.source.service = service.into();
+        }
+        self.resource.remove_field(0, 1, |pair| key_of(pair) == Some(key.as_bytes()));
+        self.resource.attributes(1, &[(key, value)]);
+        self
+    }
+
+    /// The resource's schema URL.
+    pub fn schema_url(mut self, url: &str) -> Self {
+        self.source.resource_schema_url = url.into();
+        self
+    }
+
+    /// Makes the ring. No agent needs to be running.
+    pub fn build(self) -> io::Result<Recorder> {
+        let source = Source { resource: self.resource.as_bytes().to_vec(), ..self.source };
+        let writer = Writer::create(&self.data_dir, self.ring_bytes, &source)?;
+        let shared = Arc::new(Shared { writer, clock: &CLOCK, automatic: self.automatic });
+        let owner = Arc::new(Owner { shared, source });
+        look_after(&owner.shared)?;
+        Ok(Recorder(Some(owner)))
+    }
+}
+
+/// Every recorder in the process; `None` until the one thread that looks after them has started.
+static RECORDERS: Mutex<Option<Vec<Weak<Shared>>>> = Mutex::new(None);
+
+fn look_after(shared: &Arc<Shared>) -> io::Result<()> {
+    let mut recorders = RECORDERS.lock().unwrap_or_else(PoisonError::into_inner);
+    if recorders.is_none() {
+        thread::Builder::new().name("backtrail".into()).spawn(upkeep)?;
+    }
+    recorders.get_or_insert_default().push(Arc::downgrade(shared));
+    Ok(())
+}
+
+fn upkeep() {
+    let (mut live, mut was_failing) = (Vec::new(), false);
+    loop {
+        thread::sleep(UPKEEP_INTERVAL);
+        CLOCK.follow_system_time();
+        if let Some(recorders) = RECORDERS.lock().unwrap_or_else(PoisonError::into_inner).as_mut() {
+            recorders.retain(|recorder| recorder.upgrade().map(|shared| live.push(shared)).is_some());
+        }
+        let failure = live.drain(..).filter_map(|shared| shared.writer.maintain(Instant::now()).err()).reduce(|a, _| a);
+        if let Some(error) = failure.as_ref().filter(|_| !was_failing) {
+            tracing::warn!(%error, "Backtrail's ring was removed or damaged, and cannot be replaced yet");
+        }
+        was_failing = failure.is_some();
+    }
+}

@@ -1,0 +1,125 @@
+//! Splicing the text of trails, as docs/trail-format.md specifies. Nothing here decodes a crumb.
+
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+use backtrail_model::trail::{CRUMB_LEN, MAX_CRUMBS, TRACESTATE_KEY, UNKNOWN_CRUMB, VERSION};
+
+use crate::text::{HeaderText, all, hex_word, is_hex, to_hex};
+use crate::w3c::MAX_TRACESTATE_LEN;
+
+pub type CrumbText = [u8; CRUMB_LEN];
+/// The crumbs that follow a host's own.
+pub type Others = ArrayVec<CrumbText, { MAX_CRUMBS - 1 }>;
+
+pub const MAX_ADDRESS_LEN: usize = 128;
+pub const MAX_REPLY_LEN: usize = 1 + MAX_CRUMBS * CRUMB_LEN + 1 + MAX_ADDRESS_LEN;
+/// The characters of a crumb that name its host.
+const HOST_LEN: usize = 8;
+
+/// The whole crumbs of `text`, up to the limit; `None` if there is none or a character is not base64url.
+#[inline]
+fn crumbs(text: &[u8]) -> Option<&[CrumbText]> {
+    let digit =
+        |byte: u8| ((byte | 32).wrapping_sub(b'a') < 26) | byte.is_ascii_digit() | (byte == b'-') | (byte == b'_');
+    let (crumbs, _) = text.as_chunks();
+    (!crumbs.is_empty() && all(text, digit)).then(|| &crumbs[..crumbs.len().min(MAX_CRUMBS)])
+}
+
+/// A valid `bt` value.
+#[derive(Clone, Copy)]
+pub struct Down<'a> {
+    /// Up to the last crumb that counts.
+    pub text: &'a [u8],
+    crumbs: &'a [CrumbText],
+}
+
+impl<'a> Down<'a> {
+    #[inline]
+    pub fn parse(value: &'a [u8]) -> Option<Self> {
+        let (span, rest) = value.strip_prefix(&[VERSION])?.split_first_chunk::<16>()?;
+        let digits = rest.iter().take(9).position(|&byte| !is_hex(&[byte])).filter(|&digits| digits > 0)?;
+        let crumbs = crumbs(rest[digits..].strip_prefix(b".")?).filter(|_| is_hex(span))?;
+        Some(Self { text: &value[..18 + digits + crumbs.len() * CRUMB_LEN], crumbs })
+    }
+
+    /// What this visit's own calls carry after its crumb: the entry, the caller, then the earlier hosts.
+    #[inline]
+    pub fn pass_on(self, out: &mut Others) {
+        let kept = &self.crumbs[..self.crumbs.len().min(out.capacity())];
+        if out.try_extend_from_slice(kept).is_ok() && out.len() > 1 {
+            out.swap(0, 1);
+        }
+    }
+}
+
+/// Our member of an outbound `tracestate`.
+#[inline]
+pub fn write_down(out: &mut HeaderText<MAX_TRACESTATE_LEN>, span: u64, number: u32, own: &CrumbText, passed: &Others) {
+    out.push(TRACESTATE_KEY.as_bytes());
+    out.push(&[b'=', VERSION]);
+    out.push(&to_hex(span));
+    let zeros = (number | 1).leading_zeros() / 4;
+    out.push(&(hex_word(number) << (8 * zeros)).to_be_bytes());
+    out.truncate(out.as_bytes().len() - zeros as usize);
+    out.push(b".");
+    out.push(own);
+    out.push(passed.as_flattened());
+}
+
+/// A valid response trail.
+#[derive(Clone, Copy)]
+pub struct Back<'a> {
+    /// Up to the last crumb that counts.
+    pub text: &'a [u8],
+    crumbs: &'a [CrumbText],
+    address: &'a [u8],
+}
+
+impl<'a> Back<'a> {
+    #[inline]
+    pub fn parse(header: &'a [u8]) -> Option<Self> {
+        let rest = header.strip_prefix(&[VERSION])?;
+        let (crumbs, address) = match crumbs(rest) {
+            Some(crumbs) => (crumbs, &rest[..0]),
+            None => {
+                let dot = rest.iter().position(|&byte| byte == b'.')?;
+                (crumbs(&rest[..dot])?, &rest[dot + 1..])
+            }
+        };
+        Some(Self { text: &header[..1 + crumbs.len() * CRUMB_LEN], crumbs, address })
+    }
+
+    /// Adds the hosts that `served` does not name yet, while there is room.
+    #[inline]
+    pub fn add_to(self, served: &mut Others, own: &CrumbText) {
+        for crumb in self.crumbs {
+            if crumb != own && *crumb != UNKNOWN_CRUMB && !served.contains(crumb) && served.try_push(*crumb).is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Whether the replier listens on the very address that was dialled. A loopback address means the same
+    /// socket only on the same host: elsewhere it is two sidecars.
+    pub fn proves_direct(self, dialled: &str, own: &CrumbText) -> bool {
+        if self.address.is_empty() || !self.address.eq_ignore_ascii_case(dialled.as_bytes()) {
+            return false;
+        }
+        let loopback = dialled.parse::<SocketAddr>().is_ok_and(|address| address.ip().to_canonical().is_loopback())
+            || self.address.get(..10).is_some_and(|name| name.eq_ignore_ascii_case(b"localhost:"));
+        !loopback || (*own != UNKNOWN_CRUMB && own[..HOST_LEN] == self.crumbs[0][..HOST_LEN])
+    }
+}
+
+/// An address that is too long or not printable is left out.
+#[inline]
+pub fn write_back(out: &mut HeaderText<MAX_REPLY_LEN>, own: &CrumbText, served: &[CrumbText], address: &[u8]) {
+    out.push(&[VERSION]);
+    out.push(own);
+    out.push(served.as_flattened());
+    if (1..=MAX_ADDRESS_LEN).contains(&address.len()) && all(address, |byte| byte.is_ascii_graphic()) {
+        out.push(b".");
+        out.push(address);
+    }
+}
