@@ -1,4 +1,20 @@
-//! OTLP intake for the agent.
+//! OTLP intake for the agent: gRPC and HTTP servers that turn spans into records without decoding them.
+//!
+//! A request goes through `server` (routing), `body` (reading and inflating), `json` if it is JSON, `export`
+//! (batches) and `span` (one record), and is answered only when the agent has taken all its records. Nothing runs
+//! while no client is sending.
+
+mod body;
+mod canonical;
+mod export;
+mod failure;
+mod json;
+mod reply;
+mod resends;
+mod schema;
+mod server;
+mod span;
+mod stamp;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -7,21 +23,25 @@ use std::time::Duration;
 
 use anyhow::Context;
 use backtrail_model::{Crumb, Source};
+use backtrail_node::parse;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
+
+/// The time that a stock SDK needs to encode and send a batch, once its delay is over.
+const EXPORT_MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "otlp")]
 pub struct Config {
     /// Where to listen for OTLP over gRPC.
-    #[arg(long, env = "BACKTRAIL_OTLP_GRPC", default_value = "127.0.0.1:4317")]
+    #[arg(long, env = "BACKTRAIL_OTLP_GRPC", default_value = "127.0.0.1:4317", value_parser = parse::listen_address)]
     pub otlp_grpc: SocketAddr,
     /// Where to listen for OTLP over HTTP.
-    #[arg(long, env = "BACKTRAIL_OTLP_HTTP", default_value = "127.0.0.1:4318")]
+    #[arg(long, env = "BACKTRAIL_OTLP_HTTP", default_value = "127.0.0.1:4318", value_parser = parse::listen_address)]
     pub otlp_http: SocketAddr,
     /// How long a stock SDK on this host may hold a span before it exports it (OTEL_BSP_SCHEDULE_DELAY).
-    #[arg(long, env = "BACKTRAIL_OTLP_EXPORT_DELAY", default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, env = "BACKTRAIL_OTLP_EXPORT_DELAY", default_value = "5s", value_parser = parse::duration)]
     pub otlp_export_delay: Duration,
 }
 
@@ -32,7 +52,7 @@ pub struct Batch {
     pub source: Arc<Source>,
     /// Whole, well-formed records: about 256 KiB at most, unless one record is larger.
     pub records: Vec<u8>,
-    /// How long the SDK that sent them may hold a span.
+    /// How long the SDK that sent them may hold a span, with a margin for sending it.
     pub export_delay_ms: u32,
     taken: oneshot::Sender<Vec<u8>>,
 }
@@ -59,6 +79,7 @@ pub struct Counters {
 pub struct Intake {
     grpc: TcpListener,
     http: TcpListener,
+    stock_delay_ms: u32,
     counters: Arc<Counters>,
 }
 
@@ -69,7 +90,8 @@ impl Intake {
         };
         let grpc = bind(config.otlp_grpc, "--otlp-grpc").await?;
         let http = bind(config.otlp_http, "--otlp-http").await?;
-        Ok(Self { grpc, http, counters: Arc::default() })
+        let stock_delay_ms = (config.otlp_export_delay + EXPORT_MARGIN).as_millis().try_into().unwrap_or(u32::MAX);
+        Ok(Self { grpc, http, stock_delay_ms, counters: Arc::default() })
     }
 
     pub fn grpc_address(&self) -> std::io::Result<SocketAddr> {
@@ -85,7 +107,8 @@ impl Intake {
     }
 
     /// Serves until `shutdown`. `crumb` is what plug-ins are told to put in their trails.
-    pub async fn serve(self, _crumb: Crumb, _batches: mpsc::Sender<Batch>, shutdown: CancellationToken) {
-        shutdown.cancelled().await;
+    pub async fn serve(self, crumb: Crumb, batches: mpsc::Sender<Batch>, shutdown: CancellationToken) {
+        let server = server::Server::new(crumb, export::Outlet::new(batches, self.stock_delay_ms), self.counters);
+        tokio::join!(server.accept(self.grpc, &shutdown), server.accept(self.http, &shutdown));
     }
 }

@@ -1,0 +1,171 @@
+//! One export request to batches of records, handed to the agent one at a time.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use backtrail_model::proto::{Fields, Value};
+use backtrail_model::{Source, Text};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Batch;
+use crate::canonical::{self, finished, text_attribute};
+use crate::failure::Failure;
+use crate::resends::Resends;
+use crate::schema::{Message, RESOURCE, SCOPE};
+use crate::span::{self, Appended, Rejection};
+
+/// A batch is made from this much input, so it stays in the cache and the agent's other work waits for little.
+const BATCH_INPUT: usize = 128 << 10;
+const MAX_SOURCE_LEN: usize = 1 << 20;
+/// The specification's name for a service that gives none.
+const UNKNOWN_SERVICE: &[u8] = b"unknown_service";
+
+/// What became of a request's spans.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub accepted: u64,
+    pub rejected: u64,
+    pub first_rejection: Option<Rejection>,
+}
+
+impl Tally {
+    fn reject(&mut self, rejection: Rejection, spans: u64) {
+        self.rejected += spans;
+        self.first_rejection.get_or_insert(rejection);
+    }
+}
+
+/// The way to the agent.
+pub struct Outlet {
+    batches: mpsc::Sender<Batch>,
+    stock_delay_ms: u32,
+    resends: Mutex<Resends>,
+}
+
+/// `ResourceSpans` or `ScopeSpans`, which have one shape: a head, children and a schema URL.
+struct Group<'a> {
+    head: Vec<u8>,
+    schema_url: &'a [u8],
+    children: Fields<'a>,
+    /// Of the head and URL as they were sent.
+    len: usize,
+}
+
+impl<'a> Group<'a> {
+    fn read(bytes: &'a [u8], head_schema: &Message, depth: usize) -> Result<Self, Failure> {
+        let mut group = Self { head: Vec::new(), schema_url: &[], children: Fields::new(bytes), len: 0 };
+        let mut fields = Fields::new(bytes);
+        for field in &mut fields {
+            match field {
+                (1, Value::Bytes(head)) => {
+                    group.len += head.len();
+                    if group.len <= MAX_SOURCE_LEN {
+                        canonical::message(head_schema, head, depth + 1, &mut group.head)?;
+                    }
+                }
+                (2, Value::Bytes(_)) | (4.., _) => {}
+                (3, Value::Bytes(url)) => group.schema_url = url,
+                _ => return Err(Failure::Malformed),
+            }
+        }
+        group.len += group.schema_url.len();
+        finished(&fields).map(|()| group)
+    }
+}
+
+fn repeated(fields: Fields<'_>, number: u32) -> impl Iterator<Item = &[u8]> {
+    fields.filter_map(move |field| match field {
+        (found, Value::Bytes(bytes)) if found == number => Some(bytes),
+        _ => None,
+    })
+}
+
+fn source(resource: &Group, scope: &Group) -> Source {
+    let attributes = repeated(Fields::new(&resource.head), 1).filter_map(text_attribute);
+    let service =
+        attributes.filter(|(key, _)| *key == b"service.name").last().map_or(UNKNOWN_SERVICE, |(_, name)| name);
+    Source {
+        host: Text::default(),
+        service: Text::from_utf8_lossy(service),
+        resource: resource.head.clone(),
+        resource_schema_url: Text::from_utf8_lossy(resource.schema_url),
+        scope: scope.head.clone(),
+        scope_schema_url: Text::from_utf8_lossy(scope.schema_url),
+    }
+}
+
+impl Outlet {
+    pub fn new(batches: mpsc::Sender<Batch>, stock_delay_ms: u32) -> Self {
+        Self { batches, stock_delay_ms, resends: Mutex::default() }
+    }
+
+    /// Returns once the agent has taken every span. After a failure, it may have taken some.
+    pub async fn export(&self, request: &[u8], tally: &mut Tally) -> Result<(), Failure> {
+        let mut fields = Fields::new(request);
+        if fields.any(|field| matches!(field, (1, value) if !matches!(value, Value::Bytes(_)))) {
+            return Err(Failure::Malformed);
+        }
+        finished(&fields)?;
+        let mut buffer = Vec::new();
+        for resource in repeated(Fields::new(request), 1) {
+            tokio::task::coop::consume_budget().await;
+            let resource = Group::read(resource, &RESOURCE, 1)?;
+            for scope in repeated(resource.children.clone(), 2) {
+                tokio::task::coop::consume_budget().await;
+                let scope = Group::read(scope, &SCOPE, 2)?;
+                let mut spans = repeated(scope.children.clone(), 2).peekable();
+                if spans.peek().is_none() {
+                    continue;
+                }
+                if resource.len + scope.len > MAX_SOURCE_LEN {
+                    tally.reject(Rejection::SourceTooLarge, spans.count() as u64);
+                    continue;
+                }
+                let source = Arc::new(source(&resource, &scope));
+                buffer.reserve(scope.children.rest().len().min(BATCH_INPUT) * 5 / 4);
+                while spans.peek().is_some() {
+                    // Nothing may wait between noting a span as seen and sending it: the client could hang up there.
+                    let permit = self.batches.reserve().await.map_err(|_| Failure::Unavailable)?;
+                    let (accepted, export_delay_ms) = self.fill(&mut spans, &mut buffer, tally)?;
+                    if accepted == 0 {
+                        continue;
+                    }
+                    // A batch of nothing but resends is sent too, so that its answer follows that of the originals.
+                    let (taken, answer) = oneshot::channel();
+                    permit.send(Batch { source: source.clone(), records: buffer, export_delay_ms, taken });
+                    buffer = answer.await.map_err(|_| Failure::Unavailable)?;
+                    buffer.clear();
+                    tally.accepted += accepted;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends one batch of records, and returns the number of spans in it and their export delay.
+    fn fill<'a>(
+        &self,
+        spans: impl Iterator<Item = &'a [u8]>,
+        out: &mut Vec<u8>,
+        tally: &mut Tally,
+    ) -> Result<(u64, u32), Failure> {
+        let (mut accepted, mut delay_ms, mut input) = (0, 0, 0);
+        let mut counted = Vec::new();
+        for span in spans {
+            let start = out.len();
+            match span::append(span, out)? {
+                Appended::Loose => (accepted, delay_ms) = (accepted + 1, delay_ms.max(self.stock_delay_ms)),
+                Appended::Counted { export_delay_ms } => {
+                    (accepted, delay_ms) = (accepted + 1, delay_ms.max(export_delay_ms));
+                    counted.push(start..out.len());
+                }
+                Appended::Nothing(rejection) => tally.reject(rejection, 1),
+            }
+            input += span.len() + 2;
+            if input >= BATCH_INPUT {
+                break;
+            }
+        }
+        self.resends.lock().unwrap_or_else(PoisonError::into_inner).remove_from(out, &counted);
+        Ok((accepted, delay_ms))
+    }
+}

@@ -1,0 +1,245 @@
+//! OTLP/JSON to protobuf, in one pass and without a tree.
+//!
+//! It takes all that exporters are known to send: 64-bit numbers as strings or numbers, hex in either case, enums
+//! by name, nulls, unknown fields, snake_case keys, and text that is not UTF-8.
+
+use std::fmt;
+
+use backtrail_model::proto::{Value, write_field};
+use base64::Engine;
+use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
+use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+
+use crate::canonical::nested;
+use crate::failure::Failure;
+use crate::schema::{Field, MAX_DEPTH, Message, REQUEST, Type};
+
+const BASE64: GeneralPurpose = GeneralPurpose::new(
+    &base64::alphabet::STANDARD,
+    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
+);
+
+/// Stands for an ID that is not hex. Its length is wrong, so its span alone is rejected.
+const BAD_ID: &[u8] = &[0xff];
+
+/// Returns an `ExportTraceServiceRequest` whose fields are in the order of the JSON.
+pub fn to_protobuf(json: &[u8]) -> Result<Vec<u8>, Failure> {
+    let mut out = Vec::with_capacity(json.len() / 2);
+    if !json.trim_ascii().is_empty() {
+        let mut reader = serde_json::Deserializer::from_slice(json);
+        // `Object` has the limit that protobuf has, and serde_json skips unknown fields without recursion.
+        reader.disable_recursion_limit();
+        let read = reader.deserialize_map(Object { schema: &REQUEST, depth: 0, out: &mut out });
+        read.and_then(|()| reader.end()).map_err(|error| Failure::BadJson(format!("{:.300}", error.to_string())))?;
+    }
+    Ok(out)
+}
+
+struct Object<'o> {
+    schema: &'static Message,
+    depth: usize,
+    out: &'o mut Vec<u8>,
+}
+
+impl<'de> Visitor<'de> for Object<'_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+        let Self { schema, depth, out } = self;
+        if depth > MAX_DEPTH {
+            return Err(A::Error::custom(Failure::TooDeep));
+        }
+        while let Some(field) = map.next_key_seed(Key(schema))? {
+            match field {
+                Some(field) => map.next_value_seed(Member { field, list: field.repeated, depth, out })?,
+                None => _ = map.next_value::<IgnoredAny>()?,
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Key(&'static Message);
+
+impl<'de> DeserializeSeed<'de> for Key {
+    type Value = Option<&'static Field>;
+
+    fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<Self::Value, D::Error> {
+        reader.deserialize_bytes(self)
+    }
+}
+
+impl Visitor<'_> for Key {
+    type Value = Option<&'static Field>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a field's name")
+    }
+
+    fn visit_bytes<E>(self, key: &[u8]) -> Result<Self::Value, E> {
+        let is_snake_case_of = |name: &str| {
+            key.iter().copied().filter(|&byte| byte != b'_').eq(name.bytes().map(|byte| byte.to_ascii_lowercase()))
+        };
+        let exact = self.0.fields.iter().find(|field| field.json_name.as_bytes() == key);
+        Ok(exact.or_else(|| self.0.fields.iter().find(|field| is_snake_case_of(field.json_name))))
+    }
+}
+
+/// The value of one field: the whole list, or else one element or single value.
+struct Member<'o> {
+    field: &'static Field,
+    list: bool,
+    depth: usize,
+    out: &'o mut Vec<u8>,
+}
+
+impl Member<'_> {
+    fn write<E: Error>(self, value: Option<Value>) -> Result<(), E> {
+        let value = value.ok_or_else(|| E::custom(format_args!("bad value for {}", self.field.json_name)))?;
+        write_field(self.out, self.field.number, value);
+        Ok(())
+    }
+
+    fn too_large_for_int<E>(self, number: f64) -> Result<(), E> {
+        const DOUBLE_VALUE: u32 = 4;
+        write_field(self.out, DOUBLE_VALUE, Value::Fixed64(number.to_bits()));
+        Ok(())
+    }
+
+    fn integer<E: Error>(self, number: i128) -> Result<(), E> {
+        let value = match self.field.of {
+            // JavaScript sends every whole number as an `intValue`, however large. One must not cost a whole batch.
+            Type::Int64 if i64::try_from(number).is_err() => return self.too_large_for_int(number as f64),
+            Type::Uint32 => u32::try_from(number).ok().map(|number| Value::Varint(number.into())),
+            Type::Int64 | Type::Enum(_) => i64::try_from(number).ok().map(|number| Value::Varint(number as u64)),
+            Type::Fixed32 => u32::try_from(number).ok().map(Value::Fixed32),
+            Type::Fixed64 => u64::try_from(number).ok().map(Value::Fixed64),
+            Type::Double => Some(Value::Fixed64((number as f64).to_bits())),
+            _ => None,
+        };
+        self.write(value)
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Member<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<(), D::Error> {
+        reader.deserialize_option(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Member<'_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "a value for {}", self.field.json_name)
+    }
+
+    fn visit_none<E: Error>(self) -> Result<(), E> {
+        match self.field.of {
+            // A null in a list of values keeps its place, as an empty value.
+            Type::Message(schema) if schema.one_of && self.field.repeated && !self.list => {
+                self.write(Some(Value::Bytes(&[])))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, reader: D) -> Result<(), D::Error> {
+        match self.field.of {
+            _ if self.list => reader.deserialize_seq(self),
+            Type::Message(schema) => nested(self.out, self.field.number, |out| {
+                reader.deserialize_map(Object { schema, depth: self.depth + 1, out })
+            }),
+            // Asked for bytes, serde_json does not insist on UTF-8.
+            Type::Text | Type::Id | Type::Bytes => reader.deserialize_bytes(self),
+            _ => reader.deserialize_any(self),
+        }
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {
+        if !self.list {
+            return self.write(None);
+        }
+        let Self { field, depth, out, .. } = self;
+        while elements.next_element_seed(Member { field, list: false, depth, out })?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_bytes<E: Error>(self, text: &[u8]) -> Result<(), E> {
+        match self.field.of {
+            Type::Id => {
+                let mut id = [0; 16];
+                let id = &mut id[..(text.len() / 2).min(16)];
+                let is_hex = hex::decode_to_slice(text, id).is_ok();
+                self.write(Some(Value::Bytes(if is_hex { id } else { BAD_ID })))
+            }
+            Type::Bytes => {
+                let standard = text.iter().map(|&byte| match byte {
+                    b'-' => b'+',
+                    b'_' => b'/',
+                    _ => byte,
+                });
+                self.write(BASE64.decode(standard.collect::<Vec<_>>()).ok().as_deref().map(Value::Bytes))
+            }
+            _ => {
+                write_field(self.out, self.field.number, Value::Bytes(text));
+                let start = self.out.len() - text.len();
+                replace_half_surrogates(&mut self.out[start..]);
+                Ok(())
+            }
+        }
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
+        match (self.field.of, text.parse::<i128>()) {
+            (Type::Enum(names), Err(_)) => {
+                self.integer(names.iter().position(|name| *name == text).unwrap_or_default() as i128)
+            }
+            (Type::Double, _) | (_, Err(_)) => match text.parse() {
+                Ok(number) => self.visit_f64(number),
+                Err(_) => self.write(None),
+            },
+            (_, Ok(number)) => self.integer(number),
+        }
+    }
+
+    fn visit_bool<E: Error>(self, value: bool) -> Result<(), E> {
+        let is_bool = matches!(self.field.of, Type::Bool);
+        self.write(is_bool.then_some(Value::Varint(value.into())))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<(), E> {
+        self.integer(number.into())
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<(), E> {
+        self.integer(number.into())
+    }
+
+    fn visit_f64<E: Error>(self, number: f64) -> Result<(), E> {
+        match self.field.of {
+            Type::Double => self.write(Some(Value::Fixed64(number.to_bits()))),
+            Type::Int64 if number.abs() > i64::MAX as f64 => self.too_large_for_int(number),
+            _ if number.fract() == 0.0 => self.integer(number as i128),
+            _ => self.write(None),
+        }
+    }
+}
+
+/// serde_json gives half a surrogate pair as three bytes. U+FFFD has three as well.
+fn replace_half_surrogates(text: &mut [u8]) {
+    if text.is_ascii() {
+        return;
+    }
+    for start in 0..text.len().saturating_sub(2) {
+        if let [0xed, 0xa0..=0xbf, 0x80..=0xbf] = text[start..start + 3] {
+            text[start..start + 3].copy_from_slice("\u{fffd}".as_bytes());
+        }
+    }
+}

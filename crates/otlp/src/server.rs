@@ -1,0 +1,176 @@
+//! Connections and routing. Both ports speak both protocols, so an exporter that is given the wrong one still works.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use backtrail_model::Crumb;
+use backtrail_node::throttled;
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_ENCODING, ORIGIN};
+use hyper::http::request::Parts;
+use hyper::{Method, Request};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+use crate::body::{self, Budget, GRPC_PREFIX_LEN, Held};
+use crate::export::{Outlet, Tally};
+use crate::failure::Failure;
+use crate::reply::{Encoding, Response};
+use crate::{Counters, json};
+
+const HTTP_PATH: &str = "/v1/traces";
+const GRPC_PATH: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Export";
+const CRUMB_PATH: &str = "/api/v1/crumb";
+/// For each port. Further clients wait in the listen queue.
+const MAX_CONNECTIONS: usize = 1024;
+const MAX_STREAMS: u32 = 64;
+const WINDOW: u32 = 2 << 20;
+const MAX_FRAME: u32 = 256 << 10;
+/// Longer than exporters keep an idle connection, so that it is they who close it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+/// More JSON than this would hold up the agent for milliseconds, so another thread reads it.
+const MAX_INLINE_JSON: usize = 1 << 20;
+
+pub struct Server {
+    crumb: Crumb,
+    outlet: Outlet,
+    budget: Budget,
+    counters: Arc<Counters>,
+}
+
+impl Server {
+    pub fn new(crumb: Crumb, outlet: Outlet, counters: Arc<Counters>) -> Arc<Self> {
+        Arc::new(Self { crumb, outlet, budget: Budget::new(), counters })
+    }
+
+    pub async fn accept(self: &Arc<Self>, listener: TcpListener, shutdown: &CancellationToken) {
+        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let accepting = async {
+            while let Ok(slot) = slots.clone().acquire_owned().await {
+                match listener.accept().await {
+                    Ok((stream, _)) => {
+                        let connection = self.clone().connection(stream, shutdown.clone());
+                        tokio::spawn(async move { (connection.await, slot) });
+                    }
+                    Err(error) => {
+                        throttled!(warn, %error, "cannot accept an OTLP connection");
+                        tokio::time::sleep(ACCEPT_BACKOFF).await;
+                    }
+                }
+            }
+        };
+        shutdown.run_until_cancelled(accepting).await;
+    }
+
+    /// A connection that fails concerns only its client, which sends again whatever was not answered.
+    async fn connection(self: Arc<Self>, stream: TcpStream, shutdown: CancellationToken) {
+        let _ = stream.set_nodelay(true);
+        let service = hyper::service::service_fn(move |request| {
+            let server = self.clone();
+            async move { Ok::<_, Infallible>(server.answer(request).await) }
+        });
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        let mut http2 = builder.http2();
+        http2.max_concurrent_streams(MAX_STREAMS).max_frame_size(MAX_FRAME);
+        http2.initial_stream_window_size(WINDOW).initial_connection_window_size(WINDOW);
+        http2.timer(TokioTimer::new()).keep_alive_interval(IDLE_TIMEOUT);
+        let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+        if shutdown.run_until_cancelled(connection.as_mut()).await.is_none() {
+            connection.as_mut().graceful_shutdown();
+            let _ = connection.await;
+        }
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> Response {
+        let (head, mut body) = request.into_parts();
+        let encoding = Encoding::of(&head.headers);
+        let result = match (head.uri.path(), &head.method, encoding) {
+            // Browsers put these on every request that a page can make, also after DNS rebinding. Exporters do not.
+            _ if head.headers.contains_key(ORIGIN) || head.headers.contains_key("sec-fetch-site") => {
+                Err(Failure::WebPage)
+            }
+            (CRUMB_PATH, &Method::GET, _) => {
+                let crumb = self.crumb.to_text();
+                Ok(Encoding::json(&serde_json::json!({"crumb": String::from_utf8_lossy(&crumb)})))
+            }
+            (HTTP_PATH, &Method::POST, Some(encoding @ (Encoding::Protobuf | Encoding::Json)))
+            | (GRPC_PATH, &Method::POST, Some(encoding @ Encoding::Grpc)) => {
+                let mut tally = Tally::default();
+                let result = self.export(&head, &mut body, encoding, &mut tally).await;
+                self.counters.accepted_spans.fetch_add(tally.accepted, Relaxed);
+                self.counters.rejected_spans.fetch_add(tally.rejected, Relaxed);
+                if let Some(rejection) = tally.first_rejection {
+                    throttled!(warn, spans = tally.rejected, first = %rejection, "rejected OTLP spans");
+                }
+                result.map(|()| encoding.success(tally))
+            }
+            (HTTP_PATH | GRPC_PATH, &Method::POST, _) => Err(Failure::ContentType),
+            (HTTP_PATH | GRPC_PATH, ..) => Err(Failure::Method),
+            _ => Err(Failure::NotFound),
+        };
+        match result {
+            Ok(response) => response,
+            Err(failure) => {
+                throttled!(warn, %failure, "refused an OTLP request");
+                self.counters.refused_requests.fetch_add(1, Relaxed);
+                body::discard(&mut body).await;
+                encoding.unwrap_or(Encoding::Json).failure(&failure)
+            }
+        }
+    }
+
+    async fn export(
+        &self,
+        head: &Parts,
+        body: &mut Incoming,
+        encoding: Encoding,
+        tally: &mut Tally,
+    ) -> Result<(), Failure> {
+        let grpc = encoding == Encoding::Grpc;
+        let compression = head.headers.get(if grpc { "grpc-encoding" } else { CONTENT_ENCODING.as_str() });
+        let mut gzip = match compression.map(|name| name.as_bytes().to_ascii_lowercase()).as_deref() {
+            None | Some(b"" | b"identity") => false,
+            Some(b"gzip" | b"x-gzip") => true,
+            Some(_) => return Err(Failure::Compression),
+        };
+        let mut held = self.budget.read(body, grpc).await?;
+        let mut start = 0;
+        if grpc {
+            let (&[compressed, len @ ..], message) =
+                held.bytes.split_first_chunk::<GRPC_PREFIX_LEN>().ok_or(Failure::Malformed)?;
+            if u32::from_be_bytes(len) as usize != message.len() || compressed > u8::from(gzip) {
+                return Err(Failure::Malformed);
+            }
+            (gzip, start) = (compressed == 1, GRPC_PREFIX_LEN);
+        }
+        if gzip {
+            (held, start) = (self.budget.inflate(&held.bytes[start..]).await?, 0);
+        }
+        if encoding == Encoding::Json {
+            held = self.transcode(held).await?;
+        }
+        self.outlet.export(&held.bytes[start..], tally).await
+    }
+
+    async fn transcode(&self, json: Held) -> Result<Held, Failure> {
+        let len = json.bytes.len();
+        // Protobuf is never longer than its JSON.
+        let mut protobuf = self.budget.hold(len)?;
+        let transcode = move || {
+            let json = json;
+            protobuf.bytes = json::to_protobuf(&json.bytes)?;
+            Ok(protobuf)
+        };
+        if len <= MAX_INLINE_JSON {
+            return transcode();
+        }
+        tokio::task::spawn_blocking(transcode).await.map_err(|_| Failure::Unavailable)?
+    }
+}

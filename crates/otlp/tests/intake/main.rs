@@ -1,0 +1,6 @@
+//! The intake over real sockets, with prost as an independent encoder and a stand-in for the agent.
+
+mod fidelity;
+mod harness;
+mod protocol;
+mod stamps;
