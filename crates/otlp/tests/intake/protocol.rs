@@ -126,7 +126,7 @@ async fn nesting_has_one_limit_in_both_encodings() {
 #[tokio::test]
 async fn each_mistake_gets_its_status_and_a_reason() {
     let intake = Harness::start().await;
-    let cases: [(&str, &str, &[(&str, &str)], u16); 8] = [
+    let cases: [(_, _, &[_], _); 8] = [
         ("POST", "/v1/metrics", &[PROTOBUF], 404),
         ("GET", "/v1/traces", &[], 405),
         ("POST", "/v1/traces", &[("content-type", "text/plain")], 415),
