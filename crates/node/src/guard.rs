@@ -105,7 +105,8 @@ fn shown_token(headers: &HeaderMap) -> Option<String> {
     }
 }
 
-fn names_loopback(host: &str) -> bool {
+/// Whether `host` or `host:port` is certain to be this machine.
+pub fn names_loopback(host: &str) -> bool {
     host.parse::<Authority>().is_ok_and(|authority| {
         let host = authority.host().trim_matches(['[', ']']);
         host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())

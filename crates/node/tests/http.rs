@@ -1,0 +1,111 @@
+//! Who can make an HTTP request.
+
+use std::path::{Path, PathBuf};
+
+use axum::Router;
+use axum::routing::any;
+use backtrail_node::certificates::Authority;
+use backtrail_node::{Node, NodeConfig, Role, api_client_config};
+use reqwest::{Client, Method, RequestBuilder};
+use tokio_util::sync::CancellationToken;
+
+const API_TOKEN: &str = "the-token-that-reads-traces";
+const METRICS_TOKEN: &str = "the-token-that-scrapes";
+
+fn serve(config: &NodeConfig) -> (Node, u16) {
+    let node = Node::new(config, Role::Store).unwrap();
+    let server = node.serve_http(Router::new().route("/traces", any("spans")), CancellationToken::new()).unwrap();
+    (node, server.address.port())
+}
+
+fn on_loopback() -> NodeConfig {
+    NodeConfig { http: "127.0.0.1:0".parse().ok(), ..NodeConfig::default() }
+}
+
+fn everywhere(dir: &Path) -> NodeConfig {
+    let file = |name: &str, token: &str| -> Option<PathBuf> {
+        std::fs::write(dir.join(name), format!("{token}\r\n")).unwrap();
+        Some(dir.join(name))
+    };
+    Authority::open_or_create(dir).unwrap().issue(Role::Store, None, &[], &dir.join("store")).unwrap();
+    NodeConfig {
+        http: "0.0.0.0:0".parse().ok(),
+        tls_dir: Some(dir.join("store")),
+        token_file: file("api", API_TOKEN),
+        metrics_token_file: file("metrics", METRICS_TOKEN),
+        ..NodeConfig::default()
+    }
+}
+
+async fn status(request: RequestBuilder) -> u16 {
+    request.send().await.unwrap().status().as_u16()
+}
+
+#[tokio::test]
+async fn a_node_reports_its_readiness_and_metrics() {
+    let (node, port) = serve(&on_loopback());
+    let get = |path: &str| Client::builder().no_proxy().build().unwrap().get(format!("http://127.0.0.1:{port}{path}"));
+    assert_eq!(status(get("/ready")).await, 503);
+    node.set_ready(true);
+    assert_eq!(status(get("/ready")).await, 200);
+
+    let packs = node.metrics.gauge("packs", "Packs on disk.");
+    node.metrics.on_scrape(move || packs.set(7));
+    assert!(get("/metrics").send().await.unwrap().text().await.unwrap().contains("\nbacktrail_store_packs 7\n"));
+}
+
+#[tokio::test]
+async fn a_page_of_another_origin_can_neither_read_nor_trigger() {
+    let (_node, port) = serve(&on_loopback());
+    let (own, client) = (format!("http://127.0.0.1:{port}"), Client::builder().no_proxy().build().unwrap());
+    let cases: [(Method, &[(&str, &str)], u16); 11] = [
+        (Method::POST, &[], 200),
+        (Method::POST, &[("origin", &own)], 200),
+        (Method::POST, &[("origin", &own), ("sec-fetch-site", "same-origin")], 200),
+        (Method::GET, &[("host", "localhost:9000")], 200),
+        (Method::GET, &[("sec-fetch-site", "cross-site"), ("sec-fetch-dest", "document")], 200),
+        (Method::POST, &[("sec-fetch-site", "cross-site"), ("sec-fetch-dest", "document")], 403),
+        (Method::GET, &[("sec-fetch-site", "same-site"), ("sec-fetch-dest", "script")], 403),
+        (Method::POST, &[("origin", "http://127.0.0.1:1")], 403),
+        (Method::POST, &[("origin", "null")], 403),
+        (Method::GET, &[("host", "rebound.example"), ("sec-fetch-site", "same-origin")], 403),
+        (Method::GET, &[("host", "127.0.0.1.rebound.example")], 403),
+    ];
+    for (method, headers, expected) in cases {
+        let request = client.request(method, format!("{own}/traces"));
+        let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        assert_eq!(status(request).await, expected, "{headers:?}");
+    }
+}
+
+#[test]
+fn off_loopback_a_node_does_not_start_without_tls_and_a_token() {
+    let dir = tempfile::tempdir().unwrap();
+    let safe = everywhere(dir.path());
+    for config in [NodeConfig { tls_dir: None, ..safe.clone() }, NodeConfig { token_file: None, ..safe.clone() }] {
+        assert!(Node::new(&config, Role::Store).unwrap_err().to_string().contains("needs --tls-dir and --token-file"));
+    }
+    std::fs::write(dir.path().join("api"), "\n").unwrap();
+    assert!(Node::new(&safe, Role::Store).is_err(), "an empty token would let everyone in");
+}
+
+#[tokio::test]
+async fn off_loopback_only_the_api_token_over_https_reads_traces() {
+    let dir = tempfile::tempdir().unwrap();
+    let (node, port) = serve(&everywhere(dir.path()));
+    node.set_ready(true);
+    let trusting = |role| {
+        let tls = api_client_config(&dir.path().join("ca.pem"), role).unwrap();
+        Client::builder().no_proxy().use_preconfigured_tls(tls).build().unwrap()
+    };
+    let get = |path: &str| trusting(Role::Store).get(format!("https://127.0.0.1:{port}{path}"));
+    for (path, expected) in [("/traces", [401, 401, 200]), ("/metrics", [401, 200, 200]), ("/ready", [200; 3])] {
+        for (token, expected) in ["wrong", METRICS_TOKEN, API_TOKEN].into_iter().zip(expected) {
+            assert_eq!(status(get(path).bearer_auth(token)).await, expected, "{path} {token}");
+            assert_eq!(status(get(path).basic_auth("anyone", Some(token))).await, expected, "{path} {token}");
+        }
+    }
+    assert_eq!(status(get("/traces")).await, 401);
+    trusting(Role::Store).get(format!("http://127.0.0.1:{port}/ready")).send().await.unwrap_err();
+    trusting(Role::Agent).get(format!("https://127.0.0.1:{port}/ready")).send().await.unwrap_err();
+}

@@ -1,0 +1,96 @@
+//! Who can open a link to whom.
+
+use std::io;
+use std::path::Path;
+
+use backtrail_node::certificates::Authority;
+use backtrail_node::{Peer, Role, Security};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+fn node(cluster: &Path, role: Role, name: Option<&str>) -> Security {
+    let dir = cluster.join(role.name());
+    Authority::open_or_create(cluster).unwrap().issue(role, name, &[], &dir).unwrap();
+    Security::new(Some(&dir), role).unwrap()
+}
+
+/// Succeeds only if a byte makes the round trip, and gives the dialer as the listener saw it.
+async fn link(dialer: &Security, expects: Role, listener: &Security, allows: &'static [Role]) -> io::Result<Peer> {
+    let listener = listener.listen("127.0.0.1:0".parse().unwrap(), allows).unwrap();
+    let listen = async {
+        let (mut stream, peer) = listener.accept().await.handshake().await?;
+        assert!(stream.socket().nodelay()?);
+        let byte = stream.read_u8().await?;
+        stream.write_u8(byte).await?;
+        stream.flush().await.map(|()| peer)
+    };
+    let dial = async {
+        let mut stream = dialer.connect(&listener.address().to_string(), expects).await?;
+        stream.write_u8(7).await?;
+        stream.flush().await?;
+        stream.read_u8().await
+    };
+    let (peer, echo) = tokio::join!(listen, dial);
+    assert_eq!(peer.is_ok(), echo.is_ok_and(|byte| byte == 7), "both ends agree");
+    peer
+}
+
+const STORE_PORT: &[Role] = &[Role::Coordinator, Role::Store];
+
+#[tokio::test]
+async fn a_certificate_gives_its_holders_role_and_name() {
+    let cluster = tempfile::tempdir().unwrap();
+    let coordinator = node(cluster.path(), Role::Coordinator, None);
+    for (name, may_be_another) in [(Some("host_7"), false), (None, true)] {
+        let agent = node(cluster.path(), Role::Agent, name);
+        let peer = link(&agent, Role::Coordinator, &coordinator, &[Role::Agent]).await.unwrap();
+        assert!(peer.may_act_as(Role::Agent) && !peer.may_act_as(Role::Store) && peer.may_be_named("host_7"));
+        assert_eq!(peer.may_be_named("host_8"), may_be_another);
+    }
+}
+
+#[tokio::test]
+async fn an_agents_certificate_neither_opens_a_stores_port_nor_passes_for_a_store() {
+    let cluster = tempfile::tempdir().unwrap();
+    let [agent, coordinator, store] = Role::ALL.map(|role| node(cluster.path(), role, None));
+    link(&coordinator, Role::Store, &store, STORE_PORT).await.unwrap();
+    let refusal = link(&agent, Role::Store, &store, STORE_PORT).await.unwrap_err();
+    assert_eq!(refusal.kind(), io::ErrorKind::PermissionDenied);
+    link(&coordinator, Role::Store, &agent, STORE_PORT).await.unwrap_err();
+
+    let error = Security::new(Some(&cluster.path().join("agent")), Role::Store).unwrap_err();
+    assert!(error.to_string().ends_with("is for the role agent, and this node's role is store"), "{error}");
+}
+
+#[test]
+fn no_host_name_can_add_a_role_to_a_certificate() {
+    let cluster = tempfile::tempdir().unwrap();
+    let authority = Authority::open_or_create(cluster.path()).unwrap();
+    authority.issue(Role::Agent, None, &["Store.Backtrail".into()], cluster.path()).unwrap_err();
+}
+
+#[tokio::test]
+async fn another_clusters_certificate_and_plain_tcp_are_refused() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let store = node(ours.path(), Role::Store, None);
+    link(&node(theirs.path(), Role::Coordinator, None), Role::Store, &store, STORE_PORT).await.unwrap_err();
+    link(&Security::default(), Role::Store, &store, STORE_PORT).await.unwrap_err();
+
+    // A stranger that trusts our authority still has no certificate from it.
+    let dir = theirs.path().join("coordinator");
+    let both = [&ours, &theirs].map(|cluster| std::fs::read_to_string(cluster.path().join("ca.pem")).unwrap());
+    std::fs::write(dir.join("ca.pem"), both.concat()).unwrap();
+    link(&Security::new(Some(&dir), Role::Coordinator).unwrap(), Role::Store, &store, STORE_PORT).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn plain_tcp_stays_on_loopback() {
+    let plain = Security::default();
+    assert_eq!(link(&plain, Role::Store, &plain, STORE_PORT).await.unwrap().role, None);
+    assert!(plain.listen("0.0.0.0:0".parse().unwrap(), STORE_PORT).is_err());
+
+    // The unspecified address is not a loopback one, yet would reach only this test's own listener.
+    let own = plain.listen("127.0.0.1:0".parse().unwrap(), STORE_PORT).unwrap();
+    let outside = format!("0.0.0.0:{}", own.address().port());
+    assert!(plain.check_dialable(&outside).is_err());
+    assert_eq!(plain.connect(&outside, Role::Store).await.unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+}
