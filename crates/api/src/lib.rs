@@ -1,6 +1,7 @@
 //! The HTTP API that every store node serves, over the [`Store`] trait.
 
 mod store;
+mod web;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -31,7 +32,7 @@ impl Api {
     /// Every route but `/metrics` and `/ready`.
     pub fn router(&self) -> Router {
         let store = self.store.clone();
-        Router::new().route("/api/v1/cluster", get(async move || Json(store.cluster().await)))
+        Router::new().route("/api/v1/cluster", get(async move || Json(store.cluster().await))).merge(web::router())
     }
 
     /// Indexes, forwards and samples the ledger until `shutdown`.

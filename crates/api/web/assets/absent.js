@@ -1,0 +1,66 @@
+// Says why a trace is not stored, and offers to collect it.
+
+import { ask, traceLink } from "./api.js";
+import { button, fill, h, note, warning } from "./dom.js";
+
+/** @import { Absence } from "./api.js" */
+
+export const REFUSALS = new Map([
+  ["overload", "the coordinators were at capacity"],
+  ["pin_space", "a host had no room left to pin it"],
+  ["lane_full", "the application fired triggers faster than its agent read them"],
+  ["store_full", "the store's disks had no room for its class"],
+  ["origin_lost", "the host that flagged it lost its pool"],
+  ["not_found", "no host holds any of it: it is older than their history, or the ID is wrong"],
+  ["too_large", "it is past the size limit"],
+]);
+
+/**
+ * @param {Absence} absence
+ * @returns {[string, string]}
+ */
+function explain({ state, reason = "", host, class: kind, latest_revision: latest }) {
+  switch (state) {
+    case "pending":
+      return ["Being collected", "It opens here as soon as it is stored."];
+    case "refused":
+      return [
+        "Refused",
+        `Its ${kind} trigger${host ? ` from ${host}` : ""} was refused, because ${REFUSALS.get(reason) ?? reason}.`,
+      ];
+    case "expired":
+      return ["Expired", "It was stored, and has passed the retention period."];
+    case "no_such_revision":
+      return ["No such revision", `The latest is revision ${latest}.`];
+    default:
+      return [
+        "Not stored",
+        "No trigger is known for this trace. If the request ran moments ago, its hosts still hold it.",
+      ];
+  }
+}
+
+/**
+ * @param {string} id
+ * @param {Absence} absence
+ */
+export function absencePanel(id, absence) {
+  const [title, reason] = explain(absence);
+  const action = h("p");
+  const trigger = async () => {
+    fill(action, ["Triggering…"]);
+    const request = {
+      method: "POST",
+      headers: { "content-type": "application/json" },
+      body: JSON.stringify({ trace_id: id }),
+    };
+    await ask("triggers", {}, request).then(
+      () => fill(action, ["Triggered. It opens here if any host still holds it."]),
+      (problem) => fill(action, [warning(problem)]),
+    );
+  };
+  if (["unknown", "refused"].includes(absence.state))
+    action.append(button("Trigger it now", trigger, { class: "primary" }));
+  if (absence.state === "no_such_revision") action.append(h("a", { href: traceLink(id) }, "Open it"));
+  return h("section", { class: "panel absent" }, h("h1", {}, title), h("code", {}, id), note(reason), action);
+}

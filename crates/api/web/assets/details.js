@@ -1,0 +1,142 @@
+// The side panel: everything that one span holds, or what one gap means.
+
+import { ask, traceLink } from "./api.js";
+import { badge, h, note, warning } from "./dom.js";
+import { duration } from "./format.js";
+
+/** @import { Gap, Outline } from "./api.js" */
+/** @import { Child } from "./dom.js" */
+/** @import { Tree } from "./tree.js" */
+
+/**
+ * @typedef {{stringValue?: string, boolValue?: boolean, intValue?: string, doubleValue?: number | string,
+ *   bytesValue?: string, arrayValue?: {values?: Value[]}, kvlistValue?: {values?: Pair[]}}} Value
+ */
+/** @typedef {{key?: string, value?: Value}} Pair */
+/** @typedef {{attributes?: Pair[], name?: string}} Described */
+/**
+ * @typedef {Described & {status?: {message?: string}, startTimeUnixNano?: string,
+ *   events?: (Described & {timeUnixNano?: string})[], links?: (Described & {traceId?: string, spanId?: string})[]}} Span
+ */
+/** @typedef {{resourceSpans: {resource?: Described, scopeSpans: {scope?: Described, spans: Span[]}[]}[]}} Page */
+
+const KINDS = ["unspecified", "internal", "server", "client", "producer", "consumer"];
+const GAP_MEANINGS = new Map([
+  ["crashed", "The host lost its pool, or the process died during the request. What it had not recorded is gone."],
+  ["evicted", "The host recorded this request, and has overwritten some of it. A larger pool keeps more history."],
+  [
+    "unreachable",
+    "The host did not answer in time. If it comes back with its pool, a later revision can add its spans.",
+  ],
+  ["running", "The work had not ended when this revision was sealed. A later revision has the rest."],
+  ["unanswered", "A call was sent, and no host that answered has recorded it."],
+  ["unverified", "Nothing is known to be missing, but this host cannot prove that it has everything."],
+]);
+
+/** @param {Gap} gap */
+export function gapDetails(gap) {
+  const title = h("h2", {}, badge("gap", gap.reason), " ", gap.host ?? "unknown host");
+  const traces =
+    gap.host &&
+    h("p", {}, h("a", { href: `/?${new URLSearchParams({ host: gap.host })}` }, "Other traces through this host"));
+  return [title, h("p", {}, gap.detail), note(GAP_MEANINGS.get(gap.reason)), traces];
+}
+
+/**
+ * @param {Outline} trace
+ * @param {Tree} tree
+ * @param {number} node
+ * @returns {Promise<Child[]>}
+ */
+export async function spanDetails(trace, tree, node) {
+  const { spans } = tree;
+  const { service, host } = spans.sources[node];
+  /** @type {Page} */
+  const page = await ask(`traces/${trace.trace_id}`, {
+    revision: String(trace.revision),
+    offset: String(node),
+    limit: "1",
+  });
+  const {
+    resource,
+    scopeSpans: [
+      {
+        scope,
+        spans: [span],
+      },
+    ],
+  } = page.resourceSpans[0];
+  const events = (span.events ?? []).map((event) => {
+    const after = Number(BigInt(event.timeUnixNano ?? 0) - BigInt(span.startTimeUnixNano ?? 0));
+    return h("div", {}, h("h4", {}, event.name, h("small", {}, `after ${duration(after)}`)), attributes(event));
+  });
+  const links = (span.links ?? []).map((link) => {
+    const href = `${traceLink(link.traceId ?? "")}?${new URLSearchParams({ span: link.spanId ?? "" })}`;
+    return h("div", {}, h("a", { href }, link.traceId), attributes(link));
+  });
+  return [
+    h("h2", {}, `${service} ${spans.names[node]}`),
+    spans.failed[node] === 1 && warning(span.status?.message || "Failed, with no message."),
+    pairs([
+      ["host", filterLink("host", host, host)],
+      ["took", duration(spans.durations[node])],
+      ["began after", duration(spans.starts[node] - tree.from)],
+      ["kind", KINDS[spans.kinds[node]]],
+      ["span ID", spans.ids[node]],
+      ["scope", scope?.name],
+    ]),
+    ...section("Attributes", [attributes(span)]),
+    ...section("Events", events),
+    ...section("Links", links),
+    ...section("Resource", [attributes(resource)]),
+  ];
+}
+
+/**
+ * @param {string} title
+ * @param {Child[]} children
+ */
+function section(title, children) {
+  return children.some(Boolean) ? [h("h3", {}, title), ...children] : [];
+}
+
+/** @param {[string, Child][]} entries */
+function pairs(entries) {
+  const known = entries.filter(([, value]) => value);
+  return known.length > 0 && h("dl", {}, ...known.flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]));
+}
+
+/** @param {Described | undefined} owner */
+function attributes(owner) {
+  return pairs(
+    (owner?.attributes ?? []).map(({ key = "", value }) => {
+      const shown = text(value);
+      const isSearchable = shown.length < 200 && !value?.arrayValue && !value?.kvlistValue;
+      return [key, isSearchable ? filterLink("attribute", `${key}=${shown}`, shown) : shown];
+    }),
+  );
+}
+
+/**
+ * @param {string} filter
+ * @param {string} value
+ * @param {string} label
+ */
+function filterLink(filter, value, label) {
+  return h(
+    "a",
+    { href: `/?${new URLSearchParams({ [filter]: value })}`, class: "quiet", title: "Find traces with this" },
+    label,
+  );
+}
+
+/**
+ * @param {Value} value
+ * @returns {string}
+ */
+function text(value = {}) {
+  if (value.arrayValue) return `[${(value.arrayValue.values ?? []).map((item) => text(item)).join(", ")}]`;
+  if (value.kvlistValue)
+    return `{${(value.kvlistValue.values ?? []).map((pair) => `${pair.key}: ${text(pair.value)}`).join(", ")}}`;
+  return String(Object.values(value)[0] ?? "");
+}

@@ -1,0 +1,132 @@
+// Builds elements. Strings only ever become text nodes, so nothing in a span can become markup.
+
+import { number } from "./format.js";
+
+/** @typedef {Node | string | null | undefined | false} Child */
+/** @typedef {Record<string, string | number | boolean | undefined>} Attributes */
+
+/**
+ * @template {Element} E
+ * @param {E} element
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ * @returns {E}
+ */
+function build(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value !== undefined && value !== false) element.setAttribute(name, value === true ? "" : String(value));
+  }
+  fill(element, children);
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} T
+ * @param {T} tag
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ * @returns {HTMLElementTagNameMap[T]}
+ */
+export function h(tag, attributes = {}, ...children) {
+  return build(document.createElement(tag), attributes, children);
+}
+
+/**
+ * @template {keyof SVGElementTagNameMap} T
+ * @param {T} tag
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ * @returns {SVGElementTagNameMap[T]}
+ */
+export function svg(tag, attributes = {}, ...children) {
+  return build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/**
+ * @param {Element} element
+ * @param {Child[]} children
+ */
+export function fill(element, children) {
+  element.replaceChildren(...children.flatMap((child) => (child ? [child] : [])));
+}
+
+/**
+ * @param {string} label
+ * @param {() => unknown} action
+ * @param {Attributes} attributes
+ */
+export function button(label, action, attributes = {}) {
+  const element = h("button", { type: "button", ...attributes }, label);
+  element.addEventListener("click", action);
+  return element;
+}
+
+/**
+ * @param {string} kind
+ * @param {string} label
+ */
+export function badge(kind, label = kind) {
+  return h("span", { class: "badge", "data-kind": kind }, label);
+}
+
+/** @param {string} verdict */
+export function verdictBadge(verdict) {
+  return badge(verdict, verdict === "unverified" ? "nothing known to be missing" : verdict);
+}
+
+/**
+ * @param {string} title
+ * @param {Child} aside
+ * @param {Child[]} children
+ */
+export function panel(title, aside, ...children) {
+  return h("section", { class: "panel" }, h("h2", {}, title, aside && h("small", {}, aside)), ...children);
+}
+
+/** @param {Child[]} children */
+export function note(...children) {
+  return h("p", { class: "note" }, ...children);
+}
+
+/** @param {unknown} problem */
+export function warning(problem) {
+  return h("p", { class: "warning", role: "alert" }, problem instanceof Error ? problem.message : String(problem));
+}
+
+/**
+ * A heading that starts with # is a column of figures.
+ * @param {string[]} headings
+ * @param {(Child | number)[][]} rows
+ */
+export function table(headings, rows) {
+  /** @param {number} column */
+  const style = (column) => ({ class: headings[column].startsWith("#") && "figure" });
+  /** @param {(Child | number)[]} cells */
+  const row = (cells) =>
+    h("tr", {}, ...cells.map((cell, column) => h("td", style(column), typeof cell === "number" ? number(cell) : cell)));
+  const head = h("tr", {}, ...headings.map((heading, column) => h("th", style(column), heading.replace(/^#/, ""))));
+  return h("div", { class: "table" }, h("table", {}, h("thead", {}, head), h("tbody", {}, ...rows.map(row))));
+}
+
+/**
+ * Runs `refresh` now and then every few seconds, less often the longer it takes, so that open pages never add much
+ * to a busy cluster's load. It holds still while the tab is hidden or `isHeld`.
+ * @param {() => Promise<void>} refresh
+ * @param {() => boolean} isHeld
+ */
+export async function keepFresh(refresh, isHeld = () => false) {
+  for (;;) {
+    const start = performance.now();
+    await refresh();
+    await sleep(Math.min(3000 + 10 * (performance.now() - start), 30_000));
+    while (document.hidden || isHeld() || String(getSelection())) await sleep(250);
+  }
+}
+
+/**
+ * @param {number} ms
+ * @returns {Promise<void>}
+ */
+export function sleep(ms) {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}

@@ -1,0 +1,225 @@
+// The fleet: how much history each host really holds, what counts as slow, and what became of every trigger.
+
+import { REFUSALS } from "./absent.js";
+import { CLASSES, ask } from "./api.js";
+import { badge, fill, h, keepFresh, note, panel, table, warning } from "./dom.js";
+import { bytes, count, duration, number } from "./format.js";
+import { ledgerPlot } from "./plot.js";
+
+/** @import { Classes, Host, Sample } from "./api.js" */
+/** @import { Child } from "./dom.js" */
+/** @typedef {Classes & {refusals: {class: string, reason: string, host: string | null, count: number}[], unknown: {host: string}[]}} Ledger */
+/** @typedef {{service: string, operation: string, slow_ns: number, samples: number}} Threshold */
+
+const ROWS = 100;
+/** A trigger may come ten seconds into a request, so less history than this starts to lose traces. */
+const SHORT_HISTORY_MS = 20_000;
+
+/**
+ * @param {HTMLElement} main
+ * @param {URLSearchParams} query
+ */
+export async function showFleet(main, query) {
+  document.title = "Fleet · Backtrail";
+  const filter = h("input", {
+    type: "search",
+    value: query.get("filter") ?? "",
+    placeholder: "Filter by host or service",
+    "aria-label": "Filter",
+  });
+  const [problems, top, lists] = [h("div"), h("div", { class: "stack" }), h("div", { class: "stack" })];
+  fill(main, [problems, top, h("div", { class: "toolbar" }, filter), lists]);
+  let showLists = () => {};
+  filter.addEventListener("input", () => {
+    history.replaceState(null, "", `?${new URLSearchParams({ filter: filter.value })}`);
+    showLists();
+  });
+  const refresh = async () => {
+    /** @type {[{hosts: Host[]}, Ledger, {samples: Sample[]}, {thresholds: Threshold[]}]} */
+    const [{ hosts }, ledger, { samples }, { thresholds }] = await Promise.all([
+      ask("fleet"),
+      ask("ledger"),
+      ask("ledger/history"),
+      ask("thresholds"),
+    ]);
+    /** @param {string[]} names */
+    const isWanted = (...names) => names.some((name) => name.toLowerCase().includes(filter.value.trim().toLowerCase()));
+    showLists = () =>
+      fill(lists, [
+        hostsPanel(hosts.filter((host) => isWanted(host.name, ...host.services))),
+        thresholdsPanel(thresholds.filter((threshold) => isWanted(threshold.service, threshold.operation))),
+      ]);
+    fill(top, [tiles(hosts), ledgerPanel(ledger, samples, top.clientWidth - 26)]);
+    fill(problems, []);
+    showLists();
+  };
+  await keepFresh(() => refresh().catch((problem) => fill(problems, [warning(problem)])));
+}
+
+/** @param {Host} host */
+function isShort(host) {
+  return host.evicting && host.history_ms < SHORT_HISTORY_MS;
+}
+
+/** @param {Host[]} hosts */
+function tiles(hosts) {
+  const up = hosts.filter((host) => host.state === "up");
+  const silent = hosts.filter((host) => host.state === "silent").length;
+  const [shortest] = up.filter((host) => host.evicting).sort((a, b) => a.history_ms - b.history_ms);
+  const dropped = up.reduce((sum, host) => sum + host.dropped_records, 0);
+  /** @param {string} title @param {string} figure @param {string} remark @param {unknown} isBad */
+  const tile = (title, figure, remark, isBad) =>
+    h(
+      "div",
+      { class: "panel", "data-kind": isBad ? "error" : "plain" },
+      h("h3", {}, title),
+      h("div", {}, h("strong", {}, figure), h("small", {}, remark)),
+    );
+  return h(
+    "div",
+    { class: "findings" },
+    tile("Hosts up", number(up.length), silent ? `${number(silent)} silent` : "none silent", silent),
+    tile(
+      "Shortest history",
+      shortest ? duration(shortest.history_ms * 1e6) : "–",
+      shortest ? shortest.name : "no pool has filled yet",
+      shortest && isShort(shortest),
+    ),
+    tile(
+      "Pins",
+      number(up.reduce((sum, host) => sum + host.pins, 0)),
+      bytes(up.reduce((sum, host) => sum + host.pinned_bytes, 0)),
+      false,
+    ),
+    tile("Dropped records", number(dropped), "since each pool was made", dropped),
+  );
+}
+
+/**
+ * @param {Ledger} ledger
+ * @param {Sample[]} samples
+ * @param {number} width
+ */
+function ledgerPanel(ledger, samples, width) {
+  const counts = CLASSES.map((name) => [
+    badge(name),
+    ledger[name].fired,
+    ledger[name].stored,
+    ledger[name].merged,
+    ledger[name].refused,
+    ledger[name].pending,
+  ]);
+  const refusals = ledger.refusals
+    .toSorted((a, b) => b.count - a.count)
+    .map((refusal) => [
+      refusal.count,
+      badge(refusal.class),
+      refusal.host ?? "hosts that left",
+      h("span", {}, refusal.reason, h("small", {}, REFUSALS.get(refusal.reason))),
+    ]);
+  const legend = h(
+    "span",
+    {},
+    "a second: ",
+    badge("plain", "fired"),
+    badge("complete", "stored"),
+    badge("error", "refused"),
+  );
+  return panel(
+    "Triggers",
+    legend,
+    samples.length > 1 ? ledgerPlot(width, samples) : note("The chart starts in a few seconds."),
+    h(
+      "div",
+      { class: "columns" },
+      table(["Class", "#Fired", "#Stored", "#Merged", "#Refused", "#Pending"], counts),
+      refusals.length
+        ? firstRows(["#Refused", "Class", "Host", "Because"], refusals, 8)
+        : note("No trigger has been refused."),
+    ),
+    ledger.unknown.length > 0 &&
+      note(`${count(ledger.unknown.length, "host")} lost a pool. Triggers fired just before that are in no count.`),
+  );
+}
+
+/** @param {Host[]} hosts */
+function hostsPanel(hosts) {
+  /** @param {Host} host */
+  const concern = (host) =>
+    host.state === "departed"
+      ? -1
+      : host.state === "silent"
+        ? 3
+        : isShort(host)
+          ? 2
+          : Number(host.dropped_records + host.refused > 0);
+  const sorted = hosts.toSorted(
+    (a, b) => concern(b) - concern(a) || a.name.localeCompare(b.name, "en", { numeric: true }),
+  );
+  const rows = sorted.map((host) => [
+    h("a", { href: `/?${new URLSearchParams({ host: host.name })}` }, host.name),
+    h(
+      "span",
+      {},
+      badge(host.state),
+      host.state === "silent" && h("small", {}, `for ${duration(host.report_age_ms * 1e6)}`),
+    ),
+    host.services.join(", "),
+    h(
+      "span",
+      { class: isShort(host) && "bad" },
+      !host.evicting && h("small", {}, "still filling "),
+      `${number(host.history_ms / 1000)} s`,
+    ),
+    host.pins,
+    bytes(host.pinned_bytes),
+    host.dropped_records,
+    host.refused,
+    host.lost_pools,
+  ]);
+  return panel(
+    "Hosts",
+    "those in trouble first",
+    firstRows(
+      ["Host", "State", "Services", "#History", "#Pins", "#Pinned", "#Dropped", "#Refused", "#Pools lost"],
+      rows,
+      ROWS,
+    ),
+  );
+}
+
+/** @param {Threshold[]} thresholds */
+function thresholdsPanel(thresholds) {
+  const rows = thresholds
+    .toSorted((a, b) => b.samples - a.samples)
+    .map(({ service, operation, slow_ns: slow, samples }) => [
+      h(
+        "a",
+        { href: `/?${new URLSearchParams({ service, operation, class: "slow" })}` },
+        h("b", {}, service),
+        ` ${operation}`,
+      ),
+      duration(slow),
+      samples,
+    ]);
+  const empty = note("None yet. An operation gets one once the fleet has seen enough of its requests.");
+  return panel(
+    "Slow thresholds",
+    "a request that takes longer is flagged",
+    rows.length ? firstRows(["Operation", "#Slow above", "#Requests seen"], rows, ROWS) : empty,
+  );
+}
+
+/**
+ * @param {string[]} headings
+ * @param {(Child | number)[][]} rows
+ * @param {number} limit
+ */
+function firstRows(headings, rows, limit) {
+  return h(
+    "div",
+    {},
+    table(headings, rows.slice(0, limit)),
+    rows.length > limit && note(`and ${number(rows.length - limit)} more`),
+  );
+}

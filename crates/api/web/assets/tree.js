@@ -1,0 +1,188 @@
+// A trace as a tree, in flat arrays and without recursion, so that a million spans in any shape are fine.
+
+/** @import { Gap, Outline, Source } from "./api.js" */
+
+export const NONE = -1;
+const CONSUMER = 5;
+
+/** A trace's spans, in the API's order. Times are in nanoseconds after `origin`, and NaN where unknown. */
+export class Spans {
+  /** @type {string[]} */ ids = [];
+  /** @type {string[]} */ parents = [];
+  /** @type {string[]} */ names = [];
+  /** @type {Source[]} */ sources = [];
+  /** @type {number[]} */ kinds = [];
+  /** @type {number[]} */ starts = [];
+  /** @type {number[]} */ durations = [];
+  /** @type {number[]} */ failed = [];
+
+  /** @param {Outline} first */
+  constructor(first) {
+    this.origin = BigInt(first.origin_unix_ns);
+    this.add(first);
+  }
+
+  /** @param {Outline} page */
+  add(page) {
+    const shift = Number(BigInt(page.origin_unix_ns) - this.origin);
+    for (const [id, parent, source, name, kind, start, duration, failed] of page.spans) {
+      this.ids.push(id);
+      this.parents.push(parent);
+      this.sources.push(page.sources[source]);
+      this.names.push(name);
+      this.kinds.push(kind);
+      this.starts.push((start ?? NaN) + shift);
+      this.durations.push(duration ?? NaN);
+      this.failed.push(failed);
+    }
+  }
+}
+
+/** Its nodes are numbered: the spans first, then the gaps. */
+export class Tree {
+  /**
+   * @param {Spans} spans
+   * @param {Gap[]} gaps
+   */
+  constructor(spans, gaps) {
+    this.spans = spans;
+    this.gaps = gaps;
+    this.spanCount = spans.ids.length;
+    const size = this.spanCount + gaps.length;
+    /** NONE for a root, which a span also is when its parent is absent or is its own descendant. */
+    this.parent = new Int32Array(size).fill(NONE);
+    this.depth = new Int32Array(size);
+    /** The nodes, each before its descendants, siblings by their start. */
+    this.order = new Int32Array(size);
+    /** Each node's place in `order`. */
+    this.place = new Int32Array(size).fill(NONE);
+    this.descendants = new Int32Array(size);
+    /** @type {Map<string, number>} */
+    this.byId = new Map();
+    this.from = Infinity;
+    this.to = -Infinity;
+    for (let node = this.spanCount - 1; node >= 0; node--) {
+      this.byId.set(spans.ids[node], node);
+      if (spans.starts[node] < this.from) this.from = spans.starts[node];
+      if (this.end(node) > this.to) this.to = this.end(node);
+    }
+    for (let node = 0; node < size; node++) {
+      this.parent[node] = this.byId.get(this.gap(node)?.parent_span_id ?? spans.parents[node]) ?? NONE;
+    }
+    this.#arrange();
+  }
+
+  /**
+   * @param {number} node
+   * @returns {Gap | undefined}
+   */
+  gap(node) {
+    return node >= this.spanCount ? this.gaps[node - this.spanCount] : undefined;
+  }
+
+  /** @param {number} node */
+  end(node) {
+    return this.spans.starts[node] + (this.spans.durations[node] || 0);
+  }
+
+  /** @param {number} node */
+  children(node) {
+    const children = [];
+    const last = this.place[node] + this.descendants[node];
+    for (let place = this.place[node] + 1; place <= last; place += this.descendants[this.order[place]] + 1) {
+      children.push(this.order[place]);
+    }
+    return children;
+  }
+
+  #arrange() {
+    const { parent, order, place, depth, descendants } = this;
+    const starts = Float64Array.from(order, (_, node) => this.spans.starts[node]).map((start) =>
+      Number.isNaN(start) ? Number.MAX_VALUE : start,
+    );
+    const byStart = Array.from(order, (_, node) => node).sort((a, b) => starts[a] - starts[b]);
+    // Each list of siblings runs from the latest to the earliest, which a stack then reverses.
+    const latestChild = new Int32Array(order.length).fill(NONE);
+    const earlierSibling = new Int32Array(order.length).fill(NONE);
+    for (const node of byStart.filter((node) => parent[node] !== NONE)) {
+      earlierSibling[node] = latestChild[parent[node]];
+      latestChild[parent[node]] = node;
+    }
+    let placed = 0;
+    for (const root of byStart.filter((node) => parent[node] === NONE).concat(byStart)) {
+      if (place[root] !== NONE) continue;
+      parent[root] = NONE;
+      const stack = [root];
+      for (let node = stack.pop(); node !== undefined; node = stack.pop()) {
+        place[node] = placed;
+        order[placed++] = node;
+        depth[node] = node === root ? 0 : depth[parent[node]] + 1;
+        for (let child = latestChild[node]; child !== NONE; child = earlierSibling[child]) {
+          if (place[child] === NONE) stack.push(child);
+        }
+      }
+    }
+    for (const node of order.toReversed()) {
+      if (parent[node] !== NONE) descendants[parent[node]] += descendants[node] + 1;
+    }
+  }
+}
+
+/**
+ * The span where the request's failure most likely began: the failed span with the most failed ancestors, and of
+ * those the last to end. An error that a caller handled has fewer.
+ * @param {Tree} tree
+ */
+export function firstFailure(tree) {
+  const chain = new Int32Array(tree.order.length);
+  let best = NONE;
+  for (const node of tree.order) {
+    const failed = tree.spans.failed[node] ?? 0;
+    chain[node] = (chain[tree.parent[node]] ?? 0) + failed;
+    if (failed && (best === NONE || (chain[node] - chain[best] || tree.end(node) - tree.end(best)) > 0)) best = node;
+  }
+  return best;
+}
+
+/**
+ * @typedef {object} CriticalPath
+ * @property {Uint8Array} includes whether each node is on it
+ * @property {Map<number, number[]>} stretches for a node with children: (to, from) pairs in which it waited for none
+ * @property {number} longest the node with the most time of its own on the path
+ * @property {number} longestNs that time
+ */
+
+/**
+ * Walks back from the end of the first root, always into the child that finished last: the work that the request
+ * was really waiting for. A queue's consumer is never waited for.
+ * @param {Tree} tree
+ * @returns {CriticalPath}
+ */
+export function criticalPath(tree) {
+  const { starts, kinds } = tree.spans;
+  const path = { includes: new Uint8Array(tree.order.length), stretches: new Map(), longest: NONE, longestNs: 0 };
+  const root = tree.order[0];
+  const stack = starts[root] >= tree.from ? [[root, starts[root], tree.end(root)]] : [];
+  for (let top = stack.pop(); top; top = stack.pop()) {
+    const [node, from, to] = top;
+    /** @param {number} child */
+    const end = (child) => Math.min(tree.end(child), to);
+    const awaited = tree
+      .children(node)
+      .filter((child) => kinds[child] !== CONSUMER && starts[child] < to && end(child) > from);
+    const stretches = [];
+    let [cursor, own] = [to, 0];
+    for (const child of awaited.sort((a, b) => end(b) - end(a))) {
+      if (end(child) > cursor) continue;
+      stretches.push(cursor, end(child));
+      own += cursor - end(child);
+      cursor = Math.max(starts[child], from);
+      stack.push([child, cursor, end(child)]);
+    }
+    own += cursor - from;
+    path.includes[node] = 1;
+    if (stretches.length || to < tree.end(node)) path.stretches.set(node, stretches.concat(cursor, from));
+    if (own > path.longestNs) [path.longest, path.longestNs] = [node, own];
+  }
+  return path;
+}
