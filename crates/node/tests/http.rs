@@ -58,7 +58,7 @@ async fn a_node_reports_its_readiness_and_metrics() {
 async fn a_page_of_another_origin_can_neither_read_nor_trigger() {
     let (_node, port) = serve(&on_loopback());
     let (own, client) = (format!("http://127.0.0.1:{port}"), Client::builder().no_proxy().build().unwrap());
-    let cases: [(Method, &[(&str, &str)], u16); 11] = [
+    let cases: [(_, &[(&str, &str)], _); _] = [
         (Method::POST, &[], 200),
         (Method::POST, &[("origin", &own)], 200),
         (Method::POST, &[("origin", &own), ("sec-fetch-site", "same-origin")], 200),
