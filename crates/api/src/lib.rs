@@ -1,14 +1,28 @@
-//! The HTTP API that every store node serves, over the [`Store`] trait.
+//! The HTTP API that every store node serves, over the [`Store`] trait. `docs/api.md` describes its requests.
 
+mod bulk;
+mod compat;
+mod error;
+mod fleet;
+mod head;
+mod json;
+mod otlp;
+mod params;
+mod reader;
+mod search;
+mod spans;
 mod store;
+mod traces;
 mod web;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use axum::{Json, Router, routing::get};
+use axum::Router;
+use axum::routing::{get, post};
 use bytes::Bytes;
 pub use store::{Absence, Commit, Fleet, FleetHost, Replica, Revision, Store, Stored, Unavailable};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 /// The API's settings, to be flattened into the store's.
@@ -20,28 +34,55 @@ pub struct Config {}
 #[derive(Clone)]
 pub struct Api {
     store: Arc<dyn Store>,
+    index: Arc<search::Index>,
+    giant_reads: Arc<Semaphore>,
+    history: Arc<fleet::History>,
 }
 
 impl Api {
     /// `index_dir` holds the search index, which is rebuilt from the store's commits wherever it is missing.
     pub fn new(store: Arc<dyn Store>, _config: Config, index_dir: &Path) -> anyhow::Result<Self> {
         std::fs::create_dir_all(index_dir)?;
-        Ok(Self { store })
+        Ok(Self {
+            index: search::Index::new(store.clone(), index_dir).into(),
+            store,
+            giant_reads: Semaphore::new(spans::GIANT_READS).into(),
+            history: Arc::default(),
+        })
     }
 
     /// Every route but `/metrics` and `/ready`.
     pub fn router(&self) -> Router {
-        let store = self.store.clone();
-        Router::new().route("/api/v1/cluster", get(async move || Json(store.cluster().await))).merge(web::router())
+        Router::new()
+            .route("/api/v1/traces", get(search::search))
+            .route("/api/v1/traces/{id}", get(traces::trace))
+            .route("/api/v1/traces/{id}/outline", get(traces::outline))
+            .route("/api/v1/kinds", get(search::kinds))
+            .route("/api/v1/triggers", post(traces::trigger))
+            .route("/api/v1/bulk/status", post(bulk::status))
+            .route("/api/v1/bulk/traces", post(bulk::traces))
+            .route("/api/v1/ledger", get(fleet::ledger))
+            .route("/api/v1/ledger/history", get(fleet::history))
+            .route("/api/v1/fleet", get(fleet::hosts))
+            .route("/api/v1/thresholds", get(fleet::thresholds))
+            .route("/api/v1/cluster", get(fleet::cluster))
+            .merge(compat::router())
+            .with_state(self.clone())
+            .merge(web::router())
     }
 
     /// Indexes, forwards and samples the ledger until `shutdown`.
     pub async fn run(self, shutdown: CancellationToken) {
-        shutdown.cancelled().await;
+        let work = async { tokio::join!(self.index.follow(), fleet::sample_ledger(&self)) };
+        shutdown.run_until_cancelled(work).await;
     }
 
     /// Answers a question given to [`Store::ask`], from this node's replica of the shard.
-    pub async fn answer(&self, shard: u32, _question: Bytes) -> Result<Bytes, Unavailable> {
-        Err(Unavailable(format!("shard {shard} has no search index")))
+    pub async fn answer(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
+        self.index.answer(shard, &question).await
+    }
+
+    fn reader(&self) -> reader::Reader {
+        reader::Reader::new(self.store.clone())
     }
 }

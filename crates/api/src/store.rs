@@ -30,6 +30,13 @@ pub struct Revision {
     pub seal: Stored,
 }
 
+impl Revision {
+    /// Its own entries, in the order in which their spans are read.
+    pub fn entries(&self) -> impl Iterator<Item = Stored> + '_ {
+        self.chunks.iter().copied().chain([self.seal])
+    }
+}
+
 /// Why a trace has no revision.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Absence {
@@ -105,7 +112,7 @@ pub trait Store: Send + Sync + 'static {
     fn replicas(&self) -> Vec<Replica>;
 
     /// Up to `limit` of the local replica's commits after position `after`, in order, leaving none out but expired
-    /// ones. Empty at the end of what the replica has applied.
+    /// ones. Fewer than `limit` only at the end of what the replica has applied.
     async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable>;
 
     /// Passes the question to [`crate::Api::answer`] on a node whose replica of the shard is current: this node if

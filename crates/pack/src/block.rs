@@ -55,20 +55,48 @@ pub struct Content {
 }
 
 impl Content {
-    /// Checks and decompresses a block, and returns one of its entries.
+    /// One entry of a block.
     pub fn read(block: &[u8], slot: u32) -> Result<Self, PackError> {
-        let body = decompress(section::open(block)?)?;
-        let (sources, mut rest) = postcard::take_from_bytes::<Vec<Arc<Source>>>(&body)?;
+        Block::open(block)?.entry(slot)
+    }
+
+    /// The bytes of its spans.
+    pub fn size(&self) -> usize {
+        self.spans.iter().map(|group| group.bytes.len()).sum()
+    }
+}
+
+/// A block, checked and decompressed.
+#[derive(Clone, Debug)]
+pub struct Block {
+    sources: Vec<Arc<Source>>,
+    entries: bytes::Bytes,
+}
+
+impl Block {
+    pub fn open(block: &[u8]) -> Result<Self, PackError> {
+        let body = bytes::Bytes::from(decompress(section::open(block)?)?);
+        let (sources, entries) = postcard::take_from_bytes(&body)?;
+        Ok(Self { sources, entries: body.slice_ref(entries) })
+    }
+
+    pub fn size(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The entry's spans share the block's memory.
+    pub fn entry(&self, slot: u32) -> Result<Content, PackError> {
         type Stored<'a> = (Option<Evidence>, Vec<(u32, u32, &'a [u8])>);
+        let mut rest = &self.entries[..];
         for _ in 0..slot {
             rest = postcard::take_from_bytes::<Stored<'_>>(rest)?.1;
         }
         let (evidence, groups) = postcard::from_bytes::<Stored<'_>>(rest)?;
         let spans = groups.into_iter().map(|(source, count, bytes)| {
-            let source = sources.get(source as usize).ok_or(PackError::Corrupt)?.clone();
-            Ok(SpanGroup { source, count, bytes: bytes.to_vec().into() })
+            let source = self.sources.get(source as usize).ok_or(PackError::Corrupt)?.clone();
+            Ok(SpanGroup { source, count, bytes: self.entries.slice_ref(bytes) })
         });
-        Ok(Self { evidence, spans: spans.collect::<Result<_, PackError>>()? })
+        Ok(Content { evidence, spans: spans.collect::<Result<_, PackError>>()? })
     }
 }
 

@@ -17,10 +17,12 @@ mod directory;
 mod note;
 mod packer;
 mod section;
+mod span_set;
 pub mod term;
 
-pub use block::{Content, Effort, Evidence};
+pub use block::{Block, Content, Effort, Evidence};
 pub use directory::{Directory, Entry, Extent, Location, Part};
 pub use note::{FILTER_BLOCK, Note, Outline, Verdict};
 pub use packer::{Item, Packer};
 pub use section::{PackError, VERSION, is_intact};
+pub use span_set::SpanSet;

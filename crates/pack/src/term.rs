@@ -16,13 +16,23 @@ pub enum Term<'a> {
     Operation(&'a [u8]),
     /// A service, and an operation of that service.
     Endpoint(&'a [u8], &'a [u8]),
-    /// A key and a value as text: integers and whole doubles in decimal, booleans as `true` or `false`.
+    /// A key and a string, bytes, or a boolean as `true` or `false`.
     Attribute(&'a [u8], &'a [u8]),
+    /// A key and an integer or a whole double. It hashes as its decimal text does, so one probe finds either.
+    Integer(&'a [u8], i64),
     /// A key and the bits of a double that is not whole.
     Fraction(&'a [u8], u64),
 }
 
-impl Term<'_> {
+impl<'a> Term<'a> {
+    /// The term of an attribute whose value is this double.
+    pub fn double(key: &'a [u8], number: f64) -> Self {
+        if number as i64 as f64 == number {
+            return Self::Integer(key, number as i64);
+        }
+        Self::Fraction(key, if number.is_nan() { f64::NAN } else { number }.to_bits())
+    }
+
     /// Part of the pack format.
     #[inline]
     pub fn hash(self) -> u64 {
@@ -36,6 +46,7 @@ impl Term<'_> {
             Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
             Self::Endpoint(service, operation) => pair(4, service, operation),
             Self::Attribute(key, value) => pair(5, key, value),
+            Self::Integer(key, number) => pair(5, key, itoa::Buffer::new().format(number).as_bytes()),
             Self::Fraction(key, bits) => pair(6, key, &bits.to_le_bytes()),
         }
     }
@@ -128,8 +139,8 @@ fn of_value(key: &[u8], value: &[u8], depth: u8, each: &mut impl FnMut(Term<'_>)
     match Fields::new(value).filter(|&(number, _)| number <= 7).last() {
         Some((1 | 7, Value::Bytes(text))) => each(Term::Attribute(key, text)),
         Some((2, Value::Varint(flag))) => each(Term::Attribute(key, if flag == 0 { b"false" } else { b"true" })),
-        Some((3, Value::Varint(number))) => of_integer(key, number as i64, each),
-        Some((4, Value::Fixed64(bits))) => of_double(key, f64::from_bits(bits), each),
+        Some((3, Value::Varint(number))) => each(Term::Integer(key, number as i64)),
+        Some((4, Value::Fixed64(bits))) => each(Term::double(key, f64::from_bits(bits))),
         Some((5, Value::Bytes(array))) if depth < MAX_DEPTH => {
             members(array).for_each(|element| of_value(key, element, depth + 1, each));
         }
@@ -142,19 +153,5 @@ fn of_value(key: &[u8], value: &[u8], depth: u8, each: &mut impl FnMut(Term<'_>)
             }
         }
         _ => {}
-    }
-}
-
-#[inline]
-fn of_integer(key: &[u8], number: i64, each: &mut impl FnMut(Term<'_>)) {
-    each(Term::Attribute(key, itoa::Buffer::new().format(number).as_bytes()));
-}
-
-/// The term of an attribute whose value is this double.
-pub fn of_double(key: &[u8], number: f64, each: &mut impl FnMut(Term<'_>)) {
-    if number as i64 as f64 == number {
-        of_integer(key, number as i64, each);
-    } else {
-        each(Term::Fraction(key, if number.is_nan() { f64::NAN } else { number }.to_bits()));
     }
 }

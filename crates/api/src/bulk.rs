@@ -1,0 +1,115 @@
+//! Many traces in one request.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use backtrail_model::TraceId;
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::error::Failure;
+use crate::head::Head;
+use crate::json::{self, time_us};
+use crate::otlp::Protobuf;
+use crate::params::Params;
+use crate::reader::Opened;
+use crate::spans::{self, Pieces, Window};
+use crate::traces::{JSON, wanted};
+use crate::{Api, Revision, Unavailable};
+
+const MAX_TRACES: usize = 4096;
+const TRACES_AHEAD: usize = 32;
+const BINARY: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/octet-stream")];
+
+/// The kinds of frame.
+const HEAD: u8 = 1;
+const SPANS: u8 = 2;
+const BROKEN: u8 = 3;
+
+#[derive(Deserialize)]
+struct Ids {
+    trace_ids: Vec<String>,
+}
+
+fn is_json(headers: &HeaderMap) -> bool {
+    headers.get(header::CONTENT_TYPE).is_some_and(|value| value.as_bytes().starts_with(JSON.as_bytes()))
+}
+
+fn ids(headers: &HeaderMap, body: &[u8]) -> Result<Vec<TraceId>, Failure> {
+    let traces: Vec<TraceId> = match body.as_chunks() {
+        _ if is_json(headers) => {
+            let ids = serde_json::from_slice::<Ids>(body).map_err(Failure::bad)?;
+            ids.trace_ids.iter().map(|id| id.parse()).collect::<Result<_, _>>()?
+        }
+        (ids, []) => ids.iter().copied().map(TraceId).collect(),
+        _ => return Err(Failure::bad("send trace IDs of 16 bytes each, or JSON with its content type")),
+    };
+    if traces.len() > MAX_TRACES { Err(Failure::bad(format!("send at most {MAX_TRACES} IDs"))) } else { Ok(traces) }
+}
+
+pub(crate) async fn status(api: State<Api>, headers: HeaderMap, body: Bytes) -> Result<Response, Failure> {
+    let traces = ids(&headers, &body)?;
+    let found = api.reader().revisions(&traces).await;
+    if is_json(&headers) {
+        let traces: Vec<Value> = traces.into_iter().zip(found).map(status_in_json).collect();
+        return Ok(Json(json!({"traces": traces})).into_response());
+    }
+    let bytes = found.into_iter().map(Result::unwrap_or_default).flat_map(|revisions| {
+        [revisions.len().min(255) as u8, revisions.last().is_some_and(|latest| latest.complete).into()]
+    });
+    Ok((BINARY, bytes.collect::<Vec<u8>>()).into_response())
+}
+
+fn status_in_json((trace, found): (TraceId, Result<Vec<Revision>, Unavailable>)) -> Value {
+    let state = found.as_ref().map_or("unavailable", |all| if all.is_empty() { "absent" } else { "stored" });
+    let show =
+        |revision: &Revision| json!({"complete": revision.complete, "stored_at": time_us(revision.committed_unix_us)});
+    let revisions: Vec<Value> = found.unwrap_or_default().iter().map(show).collect();
+    json!({"trace_id": trace.to_string(), "state": state, "revisions": revisions})
+}
+
+pub(crate) async fn traces(
+    State(api): State<Api>,
+    mut params: Params,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Response, Failure> {
+    let (traces, wanted) = (ids(&headers, &body)?, wanted(&mut params)?);
+    params.finish()?;
+    let reader = api.reader();
+    let found = reader.revisions(&traces).await;
+    let opened = stream::iter(traces.into_iter().zip(found)).map(move |(trace, revisions)| {
+        let reader = reader.clone();
+        async move { reader.choose(trace, revisions?, wanted).await }
+    });
+    let frames = opened.buffered(TRACES_AHEAD).then(move |opened| frames(api.clone(), opened)).flatten();
+    Ok((BINARY, spans::body(frames).await?).into_response())
+}
+
+async fn frames(api: Api, opened: Result<Opened, Failure>) -> Pieces {
+    let mut head = Vec::new();
+    let pieces = match opened {
+        Ok(opened) => {
+            json::write(&mut head, &Head::of(&opened));
+            let pieces = spans::render(&opened, Window::default(), Protobuf(opened.trace), &api.giant_reads).await;
+            pieces.unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
+        }
+        Err(failure) => {
+            json::write(&mut head, &failure.into_body());
+            stream::empty().boxed()
+        }
+    };
+    let rest = pieces.map(|piece| match piece {
+        Ok(spans) if spans.is_empty() => spans,
+        Ok(spans) => frame(SPANS, &spans),
+        Err(error) => frame(BROKEN, error.0.as_bytes()),
+    });
+    stream::iter([frame(HEAD, &head)]).chain(rest).map(Ok).boxed()
+}
+
+fn frame(kind: u8, bytes: &[u8]) -> Vec<u8> {
+    [&[kind][..], &(bytes.len() as u32).to_le_bytes(), bytes].concat()
+}

@@ -1,0 +1,87 @@
+//! Tempo's trace-by-ID, in both of its versions.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use backtrail_model::proto::{Value, write_field};
+use backtrail_model::{Source, TraceId};
+use serde_json::json;
+
+use crate::error::Failure;
+use crate::head::warnings;
+use crate::otlp::{Dialect, Json, Protobuf};
+use crate::reader::Wanted;
+use crate::spans::{Framed, Render, Window};
+use crate::traces::JSON;
+use crate::{Api, json};
+
+const PROTOBUF: &str = "application/protobuf";
+
+pub(super) fn router() -> Router<Api> {
+    Router::new()
+        .route("/api/echo", get(async || "echo"))
+        .route("/api/traces/{id}", get(async |api, id, headers| plain(first_version(api, id, headers).await)))
+        .route("/api/v2/traces/{id}", get(async |api, id, headers| plain(second_version(api, id, headers).await)))
+}
+
+/// Tempo's errors are text, which Grafana shows as it is.
+fn plain(result: Result<Response, Failure>) -> Response {
+    result.unwrap_or_else(|failure| (failure.status(), failure.message().to_owned()).into_response())
+}
+
+fn wants_protobuf(headers: &HeaderMap) -> bool {
+    headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok()).is_some_and(|accept| accept.contains(PROTOBUF))
+}
+
+async fn first_version(api: State<Api>, Path(id): Path<String>, headers: HeaderMap) -> Result<Response, Failure> {
+    let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
+    if wants_protobuf(&headers) {
+        return api.respond(&opened, Window::default(), Protobuf(opened.trace), PROTOBUF).await;
+    }
+    let inner = Json::new(opened.trace, Dialect::Standard);
+    api.respond(&opened, Window::default(), Framed { before: b"{\"batches\":".into(), inner, after: ["}"; 2] }, JSON)
+        .await
+}
+
+async fn second_version(api: State<Api>, Path(id): Path<String>, headers: HeaderMap) -> Result<Response, Failure> {
+    let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
+    let message = warnings(&opened.evidence.gaps).map(|(_, text)| text).collect::<Vec<_>>().join("; ");
+    if wants_protobuf(&headers) {
+        let mut before = Vec::new();
+        write_field(&mut before, 1, Value::Bytes(&[]));
+        write_field(&mut before, 2, Value::Bytes(&[]));
+        if !message.is_empty() {
+            write_field(&mut before, 3, Value::Varint(1));
+            write_field(&mut before, 4, Value::Bytes(message.as_bytes()));
+        }
+        let inner = TraceField { trace: opened.trace, scratch: Vec::new() };
+        return api.respond(&opened, Window::default(), Framed { before, inner, after: [""; 2] }, PROTOBUF).await;
+    }
+    let status = if message.is_empty() {
+        json!({"metrics": {}})
+    } else {
+        json!({"metrics": {}, "status": "PARTIAL", "message": message})
+    };
+    let before = [&json::open_with(&status, "trace")[..], b"{\"resourceSpans\":"].concat();
+    let inner = Json::new(opened.trace, Dialect::Standard);
+    api.respond(&opened, Window::default(), Framed { before, inner, after: ["}}"; 2] }, JSON).await
+}
+
+/// Writes the response's `trace` field once for each group. Protobuf merges the repeats, so the whole trace's length
+/// need not be known first.
+struct TraceField {
+    trace: TraceId,
+    scratch: Vec<u8>,
+}
+
+impl Render for TraceField {
+    fn spans(&mut self, source: &Arc<Source>, spans: &[&[u8]], out: &mut Vec<u8>) {
+        self.scratch.clear();
+        Protobuf(self.trace).spans(source, spans, &mut self.scratch);
+        write_field(out, 1, Value::Bytes(&self.scratch));
+    }
+}

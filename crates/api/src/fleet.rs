@@ -1,0 +1,142 @@
+//! The ledger, the hosts and the thresholds.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use backtrail_model::{Class, Counts, Ledger, RefusalReason};
+use serde_json::{Value, json};
+
+use crate::error::Failure;
+use crate::json::time_ns;
+use crate::params::now_unix_ns;
+use crate::{Api, Fleet, FleetHost};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+const SAMPLES: usize = 720;
+const SILENT_AFTER_MS: u64 = 10_000;
+
+/// The fleet's ledger at past times, oldest first.
+pub(crate) type History = Mutex<VecDeque<(u64, Ledger)>>;
+
+fn sum(ledgers: impl IntoIterator<Item = Ledger>) -> Ledger {
+    let mut total = Ledger::default();
+    for ledger in ledgers {
+        for (total, counts) in total.iter_mut().zip(ledger) {
+            total.fired += counts.fired;
+            total.merged += counts.merged;
+            total.stored += counts.stored;
+            total.refused.iter_mut().zip(counts.refused).for_each(|(total, count)| *total += count);
+        }
+    }
+    total
+}
+
+fn host_ledger(host: &FleetHost) -> Ledger {
+    sum([host.status.ledger, host.lost])
+}
+
+/// Each origin of triggers with its counts.
+fn origins(fleet: &Fleet) -> impl Iterator<Item = (Option<&str>, Ledger)> {
+    let hosts = fleet.hosts.iter().map(|host| (Some(host.entry.info.name.as_str()), host_ledger(host)));
+    hosts.chain([(Some("api"), fleet.api), (None, fleet.forgotten)])
+}
+
+fn total(fleet: &Fleet) -> Ledger {
+    sum(origins(fleet).map(|(_, ledger)| ledger))
+}
+
+fn by_class(ledger: &Ledger) -> Value {
+    let show = |counts: &Counts| {
+        json!({"fired": counts.fired, "merged": counts.merged, "stored": counts.stored,
+               "refused": counts.refused_total(), "pending": counts.pending()})
+    };
+    Class::ALL.iter().zip(ledger).map(|(class, counts)| (class.name(), show(counts))).collect()
+}
+
+fn refusals(ledger: Ledger) -> impl Iterator<Item = (Class, RefusalReason, u64)> {
+    let of_class = |(class, counts): (Class, Counts)| {
+        RefusalReason::ALL.into_iter().zip(counts.refused).map(move |(reason, count)| (class, reason, count))
+    };
+    Class::ALL.into_iter().zip(ledger).flat_map(of_class).filter(|&(_, _, count)| count > 0)
+}
+
+async fn sorted_fleet(api: &Api) -> Result<Fleet, Failure> {
+    let mut fleet = api.store.fleet().await?;
+    fleet.hosts.sort_by(|a, b| a.entry.info.name.cmp(&b.entry.info.name));
+    Ok(fleet)
+}
+
+pub(crate) async fn ledger(api: State<Api>) -> Result<Json<Value>, Failure> {
+    let fleet = sorted_fleet(&api).await?;
+    let mut answer = by_class(&total(&fleet));
+    let of_origin = |(host, ledger)| {
+        refusals(ledger)
+            .map(move |(class, reason, count)| json!({"class": class, "reason": reason, "host": host, "count": count}))
+    };
+    answer["refusals"] = origins(&fleet).flat_map(of_origin).collect();
+    let losers = fleet.hosts.iter().map(|host| &host.entry).filter(|entry| !entry.lost_epochs.is_empty());
+    answer["unknown"] =
+        losers.map(|entry| json!({"host": entry.info.name, "lost_pools": entry.lost_epochs.len()})).collect();
+    Ok(Json(answer))
+}
+
+pub(crate) async fn sample_ledger(api: &Api) {
+    loop {
+        if let Ok(fleet) = api.store.fleet().await {
+            let mut history = api.history.lock().expect("no holder panics");
+            if history.len() == SAMPLES {
+                history.pop_front();
+            }
+            history.push_back((now_unix_ns(), total(&fleet)));
+        }
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+pub(crate) async fn history(api: State<Api>) -> Json<Value> {
+    let show = |&(unix_ns, ledger): &(u64, Ledger)| {
+        let mut by_reason = BTreeMap::<&str, u64>::new();
+        refusals(ledger).for_each(|(_, reason, count)| *by_reason.entry(reason.name()).or_default() += count);
+        let mut sample = by_class(&ledger);
+        sample["time"] = json!(time_ns(unix_ns));
+        sample["refusals"] = json!(by_reason);
+        sample
+    };
+    let samples: Value = api.history.lock().expect("no holder panics").iter().map(show).collect();
+    Json(json!({"samples": samples}))
+}
+
+pub(crate) async fn hosts(api: State<Api>) -> Result<Json<Value>, Failure> {
+    let show = |host: &FleetHost| {
+        let (info, status, ledger) = (&host.entry.info, &host.status, host_ledger(host));
+        let state = match host.report_age_ms {
+            _ if host.entry.departed => "departed",
+            Some(..=SILENT_AFTER_MS) => "up",
+            _ => "silent",
+        };
+        let count = |of: fn(&Counts) -> u64| ledger.iter().map(of).sum::<u64>();
+        json!({
+            "name": info.name, "state": state, "report_age_ms": host.report_age_ms,
+            "epoch": format!("{:016x}", info.epoch.0), "lost_pools": host.entry.lost_epochs.len(),
+            "addresses": info.addresses, "services": info.services,
+            "history_ms": status.history_ms, "evicting": status.evicting,
+            "pins": status.pins, "pinned_bytes": status.pinned_bytes, "dropped_records": status.dropped_records,
+            "fired": count(|counts| counts.fired), "refused": count(Counts::refused_total),
+            "pending": count(Counts::pending),
+        })
+    };
+    Ok(Json(json!({"hosts": sorted_fleet(&api).await?.hosts.iter().map(show).collect::<Value>()})))
+}
+
+pub(crate) async fn thresholds(api: State<Api>) -> Result<Json<Value>, Failure> {
+    let mut thresholds = api.store.fleet().await?.thresholds;
+    thresholds.sort_by(|a, b| (&a.service, &a.operation).cmp(&(&b.service, &b.operation)));
+    Ok(Json(json!({"thresholds": thresholds})))
+}
+
+pub(crate) async fn cluster(api: State<Api>) -> Json<Value> {
+    Json(api.store.cluster().await)
+}

@@ -1,0 +1,116 @@
+//! A revision's fields in JSON, apart from its spans.
+
+use backtrail_model::{Cause, Class, Gap, GapReason, Text, TriggerNote};
+use backtrail_pack::{Outline, Verdict};
+use serde::Serialize;
+
+use crate::json::{time_ns, time_us};
+use crate::reader::Opened;
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Summary {
+    trace_id: String,
+    revision: usize,
+    latest_revision: usize,
+    stored_at: String,
+    complete: bool,
+    verdict: Verdict,
+    service: Text,
+    operation: Text,
+    start: String,
+    duration_ns: u64,
+    span_count: u64,
+    host_count: u32,
+    gap_count: usize,
+    class: Class,
+    kind: String,
+    cause: Cause,
+}
+
+impl Summary {
+    pub fn of(opened: &Opened) -> Self {
+        let (evidence, outline) = (&opened.evidence, &opened.outline);
+        Self {
+            trace_id: opened.trace.to_string(),
+            revision: opened.revision(),
+            latest_revision: opened.latest_revision,
+            stored_at: time_us(opened.revisions[opened.revision() - 1].committed_unix_us),
+            complete: outline.verdict == Verdict::Complete,
+            verdict: outline.verdict,
+            service: evidence.headline.service.clone(),
+            operation: evidence.headline.operation.clone(),
+            start: time_ns(outline.start_unix_ns),
+            duration_ns: outline.duration_ns,
+            span_count: outline.spans,
+            host_count: evidence.headline.hosts,
+            gap_count: evidence.gaps.len(),
+            class: outline.class,
+            kind: format!("{:016x}", outline.kind),
+            cause: Outline::cause(&evidence.headline, &evidence.triggers),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub(crate) struct Head<'a> {
+    #[serde(flatten)]
+    summary: Summary,
+    gaps: Vec<ShownGap<'a>>,
+    triggers: Vec<ShownTrigger<'a>>,
+}
+
+#[derive(Serialize)]
+struct ShownGap<'a> {
+    host: Option<&'a str>,
+    reason: GapReason,
+    detail: &'a str,
+    parent_span_id: Option<String>,
+}
+
+#[derive(Serialize)]
+struct ShownTrigger<'a> {
+    host: &'a str,
+    class: Class,
+    time: String,
+    #[serde(flatten)]
+    cause: &'a Cause,
+}
+
+impl<'a> Head<'a> {
+    pub fn of(opened: &'a Opened) -> Self {
+        let gap = |gap: &'a Gap| ShownGap {
+            host: gap.host.as_deref(),
+            reason: gap.reason,
+            detail: &gap.detail,
+            parent_span_id: (gap.parent_span != 0).then(|| format!("{:016x}", gap.parent_span)),
+        };
+        let trigger = |note: &'a TriggerNote| ShownTrigger {
+            host: &note.host,
+            class: note.class,
+            time: time_us(note.unix_us),
+            cause: &note.cause,
+        };
+        Self {
+            summary: Summary::of(opened),
+            gaps: opened.evidence.gaps.iter().map(gap).collect(),
+            triggers: opened.evidence.triggers.iter().map(trigger).collect(),
+        }
+    }
+}
+
+/// The gaps as lines of text, each with its parent span, for products that have only text to show them in. The worst
+/// come first, and past a hundred the rest are counted.
+pub(crate) fn warnings(gaps: &[Gap]) -> impl Iterator<Item = (u64, String)> {
+    const SHOWN: usize = 100;
+    let mut sorted: Vec<&Gap> = gaps.iter().collect();
+    sorted.sort_by_key(|gap| gap.reason);
+    let line = |gap: &Gap| {
+        let host = gap.host.as_deref().unwrap_or("an unknown host");
+        let what =
+            if gap.reason == GapReason::Unverified { "nothing known to be missing on" } else { "missing spans of" };
+        let detail = if gap.detail.is_empty() { String::new() } else { format!(" ({})", gap.detail) };
+        (gap.parent_span, format!("{what} {host}: {}{detail}", gap.reason.name()))
+    };
+    let rest = (gaps.len() > SHOWN).then(|| (0, format!("and {} more gaps", gaps.len() - SHOWN)));
+    sorted.into_iter().take(SHOWN).map(line).chain(rest)
+}

@@ -1,0 +1,11 @@
+//! Writing stored spans as OTLP, straight from their bytes.
+
+mod json;
+mod protobuf;
+mod schema;
+mod tidy;
+
+pub(crate) use json::{Dialect, Json};
+pub(crate) use protobuf::Protobuf;
+pub(crate) use schema::{RESOURCE, SCOPE, SPAN};
+pub(crate) use tidy::tidy;

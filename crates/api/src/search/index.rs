@@ -1,0 +1,264 @@
+//! A node's search index: for each of its replicas, segments that follow the shard's commits.
+//!
+//! The index is derived. It never holds up a commit, and any of it that is lost or damaged is made again.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{fs, io};
+
+use backtrail_node::throttled;
+use backtrail_pack::{Directory, Entry, FILTER_BLOCK, Note, Part};
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::{self, StreamExt};
+
+use super::segment::{Draft, EXTENSION, Row, Segment};
+use crate::reader::blocking;
+use crate::{Commit, Revision, Store, Stored, Unavailable};
+
+const SEGMENT_BYTES: usize = 4 << 20;
+const COMMITS_AT_ONCE: usize = 64;
+const NOTES_AT_ONCE: usize = 32;
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
+/// Stands in for a filter that cannot be read. It matches every term, so the trace is examined and not overlooked.
+const MATCH_ALL: Bytes = Bytes::from_static(&[0xff; FILTER_BLOCK]);
+
+impl From<io::Error> for Unavailable {
+    fn from(error: io::Error) -> Self {
+        Self(format!("the search index failed: {error}"))
+    }
+}
+
+pub(crate) struct Index {
+    store: Arc<dyn Store>,
+    dir: PathBuf,
+    shards: Mutex<BTreeMap<u32, Arc<tokio::sync::Mutex<ShardIndex>>>>,
+}
+
+/// One shard's index as it was at one moment.
+pub(super) struct View {
+    /// In order of position.
+    pub segments: Vec<Arc<Segment>>,
+    pub draft: Arc<Draft>,
+}
+
+struct ShardIndex {
+    shard: u32,
+    dir: PathBuf,
+    /// By the position that they follow. `None` until the folder has been read.
+    segments: Option<BTreeMap<u64, Arc<Segment>>>,
+    /// What follows the last segment.
+    draft: Arc<Draft>,
+}
+
+impl Index {
+    pub fn new(store: Arc<dyn Store>, dir: &Path) -> Self {
+        Self { store, dir: dir.to_owned(), shards: Mutex::default() }
+    }
+
+    fn shards(&self) -> MutexGuard<'_, BTreeMap<u32, Arc<tokio::sync::Mutex<ShardIndex>>>> {
+        self.shards.lock().expect("no holder panics")
+    }
+
+    fn shard(&self, shard: u32) -> Arc<tokio::sync::Mutex<ShardIndex>> {
+        let dir = self.dir.join(shard.to_string());
+        let new = || Arc::new(ShardIndex { shard, dir, segments: None, draft: Arc::default() }.into());
+        self.shards().entry(shard).or_insert_with(new).clone()
+    }
+
+    /// Indexes everything that the replica had applied when this was called.
+    pub(super) async fn view(&self, shard: u32) -> Result<View, Unavailable> {
+        let replica = self.store.replicas().into_iter().find(|replica| replica.shard == shard);
+        let replica = replica.ok_or_else(|| Unavailable(format!("this node has no replica of shard {shard}")))?;
+        let mut index = self.shard(shard).lock_owned().await;
+        let store = self.store.clone();
+        // In a task of its own, so that a search that gives up waiting does not stop the work halfway.
+        let update = tokio::spawn(async move { index.update(&*store, replica.oldest_position).await });
+        update.await.unwrap_or_else(|error| Err(Unavailable(error.to_string())))
+    }
+
+    /// Forgets a segment that could not be read, so that the next update makes it again.
+    pub(super) async fn discard(&self, shard: u32, segment: &Arc<Segment>) {
+        tracing::warn!(path = %segment.path.display(), "a search segment is damaged, and will be rebuilt");
+        if let Some(segments) = &mut self.shard(shard).lock().await.segments {
+            segments.retain(|_, kept| !Arc::ptr_eq(kept, segment));
+        }
+    }
+
+    pub async fn follow(&self) {
+        loop {
+            let held: Vec<u32> = self.store.replicas().iter().map(|replica| replica.shard).collect();
+            for (shard, result) in held.iter().zip(join_all(held.iter().map(|&shard| self.view(shard))).await) {
+                if let Err(error) = result {
+                    throttled!(warn, shard, %error, "the search index is behind");
+                }
+            }
+            let moved: Vec<_> = self.shards().extract_if(.., |shard, _| !held.contains(shard)).collect();
+            for (_, index) in moved {
+                if let Err(error) = tokio::fs::remove_dir_all(&index.lock().await.dir).await {
+                    throttled!(warn, %error, "the search index of a shard that moved away was not removed");
+                }
+            }
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+        }
+    }
+}
+
+impl ShardIndex {
+    async fn update(&mut self, store: &dyn Store, oldest_position: u64) -> Result<View, Unavailable> {
+        let mut segments = match self.segments.take() {
+            Some(segments) => segments,
+            None => {
+                let dir = self.dir.clone();
+                let segments = blocking(move || load(&dir)).await?;
+                self.draft = Draft::after(segments.values().last().map_or(0, |last| last.table.through)).into();
+                segments
+            }
+        };
+        let result = self.extend(store, &mut segments, oldest_position).await;
+        let view = View { segments: segments.values().cloned().collect(), draft: self.draft.clone() };
+        self.segments = Some(segments);
+        result.map(|()| view)
+    }
+
+    async fn extend(
+        &mut self,
+        store: &dyn Store,
+        segments: &mut BTreeMap<u64, Arc<Segment>>,
+        oldest_position: u64,
+    ) -> Result<(), Unavailable> {
+        while let Some(oldest) = segments.first_entry().filter(|oldest| oldest.get().table.through < oldest_position) {
+            tokio::fs::remove_file(&oldest.remove().path).await?;
+        }
+        while let Some((after, through)) = first_hole(segments, self.draft.after, oldest_position) {
+            let mut draft = Arc::new(Draft::after(after));
+            if !fill(store, self.shard, &mut draft, through).await? {
+                return Err(Unavailable("the replica is behind its search index".into()));
+            }
+            segments.insert(after, self.write(draft).await?);
+        }
+        while fill(store, self.shard, &mut self.draft, u64::MAX).await? {
+            segments.insert(self.draft.after, self.write(self.draft.clone()).await?);
+            self.draft = Draft::after(self.draft.through).into();
+        }
+        Ok(())
+    }
+
+    async fn write(&self, draft: Arc<Draft>) -> io::Result<Arc<Segment>> {
+        let dir = self.dir.clone();
+        blocking(move || draft.write(&dir).map(Arc::new)).await
+    }
+}
+
+/// The segments in a folder. Files that are damaged, or in another format, or overlap an earlier one are removed.
+fn load(dir: &Path) -> io::Result<BTreeMap<u64, Arc<Segment>>> {
+    fs::create_dir_all(dir)?;
+    let mut paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
+    paths.sort();
+    let (mut segments, mut covered) = (BTreeMap::new(), 0);
+    for path in paths {
+        match Segment::open(path.clone()) {
+            Ok(segment) if segment.table.after >= covered => {
+                covered = segment.table.through;
+                segments.insert(segment.table.after, Arc::new(segment));
+            }
+            _ => fs::remove_file(path)?,
+        }
+    }
+    Ok(segments)
+}
+
+/// The first range of unexpired positions before `end` that no segment covers, as (after, through).
+fn first_hole(segments: &BTreeMap<u64, Arc<Segment>>, end: u64, oldest_position: u64) -> Option<(u64, u64)> {
+    let afters = [0].into_iter().chain(segments.values().map(|segment| segment.table.through));
+    afters
+        .zip(segments.keys().copied().chain([end]))
+        .find(|&(after, through)| after < through && through >= oldest_position)
+}
+
+/// Adds commits to the draft. True once it is full or has reached `through`, and false at the end of the commits.
+async fn fill(store: &dyn Store, shard: u32, draft: &mut Arc<Draft>, through: u64) -> Result<bool, Unavailable> {
+    loop {
+        let commits = store.commits(shard, draft.through, COMMITS_AT_ONCE).await?;
+        for commit in &commits {
+            if draft.size() >= SEGMENT_BYTES {
+                return Ok(true);
+            } else if commit.position <= through {
+                add(store, shard, commit, draft).await?;
+            }
+            if commit.position >= through {
+                Arc::make_mut(draft).through = through;
+                return Ok(true);
+            }
+        }
+        // A short batch was the end when it was read. Waiting for an empty one could take all storm.
+        if commits.len() < COMMITS_AT_ONCE {
+            return Ok(false);
+        }
+    }
+}
+
+/// Adds all of a commit or none of it.
+async fn add(store: &dyn Store, shard: u32, commit: &Commit, draft: &mut Arc<Draft>) -> Result<(), Unavailable> {
+    let seals = commit.seals()?;
+    let mut rows = Vec::with_capacity(seals.len());
+    for (entry, revision) in &seals {
+        let note = Note::parse(entry.location.note.of(&commit.head)?)?;
+        let outline = note.outline.ok_or_else(|| Unavailable("a seal has no outline".into()))?;
+        rows.push((Row { trace: entry.trace, position: commit.position, revision: *revision, outline }, note.filter));
+    }
+    let has_more = |entry: &Entry| entry.part != Part::Seal { base: 0, chunks: 0 };
+    let compound: Vec<(Entry, u32)> = seals.iter().copied().filter(|(entry, _)| has_more(entry)).collect();
+    let mut earlier = earlier_filters(store, shard, &compound).await?.into_iter();
+
+    let draft = Arc::make_mut(draft);
+    for ((entry, _), (row, filter)) in seals.iter().zip(rows) {
+        let earlier = if has_more(entry) { earlier.next().unwrap_or_default() } else { Vec::new() };
+        draft.add(row, earlier.iter().map(|filter| &filter[..]).chain([filter]));
+    }
+    draft.through = commit.position;
+    Ok(())
+}
+
+/// For each revision, the filters of its entries other than its seal.
+async fn earlier_filters(
+    store: &dyn Store,
+    shard: u32,
+    seals: &[(Entry, u32)],
+) -> Result<Vec<Vec<Bytes>>, Unavailable> {
+    if seals.is_empty() {
+        return Ok(Vec::new());
+    }
+    let traces: Vec<_> = seals.iter().map(|(entry, _)| entry.trace).collect();
+    let mut wanted = Vec::new();
+    for (place, (revisions, (_, revision))) in store.revisions(shard, &traces).await.into_iter().zip(seals).enumerate()
+    {
+        let mut entries: Vec<Stored> = revisions?.iter().take(*revision as usize).flat_map(Revision::entries).collect();
+        entries.pop();
+        wanted.extend(entries.into_iter().map(|entry| (place, entry)));
+    }
+    let read = async |(place, entry): (usize, Stored)| {
+        let note = store.read(shard, entry.position, entry.location.note).await.ok();
+        let filter = note.and_then(|note| Some(note.slice_ref(Note::parse(&note).ok()?.filter)));
+        (place, filter.unwrap_or(MATCH_ALL))
+    };
+    let mut filters = vec![Vec::new(); seals.len()];
+    let found: Vec<_> = stream::iter(wanted).map(read).buffered(NOTES_AT_ONCE).collect().await;
+    found.into_iter().for_each(|(place, filter)| filters[place].push(filter));
+    Ok(filters)
+}
+
+impl Commit {
+    /// The seals that became revisions here, each with its revision's number.
+    pub(crate) fn seals(&self) -> Result<Vec<(Entry, u32)>, Unavailable> {
+        let directory = Directory::parse(&self.head)?;
+        let seal = |&place: &u32| match directory.entries.get(place as usize) {
+            Some(&entry @ Entry { part: Part::Seal { base, .. }, .. }) => Ok((entry, base + 1)),
+            _ => Err(Unavailable(format!("entry {place} of commit {} is not a seal", self.position))),
+        };
+        self.sealed.iter().map(seal).collect()
+    }
+}

@@ -1,0 +1,205 @@
+//! Search across shards.
+//!
+//! Each shard's index names candidates, newest first. The node that was asked merges them and reads each one to
+//! confirm it, so a filter's false positive costs a read and is never a result.
+
+mod index;
+mod kinds;
+mod query;
+mod segment;
+mod shard;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::State;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use futures::future::join_all;
+use futures::stream::{self, StreamExt};
+pub(crate) use index::Index;
+pub(crate) use kinds::kinds;
+pub(crate) use query::{Bounds, Terms};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use shard::{Candidate, Candidates, Key, Question, Seek};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::Failure;
+use crate::head::Summary;
+use crate::params::Params;
+use crate::reader::{Opened, Reader};
+use crate::{Api, Revision, Unavailable};
+
+const DEFAULT_LIMIT: usize = 50;
+pub(crate) const MAX_LIMIT: usize = 1000;
+const TIME_LIMIT: Duration = Duration::from_secs(3);
+const CANDIDATES_PER_SHARD: [usize; 2] = [512, 16_384];
+const LOOKUPS_AT_ONCE: usize = 256;
+const READS_AT_ONCE: usize = 32;
+const PAGE_VERSION: u8 = 1;
+
+/// Where a search goes on from.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Page {
+    below: Option<Key>,
+    /// For each shard, the last commit that the search has seen.
+    through: BTreeMap<u32, u64>,
+}
+
+impl Page {
+    fn token(&self) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(postcard::to_stdvec(&(PAGE_VERSION, self)).expect("a page is plain data"))
+    }
+
+    fn parse(token: &str) -> Option<Self> {
+        postcard::from_bytes(BASE64_URL_SAFE_NO_PAD.decode(token).ok()?.strip_prefix(&[PAGE_VERSION])?).ok()
+    }
+}
+
+/// The shards that could not answer, with the reasons.
+#[derive(Debug, Default)]
+pub(crate) struct Unreachable(pub BTreeMap<u32, Unavailable>);
+
+impl Unreachable {
+    fn to_json(&self) -> Value {
+        self.0.iter().map(|(shard, error)| json!({"shard": shard, "error": error.0})).collect()
+    }
+
+    /// An answer from no shard at all is a failure, and not an empty result.
+    fn unless_all(self, shards: u32) -> Result<Self, Unavailable> {
+        match self.0.values().next() {
+            Some(error) if self.0.len() == shards as usize => {
+                Err(Unavailable(format!("no shard can be searched: {error}")))
+            }
+            _ => Ok(self),
+        }
+    }
+}
+
+pub(crate) struct Results<T> {
+    pub found: Vec<T>,
+    pub next: Option<Page>,
+    pub unreachable: Unreachable,
+}
+
+fn limit(params: &mut Params) -> Result<usize, Failure> {
+    let limit =
+        params.take("limit", "a number above zero", |text| text.parse().ok().filter(|&limit: &usize| limit > 0))?;
+    Ok(limit.unwrap_or(DEFAULT_LIMIT).min(MAX_LIMIT))
+}
+
+pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
+    let (bounds, terms, limit) = (Bounds::take(&mut params)?, Terms::take(&mut params)?, limit(&mut params)?);
+    let page = params.take("page", "the next of an earlier answer", Page::parse)?.unwrap_or_default();
+    params.finish()?;
+    let results = api.search(&bounds, &terms, page, limit, Summary::of).await?;
+    let next = results.next.as_ref().map(Page::token);
+    Ok(Json(json!({"traces": results.found, "next": next, "unreachable_shards": results.unreachable.to_json()})))
+}
+
+impl Api {
+    /// The newest traces that match, each as `keep` describes it.
+    pub(crate) async fn search<T: Send + 'static>(
+        &self,
+        bounds: &Bounds,
+        terms: &Terms,
+        mut page: Page,
+        limit: usize,
+        keep: fn(&Opened) -> T,
+    ) -> Result<Results<T>, Unavailable> {
+        let (deadline, reader, shards) = (Instant::now() + TIME_LIMIT, self.reader(), self.store.shards());
+        let (mut found, mut unreachable) = (Vec::new(), Unreachable::default());
+        let mut seek = Seek { bounds: bounds.clone(), hashes: terms.hashes(), below: None, through: None, limit: 0 };
+        let more = 'rounds: loop {
+            seek.limit = (seek.limit * 8).clamp(CANDIDATES_PER_SHARD[0], CANDIDATES_PER_SHARD[1]);
+            let (candidates, floor) = self.candidates(&seek, &mut page, &mut unreachable).await;
+            let mut rest = &candidates[..];
+            while !rest.is_empty() {
+                // Most candidates are true, or else most are false and there is no reason to hold back.
+                let missed = candidates.len() - rest.len();
+                let (batch, after) = rest.split_at((limit - found.len() + missed).min(LOOKUPS_AT_ONCE).min(rest.len()));
+                let traces: Vec<_> = batch.iter().map(|candidate| candidate.key.trace).collect();
+                let confirm = |(candidate, revisions): (Candidate, Result<Vec<Revision>, Unavailable>)| {
+                    let (reader, terms) = (reader.clone(), terms.clone());
+                    let through = page.through[&candidate.key.trace.shard(shards)];
+                    AbortOnDropHandle::new(tokio::spawn(async move {
+                        let opened = confirm(&reader, &terms, candidate, revisions?, through).await?;
+                        Ok(opened.as_ref().map(keep))
+                    }))
+                };
+                let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
+                let mut outcomes = stream::iter(lookups).map(confirm).buffered(READS_AT_ONCE).boxed();
+                for (place, candidate) in batch.iter().enumerate() {
+                    let Some(outcome) = outcomes.next().await else { break };
+                    match outcome.unwrap_or_else(|error| Err(Unavailable(error.to_string()))) {
+                        Ok(kept) => found.extend(kept),
+                        Err(error) => drop(unreachable.0.insert(candidate.key.trace.shard(shards), error)),
+                    }
+                    if found.len() == limit || Instant::now() > deadline {
+                        drop(outcomes);
+                        page.below = Some(candidate.key);
+                        break 'rounds place + 1 < rest.len() || floor.is_some();
+                    }
+                }
+                rest = after;
+            }
+            page.below = floor;
+            if floor.is_none() || Instant::now() > deadline {
+                break floor.is_some();
+            }
+        };
+        let unreachable = if found.is_empty() { unreachable.unless_all(shards)? } else { unreachable };
+        Ok(Results { found, next: more.then_some(page), unreachable })
+    }
+
+    /// Every reachable shard's candidates below the page's key, greatest first, as far down as all shards have looked.
+    async fn candidates(
+        &self,
+        seek: &Seek,
+        page: &mut Page,
+        unreachable: &mut Unreachable,
+    ) -> (Vec<Candidate>, Option<Key>) {
+        let shards: Vec<u32> = (0..self.store.shards()).filter(|shard| !unreachable.0.contains_key(shard)).collect();
+        let ask = |&shard: &u32| {
+            let seek = Seek { below: page.below, through: page.through.get(&shard).copied(), ..seek.clone() };
+            shard::ask::<Candidates>(&*self.store, shard, Question::Seek(seek))
+        };
+        let answers = join_all(shards.iter().map(ask)).await;
+        let (mut candidates, mut floor) = (Vec::new(), None);
+        for (shard, answer) in shards.into_iter().zip(answers) {
+            match answer {
+                Ok(answer) => {
+                    page.through.insert(shard, answer.through);
+                    floor = floor.max(answer.floor);
+                    candidates.extend(answer.found);
+                }
+                Err(error) => drop(unreachable.0.insert(shard, error)),
+            }
+        }
+        candidates.retain(|candidate| Some(candidate.key) >= floor);
+        candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
+        // Of a trace's revisions only the latest can be a result.
+        candidates.dedup_by_key(|candidate| candidate.key);
+        (candidates, floor)
+    }
+}
+
+/// Opens the candidate if it was its trace's latest revision at position `through`, and meets the terms.
+async fn confirm(
+    reader: &Reader,
+    terms: &Terms,
+    candidate: Candidate,
+    revisions: Vec<Revision>,
+    through: u64,
+) -> Result<Option<Opened>, Unavailable> {
+    let latest = revisions.iter().take_while(|revision| revision.seal.position <= through).count();
+    if latest != candidate.revision as usize {
+        return Ok(None);
+    }
+    let opened = reader.open(candidate.key.trace, revisions, latest).await?;
+    // A trace that expired and was stored again has the old row's revision number, but not its start.
+    let is_match = opened.outline.start_unix_ns == candidate.key.start_unix_ns && terms.are_met_by(&opened).await?;
+    Ok(is_match.then_some(opened))
+}

@@ -1,0 +1,147 @@
+//! What a search asks for, and the exact test of a revision against it.
+
+use std::ops::RangeInclusive;
+
+use backtrail_model::Class;
+use backtrail_pack::term::{self, Term};
+use backtrail_pack::{Outline, Verdict};
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+
+use crate::Unavailable;
+use crate::error::Failure;
+use crate::params::Params;
+use crate::reader::{Opened, offload};
+
+const MAX_ATTRIBUTES: usize = 16;
+
+/// The conditions that an outline decides.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bounds {
+    pub start_unix_ns: RangeInclusive<u64>,
+    pub duration_ns: RangeInclusive<u64>,
+    pub class: Option<Class>,
+    pub verdict: Option<Verdict>,
+    pub kind: Option<u64>,
+}
+
+impl Default for Bounds {
+    fn default() -> Self {
+        Self { start_unix_ns: 0..=u64::MAX, duration_ns: 0..=u64::MAX, class: None, verdict: None, kind: None }
+    }
+}
+
+impl Bounds {
+    pub fn take(params: &mut Params) -> Result<Self, Failure> {
+        let (start, end) = (params.time_ns("start")?, params.time_ns("end")?);
+        let (shortest, longest) = (params.duration_ns("min_duration")?, params.duration_ns("max_duration")?);
+        if start.zip(end).is_some_and(|(start, end)| start > end) {
+            return Err(Failure::bad("start is after end"));
+        }
+        Ok(Self {
+            start_unix_ns: start.unwrap_or(0)..=end.map_or(u64::MAX, |end| end.saturating_sub(1)),
+            duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
+            class: params.variant("class", "manual, error or slow")?,
+            verdict: params.variant("verdict", "complete, unverified or partial")?,
+            kind: params.hex("kind")?,
+        })
+    }
+
+    #[inline]
+    pub fn admit(&self, outline: &Outline) -> bool {
+        self.start_unix_ns.contains(&outline.start_unix_ns)
+            && self.duration_ns.contains(&outline.duration_ns)
+            && self.class.is_none_or(|class| class == outline.class)
+            && self.verdict.is_none_or(|verdict| verdict == outline.verdict)
+            && self.kind.is_none_or(|kind| kind == outline.kind)
+    }
+}
+
+/// The conditions that need a revision's spans.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Terms {
+    pub service: Option<String>,
+    pub operation: Option<String>,
+    pub host: Option<String>,
+    pub attributes: Vec<(String, String)>,
+}
+
+/// For each condition, the hashes of the terms that meet it.
+pub(crate) type Hashes = Vec<Vec<u64>>;
+
+impl Terms {
+    pub fn take(params: &mut Params) -> Result<Self, Failure> {
+        let (service, operation, host) = (params.text("service")?, params.text("operation")?, params.text("host")?);
+        let mut terms = Self { service, operation, host, attributes: Vec::new() };
+        for pair in params.all("attribute") {
+            let (key, value) = pair.split_once('=').ok_or_else(|| Failure::bad("attribute must be key=value"))?;
+            terms.add_attribute(key, value)?;
+        }
+        Ok(terms)
+    }
+
+    pub fn add_attribute(&mut self, key: &str, value: &str) -> Result<(), Failure> {
+        if self.attributes.len() == MAX_ATTRIBUTES {
+            return Err(Failure::bad(format!("give at most {MAX_ATTRIBUTES} attributes")));
+        }
+        self.attributes.push((key.into(), value.into()));
+        Ok(())
+    }
+
+    /// For each condition, the terms that meet it.
+    fn conditions(&self) -> Vec<Vec<Term<'_>>> {
+        let [service, operation, host] =
+            [&self.service, &self.operation, &self.host].map(|text| text.as_deref().map(str::as_bytes));
+        let place = match (service, operation) {
+            (Some(service), Some(operation)) => Some(Term::Endpoint(service, operation)),
+            _ => service.map(Term::Service).or(operation.map(Term::Operation)),
+        };
+        let attributes = self.attributes.iter().map(|(key, value)| {
+            let key = key.as_bytes();
+            let number = match value.parse::<i128>() {
+                Ok(integer) => integer.try_into().ok().map(|integer| Term::Integer(key, integer)),
+                Err(_) => value.parse().ok().map(|double| Term::double(key, double)),
+            };
+            [Term::Attribute(key, value.as_bytes())].into_iter().chain(number).collect()
+        });
+        place.into_iter().chain(host.map(Term::Host)).map(|term| vec![term]).chain(attributes).collect()
+    }
+
+    pub fn hashes(&self) -> Hashes {
+        let mut hashes: Hashes =
+            self.conditions().iter().map(|terms| terms.iter().map(|term| term.hash()).collect()).collect();
+        hashes.iter_mut().for_each(Vec::dedup);
+        hashes
+    }
+
+    /// Of the conditions whose bits are set in `unmet`, those that no term from `walk` meets.
+    fn still_unmet(&self, mut unmet: u32, walk: impl FnOnce(&mut dyn FnMut(Term<'_>))) -> u32 {
+        let conditions = self.conditions();
+        walk(&mut |found| {
+            for (place, terms) in conditions.iter().enumerate() {
+                if terms.contains(&found) {
+                    unmet &= !(1 << place);
+                }
+            }
+        });
+        unmet
+    }
+
+    /// Reads the revision only as far as it takes to meet every condition.
+    pub async fn are_met_by(&self, opened: &Opened) -> Result<bool, Unavailable> {
+        let evidence = &opened.evidence;
+        let mut unmet = self.still_unmet((1 << self.conditions().len()) - 1, |mut each| {
+            term::of_seal(&evidence.headline, &evidence.triggers, &evidence.gaps, &mut each);
+        });
+        let mut contents = opened.contents();
+        while unmet != 0 {
+            let Some(content) = contents.try_next().await? else { return Ok(false) };
+            let (terms, bytes) = (self.clone(), content.size());
+            let walk = move |mut each: &mut dyn FnMut(Term<'_>)| {
+                content.spans.iter().for_each(|group| term::of_group(group, &mut each));
+            };
+            unmet = offload(bytes, move || terms.still_unmet(unmet, walk)).await;
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,253 @@
+//! Segments: the rows and filters of a run of one shard's commits, in one immutable file.
+//!
+//! Every entry has its own split-block Bloom filter, and a term lives in one 32-byte block of it. Filters of one size
+//! are stored transposed, so that the blocks where they would all have a given term are one *column*. A search reads
+//! 32 bytes a trace for each term, however large the filters are.
+//!
+//! ```text
+//! file  "BTS", version: u8, length of the table: u32 LE, then parts, each followed by its xxh3: u64 LE
+//! parts the table, the rows, the row of each filter, and for each size of filter its columns
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use backtrail_model::{Class, TraceId};
+use backtrail_pack::{FILTER_BLOCK, Outline, Verdict};
+use sbbf_rs_safe::Filter;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::query::Hashes;
+
+const MAGIC: [u8; 4] = *b"BTS\x01";
+const PREFIX_LEN: u64 = 8;
+const CHECKSUM_LEN: usize = 8;
+const ROW_LEN: usize = 56;
+pub(super) const EXTENSION: &str = "segment";
+
+/// One revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Row {
+    pub trace: TraceId,
+    pub position: u64,
+    pub revision: u32,
+    /// Its `spans` is not kept.
+    pub outline: Outline,
+}
+
+impl Row {
+    fn append_to(&self, out: &mut Vec<u8>) {
+        let Outline { start_unix_ns, duration_ns, class, verdict, kind, .. } = self.outline;
+        let rest = u64::from(self.revision) | (class as u64) << 32 | (verdict as u64) << 40;
+        out.extend_from_slice(&self.trace.0);
+        out.extend([self.position, start_unix_ns, duration_ns, kind, rest].iter().flat_map(|word| word.to_le_bytes()));
+    }
+
+    #[inline]
+    fn read(bytes: &[u8; ROW_LEN]) -> Self {
+        let word = |place: usize| u64::from_le_bytes(bytes.as_chunks().0[2 + place]);
+        let class = Class::ALL[usize::from((word(4) >> 32) as u8) % 3];
+        let verdict =
+            [Verdict::Complete, Verdict::Unverified, Verdict::Partial][usize::from((word(4) >> 40) as u8) % 3];
+        Self {
+            trace: TraceId(bytes.as_chunks().0[0]),
+            position: word(0),
+            revision: word(4) as u32,
+            outline: Outline { start_unix_ns: word(1), duration_ns: word(2), spans: 0, class, verdict, kind: word(3) },
+        }
+    }
+}
+
+/// The filters of one size, end to end, and the row of each.
+#[derive(Clone, Default)]
+struct Filters {
+    bytes: Vec<u8>,
+    owners: Vec<u32>,
+}
+
+/// A segment that is still in memory.
+#[derive(Clone, Default)]
+pub(super) struct Draft {
+    /// It covers the commits after `after`, up to `through`.
+    pub after: u64,
+    pub through: u64,
+    rows: Vec<u8>,
+    /// By their number of blocks.
+    filters: BTreeMap<usize, Filters>,
+    size: usize,
+}
+
+impl Draft {
+    pub fn after(position: u64) -> Self {
+        Self { after: position, through: position, ..Self::default() }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// Adds a revision with the filter of each of its entries.
+    pub fn add<'a>(&mut self, row: Row, filters: impl IntoIterator<Item = &'a [u8]>) {
+        for filter in filters {
+            let same_size = self.filters.entry(filter.len() / FILTER_BLOCK).or_default();
+            same_size.bytes.extend_from_slice(filter);
+            same_size.owners.push((self.rows.len() / ROW_LEN) as u32);
+            self.size += filter.len();
+        }
+        row.append_to(&mut self.rows);
+        self.size += ROW_LEN;
+    }
+
+    /// Calls `each` for the rows whose filters may meet every condition, latest commit first.
+    pub fn scan(&self, hashes: &Hashes, each: impl FnMut(Row)) {
+        let mut met = vec![0; self.rows.len() / ROW_LEN];
+        for (condition, hash) in numbered(hashes) {
+            for (&blocks, filters) in &self.filters {
+                let mut column = Filter::new(FILTER_BLOCK * 8, filters.owners.len());
+                let cells = column.as_bytes_mut().as_chunks_mut::<FILTER_BLOCK>().0;
+                cells.iter_mut().zip(filters.column(blocks, block_of(hash, blocks))).for_each(|(to, from)| *to = *from);
+                probe(&column, hash, filters.owners.iter().copied(), condition, &mut met);
+            }
+        }
+        matching(&self.rows, &met, hashes).for_each(each);
+    }
+
+    /// The file is not synced: what a crash damages fails its checksum, and is made again.
+    pub fn write(&self, dir: &Path) -> io::Result<Segment> {
+        let starts = || self.rows.as_chunks().0.iter().map(|row| Row::read(row).outline.start_unix_ns);
+        let table = Table {
+            after: self.after,
+            through: self.through,
+            rows: self.rows.len() / ROW_LEN,
+            starts: starts().min().unwrap_or(0)..=starts().max().unwrap_or(0),
+            sizes: self.filters.iter().map(|(&blocks, filters)| (blocks, filters.owners.len())).collect(),
+        };
+        let encoded = postcard::to_stdvec(&table).map_err(io::Error::other)?;
+        let mut out = Vec::with_capacity(self.size + self.size / 8);
+        out.extend_from_slice(&MAGIC);
+        out.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
+        append_part(&mut out, [&encoded]);
+        let rows_offset = out.len() as u64;
+        append_part(&mut out, [&self.rows]);
+        append_part(&mut out, self.filters.values().flat_map(|filters| &filters.owners).map(|row| row.to_le_bytes()));
+        for (&blocks, filters) in &self.filters {
+            (0..blocks).for_each(|block| append_part(&mut out, filters.column(blocks, block)));
+        }
+        let path = dir.join(format!("{:020}.{EXTENSION}", self.after));
+        File::create(&path)?.write_all(&out)?;
+        Ok(Segment { path, table, rows_offset })
+    }
+}
+
+impl Filters {
+    fn column(&self, blocks: usize, block: usize) -> impl Iterator<Item = &[u8; FILTER_BLOCK]> {
+        self.bytes.as_chunks().0.iter().skip(block).step_by(blocks)
+    }
+}
+
+fn append_part(out: &mut Vec<u8>, pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+    let start = out.len();
+    pieces.into_iter().for_each(|piece| out.extend_from_slice(piece.as_ref()));
+    out.extend_from_slice(&xxh3_64(&out[start..]).to_le_bytes());
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Table {
+    pub after: u64,
+    pub through: u64,
+    rows: usize,
+    pub starts: RangeInclusive<u64>,
+    /// (blocks in a filter, filters of that size).
+    sizes: Vec<(usize, usize)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Segment {
+    pub path: PathBuf,
+    pub table: Table,
+    rows_offset: u64,
+}
+
+impl Segment {
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        let (file, mut prefix) = (File::open(&path)?, [[0; 4]; 2]);
+        file.read_exact_at(prefix.as_flattened_mut(), 0)?;
+        let len = u32::from_le_bytes(prefix[1]) as usize;
+        if prefix[0] != MAGIC || len as u64 > file.metadata()?.len() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let (mut offset, mut buffer) = (PREFIX_LEN, Vec::new());
+        let table = read_part(&file, &mut offset, len, &mut buffer)?;
+        let table = postcard::from_bytes(table).map_err(|_| io::ErrorKind::InvalidData)?;
+        Ok(Self { path, table, rows_offset: offset })
+    }
+
+    /// As [`Draft::scan`]. `buffers` is scratch space.
+    pub fn scan(&self, hashes: &Hashes, buffers: &mut [Vec<u8>; 3], each: impl FnMut(Row)) -> io::Result<()> {
+        let [rows, owners, column] = buffers;
+        let (file, mut offset, mut met) = (File::open(&self.path)?, self.rows_offset, vec![0; self.table.rows]);
+        let rows = read_part(&file, &mut offset, self.table.rows * ROW_LEN, rows)?;
+        if !hashes.is_empty() {
+            let filters: usize = self.table.sizes.iter().map(|&(_, count)| count).sum();
+            let mut owners = read_part(&file, &mut offset, filters * 4, owners)?.as_chunks().0;
+            for &(blocks, count) in &self.table.sizes {
+                let column_len = (count * FILTER_BLOCK + CHECKSUM_LEN) as u64;
+                let owners = owners.split_off(..count).unwrap_or_default();
+                for (condition, hash) in numbered(hashes) {
+                    let mut at = offset + block_of(hash, blocks) as u64 * column_len;
+                    let column = read_part(&file, &mut at, count * FILTER_BLOCK, column)?;
+                    let column = Filter::from_bytes(column).ok_or(io::ErrorKind::InvalidData)?;
+                    probe(&column, hash, owners.iter().map(|&row| u32::from_le_bytes(row)), condition, &mut met);
+                }
+                offset += blocks as u64 * column_len;
+            }
+        }
+        matching(rows, &met, hashes).for_each(each);
+        Ok(())
+    }
+}
+
+/// Reads and checks the part at `offset`, and moves `offset` past it.
+fn read_part<'a>(file: &File, offset: &mut u64, len: usize, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+    if buffer.len() < len + CHECKSUM_LEN {
+        buffer.resize(len + CHECKSUM_LEN, 0);
+    }
+    let buffer = &mut buffer[..len + CHECKSUM_LEN];
+    file.read_exact_at(buffer, *offset)?;
+    *offset += buffer.len() as u64;
+    let (part, checksum) = buffer.split_at(len);
+    if xxh3_64(part).to_le_bytes() == checksum { Ok(part) } else { Err(io::ErrorKind::InvalidData.into()) }
+}
+
+/// Each hash with the bit of its condition.
+fn numbered(hashes: &Hashes) -> impl Iterator<Item = (u32, u64)> {
+    hashes.iter().enumerate().flat_map(|(place, hashes)| hashes.iter().map(move |&hash| (1 << place, hash)))
+}
+
+/// Parquet's rule: the high half of a hash picks the block, and the low half the bits in it.
+fn block_of(hash: u64, blocks: usize) -> usize {
+    (((hash >> 32) * blocks as u64) >> 32) as usize
+}
+
+/// Sets `condition` for the owner of each block that may hold the hash. The column is probed as one filter, with the
+/// hash's high half replaced by a value that picks each block in turn.
+fn probe(column: &Filter, hash: u64, owners: impl ExactSizeIterator<Item = u32>, condition: u32, met: &mut [u32]) {
+    // Twice as precise as the high half, so that rounding never reaches a neighbour.
+    let step = u64::MAX / owners.len() as u64;
+    for (place, owner) in (0..).zip(owners) {
+        let middle = place * step + step / 2;
+        if column.contains_hash(middle & !0xffff_ffff | hash & 0xffff_ffff) {
+            met[owner as usize] |= condition;
+        }
+    }
+}
+
+fn matching<'a>(rows: &'a [u8], met: &'a [u32], hashes: &Hashes) -> impl Iterator<Item = Row> + use<'a> {
+    let all = (1 << hashes.len()) - 1;
+    rows.as_chunks().0.iter().zip(met).rev().filter(move |&(_, &met)| met == all).map(|(row, _)| Row::read(row))
+}
