@@ -1,0 +1,226 @@
+//! Admission: which new traces are collected when more are offered than the tier can store.
+//!
+//! The limit is on waiting time, not on a configured rate. While the backlog is more than a few seconds of the rate
+//! lately achieved, a budget near that rate is shared out: by class, then equally between kinds, then by the
+//! trace's rank.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::{Class, Shedding, TraceId};
+
+use crate::time::{Time, millis};
+
+const WINDOW: Time = millis(250);
+/// Shedding starts when the backlog has been over this many seconds of work for [`PERSISTENCE`].
+const START_AT_SECONDS: f64 = 3.0;
+const PERSISTENCE: Time = millis(1000);
+/// It then steers the backlog to this many seconds, correcting the difference over [`STEER_SECONDS`].
+const TARGET_SECONDS: f64 = 1.5;
+const STEER_SECONDS: f64 = 4.0;
+/// A smaller backlog is never a reason to shed.
+const SMALL_BACKLOG: f64 = 500.0;
+/// A class stays shut for this long after the class above it was last shed.
+const HOLD_SHUT: Time = millis(3000);
+/// Kinds beyond this many in a class are treated as one.
+const MAX_KINDS: usize = 8192;
+/// Agents are told of this many kinds; the rest are shed here.
+const KINDS_ADVERTISED: usize = 64;
+/// The share at which a class that was shut is opened, to learn its demand.
+const PROBE_RANK: u16 = u16::MAX / 256;
+
+/// How full the coordinator is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Load {
+    pub backlog: u64,
+    /// The share of the table of traces that is in use.
+    pub fullness: f64,
+}
+
+/// Offers a second, as they would be if agents shed nothing.
+#[derive(Clone, Copy, Debug, Default)]
+struct Demand {
+    rate: f64,
+    in_window: f64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Admission {
+    exact: Shedding,
+    /// Admits at least all that `exact` does.
+    pub advertised: Shedding,
+    demand: [BTreeMap<u32, Demand>; Class::ALL.len()],
+    window_start: Time,
+    finished_in_window: u64,
+    /// Traces finished a second: smoothed, and the fading peak of that.
+    rate: f64,
+    peak_rate: f64,
+    over_since: Option<Time>,
+    errors_shed_at: Option<Time>,
+}
+
+impl Admission {
+    pub(crate) fn is_shedding(&self) -> bool {
+        self.exact.class.is_some()
+    }
+
+    /// Counts the offer of a new trace, and says whether to collect it.
+    pub(crate) fn admit(&mut self, trace: TraceId, class: Class, kind: u32, load: Load) -> bool {
+        if let Some(highest) = self.advertised.highest_rank(class, kind).filter(|&rank| trace.shed_rank() <= rank) {
+            let kinds = &mut self.demand[class as usize];
+            let kind = if kinds.len() < MAX_KINDS || kinds.contains_key(&kind) { kind } else { 0 };
+            kinds.entry(kind).or_default().in_window += 65_536.0 / (f64::from(highest) + 1.0);
+        }
+        let room = [0.7, 0.95, 1.0][class as usize];
+        load.fullness < room && self.exact.admits(trace, class, kind)
+    }
+
+    pub(crate) fn note_finished(&mut self) {
+        self.finished_in_window += 1;
+    }
+
+    /// Returns whether the advertised policy has changed.
+    pub(crate) fn tick(&mut self, now: Time, load: Load) -> bool {
+        if now - self.window_start < WINDOW {
+            return false;
+        }
+        let seconds = (now - std::mem::replace(&mut self.window_start, now)) as f64 / 1e6;
+        let finished = std::mem::take(&mut self.finished_in_window) as f64;
+        self.rate += (finished / seconds - self.rate) * 0.3;
+        // A store that is away says nothing about capacity.
+        if finished > 0.0 {
+            self.peak_rate = self.rate.max(self.peak_rate * 0.97);
+        }
+        for (class, kinds) in Class::ALL.into_iter().zip(&mut self.demand) {
+            if Some(class) >= self.advertised.class {
+                kinds.retain(|_, demand| {
+                    let seen = std::mem::take(&mut demand.in_window) / seconds;
+                    demand.rate = if demand.rate == 0.0 { seen } else { demand.rate + (seen - demand.rate) * 0.4 };
+                    demand.rate > 0.05
+                });
+            }
+        }
+        let backlog = load.backlog as f64;
+        let is_over = finished > 0.0 && backlog > SMALL_BACKLOG.max(self.peak_rate * START_AT_SECONDS);
+        self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
+        if !self.is_shedding() && self.over_since.is_none_or(|since| now - since < PERSISTENCE) {
+            return false;
+        }
+        let target = SMALL_BACKLOG.max(self.peak_rate * TARGET_SECONDS);
+        let mut budget = (self.peak_rate + (target - backlog) / STEER_SECONDS).max(self.peak_rate / 4.0);
+        // A tier with next to no backlog has room that its rate does not show.
+        if backlog < target / 3.0 {
+            budget *= 1.5;
+        }
+        self.share_out(budget, now)
+    }
+
+    fn share_out(&mut self, mut budget: f64, now: Time) -> bool {
+        let mut exact = Shedding::default();
+        for class in [Class::Error, Class::Slow] {
+            let is_held_shut = class == Class::Slow && self.errors_shed_at.is_some_and(|at| now - at < HOLD_SHUT);
+            let kinds = &mut self.demand[class as usize];
+            let demand: f64 = kinds.values().map(|demand| demand.rate).sum();
+            if is_held_shut {
+                exact = Shedding { class: Some(Class::Error), kinds: Vec::new(), other_kinds: u16::MAX };
+            } else if Some(class) < self.advertised.class && kinds.is_empty() {
+                exact = Shedding { class: Some(class), kinds: Vec::new(), other_kinds: PROBE_RANK };
+            } else if demand > budget {
+                exact = Shedding { class: Some(class), kinds: fair_ranks(kinds, budget), other_kinds: u16::MAX };
+                if class == Class::Error {
+                    self.errors_shed_at = Some(now);
+                }
+            } else {
+                budget -= demand;
+                continue;
+            }
+            break;
+        }
+        let mut advertised = exact.clone();
+        advertised.kinds.sort_by_key(|&(kind, rank)| (rank, kind));
+        advertised.kinds.truncate(KINDS_ADVERTISED);
+        // Rounded up to few values, so that agents are told again only when something has really changed.
+        advertised.kinds.iter_mut().for_each(|(_, rank)| *rank = u16::MAX >> (*rank | 0xff).leading_zeros());
+        advertised.kinds.retain(|&(_, rank)| rank != u16::MAX);
+        advertised.kinds.sort_unstable();
+        self.exact = exact;
+        std::mem::replace(&mut self.advertised, advertised) != self.advertised
+    }
+}
+
+/// Max-min fair shares of `budget`: the highest rank for each kind that cannot have all that it asks.
+fn fair_ranks(kinds: &BTreeMap<u32, Demand>, mut budget: f64) -> Vec<(u32, u16)> {
+    let mut rates: Vec<f64> = kinds.values().map(|demand| demand.rate).collect();
+    rates.sort_by(f64::total_cmp);
+    let mut level = 0.0;
+    for (place, rate) in rates.iter().enumerate() {
+        level = budget / (rates.len() - place) as f64;
+        if *rate > level {
+            break;
+        }
+        budget -= rate;
+    }
+    let over = kinds.iter().filter(|(_, demand)| demand.rate > level);
+    over.map(|(&kind, demand)| (kind, (level / demand.rate * f64::from(u16::MAX)) as u16)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers each (class, kind, rate) to a tier that finishes 10,000 traces a second. Returns the share of each
+    /// that was admitted in the last ten seconds, the tier's rate then, and its backlog at the end.
+    fn run(
+        admission: &mut Admission,
+        seconds: std::ops::Range<i64>,
+        offered: &[(Class, u32, u64)],
+    ) -> (Vec<f64>, u64, u64) {
+        let (mut backlog, mut finished, mut next_id) = (0, 0, seconds.start as u128 * 1_000_000_000);
+        let mut admitted = vec![0; offered.len()];
+        for step in seconds.start * 100..seconds.end * 100 {
+            let is_measured = step >= (seconds.end - 10) * 100;
+            for (place, &(class, kind, rate)) in offered.iter().enumerate() {
+                for _ in 0..rate / 100 {
+                    next_id += 1;
+                    let trace = TraceId::from(next_id);
+                    let load = Load { backlog, fullness: 0.0 };
+                    if admission.advertised.admits(trace, class, kind) && admission.admit(trace, class, kind, load) {
+                        backlog += 1;
+                        admitted[place] += u64::from(is_measured);
+                    }
+                }
+            }
+            for _ in 0..backlog.min(100) {
+                admission.note_finished();
+                (backlog, finished) = (backlog - 1, finished + u64::from(is_measured));
+            }
+            admission.tick(millis(step as u64 * 10), Load { backlog, fullness: 0.0 });
+        }
+        let shares = admitted.iter().zip(offered).map(|(&count, offer)| count as f64 / (offer.2 * 10) as f64);
+        (shares.collect(), finished / 10, backlog)
+    }
+
+    #[test]
+    fn slow_traces_are_shed_before_any_error() {
+        let (shares, rate, backlog) =
+            run(&mut Admission::default(), 0..30, &[(Class::Error, 1, 6000), (Class::Slow, 2, 30_000)]);
+        assert_eq!(shares[0], 1.0);
+        assert!(rate >= 9900 && backlog < 25_000, "{rate} a second, {backlog} waiting");
+    }
+
+    #[test]
+    fn a_rare_error_survives_a_flood_and_shedding_ends_with_it() {
+        let mut admission = Admission::default();
+        let offered = [(Class::Error, 1, 40_000), (Class::Error, 2, 100), (Class::Slow, 3, 1000)];
+        let (shares, rate, _) = run(&mut admission, 0..40, &offered);
+        assert_eq!((shares[1], shares[2]), (1.0, 0.0));
+        assert!(rate >= 9900, "{rate} a second");
+        let (shares, _, _) = run(&mut admission, 40..58, &[(Class::Error, 1, 500), (Class::Slow, 3, 1000)]);
+        assert_eq!(shares, [1.0, 1.0]);
+    }
+
+    #[test]
+    fn nothing_is_shed_within_capacity() {
+        let (shares, ..) = run(&mut Admission::default(), 0..10, &[(Class::Error, 1, 4000), (Class::Slow, 2, 5900)]);
+        assert_eq!(shares, [1.0, 1.0]);
+    }
+}

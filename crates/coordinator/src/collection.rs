@@ -1,0 +1,295 @@
+//! One trace being collected: what arrives for it. [`crate::decide`] chooses what happens next.
+
+use backtrail_model::{Attempt, Cause, Class, Crumb, Gap, HostId, Text, TraceId, Trigger, TriggerId, TriggerNote};
+use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::{Prior, StoreRequest};
+use smallvec::SmallVec;
+
+use crate::evidence::{Evidence, STORED_STREAM, Visit, VisitId};
+use crate::fleet::HostIndex;
+use crate::headline::Title;
+use crate::intake::Digest;
+use crate::roll::Audience;
+use crate::shared::{Shared, Strategy};
+use crate::skeleton::Skeleton;
+use crate::spool::{CHUNK_BYTES, Spool};
+use crate::time::{NEVER, Time, millis};
+use crate::walk::Walk;
+
+/// A revision lists this many triggers, and beyond them only the first of a higher class.
+const MAX_TRIGGERS_LISTED: usize = 32;
+/// The limits of one trace, over all its revisions.
+pub(crate) const MAX_TRACE_BYTES: u64 = 8 << 30;
+pub(crate) const MAX_FACTS: usize = 8_000_000;
+pub(crate) const MAX_REVISIONS: u32 = 256;
+/// Allows for an agent's error in a piece's age.
+const AGE_MARGIN: Time = millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Waiting for the store to say what it has of the trace. No further host is asked meanwhile.
+    Reading,
+    Collecting,
+    Sealing,
+}
+
+/// The latest stored revision.
+#[derive(Debug)]
+pub(crate) struct Base {
+    pub revision: u32,
+    pub skeleton: Skeleton,
+    pub gaps: Vec<Gap>,
+    /// Sorted.
+    pub hosts: Vec<HostId>,
+}
+
+/// The last roll call that the trace was put on.
+#[derive(Debug)]
+pub(crate) struct Rolled {
+    pub round: u64,
+    pub at: Time,
+    pub audience: Audience,
+    /// Of the open edges at the time; `None` once something has happened that the round cannot have covered.
+    pub signature: Option<u64>,
+}
+
+/// What a seal in flight will have settled.
+#[derive(Debug, Default)]
+pub(crate) struct Sealed {
+    pub class: Option<Class>,
+    pub is_complete: bool,
+    pub is_partial: bool,
+    /// The silent hosts that its gaps name, each with whether the evidence names it too.
+    pub absent: Vec<(HostIndex, bool)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Collection {
+    pub trace: TraceId,
+    pub attempt: Attempt,
+    pub phase: Phase,
+    /// When an agent got the trigger. Every delay counts from here.
+    pub start: Time,
+    /// No record that is still to be found is older than this.
+    pub born: Time,
+    /// The trigger that asks carry; `None` until the trace is known to be flagged.
+    pub first: Option<Trigger>,
+    pub class: Class,
+    pub notes: Vec<TriggerNote>,
+    /// The triggers from the query API that wait for this collection.
+    pub manual: Vec<TriggerId>,
+    pub walk: Walk,
+    pub evidence: Evidence,
+    pub title: Option<Box<Title>>,
+    pub spool: Spool,
+    /// Sorted visits whose spans need not be kept again.
+    whole: Vec<VisitId>,
+    pub base: Option<Box<Base>>,
+    pub has_read_store: bool,
+    /// Judge the trace again even if nothing new has arrived.
+    pub is_recheck: bool,
+    pub is_over_limit: bool,
+    /// How long before its trigger the origin's last loose span ended: time already spent in an SDK's queue.
+    pub export_lag: Option<Time>,
+    pub rolled: Option<Rolled>,
+    /// When the hosts in doubt were last asked again.
+    pub confirmed_at: Option<Time>,
+    pub sealed: Sealed,
+    pub wake_at: Time,
+    pub is_dirty: bool,
+    pub is_backlog: bool,
+}
+
+impl Collection {
+    pub(crate) fn new(trace: TraceId, attempt: Attempt, start: Time) -> Self {
+        Self {
+            trace,
+            attempt,
+            phase: Phase::Collecting,
+            start,
+            born: start,
+            first: None,
+            class: Class::Slow,
+            notes: Vec::new(),
+            manual: Vec::new(),
+            walk: Walk::default(),
+            evidence: Evidence { visits: Vec::with_capacity(16), calls: Vec::with_capacity(16), marks: Vec::new() },
+            title: None,
+            spool: Spool::default(),
+            whole: Vec::new(),
+            base: None,
+            has_read_store: false,
+            is_recheck: false,
+            is_over_limit: false,
+            export_lag: None,
+            rolled: None,
+            confirmed_at: None,
+            sealed: Sealed::default(),
+            wake_at: NEVER,
+            is_dirty: false,
+            is_backlog: false,
+        }
+    }
+
+    pub(crate) fn read_store(&mut self, shared: &mut Shared) {
+        self.phase = Phase::Reading;
+        shared.to_store.push(StoreRequest::Prior { trace: self.trace, ticket: self.attempt.ticket });
+    }
+
+    pub(crate) fn add_trigger(&mut self, trigger: Trigger, host: Text, cause: Cause) {
+        self.first.get_or_insert(trigger);
+        self.add_note(TriggerNote { host, class: trigger.class, unix_us: trigger.unix_us, cause });
+    }
+
+    fn add_note(&mut self, note: TriggerNote) {
+        let same =
+            |known: &TriggerNote| (known.unix_us, known.class, &known.host) == (note.unix_us, note.class, &note.host);
+        let class = note.class;
+        match self.notes.iter().position(same) {
+            // An orphaned pin's offer knows the trigger but not its cause.
+            Some(place) if self.notes[place].cause == Cause::default() => self.notes[place] = note,
+            None if self.notes.len() < MAX_TRIGGERS_LISTED || class > self.class => self.notes.push(note),
+            _ => {}
+        }
+        self.class = self.class.max(class);
+    }
+
+    /// Asks a host, or asks it again. One with no link is asked when it has one.
+    pub(crate) fn ask(&mut self, index: HostIndex, shared: &mut Shared) {
+        let host = &shared.fleet[index];
+        let is_stored = self.base.as_ref().is_some_and(|base| base.hosts.binary_search(&host.id).is_ok());
+        let asked = self.walk.entry(index);
+        asked.is_stored |= is_stored;
+        let Some(first) = self.first.filter(|_| host.link.is_some() && self.phase != Phase::Reading) else { return };
+        let is_second_stream = asked.generation != 0 && asked.generation != host.generation;
+        asked.count_ask(host, shared.now);
+        shared.fleet.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger: first });
+        if is_second_stream {
+            self.list_whole_visits();
+        }
+    }
+
+    /// Asks a host unless an answer that is still to come will do.
+    pub(crate) fn refresh(&mut self, index: HostIndex, shared: &mut Shared) {
+        let host = &shared.fleet[index];
+        if self.walk.get(index).is_none_or(|asked| !asked.is_subscribed(host) || asked.is_current(host)) {
+            self.ask(index, shared);
+        }
+    }
+
+    fn list_whole_visits(&mut self) {
+        self.evidence.tidy();
+        self.whole = self.evidence.best_visits().filter(|visit| visit.is_whole()).map(|visit| visit.id).collect();
+    }
+
+    pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
+        for crumb in crumbs {
+            if let Some(index) = shared.fleet.find(crumb.host).filter(|&index| self.visit_host(index, shared)) {
+                self.walk.entry(index).name_epoch(crumb.epoch_tag);
+            }
+        }
+    }
+
+    /// Adds a host to the walk, unless a stored revision has its piece: then only a gap brings it in.
+    fn visit_host(&mut self, index: HostIndex, shared: &mut Shared) -> bool {
+        if self.walk.get(index).is_none() {
+            if shared.settings.strategy == Strategy::Always {
+                return false;
+            }
+            if self.base.as_ref().is_some_and(|base| base.hosts.binary_search(&shared.fleet[index].id).is_ok()) {
+                return false;
+            }
+            self.ask(index, shared);
+        }
+        true
+    }
+
+    pub(crate) fn add_piece(&mut self, index: HostIndex, mut digest: Digest, shared: &mut Shared) {
+        self.spool.settle_credit(index, digest.record_bytes, digest.piece.more, shared);
+        let host = &shared.fleet[index];
+        let Some(asked) = self.walk.get_mut(index).filter(|asked| asked.is_subscribed(host)) else { return };
+        if self.is_over_limit {
+            return;
+        }
+        if asked.is_unanswered() && digest.piece.age_ms > 0 && !asked.is_stored {
+            self.born = self.born.min(asked.first_asked_at - millis(digest.piece.age_ms) - AGE_MARGIN);
+        }
+        asked.count_piece(&digest.piece, digest.record_bytes);
+        let (stream, epoch_tag) = (host.generation, host.info.epoch.tag());
+        if let Some(first) = self.first.filter(|first| first.id.host == host.id && digest.loose_end_unix_ns > 0) {
+            let lag = first.unix_us.saturating_sub(digest.loose_end_unix_ns / 1000).min(NEVER as u64) as Time;
+            self.export_lag = Some(self.export_lag.map_or(lag, |known| known.min(lag)));
+        }
+        let unanswered = digest.calls.iter().filter(|call| call.reply.is_none_or(|reply| reply.replier.is_none()));
+        let dialled: SmallVec<[HostIndex; 2]> =
+            unanswered.filter_map(|call| shared.fleet.resolve(&call.sent.as_ref()?.dialled)).collect();
+        self.evidence.visits.extend(digest.visits.iter().map(|visit| Visit { stream, epoch_tag, ..*visit }));
+        self.evidence.calls.extend(digest.calls);
+        self.evidence.marks.append(&mut digest.marks);
+        Title::keep_better(&mut self.title, digest.title);
+        for (visit, group) in digest.spans {
+            if self.whole.binary_search(&visit).is_err() {
+                self.spool.push(visit, group, shared);
+            }
+        }
+        self.follow(&digest.crumbs, shared);
+        for host in dialled {
+            self.visit_host(host, shared);
+        }
+        self.is_over_limit = self.bytes() > MAX_TRACE_BYTES || self.evidence.len() > MAX_FACTS;
+        if self.spool.buffered >= CHUNK_BYTES {
+            self.spill(shared);
+        }
+    }
+
+    /// Span bytes in this collection and in the revisions before it.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.spool.total + self.base.as_ref().map_or(0, |base| base.skeleton.bytes)
+    }
+
+    pub(crate) fn spill(&mut self, shared: &mut Shared) {
+        if self.phase == Phase::Collecting && self.spool.buffered > 0 {
+            self.spool.spill(self.trace, self.attempt, self.class, shared);
+        }
+    }
+
+    /// Builds on a stored revision. Returns false if no later one can be made.
+    pub(crate) fn build_on(&mut self, prior: Prior, shared: &mut Shared) -> bool {
+        let Some((skeleton, mut stored)) = Skeleton::decode(&prior.skeleton) else { return false };
+        if prior.revision >= MAX_REVISIONS || skeleton.bytes > MAX_TRACE_BYTES {
+            return false;
+        }
+        self.first = Some(skeleton.first);
+        let ours = std::mem::replace(&mut self.notes, prior.triggers);
+        self.class = skeleton.class;
+        ours.into_iter().for_each(|note| self.add_note(note));
+        Title::keep_better(&mut self.title, skeleton.title.clone());
+        self.born = self.born.min(shared.now - millis(prior.age_ms) - millis(skeleton.doubt_ms));
+
+        let whole: Vec<VisitId> = stored.best_visits().filter(|visit| visit.is_whole()).map(|visit| visit.id).collect();
+        self.spool.drop_stored(|visit| whole.binary_search(&visit).is_ok(), shared);
+        let mut hosts: Vec<HostId> = stored.visits.iter().map(|visit| visit.id.host).collect();
+        hosts.extend(stored.loose().map(|mark| mark.visit.host));
+        hosts.sort_unstable();
+        hosts.dedup();
+        // An earlier base's facts are among this one's, and must not be added to them.
+        self.evidence.visits.retain(|visit| visit.stream != STORED_STREAM);
+        self.evidence.visits.append(&mut stored.visits);
+        self.evidence.calls.append(&mut stored.calls);
+        self.evidence.marks.append(&mut stored.marks);
+        self.list_whole_visits();
+
+        for asked in self.walk.iter_mut() {
+            asked.is_stored = hosts.binary_search(&shared.fleet[asked.host].id).is_ok();
+            asked.evicted &= !asked.is_stored;
+        }
+        for suspect in &skeleton.suspects {
+            let Some(index) = shared.fleet.find(suspect.host) else { continue };
+            let asked = self.walk.entry(index);
+            suspect.epoch_tags.iter().for_each(|&tag| asked.name_epoch(tag));
+            asked.evicted |= suspect.evicted;
+        }
+        self.base = Some(Box::new(Base { revision: prior.revision, skeleton, gaps: prior.gaps, hosts }));
+        true
+    }
+}

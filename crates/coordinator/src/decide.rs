@@ -1,0 +1,343 @@
+//! What a collection does next: wait, ask again, call the roll, or seal.
+
+use backtrail_model::{Gap, GapReason, Headline, RefusalReason, Seal};
+use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::StoreRequest;
+
+use crate::collection::{Collection, Phase, Rolled, Sealed};
+use crate::proof::{Case, Openings, Verdict};
+use crate::roll::{Audience, RoundState};
+use crate::shared::{Shared, Strategy};
+use crate::skeleton::{Skeleton, Suspect};
+use crate::time::{ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, ROLL_AGAIN, SILENCE, Time, WALK_LIMIT, millis};
+
+/// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
+const IDLE_CHECK: Time = millis(1000);
+/// A parent that is not here may have begun this long before the oldest piece that is, and may end this long after.
+const PARENT_MARGIN: Time = millis(1000);
+
+pub(crate) enum Next {
+    /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
+    Work(Time),
+    /// It waits for its request, or for a silent host.
+    Wait(Time),
+    /// A request to the store is in flight.
+    Store,
+    /// The stored revision already has all that was found.
+    Unchanged,
+    Refuse(RefusalReason),
+}
+
+impl Collection {
+    pub(crate) fn decide(&mut self, shared: &mut Shared) -> Next {
+        if self.phase != Phase::Collecting {
+            return Next::Store;
+        }
+        let now = shared.now;
+        if !self.is_over_limit && self.is_pulling(shared) {
+            return self.keep_pulling(shared);
+        }
+        self.evidence.tidy();
+        if self.has_nothing_new() && !self.is_recheck {
+            return self.seal(&Verdict::default(), shared);
+        }
+        let mut verdict = self.case(shared).verdict();
+        if self.is_over_limit {
+            verdict.add(None, GapReason::Evicted, "the trace is past its size limit, and the rest was not collected");
+            return self.seal(&verdict, shared);
+        }
+        if self.ask_blamed_hosts(&verdict, shared) {
+            return Next::Work(now + SILENCE);
+        }
+        if let Some(next) = self.close_open_edges(&mut verdict, shared) {
+            return next;
+        }
+        if let Some(next) = self.wait_for_gaps(&verdict, shared) {
+            return next;
+        }
+        self.seal(&verdict, shared)
+    }
+
+    fn case<'a>(&'a self, shared: &'a Shared) -> Case<'a> {
+        let (evidence, walk, fleet) = (&self.evidence, &self.walk, &shared.fleet);
+        Case {
+            evidence,
+            walk,
+            fleet,
+            born: self.born,
+            default_export_delay: shared.default_export_delay(),
+            now: shared.now,
+        }
+    }
+
+    fn has_nothing_new(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| self.evidence.weight() <= base.skeleton.weight)
+    }
+
+    /// Whether a host that answers still owes records. Hosts that have a new link are asked again here.
+    fn is_pulling(&mut self, shared: &mut Shared) -> bool {
+        let now = shared.now;
+        let mut is_pulling = false;
+        let mut relinked = Vec::new();
+        for asked in self.walk.iter() {
+            let host = &shared.fleet[asked.host];
+            if host.link.is_some() && !asked.is_subscribed(host) {
+                relinked.push(asked.host);
+            } else if !is_pulling && !host.is_silent(now) {
+                let owes = !asked.is_current(host) || (asked.has_more && now < self.start + LAST_CALL);
+                is_pulling = owes && !(asked.is_unanswered() && now - asked.first_asked_at > ANSWER_LIMIT);
+            }
+        }
+        relinked.iter().for_each(|&host| self.ask(host, shared));
+        is_pulling || !relinked.is_empty()
+    }
+
+    /// Bytes may be delayed, but pins may not: a walk that is still going at its limit puts the trace to the fleet.
+    fn keep_pulling(&mut self, shared: &mut Shared) -> Next {
+        let (now, limit) = (shared.now, self.start + WALK_LIMIT);
+        if now < limit {
+            return Next::Work(limit.min(now + SILENCE + millis(100)));
+        }
+        if self.rolled.is_none() && self.base.is_none() && shared.settings.strategy != Strategy::WalkAlone {
+            self.call_roll(Audience::Fleet, false, None, shared);
+        }
+        // A host that stops in the middle of a piece owes no ping, so it would never count as silent.
+        for asked in self.walk.iter().filter(|asked| asked.has_more) {
+            if shared.fleet[asked.host]
+                .link
+                .as_ref()
+                .is_some_and(|link| link.pings.is_empty() && link.outbox.is_empty() && now - link.heard_at > SILENCE)
+            {
+                shared.fleet.send(asked.host, ToAgent::Ping);
+            }
+        }
+        Next::Work(now + SILENCE.max((now - self.start) / 8).min(IDLE_CHECK))
+    }
+
+    /// No live host is blamed without having been asked.
+    fn ask_blamed_hosts(&mut self, verdict: &Verdict, shared: &mut Shared) -> bool {
+        let mut hosts = verdict.blamed();
+        hosts.retain(|&host| self.walk.get(host).is_none());
+        hosts.iter().for_each(|&host| self.ask(host, shared));
+        hosts.iter().any(|&host| shared.fleet[host].link.is_some())
+    }
+
+    fn call_roll(&mut self, audience: Audience, watch: bool, signature: Option<u64>, shared: &mut Shared) {
+        let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
+        let round = shared.rolls.call(self.attempt.ticket, fingerprint, &audience, watch);
+        shared.stats.rolled += 1;
+        shared.stats.rolled_fleet += u64::from(watch || audience == Audience::Fleet);
+        self.rolled = Some(Rolled { round, at: shared.now, audience, signature });
+    }
+
+    /// When every SDK that may hold spans of the trace will have exported them.
+    fn exported_at(&self, verdict: &Verdict) -> Time {
+        let delay = verdict.openings.export_delay;
+        let margin = if verdict.has_outside_parent { PARENT_MARGIN } else { 0 };
+        let spent = self.export_lag.map_or(0, |lag| (lag - margin).clamp(0, delay));
+        if delay == 0 { LONG_AGO } else { self.start + delay - spent }
+    }
+
+    /// Returns `None` once a roll call has covered the open edges, having added its findings.
+    fn close_open_edges(&mut self, verdict: &mut Verdict, shared: &mut Shared) -> Option<Next> {
+        match shared.settings.strategy {
+            Strategy::WalkAlone => return None,
+            Strategy::Always => verdict.openings.audience = Audience::Fleet,
+            Strategy::OpenEdges if verdict.openings.audience.is_empty() => return None,
+            Strategy::OpenEdges => {}
+        }
+        let (now, last_call) = (shared.now, self.start + LAST_CALL);
+        let exported_at = self.exported_at(verdict);
+        let Openings { audience, signature, is_settled, expects_more, .. } = &verdict.openings;
+        let is_running = verdict.findings.iter().any(|finding| finding.reason == GapReason::Running);
+        let is_same = |rolled: &Rolled| {
+            rolled.signature == Some(*signature) && (rolled.audience == Audience::Fleet || rolled.audience == *audience)
+        };
+        // A trace that is still running at the last call will not be complete, whatever it has opened since.
+        let covers = |rolled: &&Rolled| {
+            (is_same(rolled) && rolled.at >= exported_at.min(last_call))
+                || (is_running && rolled.at >= last_call && rolled.signature.is_some())
+        };
+        if let Some(rolled) = self.rolled.as_ref().filter(covers) {
+            match shared.rolls.state(rolled.round) {
+                RoundState::Sent(round) if round.is_settled => {
+                    let margin = if verdict.has_outside_parent { PARENT_MARGIN } else { 0 };
+                    Case { born: self.born - margin, ..self.case(shared) }.judge_roll(round, verdict);
+                    if rolled.at < exported_at {
+                        verdict.add(
+                            None,
+                            GapReason::Unverified,
+                            "an SDK's export delay is longer than a seal can wait",
+                        );
+                    }
+                    return None;
+                }
+                RoundState::Sent(_) | RoundState::Filling => return Some(Next::Work(now + IDLE_CHECK)),
+                RoundState::Forgotten => self.rolled = None,
+            }
+        }
+        let is_quiet = *is_settled && !is_running;
+        let due = match &self.rolled {
+            None if is_quiet || shared.settings.strategy == Strategy::Always => now,
+            None => self.start + WALK_LIMIT,
+            Some(rolled) if is_same(rolled) => exported_at,
+            Some(_) if is_quiet && now >= exported_at => now,
+            Some(rolled) => rolled.at + ROLL_AGAIN,
+        };
+        if now < due.min(last_call) {
+            return Some(Next::Wait(due.min(last_call)));
+        }
+        self.call_roll(audience.clone(), *expects_more, Some(*signature), shared);
+        Some(Next::Work(now + IDLE_CHECK))
+    }
+
+    /// Returns `None` when every gap is final, or the time for waiting is over.
+    fn wait_for_gaps(&mut self, verdict: &Verdict, shared: &mut Shared) -> Option<Next> {
+        let (now, last_call) = (shared.now, self.start + LAST_CALL);
+        let has_more = self.walk.iter().any(|asked| asked.has_more);
+        if verdict.findings.is_empty() && !has_more {
+            return None;
+        }
+        let wait = |until: Time| (now < until).then(|| Next::Wait(until.min(now + IDLE_CHECK)));
+        if shared.fleet.roster_version == 0 {
+            return Some(Next::Wait(now + SILENCE));
+        }
+        if let Some(next) = wait(verdict.hope_until().min(last_call).max(shared.grace_until)) {
+            return Some(next);
+        }
+        if self.confirmed_at.is_none_or(|at| at < last_call && now >= last_call) {
+            self.confirmed_at = Some(now);
+            if self.ask_once_more(verdict, shared) {
+                return Some(Next::Work(now + SILENCE));
+            }
+        }
+        // A trace that the backlog has already made late gains nothing by giving up on a host that just fell silent.
+        let limit = if now > self.start + DEADLINE + IDLE_CHECK { Time::MAX } else { self.start + DEADLINE };
+        let silent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
+        wait(silent.map(|finding| finding.hope_until).max().unwrap_or(LONG_AGO).min(limit))
+    }
+
+    /// Makes sure that each gap is still true. Returns whether there is anything to wait for.
+    fn ask_once_more(&mut self, verdict: &Verdict, shared: &mut Shared) -> bool {
+        let in_doubt = verdict
+            .findings
+            .iter()
+            .filter(|finding| !matches!(finding.reason, GapReason::Unverified | GapReason::Crashed));
+        let mut hosts: Vec<_> = in_doubt.filter_map(|finding| finding.host).collect();
+        hosts.extend(self.walk.iter().filter(|asked| asked.has_more).map(|asked| asked.host));
+        hosts.retain(|&host| !shared.fleet[host].is_silent(shared.now));
+        hosts.iter().for_each(|&host| self.refresh(host, shared));
+        let is_unanswered = verdict.findings.iter().any(|finding| finding.reason == GapReason::Unanswered);
+        let rolls_again =
+            self.rolled.as_ref().is_some_and(|rolled| is_unanswered && shared.now - rolled.at > ROLL_AGAIN);
+        if rolls_again {
+            let openings = &verdict.openings;
+            self.call_roll(openings.audience.clone(), openings.expects_more, Some(openings.signature), shared);
+        }
+        rolls_again || !hosts.is_empty()
+    }
+
+    fn seal(&mut self, verdict: &Verdict, shared: &mut Shared) -> Next {
+        let weight = self.evidence.weight();
+        if weight == 0 && self.base.is_none() {
+            if !self.has_read_store {
+                self.read_store(shared);
+                return Next::Store;
+            }
+            if verdict.findings.iter().all(|finding| finding.reason == GapReason::Unverified) {
+                return Next::Refuse(RefusalReason::NotFound);
+            }
+        }
+        if !self.spool.is_flushed() {
+            return Next::Work(shared.now + IDLE_CHECK);
+        }
+        let absent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
+        let absent =
+            absent.filter_map(|finding| Some((finding.host?, finding.reason == GapReason::Unreachable))).collect();
+        self.sealed = Sealed { class: Some(self.class), absent, ..Sealed::default() };
+        self.walk.iter_mut().for_each(|asked| asked.taken = asked.received);
+
+        let mut gaps = verdict.gaps(&shared.fleet);
+        let mut skeleton = self.skeleton(verdict, weight, shared);
+        if let Some(base) = self.base.as_ref().filter(|base| weight <= base.skeleton.weight)
+            && !(self.is_recheck && is_better(&gaps, &base.gaps))
+        {
+            if self.class <= base.skeleton.class {
+                return Next::Unchanged;
+            }
+            gaps = base.gaps.clone();
+            skeleton = Skeleton {
+                class: self.class,
+                doubt_ms: ((shared.now - self.born) / 1000) as u64,
+                ..base.skeleton.clone()
+            };
+        }
+        self.sealed.is_complete = gaps.is_empty();
+        self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
+        self.phase = Phase::Sealing;
+        shared.to_store.push(StoreRequest::Seal(Box::new(Seal {
+            trace: self.trace,
+            attempt: self.attempt,
+            base: self.base.as_ref().map_or(0, |base| base.revision),
+            class: self.class,
+            chunks: self.spool.chunks,
+            spans: self.spool.spans(),
+            gaps,
+            triggers: self.notes.clone(),
+            headline: self.headline(),
+            skeleton: skeleton.encode(&self.evidence),
+        })));
+        Next::Store
+    }
+
+    fn skeleton(&self, verdict: &Verdict, weight: u64, shared: &Shared) -> Skeleton {
+        // A verdict that leaves no host in doubt has found all that had begun by its roll call.
+        let is_sure = verdict.findings.iter().all(|finding| finding.reason == GapReason::Running);
+        let doubt_since = if is_sure { self.rolled.as_ref().map_or(self.start, |rolled| rolled.at) } else { self.born };
+        let named = verdict.findings.iter().filter(|finding| finding.reason != GapReason::Unverified);
+        let mut hosts: Vec<_> = named.filter_map(|finding| self.walk.get(finding.host?)).collect();
+        hosts.sort_unstable_by_key(|asked| asked.host);
+        hosts.dedup_by_key(|asked| asked.host);
+        let suspect = |asked: &crate::walk::Asked| Suspect {
+            host: shared.fleet[asked.host].id,
+            epoch_tags: asked.epoch_tags.clone(),
+            evicted: asked.evicted,
+        };
+        Skeleton {
+            first: self.first.expect("hosts are asked only once the trace is known to be flagged"),
+            class: self.class,
+            weight,
+            bytes: if self.is_over_limit { u64::MAX } else { self.bytes() },
+            doubt_ms: ((shared.now - doubt_since) / 1000) as u64,
+            title: self.title.clone(),
+            suspects: hosts.into_iter().map(suspect).collect(),
+        }
+    }
+
+    fn headline(&self) -> Headline {
+        let counts =
+            Headline { spans: self.evidence.spans(), hosts: self.evidence.hosts() as u32, ..Headline::default() };
+        match (&self.title, self.notes.first()) {
+            (Some(title), _) => Headline {
+                service: title.service.clone(),
+                operation: title.operation.clone(),
+                start_unix_ns: title.start_unix_ns(),
+                duration_ns: title.duration_ns,
+                ..counts
+            },
+            (None, Some(note)) => Headline {
+                service: note.cause.service.clone(),
+                operation: note.cause.operation.clone(),
+                start_unix_ns: note.unix_us.saturating_mul(1000),
+                ..counts
+            },
+            (None, None) => counts,
+        }
+    }
+}
+
+/// Whether a verdict on the same spans is worth a revision: it is complete, or a silent host has given its reason.
+fn is_better(gaps: &[Gap], stored: &[Gap]) -> bool {
+    let unreachable = |gaps: &[Gap]| gaps.iter().filter(|gap| gap.reason == GapReason::Unreachable).count();
+    (gaps.is_empty() && !stored.is_empty()) || unreachable(gaps) < unreachable(stored)
+}

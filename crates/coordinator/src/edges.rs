@@ -1,0 +1,133 @@
+//! Matches calls to visits. This part of the proof needs only the evidence, and nothing about the hosts' state.
+
+use backtrail_model::Crumb;
+
+use crate::evidence::{Begin, Call, CallId, End, Evidence, Sent, ServiceId, Visit};
+
+/// One call, and what was found of its receivers.
+#[derive(Debug)]
+pub(crate) struct Edge<'a> {
+    pub call: &'a Call,
+    pub sent: &'a Sent,
+    /// Some visit or span came from this call.
+    pub is_matched: bool,
+    /// The host that replied has no visit from this call.
+    pub missing_replier: Option<Crumb>,
+    /// Crumbs prove that the call had exactly one receiver, and that its visit is here.
+    pub is_closed: bool,
+    /// The call reached a visit of the service that it named, with no other hop between.
+    pub reached_service: bool,
+    /// The caller is done with it, so no retry of it can still begin.
+    pub is_settled: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Shape<'a> {
+    pub visits: Vec<Visit>,
+    pub edges: Vec<Edge<'a>>,
+    /// The visits whose caller is not here. A root has no caller, and is not among them.
+    pub orphans: Vec<Begin>,
+    /// Some visit or span has a parent that nothing here accounts for.
+    pub has_outside_parent: bool,
+    /// A hop that leaves no crumbs lies somewhere in the trace, or a trail was stripped.
+    pub has_blind_hop: bool,
+    pub has_root: bool,
+}
+
+impl<'a> Shape<'a> {
+    /// `evidence` must be tidy.
+    pub(crate) fn of(evidence: &'a Evidence) -> Self {
+        let visits: Vec<Visit> = evidence.best_visits().collect();
+        let has_ended = |call: &Call| {
+            visits.binary_search_by_key(&call.visit, |visit| visit.id).is_ok_and(|place| visits[place].end != End::Open)
+        };
+        let mut edges: Vec<Edge<'a>> = Vec::with_capacity(evidence.calls.len());
+        edges.extend(evidence.calls.iter().filter_map(|call| {
+            let sent = call.sent.as_ref()?;
+            Some(Edge {
+                call,
+                sent,
+                is_matched: false,
+                missing_replier: call.reply.and_then(|reply| reply.replier),
+                is_closed: false,
+                reached_service: false,
+                is_settled: sent.message || call.reply.is_some() || has_ended(call),
+            })
+        }));
+        edges.sort_unstable_by_key(Edge::id);
+        let mut shape = Self {
+            visits,
+            edges,
+            orphans: Vec::new(),
+            has_outside_parent: false,
+            has_blind_hop: false,
+            has_root: false,
+        };
+        // The parents of visits that came with no trail, and of loose spans.
+        let mut bare_parents = shape.match_trails();
+        bare_parents.extend(evidence.loose().map(|mark| mark.parent_span));
+        if !bare_parents.is_empty() {
+            shape.match_parents(evidence, bare_parents);
+        }
+        shape
+    }
+
+    /// Matches each visit to the call that its trail names. Returns the parents of those that have no such call.
+    fn match_trails(&mut self) -> Vec<u64> {
+        let mut bare_parents = Vec::new();
+        for visit in &self.visits {
+            let Some(begin) = visit.begin else { continue };
+            if begin.parent_span == 0 {
+                self.has_root = true;
+                continue;
+            }
+            let Some(place) = begin.call.and_then(|id| self.edges.binary_search_by_key(&id, Edge::id).ok()) else {
+                self.orphans.push(begin);
+                bare_parents.push(begin.parent_span);
+                continue;
+            };
+            let edge = &mut self.edges[place];
+            let is_adjacent = begin.parent_span == edge.sent.span;
+            let is_replier = edge.missing_replier.is_some_and(|replier| replier.host == visit.id.host);
+            let is_direct = edge.call.reply.is_some_and(|reply| reply.direct);
+            edge.is_closed = !edge.is_matched && is_adjacent && is_replier && is_direct && !edge.sent.message;
+            edge.is_matched = true;
+            edge.missing_replier.take_if(|_| is_replier);
+            edge.reached_service |=
+                !edge.is_closed && is_adjacent && ServiceId::of(edge.sent.service.as_bytes()) == begin.service;
+            self.has_blind_hop |= !is_adjacent;
+        }
+        bare_parents
+    }
+
+    /// Matches by parent span alone. Calls that share a span cannot be told apart, so they are matched by number.
+    fn match_parents(&mut self, evidence: &Evidence, mut parents: Vec<u64>) {
+        let mut spans: Vec<u64> = evidence.marks.iter().map(|mark| mark.span).collect();
+        spans.sort_unstable();
+        parents.sort_unstable();
+        for run in parents.chunk_by(|a, b| a == b) {
+            let parent = run[0];
+            if parent == 0 {
+                self.has_root = true;
+                continue;
+            }
+            self.has_blind_hop = true;
+            let first = self.edges.partition_point(|edge| edge.sent.span < parent);
+            let count = self.edges[first..].partition_point(|edge| edge.sent.span == parent);
+            let siblings = &mut self.edges[first..first + count];
+            // Answered calls take the receivers first: they are known to have had one.
+            siblings.sort_by_key(|edge| edge.call.reply.is_none());
+            for edge in siblings.iter_mut().filter(|edge| !edge.is_matched).take(run.len()) {
+                edge.is_matched = true;
+                edge.missing_replier.take_if(|replier| evidence.has_host(replier.host));
+            }
+            self.has_outside_parent |= count == 0 && spans.binary_search(&parent).is_err();
+        }
+    }
+}
+
+impl Edge<'_> {
+    fn id(&self) -> CallId {
+        CallId { span: self.sent.span, number: self.call.number }
+    }
+}

@@ -1,0 +1,33 @@
+//! The coordinator: it admits triggers, walks breadcrumbs, proves completeness and seals traces.
+//!
+//! [`Coordinator`] makes every decision, with no I/O and no clock. [`Intake`] prepares one link's messages for it.
+//! [`run`] joins them to sockets and to the store.
+
+mod admission;
+mod collection;
+mod coordinator;
+mod credit;
+mod decide;
+mod edges;
+mod evidence;
+mod fleet;
+mod headline;
+mod intake;
+mod links;
+mod proof;
+mod report;
+mod returns;
+mod roll;
+mod shared;
+
+mod skeleton;
+mod spool;
+mod table;
+mod time;
+mod walk;
+
+pub use coordinator::{Coordinator, MAX_TICK_INTERVAL};
+pub use fleet::LinkId;
+pub use intake::{Inbound, Intake, IntakeError};
+pub use links::LinkAction;
+pub use shared::{Settings, Stats, Strategy};

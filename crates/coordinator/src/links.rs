@@ -1,0 +1,140 @@
+//! Agents' links as the core sees them: who is on each, and when what is queued for it goes out.
+
+use backtrail_model::{HostInfo, Text};
+use backtrail_wire::link::ToAgent;
+use foldhash::HashMap;
+
+use crate::fleet::{HostIndex, LinkId};
+use crate::shared::Shared;
+use crate::time::{Time, millis};
+
+/// A frame costs both ends a system call, so the flush interval grows to keep to about this many a second.
+const FRAMES_PER_S: Time = 20_000;
+const MAX_FLUSH_INTERVAL: Time = millis(50);
+/// Releases and credit, which no walk waits for, go with the next urgent frame or after this long.
+const LAZY_FLUSH_INTERVAL: Time = millis(150);
+/// A link that owes an answer for this long is closed, which bounds what is queued for it.
+const CLOSE_AFTER: Time = millis(30_000);
+
+/// What the core wants done on a link.
+#[derive(Debug, PartialEq, Eq)]
+pub enum LinkAction {
+    Send(Vec<ToAgent>),
+    /// Close it, after what was sent before.
+    Close,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Links {
+    hosts: HashMap<LinkId, HostIndex>,
+    pub actions: Vec<(LinkId, LinkAction)>,
+    /// Some host has a new link since this was last cleared.
+    pub has_news: bool,
+    next_flush: Time,
+    next_lazy_flush: Time,
+}
+
+impl Links {
+    pub(crate) fn len(&self) -> usize {
+        self.hosts.len()
+    }
+
+    pub(crate) fn host(&self, link: LinkId) -> Option<HostIndex> {
+        self.hosts.get(&link).copied()
+    }
+
+    /// Returns the host if the link is new.
+    pub(crate) fn hello(
+        &mut self,
+        id: LinkId,
+        info: HostInfo,
+        key_check: u64,
+        pool_born: Time,
+        shared: &mut Shared,
+    ) -> Option<HostIndex> {
+        let admitted = if key_check == shared.settings.cluster_key.check() {
+            shared.fleet.admit(&info.name, shared.now)
+        } else {
+            Err("its cluster key differs from the coordinator's")
+        };
+        let known = self.host(id);
+        let checked = admitted.and_then(|index| match known {
+            Some(known) if known != index || shared.fleet[index].info.epoch != info.epoch => {
+                Err("it changed its name or epoch on one link")
+            }
+            _ if shared.fleet[index].lost_epochs.contains(&info.epoch) => {
+                Err("another pool has registered under its name since; give it a name of its own, or remove its pool")
+            }
+            _ => Ok(index),
+        });
+        let index = match checked {
+            Ok(index) => index,
+            Err(reason) => {
+                self.actions.push((id, LinkAction::Send(vec![ToAgent::Rejected(Text::const_new(reason))])));
+                self.close(id, shared);
+                return None;
+            }
+        };
+        if known.is_none() {
+            if let Some(former) = shared.fleet[index].link.as_ref().map(|link| link.id) {
+                self.close(former, shared);
+            }
+            self.hosts.insert(id, index);
+            shared.fleet.connect(index, id, shared.now);
+            self.has_news = true;
+        }
+        shared.fleet.hello(index, info, pool_born);
+        known.is_none().then_some(index)
+    }
+
+    pub(crate) fn close(&mut self, id: LinkId, shared: &mut Shared) {
+        self.actions.push((id, LinkAction::Close));
+        self.forget(id, shared);
+    }
+
+    pub(crate) fn forget(&mut self, id: LinkId, shared: &mut Shared) {
+        if let Some(link) = self.hosts.remove(&id).and_then(|index| shared.fleet.disconnect(index, shared.now)) {
+            shared.credit.close(&link.window);
+        }
+    }
+
+    pub(crate) fn flush(&mut self, shared: &mut Shared) {
+        let now = shared.now;
+        if now < self.next_flush {
+            return;
+        }
+        let is_lazy_due = now >= self.next_lazy_flush;
+        if is_lazy_due {
+            self.next_lazy_flush = now + LAZY_FLUSH_INTERVAL;
+        }
+        let (mut frames, mut dead) = (0, Vec::new());
+        let fleet = &mut shared.fleet;
+        fleet.to_flush.retain(|&index| {
+            let host = &mut fleet.hosts[index as usize];
+            let is_dead = host.quiet_since().is_some_and(|since| now - since > CLOSE_AFTER && now > shared.grace_until);
+            let Some(link) = host.link.as_mut().filter(|link| !link.outbox.is_empty()) else { return false };
+            if is_dead {
+                dead.push(link.id);
+            } else if link.urgent || is_lazy_due {
+                let room = link.outbox.len() + 4;
+                let mut messages = std::mem::replace(&mut link.outbox, Vec::with_capacity(room.min(64)));
+                let wants_answer = messages
+                    .iter()
+                    .any(|message| matches!(message, ToAgent::Ask { .. } | ToAgent::RollCall { .. } | ToAgent::Ping));
+                if wants_answer {
+                    messages.retain(|message| !matches!(message, ToAgent::Ping));
+                    messages.push(ToAgent::Ping);
+                    link.pings.push_back(now);
+                }
+                link.urgent = false;
+                self.actions.push((link.id, LinkAction::Send(messages)));
+                frames += 1;
+            } else {
+                return true;
+            }
+            false
+        });
+        self.next_flush = now + (frames * millis(1000) / FRAMES_PER_S).min(MAX_FLUSH_INTERVAL);
+        dead.into_iter().for_each(|id| self.close(id, shared));
+    }
+}

@@ -1,0 +1,376 @@
+//! The verdict: what a trace lacks, which host has it, and why it is not here.
+
+use backtrail_model::{Crumb, Gap, GapReason, HostId, Text};
+
+use crate::edges::{Edge, Shape};
+use crate::evidence::{End, Evidence, ServiceId, Visit};
+use crate::fleet::{Fleet, HostIndex};
+use crate::roll::{Audience, Round};
+use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, PATIENCE_UNNAMED, Time, millis};
+use crate::walk::{Asked, Walk};
+
+/// A revision lists at most this many gaps with the same host and reason.
+const GAPS_PER_HOST_AND_REASON: usize = 8;
+/// A visit with no end is blamed on a host's dropped records only if they were dropped this recently.
+const RECENT_DROP: Time = millis(20_000);
+
+/// One thing missing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Finding {
+    pub host: Option<HostIndex>,
+    pub reason: GapReason,
+    parent_span: u64,
+    detail: Text,
+    /// It may be filled until then.
+    pub hope_until: Time,
+}
+
+/// What the open edges need from a roll call.
+#[derive(Debug, Default)]
+pub(crate) struct Openings {
+    /// The hosts to ask.
+    pub audience: Audience,
+    /// The hosts whose silence or losses leave the trace unverified.
+    pub suspects: Audience,
+    /// Receivers may still begin, so hosts should watch for them.
+    pub expects_more: bool,
+    /// Every open call is settled.
+    pub is_settled: bool,
+    /// The longest that an SDK may hold a span that belongs here.
+    pub export_delay: Time,
+    /// Changes whenever the open edges do, so that an earlier roll call is known not to cover them.
+    pub signature: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Verdict {
+    pub findings: Vec<Finding>,
+    pub openings: Openings,
+    pub has_outside_parent: bool,
+}
+
+/// Everything that a verdict depends on, apart from the roll call.
+pub(crate) struct Case<'a> {
+    pub evidence: &'a Evidence,
+    pub walk: &'a Walk,
+    pub fleet: &'a Fleet,
+    /// No record that is still to be found is older than this.
+    pub born: Time,
+    /// How long to wait for spans from an SDK that has not made itself known.
+    pub default_export_delay: Time,
+    pub now: Time,
+}
+
+impl Finding {
+    /// Whether it stands only because its host does not answer.
+    pub(crate) fn is_for_silence(&self) -> bool {
+        let has_limit = self.hope_until != LONG_AGO && self.hope_until != NEVER;
+        self.reason == GapReason::Unreachable || (self.reason == GapReason::Unverified && has_limit)
+    }
+}
+
+impl Verdict {
+    pub(crate) fn add(&mut self, host: Option<HostIndex>, reason: GapReason, detail: &'static str) -> &mut Finding {
+        let detail = Text::const_new(detail);
+        self.findings.push(Finding { host, reason, parent_span: 0, detail, hope_until: LONG_AGO });
+        self.findings.last_mut().expect("just pushed")
+    }
+
+    /// Sorted hosts that some finding names.
+    pub(crate) fn blamed(&self) -> Vec<HostIndex> {
+        let mut hosts: Vec<HostIndex> = self.findings.iter().filter_map(|finding| finding.host).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+
+    pub(crate) fn hope_until(&self) -> Time {
+        self.findings.iter().map(|finding| finding.hope_until).max().unwrap_or(LONG_AGO)
+    }
+
+    pub(crate) fn gaps(&self, fleet: &Fleet) -> Vec<Gap> {
+        let mut findings: Vec<&Finding> = self.findings.iter().collect();
+        findings.sort_unstable();
+        findings.dedup_by_key(|finding| (finding.host, finding.reason, finding.parent_span));
+        let mut gaps = Vec::new();
+        for alike in findings.chunk_by(|a, b| (a.host, a.reason) == (b.host, b.reason)) {
+            // A gap that has a place in the tree says all that one without it would.
+            let placed = &alike[usize::from(alike.len() > 1 && alike[0].parent_span == 0)..];
+            gaps.extend(placed.iter().take(GAPS_PER_HOST_AND_REASON).map(|finding| Gap {
+                host: finding.host.map(|host| fleet[host].info.name.clone()),
+                reason: finding.reason,
+                detail: finding.detail.clone(),
+                parent_span: finding.parent_span,
+            }));
+            if let (Some(last), left @ 1..) = (gaps.last_mut(), placed.len().saturating_sub(GAPS_PER_HOST_AND_REASON)) {
+                last.detail = compact_str::format_compact!("{} (and {left} more like it)", last.detail);
+            }
+        }
+        gaps.sort();
+        gaps
+    }
+}
+
+impl Case<'_> {
+    pub(crate) fn verdict(&self) -> Verdict {
+        let shape = Shape::of(self.evidence);
+        let mut verdict = Verdict { openings: self.openings(&shape), ..Verdict::default() };
+        verdict.has_outside_parent = shape.has_outside_parent;
+        shape.visits.iter().filter(|visit| !visit.is_whole()).for_each(|visit| self.judge_visit(visit, &mut verdict));
+        if verdict.findings.is_empty() && verdict.openings.audience.is_empty() {
+            self.judge_cut_streams(&mut verdict);
+            return verdict;
+        }
+        let short_hosts = verdict.blamed();
+        for orphan in &shape.orphans {
+            let caller = orphan.caller.and_then(|crumb| Some((self.known(crumb)?, crumb)));
+            if let Some((host, crumb)) = caller.filter(|(host, _)| short_hosts.binary_search(host).is_err()) {
+                self.judge_absent(host, Some(crumb), Absent::Caller, &mut verdict);
+            }
+        }
+        let mut nameless = Vec::new();
+        for edge in shape.edges.iter().filter(|edge| !edge.is_matched || edge.missing_replier.is_some()) {
+            if !self.judge_named_callee(edge, &mut verdict) {
+                nameless.push(edge);
+            }
+        }
+        // A piece that is known to be evicted answers for one call whose receiver nothing else names.
+        let evicted = self.judge_asked_hosts(&mut verdict);
+        nameless.into_iter().skip(evicted).for_each(|edge| self.unanswered(edge, None, &mut verdict));
+        self.judge_loose_spans(&shape, &mut verdict);
+        verdict
+    }
+
+    /// Adds the hosts that could have received an open call and could not say whether they did.
+    pub(crate) fn judge_roll(&self, round: &Round, verdict: &mut Verdict) {
+        let named = verdict.blamed();
+        let suspects = verdict.openings.suspects.clone();
+        let is_suspect = |host: HostIndex| suspects.includes(self.fleet, host) && named.binary_search(&host).is_err();
+        for host in round.awaiting().filter(|&host| is_suspect(host)) {
+            let detail = "did not answer the roll call; nothing shows that it served this request";
+            verdict.add(Some(host), GapReason::Unverified, detail).hope_until = self.patience(host, PATIENCE_UNNAMED);
+        }
+        for host in self.fleet.lossy_since(self.born).filter(|&host| is_suspect(host) && !self.fleet[host].departed) {
+            let detail = "lost records while this request ran; nothing shows that it served it";
+            verdict.add(Some(host), GapReason::Unverified, detail);
+        }
+    }
+
+    fn openings(&self, shape: &Shape<'_>) -> Openings {
+        let mut openings = Openings { is_settled: true, ..Openings::default() };
+        let is_blind = shape.has_blind_hop || !shape.orphans.is_empty() || self.evidence.loose().next().is_some();
+        let mut awaits_stranger = shape.has_outside_parent && shape.orphans.iter().all(|begin| begin.caller.is_none());
+        let mut any_open = false;
+        for edge in shape.edges.iter().filter(|edge| !edge.is_closed) {
+            let service = Some(ServiceId::of(edge.sent.service.as_bytes()))
+                .filter(|&service| !edge.sent.service.is_empty() && self.fleet.has_service(service));
+            // A name that the call's receiver does not bear out may be wrong, so it narrows nothing.
+            openings.audience.add(service.filter(|_| edge.reached_service));
+            openings.suspects.add(service.filter(|_| edge.reached_service || !edge.is_matched));
+            openings.expects_more |= edge.sent.message || !edge.is_matched;
+            openings.is_settled &= edge.is_settled;
+            let state = edge.sent.span ^ u64::from(edge.call.number) << 1 ^ u64::from(edge.is_settled);
+            openings.signature = openings.signature.wrapping_add(xxhash_rust::xxh3::xxh3_64(&state.to_le_bytes()));
+            awaits_stranger |= !edge.is_matched && edge.call.reply.is_some_and(|reply| reply.replier.is_none());
+            any_open = true;
+        }
+        if is_blind || !shape.has_root {
+            (openings.audience, openings.suspects) = (Audience::Fleet, Audience::Fleet);
+            openings.expects_more |= shape.has_outside_parent || !any_open || self.evidence.loose().next().is_some();
+            openings.is_settled &= shape.visits.iter().all(|visit| visit.end != End::Open);
+            openings.signature ^= 1;
+        }
+        openings.export_delay = openings.suspects.export_delay(self.fleet);
+        if awaits_stranger {
+            openings.export_delay = openings.export_delay.max(self.default_export_delay);
+        }
+        openings
+    }
+
+    /// The host of a crumb that some pool really issued. Any other crumb is forged, or from another fleet.
+    fn known(&self, crumb: Crumb) -> Option<HostIndex> {
+        self.fleet.find(crumb.host).filter(|&index| {
+            let host = &self.fleet[index];
+            // A silent host may have a new pool that has not registered yet.
+            host.info.epoch.tag() == crumb.epoch_tag || host.has_lost(crumb.epoch_tag) || self.is_unreachable(index)
+        })
+    }
+
+    fn asked(&self, host: HostIndex) -> Option<&Asked> {
+        self.walk.get(host)
+    }
+
+    /// Whether the host's last word on this trace is missing or may be out of date.
+    fn is_unreachable(&self, host: HostIndex) -> bool {
+        self.fleet[host].link.is_none() || self.asked(host).is_some_and(|asked| !asked.is_current(&self.fleet[host]))
+    }
+
+    fn patience(&self, host: HostIndex, patience: Time) -> Time {
+        let host = &self.fleet[host];
+        if host.departed { LONG_AGO } else { host.quiet_since().unwrap_or(self.now) + patience }
+    }
+
+    fn unreachable<'v>(&self, host: HostIndex, verdict: &'v mut Verdict) -> &'v mut Finding {
+        let finding = verdict.add(Some(host), GapReason::Unreachable, "did not answer in time");
+        finding.hope_until = self.patience(host, PATIENCE_NAMED);
+        finding
+    }
+
+    fn has_evicted(&self, host: HostIndex) -> bool {
+        self.asked(host).is_some_and(|asked| asked.evicted)
+    }
+
+    fn judge_visit(&self, visit: &Visit, verdict: &mut Verdict) {
+        let parent_span = visit.begin.map_or(0, |begin| begin.parent_span);
+        let Some(index) = self.fleet.find(visit.id.host) else {
+            verdict.add(None, GapReason::Unreachable, "a visit is unfinished on a host that has left the fleet");
+            return;
+        };
+        let host = &self.fleet[index];
+        let mut add = |reason, detail, hope_until| {
+            let finding = verdict.add(Some(index), reason, detail);
+            (finding.parent_span, finding.hope_until) = (parent_span, hope_until);
+        };
+        let exports_until = if host.info.export_delay_ms > 0 { NEVER } else { LONG_AGO };
+        match visit.end {
+            End::Crashed => add(GapReason::Crashed, "its process died during the visit", LONG_AGO),
+            _ if visit.epoch_tag != host.info.epoch.tag() => {
+                add(GapReason::Crashed, "lost its pool before the visit was collected in full", LONG_AGO);
+            }
+            _ if self.is_unreachable(index) => self.unreachable(index, verdict).parent_span = parent_span,
+            End::Counted(_) => add(GapReason::Evicted, "no longer has all of the visit's records", exports_until),
+            End::Open if self.has_evicted(index) => add(GapReason::Evicted, "evicted part of this request", NEVER),
+            End::Open if host.lost_at >= self.born.max(self.now - RECENT_DROP) && !host.lost_pool_since(self.born) => {
+                add(GapReason::Evicted, "dropped records during the visit, which may also still be running", NEVER);
+            }
+            End::Open => add(GapReason::Running, "the visit had not ended", NEVER),
+        }
+    }
+
+    /// Explains why a host that the evidence names has no visit for it. Returns false if it has no such reason.
+    fn judge_absent(&self, index: HostIndex, crumb: Option<Crumb>, role: Absent, verdict: &mut Verdict) -> bool {
+        let host = &self.fleet[index];
+        let lost_pool = crumb.map_or(host.lost_pool_since(self.born), |crumb| host.has_lost(crumb.epoch_tag));
+        if lost_pool {
+            verdict.add(Some(index), GapReason::Crashed, "lost its pool, and its part of this request with it");
+        } else if self.is_unreachable(index) {
+            self.unreachable(index, verdict);
+        } else if self.has_evicted(index) {
+            verdict.add(Some(index), GapReason::Evicted, "evicted its part of this request");
+        } else {
+            let dropped = host.lost_at >= self.born;
+            let (reason, detail) = match role {
+                Absent::Dialled => return false,
+                Absent::Replier => (GapReason::Evicted, "answered a call, but has no record of it"),
+                Absent::Caller if dropped => (GapReason::Evicted, "made a call, but has no record of it"),
+                Absent::Caller if host.info.export_delay_ms > 0 => (GapReason::Running, "has not exported its visit"),
+                Absent::Caller => (GapReason::Unverified, "a trail names it as a caller, but it has no such record"),
+            };
+            // An SDK that has never exported before is not known to hold spans, so there is always hope.
+            verdict.add(Some(index), reason, detail).hope_until = if dropped { LONG_AGO } else { NEVER };
+        }
+        true
+    }
+
+    /// Returns false where nothing names the host that the call went to.
+    fn judge_named_callee(&self, edge: &Edge<'_>, verdict: &mut Verdict) -> bool {
+        let replier = edge.missing_replier.and_then(|crumb| Some((self.known(crumb)?, crumb)));
+        if let Some((host, crumb)) = replier {
+            self.judge_absent(host, Some(crumb), Absent::Replier, verdict);
+        } else if let Some(host) = self.fleet.resolve(&edge.sent.dialled).filter(|_| !edge.is_matched) {
+            if !self.judge_absent(host, None, Absent::Dialled, verdict) {
+                self.unanswered(edge, Some(host), verdict);
+            }
+        } else {
+            return false;
+        }
+        verdict.findings.last_mut().expect("each branch adds one").parent_span = edge.sent.span;
+        true
+    }
+
+    fn unanswered(&self, edge: &Edge<'_>, host: Option<HostIndex>, verdict: &mut Verdict) {
+        let caller = self.name(edge.call.visit.host);
+        let sort = if edge.sent.message { "a message" } else { "a call" };
+        let target = match (edge.sent.service.as_str(), edge.sent.dialled.as_str()) {
+            ("", "") => Text::default(),
+            (name, "") | ("", name) => compact_str::format_compact!(" to {name}"),
+            (service, dialled) => compact_str::format_compact!(" to {service} at {dialled}"),
+        };
+        let finding = verdict.add(host, GapReason::Unanswered, "");
+        finding.detail = compact_str::format_compact!("{caller} sent {sort}{target}, and no host that answered has it");
+        finding.parent_span = edge.sent.span;
+        finding.hope_until = if edge.call.reply.is_none() { NEVER } else { LONG_AGO };
+    }
+
+    fn name(&self, host: HostId) -> &str {
+        self.fleet.find(host).map_or("a departed host", |index| &self.fleet[index].info.name)
+    }
+
+    /// Judges the hosts that only a trail, a roll call or a trigger names. Returns how many had evicted their piece.
+    fn judge_asked_hosts(&self, verdict: &mut Verdict) -> usize {
+        let named = verdict.blamed();
+        let mut evicted = 0;
+        for asked in self.walk.iter().filter(|asked| named.binary_search(&asked.host).is_err()) {
+            let host = &self.fleet[asked.host];
+            let has_visit_of = |tag: u32| {
+                let first = self.evidence.visits.partition_point(|visit| visit.id.host < host.id);
+                let visits = self.evidence.visits[first..].iter().take_while(|visit| visit.id.host == host.id);
+                visits.into_iter().any(|visit| visit.epoch_tag == tag)
+            };
+            let lost_before_answer =
+                asked.is_named() && host.lost_pool_since(self.born) && !self.evidence.has_host(host.id);
+            if lost_before_answer || asked.epoch_tags.iter().any(|&tag| host.has_lost(tag) && !has_visit_of(tag)) {
+                verdict.add(
+                    Some(asked.host),
+                    GapReason::Crashed,
+                    "lost its pool, and its part of this request with it",
+                );
+            } else if asked.evicted {
+                verdict.add(Some(asked.host), GapReason::Evicted, "evicted its part of this request");
+                evicted += 1;
+            } else if asked.is_named() && asked.lacks_piece(host) {
+                self.unreachable(asked.host, verdict);
+            } else if self.has_forgotten(asked) && !self.evidence.has_host(host.id) {
+                verdict.add(Some(asked.host), GapReason::Evicted, "served this request, but has no record of it");
+            }
+        }
+        evicted
+    }
+
+    /// Whether a host that served the request may have lost its piece without remembering.
+    fn has_forgotten(&self, asked: &Asked) -> bool {
+        let lost_at = self.fleet[asked.host].lost_at;
+        // With no piece at all, the trace's age is unknown.
+        let is_past_horizon = asked.has_claimed && lost_at != LONG_AGO && self.evidence.len() == 0;
+        is_past_horizon || (asked.is_named() && lost_at >= self.born)
+    }
+
+    /// A closed proof accounts for every host that a trail names, but not for one that said it holds more.
+    fn judge_cut_streams(&self, verdict: &mut Verdict) {
+        for asked in self.walk.iter().filter(|asked| asked.has_more && self.is_unreachable(asked.host)) {
+            self.unreachable(asked.host, verdict);
+        }
+    }
+
+    fn judge_loose_spans(&self, shape: &Shape<'_>, verdict: &mut Verdict) {
+        let mut hosts: Vec<HostId> = self.evidence.loose().map(|mark| mark.visit.host).collect();
+        hosts.dedup();
+        for &host in &hosts {
+            verdict.add(self.fleet.find(host), GapReason::Unverified, "its SDK keeps no counts");
+        }
+        let may_hide_stock_sdk = shape.has_outside_parent || shape.has_blind_hop;
+        if hosts.is_empty() && may_hide_stock_sdk && self.fleet.has_uncounted_spans() {
+            let detail = "a parent span was not found, and may belong to an SDK that keeps no counts";
+            verdict.add(None, GapReason::Unverified, detail);
+        }
+    }
+}
+
+/// How the evidence names a host that lacks a visit.
+#[derive(Clone, Copy)]
+enum Absent {
+    Caller,
+    Replier,
+    /// The caller dialled it, and had no reply that names a host.
+    Dialled,
+}

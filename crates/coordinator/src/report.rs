@@ -1,0 +1,78 @@
+//! What the coordinator passes on to the store about the fleet, one sync at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use backtrail_model::{Epoch, HostId, HostStatus, Refusal, Threshold, TraceId, Trigger, TriggerId};
+use backtrail_wire::store::{ManualOutcome, StoreRequest, Sync};
+
+use crate::shared::Shared;
+use crate::time::{Time, millis};
+
+const SYNC_EVERY: Time = millis(200);
+const THRESHOLDS_EVERY: Time = millis(5000);
+/// Further refused IDs in one sync are dropped. Their counts are in the statuses all the same.
+const MAX_REFUSALS: usize = 100_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Report {
+    statuses: BTreeMap<(HostId, Epoch), HostStatus>,
+    refusals: Vec<Refusal>,
+    pub departed: Vec<HostId>,
+    pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
+    /// The API triggers that the store has handed over and still shows as pending.
+    manual_taken: BTreeSet<TriggerId>,
+    is_in_flight: bool,
+    next_at: Time,
+    thresholds_at: Time,
+}
+
+impl Report {
+    pub(crate) fn add_status(&mut self, host: HostId, epoch: Epoch, status: HostStatus, refusals: Vec<Refusal>) {
+        let known = self.statuses.entry((host, epoch)).or_default();
+        if status.sequence >= known.sequence {
+            *known = status;
+        }
+        self.refusals.extend(refusals.into_iter().take(MAX_REFUSALS.saturating_sub(self.refusals.len())));
+    }
+
+    pub(crate) fn add_refusal(&mut self, refusal: Refusal) {
+        self.refusals.push(refusal);
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        !self.is_in_flight && self.statuses.is_empty() && self.manual_outcomes.is_empty() && self.departed.is_empty()
+    }
+
+    pub(crate) fn tick(&mut self, shared: &mut Shared, thresholds: impl FnOnce() -> Vec<Threshold>) {
+        if self.is_in_flight || shared.now < self.next_at {
+            return;
+        }
+        (self.is_in_flight, self.next_at) = (true, shared.now + SYNC_EVERY);
+        let thresholds = (shared.now >= self.thresholds_at).then(thresholds).filter(|all| !all.is_empty());
+        if shared.now >= self.thresholds_at {
+            self.thresholds_at = shared.now + THRESHOLDS_EVERY;
+        }
+        let unregistered = shared.fleet.hosts.iter().filter(|host| !host.registered && !host.departed);
+        shared.to_store.push(StoreRequest::Sync(Box::new(Sync {
+            coordinator: shared.settings.name.clone(),
+            roster_version: shared.fleet.roster_version,
+            registered: unregistered.map(|host| host.info.clone()).collect(),
+            departed: std::mem::take(&mut self.departed),
+            statuses: std::mem::take(&mut self.statuses)
+                .into_iter()
+                .map(|((id, epoch), status)| (id, epoch, status))
+                .collect(),
+            refusals: std::mem::take(&mut self.refusals),
+            manual_outcomes: std::mem::take(&mut self.manual_outcomes),
+            thresholds,
+        })));
+    }
+
+    /// Takes the store's answer, and returns the API triggers that are new.
+    pub(crate) fn synced(&mut self, mut manual: Vec<(TraceId, Trigger)>) -> Vec<(TraceId, Trigger)> {
+        self.is_in_flight = false;
+        let taken = std::mem::replace(&mut self.manual_taken, manual.iter().map(|(_, trigger)| trigger.id).collect());
+        manual.retain(|(_, trigger)| !taken.contains(&trigger.id));
+        manual
+    }
+}

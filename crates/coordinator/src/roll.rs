@@ -1,0 +1,231 @@
+//! Roll calls: asking the fleet, a batch of traces at a time, who holds them.
+//!
+//! Every host gets every round, but only the fingerprints that concern it: those for the whole fleet, and those for
+//! the services that it runs. A host says that its services changed before it answers, and is then asked again, so
+//! narrowing never depends on a stale registration of a host that answers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use backtrail_model::{Fingerprint, Ticket};
+use backtrail_wire::link::ToAgent;
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::evidence::ServiceId;
+use crate::fleet::{Fleet, HostIndex};
+use crate::time::{DEADLINE, PATIENCE_UNNAMED, Time, millis};
+
+/// Rounds are kept until no collection can still be waiting for them.
+const ROUND_LIFE: Time = DEADLINE + millis(3000);
+/// Below this many traces a second, hosts watch every trace of a round; above it, only those that expect more.
+const WATCH_ALL_BELOW_PER_S: i64 = 2000;
+/// Rounds are held back from a host that has been quiet for this long, so that its queue stays short.
+const HOLD_BACK: Time = millis(1000);
+
+/// The hosts that could have received a trace's open calls.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Audience {
+    /// Sorted; empty where no edge is open.
+    Services(SmallVec<[ServiceId; 4]>),
+    Fleet,
+}
+
+impl Default for Audience {
+    fn default() -> Self {
+        Self::Services(SmallVec::new())
+    }
+}
+
+impl Audience {
+    /// Adds the hosts of a service, or with `None` every host.
+    pub(crate) fn add(&mut self, service: Option<ServiceId>) {
+        match (&mut *self, service) {
+            (Self::Services(services), Some(service)) => {
+                if let Err(place) = services.binary_search(&service) {
+                    services.insert(place, service);
+                }
+            }
+            _ => *self = Self::Fleet,
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        matches!(self, Self::Services(services) if services.is_empty())
+    }
+
+    pub(crate) fn includes(&self, fleet: &Fleet, host: HostIndex) -> bool {
+        match self {
+            Self::Services(services) => services.iter().any(|&service| fleet[host].runs(service)),
+            Self::Fleet => true,
+        }
+    }
+
+    pub(crate) fn export_delay(&self, fleet: &Fleet) -> Time {
+        match self {
+            Self::Services(services) => services.iter().map(|&id| fleet.export_delay(Some(id))).max().unwrap_or(0),
+            Self::Fleet => fleet.export_delay(None),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Section {
+    tickets: Vec<Ticket>,
+    fingerprints: Vec<u8>,
+}
+
+impl Section {
+    fn push(&mut self, ticket: Ticket, fingerprint: Fingerprint) {
+        self.tickets.push(ticket);
+        fingerprint.append_to(&mut self.fingerprints);
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Round {
+    pub sent_at: Time,
+    members: Vec<Ticket>,
+    /// For every host: first the traces that expect more, then the rest.
+    watched: Section,
+    unwatched: Section,
+    shared: Bytes,
+    watch_all: bool,
+    by_service: BTreeMap<ServiceId, Section>,
+    /// The hosts that have not answered, each with the services that it was asked for, if it was asked.
+    awaiting: BTreeMap<HostIndex, Option<Arc<[ServiceId]>>>,
+    /// Every host has answered or been silent.
+    pub is_settled: bool,
+    /// Every host has answered, or been silent for longer than a seal waits.
+    is_final: bool,
+}
+
+impl Round {
+    pub(crate) fn awaiting(&self) -> impl Iterator<Item = HostIndex> + '_ {
+        self.awaiting.keys().copied()
+    }
+
+    fn sections<'a>(&'a self, services: &'a [ServiceId]) -> impl Iterator<Item = &'a Section> {
+        services.iter().filter_map(|service| self.by_service.get(service))
+    }
+
+    fn message(&self, number: u64, services: &[ServiceId]) -> ToAgent {
+        let mut parts = vec![&self.shared[..]];
+        parts.extend(self.sections(services).map(|section| &section.fingerprints[..]));
+        let fingerprints = if parts.len() == 1 { self.shared.clone() } else { parts.concat().into() };
+        let watched = if self.watch_all { fingerprints.len() / Fingerprint::BYTES } else { self.watched.tickets.len() };
+        ToAgent::RollCall { round: number, watched: watched as u32, fingerprints }
+    }
+
+    fn ticket(&self, services: &[ServiceId], mut place: usize) -> Option<Ticket> {
+        [&self.watched, &self.unwatched].into_iter().chain(self.sections(services)).find_map(|section| {
+            let found = section.tickets.get(place).copied();
+            place = place.saturating_sub(section.tickets.len());
+            found
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Rolls {
+    /// The number of the first of `sent`. The round being filled follows the last.
+    first: u64,
+    sent: VecDeque<Round>,
+    filling: Round,
+    last_sent_at: Time,
+}
+
+/// Where one round stands.
+pub(crate) enum RoundState<'a> {
+    Filling,
+    Sent(&'a Round),
+    Forgotten,
+}
+
+impl Rolls {
+    /// Adds a trace to the next round, and returns that round's number.
+    pub(crate) fn call(&mut self, ticket: Ticket, fingerprint: Fingerprint, audience: &Audience, watch: bool) -> u64 {
+        let round = &mut self.filling;
+        round.members.push(ticket);
+        match audience {
+            _ if watch => round.watched.push(ticket, fingerprint),
+            Audience::Fleet => round.unwatched.push(ticket, fingerprint),
+            Audience::Services(services) => {
+                services.iter().for_each(|&id| round.by_service.entry(id).or_default().push(ticket, fingerprint));
+            }
+        }
+        self.first + self.sent.len() as u64
+    }
+
+    pub(crate) fn state(&self, number: u64) -> RoundState<'_> {
+        match number.checked_sub(self.first) {
+            Some(place) => self.sent.get(place as usize).map_or(RoundState::Filling, RoundState::Sent),
+            None => RoundState::Forgotten,
+        }
+    }
+
+    /// A round costs a round trip to every host, so a larger fleet has fewer of them.
+    fn interval(fleet: &Fleet) -> Time {
+        (fleet.hosts.len() as Time * 100).clamp(millis(10), millis(200))
+    }
+
+    /// Starts the next round if it is due, and adds the members of rounds that have news to `woken`.
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time, woken: &mut Vec<Ticket>) {
+        while self.sent.front().is_some_and(|round| now - round.sent_at > ROUND_LIFE) {
+            self.sent.pop_front();
+            self.first += 1;
+        }
+        let waited = now - self.last_sent_at;
+        if !self.filling.members.is_empty() && fleet.roster_version != 0 && waited >= Self::interval(fleet) {
+            let mut round = std::mem::take(&mut self.filling);
+            (round.sent_at, self.last_sent_at) = (now, now);
+            round.watch_all =
+                round.members.len() as i64 * millis(1000) <= WATCH_ALL_BELOW_PER_S * waited.max(millis(100));
+            round.shared = [&round.watched.fingerprints[..], &round.unwatched.fingerprints].concat().into();
+            round.awaiting = fleet.indices().filter(|&host| !fleet[host].departed).map(|host| (host, None)).collect();
+            self.sent.push_back(round);
+            fleet.indices().for_each(|host| self.catch_up(fleet, host, now));
+        }
+        for round in self.sent.iter_mut().filter(|round| !round.is_final) {
+            let is_given_up = |host| fleet[host].quiet_since().is_some_and(|since| now - since >= PATIENCE_UNNAMED);
+            let is_final = round.awaiting().all(is_given_up);
+            if is_final || (!round.is_settled && round.awaiting().all(|host| fleet[host].is_silent(now))) {
+                (round.is_settled, round.is_final) = (true, is_final);
+                woken.extend(&round.members);
+            }
+        }
+    }
+
+    /// Sends a host the rounds that it has not had.
+    pub(crate) fn catch_up(&mut self, fleet: &mut Fleet, host: HostIndex, now: Time) {
+        let end = self.first + self.sent.len() as u64;
+        let is_held = fleet[host].quiet_since().is_some_and(|since| now - since >= HOLD_BACK);
+        let Some(link) = fleet[host].link.as_mut().filter(|link| !is_held && link.next_round < end) else { return };
+        for number in std::mem::replace(&mut link.next_round, end).max(self.first)..end {
+            self.ask(fleet, host, number);
+        }
+    }
+
+    fn ask(&mut self, fleet: &mut Fleet, host: HostIndex, number: u64) {
+        let round = &mut self.sent[(number - self.first) as usize];
+        if let Some(asked) = round.awaiting.get_mut(&host) {
+            *asked = Some(Arc::clone(&fleet[host].services));
+            let message = round.message(number, &fleet[host].services);
+            fleet.send(host, message);
+        }
+    }
+
+    /// Takes a host's answer, and returns the traces that it holds.
+    pub(crate) fn answer(&mut self, fleet: &mut Fleet, host: HostIndex, number: u64, hits: &[u32]) -> Vec<Ticket> {
+        let round = number.checked_sub(self.first).and_then(|place| self.sent.get_mut(place as usize));
+        let Some(round) = round else { return Vec::new() };
+        let Some(Some(services)) = round.awaiting.get(&host).cloned() else { return Vec::new() };
+        let tickets = hits.iter().filter_map(|&place| round.ticket(&services, place as usize)).collect();
+        if round.by_service.is_empty() || services == fleet[host].services {
+            round.awaiting.remove(&host);
+        } else {
+            self.ask(fleet, host, number);
+        }
+        tickets
+    }
+}

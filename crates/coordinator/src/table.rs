@@ -1,0 +1,127 @@
+//! The collections in progress, by ticket and by trace, and which of them need looking at.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use backtrail_model::{Attempt, Ticket, TraceId};
+use foldhash::{HashMap, HashSet};
+
+use crate::collection::Collection;
+use crate::time::{NEVER, Time, millis};
+
+/// A ticket is a slot's number in these low bits, and above them the count of the slot's uses.
+const SLOT_BITS: u32 = 20;
+pub(crate) const MAX_SLOTS: usize = 1 << SLOT_BITS;
+/// Stored traces are remembered for between one and two of these periods, and at most this many for each.
+const MEMORY_PERIOD: Time = millis(30_000);
+const MEMORY_SIZE: usize = 1_500_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Table {
+    /// Each slot's latest ticket, and its collection while that lasts.
+    slots: Vec<(Ticket, Option<Box<Collection>>)>,
+    free: Vec<u32>,
+    by_trace: HashMap<TraceId, Ticket>,
+    timers: BinaryHeap<Reverse<(Time, Ticket)>>,
+    dirty: Vec<Ticket>,
+}
+
+fn slot(ticket: Ticket) -> usize {
+    ticket.0 as usize % MAX_SLOTS
+}
+
+impl Table {
+    pub(crate) fn len(&self) -> usize {
+        self.by_trace.len()
+    }
+
+    pub(crate) fn ticket_of(&self, trace: TraceId) -> Option<Ticket> {
+        self.by_trace.get(&trace).copied()
+    }
+
+    pub(crate) fn open(&mut self, trace: TraceId, sealer: u64, start: Time) -> Ticket {
+        let place = self.free.pop().map_or(self.slots.len(), |place| place as usize);
+        if place == self.slots.len() {
+            self.slots.push((Ticket(place as u64), None));
+        }
+        let ticket = Ticket(self.slots[place].0.0 + MAX_SLOTS as u64);
+        self.slots[place] = (ticket, Some(Box::new(Collection::new(trace, Attempt { sealer, ticket }, start))));
+        self.by_trace.insert(trace, ticket);
+        ticket
+    }
+
+    pub(crate) fn get(&mut self, ticket: Ticket) -> Option<&mut Collection> {
+        self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.as_deref_mut()
+    }
+
+    /// As [`Self::get`], and has the collection looked at in the next tick.
+    pub(crate) fn touch(&mut self, ticket: Ticket) -> Option<&mut Collection> {
+        let collection = self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.as_deref_mut()?;
+        if !std::mem::replace(&mut collection.is_dirty, true) {
+            self.dirty.push(ticket);
+        }
+        Some(collection)
+    }
+
+    pub(crate) fn touch_all(&mut self, tickets: Vec<Ticket>) {
+        for ticket in tickets {
+            self.touch(ticket);
+        }
+    }
+
+    pub(crate) fn close(&mut self, ticket: Ticket) -> Option<Box<Collection>> {
+        let collection = self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.take()?;
+        self.free.push(slot(ticket) as u32);
+        self.by_trace.remove(&collection.trace);
+        Some(collection)
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Collection> {
+        self.slots.iter_mut().filter_map(|(_, collection)| collection.as_deref_mut())
+    }
+
+    /// An earlier timer stands, since looking too soon is harmless and cheaper than a second timer.
+    pub(crate) fn wake_by(&mut self, ticket: Ticket, time: Time) {
+        if let Some(collection) = self.get(ticket).filter(|collection| time < collection.wake_at) {
+            collection.wake_at = time;
+            self.timers.push(Reverse((time, ticket)));
+        }
+    }
+
+    /// The collections that have had news, or whose time has come.
+    pub(crate) fn take_due(&mut self, now: Time) -> Vec<Ticket> {
+        while let Some(&Reverse((time, ticket))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.timers.pop();
+            if let Some(collection) = self.get(ticket).filter(|collection| collection.wake_at == time) {
+                collection.wake_at = NEVER;
+                self.touch(ticket);
+            }
+        }
+        std::mem::take(&mut self.dirty)
+    }
+}
+
+/// The traces stored lately, so that a late trigger reads the store before it pulls anything.
+/// A wrong answer either way costs only time.
+#[derive(Debug, Default)]
+pub(crate) struct RecentlyStored {
+    current: HashSet<u64>,
+    previous: HashSet<u64>,
+    turned_at: Time,
+}
+
+impl RecentlyStored {
+    pub(crate) fn insert(&mut self, trace: TraceId, now: Time) {
+        if now - self.turned_at > MEMORY_PERIOD || self.current.len() >= MEMORY_SIZE {
+            std::mem::swap(&mut self.current, &mut self.previous);
+            self.current.clear();
+            self.turned_at = now;
+        }
+        self.current.insert(trace.spread(0));
+    }
+
+    pub(crate) fn contains(&self, trace: TraceId) -> bool {
+        let hash = trace.spread(0);
+        self.current.contains(&hash) || self.previous.contains(&hash)
+    }
+}

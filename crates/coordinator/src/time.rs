@@ -1,0 +1,29 @@
+//! The coordinator's clock, and every delay in a collection.
+
+/// Microseconds on a monotonic clock. It is signed because hosts report moments from before the clock began.
+pub(crate) type Time = i64;
+
+pub(crate) const NEVER: Time = Time::MAX / 2;
+pub(crate) const LONG_AGO: Time = Time::MIN / 2;
+
+pub(crate) const fn millis(ms: u64) -> Time {
+    const YEARS_OF_MS: u64 = 1 << 42;
+    (if ms < YEARS_OF_MS { ms } else { YEARS_OF_MS }) as Time * 1000
+}
+
+/// A host that owes an answer for this long is silent, and the walk goes on without it.
+pub(crate) const SILENCE: Time = millis(300);
+/// A walk that is unfinished this long after its trigger becomes a roll call.
+pub(crate) const WALK_LIMIT: Time = millis(700);
+/// The least time between the roll calls for a trace that is still running.
+pub(crate) const ROLL_AGAIN: Time = millis(500);
+/// A seal waits this long, from when it fell silent, for a host that could have received a call.
+pub(crate) const PATIENCE_UNNAMED: Time = millis(4000);
+/// Likewise for a host that the evidence names.
+pub(crate) const PATIENCE_NAMED: Time = millis(6000);
+/// Nothing that has yet to happen is waited for after this. The hosts in doubt are asked once more.
+pub(crate) const LAST_CALL: Time = millis(6400);
+/// Silent hosts are not waited for after this, which leaves time for a store failover.
+pub(crate) const DEADLINE: Time = millis(7000);
+/// A host that answers pings but not an ask is given up on after this long.
+pub(crate) const ANSWER_LIMIT: Time = millis(30_000);

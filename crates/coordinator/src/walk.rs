@@ -1,0 +1,136 @@
+//! The hosts that one collection has asked, and how far each has answered.
+
+use backtrail_wire::link::Piece;
+use smallvec::SmallVec;
+
+use crate::fleet::{Host, HostIndex};
+use crate::time::Time;
+
+/// A host is remembered under at most this many epochs, however many a forger names.
+const MAX_EPOCH_TAGS: usize = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct Asked {
+    pub host: HostIndex,
+    /// The link that the stream is on, or zero if the host has had no link since it was named.
+    pub generation: u32,
+    pub first_asked_at: Time,
+    asks: u32,
+    /// The last ask that was answered at all, and the last after which nothing was left to send.
+    answered: u32,
+    drained: u32,
+    /// The host has records that it has not sent, as far as is known.
+    pub has_more: bool,
+    /// Some stream has given all that the host held.
+    ever_drained: bool,
+    pub evicted: bool,
+    /// It offered the trace, or said at a roll call that it holds it.
+    pub has_claimed: bool,
+    /// It has claimed the trace since it last sent all that it held.
+    has_news: bool,
+    /// An earlier revision has this host's piece, so its eviction since then loses nothing.
+    pub is_stored: bool,
+    /// Record bytes received on this stream, and those that the seal covers.
+    pub received: u64,
+    pub taken: u64,
+    /// The epochs under which the host is known to have served the request.
+    pub epoch_tags: SmallVec<[u32; MAX_EPOCH_TAGS]>,
+}
+
+impl Asked {
+    pub(crate) fn is_subscribed(&self, host: &Host) -> bool {
+        host.link.is_some() && self.generation == host.generation
+    }
+
+    /// Whether the host has answered every ask in full, on a link that still stands.
+    pub(crate) fn is_current(&self, host: &Host) -> bool {
+        self.is_subscribed(host) && self.drained == self.asks
+    }
+
+    /// Whether something shows that the host served the request, beyond its having been dialled.
+    pub(crate) fn is_named(&self) -> bool {
+        self.has_claimed || self.has_more || !self.epoch_tags.is_empty()
+    }
+
+    pub(crate) fn is_unanswered(&self) -> bool {
+        self.answered == 0
+    }
+
+    /// Whether the host may hold a piece that has never been collected in full.
+    pub(crate) fn lacks_piece(&self, host: &Host) -> bool {
+        self.has_more || (!self.is_current(host) && (self.has_news || !(self.ever_drained || self.is_stored)))
+    }
+
+    pub(crate) fn claim(&mut self) {
+        (self.has_claimed, self.has_news) = (true, true);
+    }
+
+    pub(crate) fn name_epoch(&mut self, tag: u32) {
+        if !self.epoch_tags.contains(&tag) && self.epoch_tags.len() < MAX_EPOCH_TAGS {
+            self.epoch_tags.push(tag);
+        }
+    }
+
+    /// Counts an ask on the host's present link, which starts a new stream if the link is new.
+    pub(crate) fn count_ask(&mut self, host: &Host, now: Time) {
+        if self.generation != host.generation {
+            (self.generation, self.first_asked_at) = (host.generation, now);
+            (self.asks, self.answered, self.drained, self.received, self.taken) = (0, 0, 0, 0, 0);
+        }
+        self.asks += 1;
+    }
+
+    pub(crate) fn count_piece(&mut self, piece: &Piece, bytes: u32) {
+        self.answered = piece.asks;
+        self.has_more = piece.more;
+        if !piece.more {
+            (self.drained, self.ever_drained) = (piece.asks, true);
+            self.has_news &= self.drained != self.asks;
+        }
+        self.evicted |= piece.evicted && !self.is_stored;
+        self.received += u64::from(bytes);
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Walk {
+    /// Sorted, and searched apart from `asked` so that a lookup reads one cache line.
+    places: Vec<(HostIndex, u32)>,
+    asked: Vec<Asked>,
+}
+
+impl Walk {
+    fn search(&self, host: HostIndex) -> Result<usize, usize> {
+        self.places.binary_search_by_key(&host, |&(host, _)| host).map(|place| self.places[place].1 as usize)
+    }
+
+    pub(crate) fn get(&self, host: HostIndex) -> Option<&Asked> {
+        self.search(host).ok().map(|place| &self.asked[place])
+    }
+
+    pub(crate) fn get_mut(&mut self, host: HostIndex) -> Option<&mut Asked> {
+        self.search(host).ok().map(|place| &mut self.asked[place])
+    }
+
+    pub(crate) fn entry(&mut self, host: HostIndex) -> &mut Asked {
+        const USUAL_HOSTS: usize = 16;
+        let place = self.search(host).unwrap_or_else(|sorted_place| {
+            if self.asked.is_empty() {
+                self.asked.reserve(USUAL_HOSTS);
+                self.places.reserve(USUAL_HOSTS);
+            }
+            self.places.insert(sorted_place, (host, self.asked.len() as u32));
+            self.asked.push(Asked { host, ..Asked::default() });
+            self.asked.len() - 1
+        });
+        &mut self.asked[place]
+    }
+
+    pub(crate) fn iter(&self) -> std::slice::Iter<'_, Asked> {
+        self.asked.iter()
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> std::slice::IterMut<'_, Asked> {
+        self.asked.iter_mut()
+    }
+}
