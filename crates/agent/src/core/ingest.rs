@@ -1,0 +1,124 @@
+//! The way of a record into the pool.
+
+use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, records};
+use backtrail_model::{RefusalReason, TraceId};
+
+use super::{Agent, Batch, Feed, Fired, Now};
+use crate::pool::log::Surroundings;
+
+/// Neighbouring records of one trace, which share their look-ups.
+#[derive(Clone, Copy, Default)]
+struct Run {
+    trace: TraceId,
+    hash: u64,
+    pinned: bool,
+}
+
+impl Agent {
+    /// Takes in a batch. It survives a kill after the next [`Agent::commit`] or [`Agent::advance`].
+    pub fn ingest(&mut self, now: Now, batch: &Batch<'_>) {
+        self.now = now;
+        self.changes.any = true;
+        let process = batch.feed.process();
+        if let Feed::Exporter { delay_ms } = batch.feed {
+            let known = self.totals.exporter.map(|(known, _)| known);
+            if known <= Some(delay_ms) {
+                self.totals.exporter = Some((delay_ms, now.ms));
+                self.reports.info_stale |= known < Some(delay_ms);
+            }
+        }
+        let numbers = self.translate(batch.feed, batch.sources);
+        let dropped = batch.dropped_records.saturating_add(self.take_records(process, &numbers, batch.records));
+        self.keep_translation(batch.feed, numbers);
+        if dropped > 0 || batch.corrupt {
+            self.totals.dropped_records = self.totals.dropped_records.saturating_add(dropped.max(1));
+            self.totals.loss_ms = Some(now.ms);
+            self.visits.doubt_process(process, now.ms);
+        }
+        for Fired { trace, class, unix_us, cause } in batch.triggers {
+            self.fire(*trace, *class, *unix_us, cause.clone());
+        }
+        for (counts, dropped) in self.totals.ledger.iter_mut().zip(batch.dropped_triggers) {
+            // The figure is the application's, and may be nonsense.
+            let dropped = dropped.min(u32::MAX.into());
+            counts.fired += dropped;
+            counts.refused[RefusalReason::LaneFull as usize] += dropped;
+        }
+        if let Some(process) = process.filter(|_| batch.closed) {
+            self.close_visits(process);
+            self.sources.disown(process);
+        }
+    }
+
+    /// Appends the records and fires the rules that they meet. Returns the number that could not be kept.
+    pub(super) fn take_records(&mut self, process: Option<u64>, numbers: &[Option<u32>], bytes: &[u8]) -> u64 {
+        let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
+        let (mut run, mut dropped, mut loose, mut flagged) = (Run::default(), 0, false, Vec::new());
+        for parsed in records(bytes) {
+            let Ok((record @ Record { header, body }, bytes)) = parsed else {
+                dropped += 1;
+                break;
+            };
+            let source = match body {
+                Body::Begin { .. } | Body::Span(_) => numbers.get(header.source as usize).copied().flatten(),
+                _ => Some(0),
+            };
+            match (body, source) {
+                (Body::Begin { .. }, Some(source)) => {
+                    self.sources.mark_used(source, now_ms);
+                    self.visits.begin(&header, process, now_ms);
+                }
+                (Body::Span(span), Some(source)) => {
+                    self.sources.mark_used(source, now_ms);
+                    loose |= header.visit == LOOSE_VISIT;
+                    if self.judge.wants(header.flags) {
+                        let held = self.sources.get(source).expect("the source was just translated");
+                        let fired = self.judge.span(&Header { source, ..header }, span, &held.source, now_ms);
+                        flagged.extend(fired.map(|fired| (header.trace, fired)));
+                    }
+                }
+                (Body::End { .. }, _) => self.visits.end(&header, now_ms),
+                _ => {}
+            }
+            let Some(source) = source.filter(|_| bytes.len() <= longest) else {
+                dropped += 1;
+                self.note_left_out(header.trace);
+                continue;
+            };
+            if header.trace != run.trace {
+                run = self.start_run(header.trace);
+            }
+            let pool = &mut self.pool;
+            let mut around =
+                Surroundings { memory: &mut pool.memory, evicted: &mut pool.evicted, keeper: &mut self.pins };
+            let new_extent = pool.log.append(&mut around, run.hash, bytes, source, now_ms);
+            if run.pinned {
+                self.pins.arrived(run.hash, &record, bytes.len(), new_extent, self.now);
+            }
+        }
+        self.refuse_given_up();
+        if loose {
+            self.reports.info_stale |= self.totals.loose_ms.replace(now_ms).is_none();
+        }
+        for (trace, (class, cause)) in flagged {
+            self.fire(trace, class, self.now.unix_us, cause);
+        }
+        dropped
+    }
+
+    #[inline]
+    fn start_run(&mut self, trace: TraceId) -> Run {
+        let hash = self.settings.key.hash(trace);
+        Run { trace, hash, pinned: self.pins.get(hash).is_some() || self.pin_if_watched(trace, hash) }
+    }
+
+    /// A record that the pool cannot take counts as evicted at once, so that its trace is never called complete.
+    #[cold]
+    fn note_left_out(&mut self, trace: TraceId) {
+        let (hash, pool) = (self.settings.key.hash(trace), &mut self.pool);
+        if !pool.evicted.contains(&pool.memory, hash) {
+            pool.evicted.extend(&mut pool.memory, [hash], self.now.ms);
+        }
+        self.pins.mark_evicted(hash);
+    }
+}

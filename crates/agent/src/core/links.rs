@@ -1,0 +1,228 @@
+//! The agent's side of its links: which coordinators are alive, and which owns a trace.
+
+use std::collections::VecDeque;
+use std::ops::{Deref, DerefMut};
+
+use backtrail_model::{Class, HostId, Shedding, TraceId, rendezvous};
+use backtrail_wire::link::{INITIAL_CREDIT, ToCoordinator};
+use bytes::Bytes;
+
+use super::pin::{Offered, Pin};
+use super::{Agent, Now};
+
+const PING_AFTER_MS: u64 = 300;
+const SILENT_AFTER_MS: u64 = 400;
+/// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
+const STARTING_MS: u64 = 300;
+
+#[derive(Debug, Default)]
+pub struct Link {
+    id: HostId,
+    pub up: bool,
+    has_ended: bool,
+    /// Since when it has not answered a ping. It outlasts a reconnection, which a paused process also accepts.
+    silent_ms: Option<u64>,
+    pub draining: bool,
+    pub shedding: Shedding,
+    pub credit: i64,
+    /// Subscriptions and unanswered offers.
+    pub outstanding: usize,
+    /// A status report has gone out since the coordinator was last heard.
+    pub unconfirmed: bool,
+    /// When it was last heard, or had nothing to say.
+    quiet_ms: u64,
+    pinged_ms: Option<u64>,
+    /// The generation of each source as this link knows it, or zero.
+    pub sources_sent: Vec<u32>,
+    /// Subscriptions with records to send, by class, and those that are owed a piece.
+    pub turns: [VecDeque<u64>; Class::ALL.len()],
+    pub owed: Vec<u64>,
+    pub roll_calls: Vec<(u64, u32, Bytes)>,
+    pub pings: usize,
+    pub out: Vec<ToCoordinator>,
+}
+
+impl Link {
+    pub fn is_live(&self) -> bool {
+        self.up && self.silent_ms.is_none()
+    }
+
+    fn is_expected(&self) -> bool {
+        self.outstanding > 0 || self.unconfirmed
+    }
+
+    /// Starts the silence afresh if nothing was expected of the coordinator until now.
+    pub fn begin_expecting(&mut self, now_ms: u64) {
+        if !self.is_expected() {
+            self.quiet_ms = now_ms;
+        }
+    }
+
+    fn silence_due_ms(&self) -> Option<u64> {
+        let ping_ms = self.is_expected().then_some(self.quiet_ms + PING_AFTER_MS);
+        self.pinged_ms.map(|pinged_ms| pinged_ms + SILENT_AFTER_MS).or(ping_ms).filter(|_| self.is_live())
+    }
+
+    pub fn has_turns(&self) -> bool {
+        self.credit > 0 && self.turns.iter().any(|turns| !turns.is_empty())
+    }
+}
+
+#[derive(Debug)]
+pub struct Links {
+    links: Vec<Link>,
+    started_ms: u64,
+}
+
+impl Deref for Links {
+    type Target = [Link];
+
+    fn deref(&self) -> &[Link] {
+        &self.links
+    }
+}
+
+impl DerefMut for Links {
+    fn deref_mut(&mut self) -> &mut [Link] {
+        &mut self.links
+    }
+}
+
+impl Links {
+    pub fn new(coordinators: &[HostId], now_ms: u64) -> Self {
+        Self { links: coordinators.iter().map(|&id| Link { id, ..Link::default() }).collect(), started_ms: now_ms }
+    }
+
+    pub fn starting_until_ms(&self, now_ms: u64) -> Option<u64> {
+        Some(self.started_ms + STARTING_MS).filter(|&until_ms| now_ms < until_ms)
+    }
+
+    /// The best of the coordinators that are live or still connecting. A draining one comes last.
+    pub fn owner(&self, trace: TraceId, now_ms: u64) -> Option<usize> {
+        let starting = self.starting_until_ms(now_ms).is_some();
+        let usable = self.iter().enumerate().filter(|(_, link)| link.is_live() || starting && !link.has_ended);
+        usable.max_by_key(|(_, link)| (!link.draining, rendezvous(trace, link.id))).map(|(place, _)| place)
+    }
+
+    /// It is draining, and another coordinator can take its offers.
+    pub fn is_passed_over(&self, link: &Link) -> bool {
+        link.draining && self.iter().any(|other| other.is_live() && !other.draining)
+    }
+
+    pub fn admits(&self, trace: TraceId, class: Class, kind: u32, now_ms: u64) -> bool {
+        self.iter().all(|link| link.shedding.class.is_none())
+            || self.owner(trace, now_ms).is_none_or(|owner| self[owner].shedding.admits(trace, class, kind))
+    }
+
+    pub fn live_subscriber(&self, pin: &Pin) -> Option<u16> {
+        pin.subscriptions.iter().map(|subscription| subscription.link).find(|&link| self[usize::from(link)].is_live())
+    }
+
+    /// The one way to change a pin's offer, which keeps the links' counts right.
+    pub fn set_offered(&mut self, pin: &mut Pin, offered: Option<Offered>, now_ms: u64) {
+        if let Some(Offered { link, answered: false, .. }) = offered {
+            self[usize::from(link)].begin_expecting(now_ms);
+            self[usize::from(link)].outstanding += 1;
+        }
+        if let Some(Offered { link, answered: false, .. }) = std::mem::replace(&mut pin.offered, offered) {
+            self[usize::from(link)].outstanding -= 1;
+        }
+    }
+
+    /// Takes a pin that has left the table out of the links' counts.
+    pub fn detach(&mut self, pin: &mut Pin) {
+        self.set_offered(pin, None, 0);
+        pin.subscriptions.drain(..).for_each(|subscription| self[usize::from(subscription.link)].outstanding -= 1);
+    }
+
+    /// Queues each subscription that has records to send, or news that must not wait for credit.
+    pub fn schedule(&mut self, hash: u64, pin: &mut Pin) {
+        for subscription in &mut pin.subscriptions {
+            let link = &mut self[usize::from(subscription.link)];
+            let has_more = subscription.caught_up != pin.version;
+            if has_more && !std::mem::replace(&mut subscription.queued, true) {
+                link.turns[pin.class as usize].push_back(hash);
+            }
+            let has_crumbs = usize::from(subscription.crumbs_sent) < pin.crumbs.len();
+            subscription.owed |= has_more && (has_crumbs || !subscription.told_more);
+            subscription.owed |= pin.evicted && !subscription.told_evicted;
+            link.owed.extend(subscription.owed.then_some(hash));
+        }
+    }
+
+    pub fn deadline_ms(&self, now_ms: u64) -> Option<u64> {
+        self.iter().filter_map(|link| if link.has_turns() { Some(now_ms) } else { link.silence_due_ms() }).min()
+    }
+}
+
+impl Agent {
+    /// A connection has opened. It takes the place of any earlier one.
+    pub fn link_up(&mut self, now: Now, link: usize) {
+        if self.links[link].up {
+            self.link_down(now, link);
+        }
+        self.now = now;
+        self.announce();
+        let hello = self.hello();
+        let link = &mut self.links[link];
+        (link.up, link.credit, link.quiet_ms) = (true, INITIAL_CREDIT.into(), now.ms);
+        link.out.push(hello);
+        if link.silent_ms.is_some() {
+            link.silent_ms = Some(now.ms);
+            link.out.push(ToCoordinator::Ping);
+        }
+        self.pins.touch_all();
+    }
+
+    /// A connection has ended, or an attempt at one has failed.
+    pub fn link_down(&mut self, now: Now, link: usize) {
+        self.now = now;
+        let Link { id, silent_ms, up, .. } = self.links[link];
+        if up {
+            for pin in self.pins.all.values_mut() {
+                pin.subscriptions.retain(|subscription| usize::from(subscription.link) != link);
+                pin.offered.take_if(|offered| usize::from(offered.link) == link);
+            }
+            self.reports.link_lost(link);
+        }
+        if up || !self.links[link].has_ended {
+            self.pins.touch_all();
+        }
+        self.links[link] = Link { id, silent_ms, has_ended: true, ..Link::default() };
+    }
+
+    /// How long a connected coordinator has been silent. Its subscriptions keep their pins until the caller hangs up.
+    pub fn silent_for_ms(&self, link: usize) -> Option<u64> {
+        let link = &self.links[link];
+        link.silent_ms.filter(|_| link.up).map(|since_ms| self.now.ms.saturating_sub(since_ms))
+    }
+
+    /// Notes a sign of life. Returns whether the link is up.
+    pub(super) fn heard(&mut self, place: usize) -> bool {
+        let link = &mut self.links[place];
+        if link.up {
+            (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
+            if link.silent_ms.take().is_some() {
+                self.pins.touch_all();
+            }
+        }
+        link.up
+    }
+
+    pub(super) fn check_silence(&mut self) {
+        let now_ms = self.now.ms;
+        for (place, link) in self.links.iter_mut().enumerate() {
+            if link.silence_due_ms().is_none_or(|due_ms| now_ms < due_ms) {
+                continue;
+            }
+            if link.pinged_ms.is_none() {
+                link.pinged_ms = Some(now_ms);
+                link.out.push(ToCoordinator::Ping);
+            } else {
+                link.silent_ms = Some(now_ms);
+                self.pins.touch_all();
+                self.reports.link_lost(place);
+            }
+        }
+    }
+}

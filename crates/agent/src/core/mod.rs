@@ -1,0 +1,277 @@
+//! The agent's decisions, as a state machine that is given the time.
+//!
+//! The caller passes in what has happened ([`Agent::ingest`], [`Agent::receive`], [`Agent::link_up`] and so on), calls
+//! [`Agent::advance`], and sends what [`Agent::output`] then holds. It calls `advance` again by [`Agent::deadline_ms`].
+//! Everything between two commits is one transaction: a kill keeps all of it or none.
+
+mod ingest;
+mod links;
+mod offers;
+mod pin;
+mod pins;
+mod report;
+mod saved;
+mod sources;
+mod stream;
+mod triggers;
+mod visits;
+mod watch;
+
+use backtrail_model::{Cause, Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, TraceId};
+use backtrail_rules::{Judge, Rules};
+use backtrail_wire::link::{ToAgent, ToCoordinator};
+use links::Links;
+use pins::Pins;
+use report::Reports;
+use saved::{Changes, Totals};
+use sources::Sources;
+use visits::Visits;
+
+use crate::pool::{Memory, Pool, Unusable};
+
+/// Seeded by the cluster key, so that its order is repeatable and outsiders cannot choose keys that collide.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
+fn new_map<K, V>(key: ClusterKey) -> Map<K, V> {
+    Map::with_hasher(foldhash::fast::FixedState::with_seed(key.0))
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// A clock that never goes back, and that runs on while the agent restarts.
+    pub ms: u64,
+    /// The clock that this host's spans are stamped with.
+    pub unix_us: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub name: Text,
+    pub addresses: Vec<Text>,
+    pub key: ClusterKey,
+    /// Rendezvous identities. A link is named by its place here. There are at most `u16::MAX`.
+    pub coordinators: Vec<HostId>,
+    /// The history that the pool is meant to hold.
+    pub horizon_ms: u64,
+    /// The epoch to use if there is no pool to keep, drawn at random.
+    pub fresh_epoch: Epoch,
+    /// Differs whenever [`Now::ms`] has started again. A pool from another boot is not kept.
+    pub boot: u64,
+}
+
+/// Where records come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feed {
+    /// One application process, by a number that is its own for life. Its table of sources only ever grows.
+    Process(u64),
+    /// An OpenTelemetry SDK, which may hold a span this long. Nothing tells when its process dies.
+    Exporter { delay_ms: u32 },
+}
+
+/// A trigger that an application fired.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fired {
+    pub trace: TraceId,
+    pub class: Class,
+    pub unix_us: u64,
+    pub cause: Cause,
+}
+
+/// What one feed has produced since its last batch. The fields take effect in order.
+#[derive(Clone, Copy, Debug)]
+pub struct Batch<'a> {
+    pub feed: Feed,
+    /// What the records' `source` fields index.
+    pub sources: &'a [Source],
+    /// Whole records. A malformed one, and all after it, count as a loss.
+    pub records: &'a [u8],
+    pub triggers: &'a [Fired],
+    pub dropped_records: u64,
+    /// Indexed by `Class as usize`. They count as fired and refused.
+    pub dropped_triggers: [u64; Class::ALL.len()],
+    /// An unknown number of records were lost.
+    pub corrupt: bool,
+    /// The process has died. Saying so again does nothing.
+    pub closed: bool,
+}
+
+impl Batch<'_> {
+    /// A batch with nothing in it.
+    pub fn new(feed: Feed) -> Self {
+        Self {
+            feed,
+            sources: &[],
+            records: &[],
+            triggers: &[],
+            dropped_records: 0,
+            dropped_triggers: [0; Class::ALL.len()],
+            corrupt: false,
+            closed: false,
+        }
+    }
+}
+
+pub struct Agent {
+    settings: Settings,
+    host: HostId,
+    /// The time of the latest call.
+    now: Now,
+    pool: Pool,
+    replaced: Option<Unusable>,
+    totals: Totals,
+    changes: Changes,
+    sources: Sources,
+    visits: Visits,
+    pins: Pins,
+    links: Links,
+    reports: Reports,
+    judge: Judge,
+    /// When stale visits, sources and watches are next looked for.
+    sweep_ms: u64,
+}
+
+impl Agent {
+    /// Takes over the pool in `memory`, or makes a new one there. It has at least [`crate::MIN_POOL_BYTES`].
+    pub fn open(settings: Settings, mut memory: Memory, now: Now) -> Self {
+        let identity = format!("{} {} {}", settings.key.check(), settings.boot, settings.name);
+        let identity = xxhash_rust::xxh3::xxh3_64(identity.as_bytes());
+        let mut found = Pool::check(&memory, identity);
+        loop {
+            if found.is_err() {
+                Pool::format(&mut memory, identity, settings.fresh_epoch, now.ms);
+            }
+            let mut agent = Self::new(settings.clone(), Pool::new(memory), found.err(), now);
+            found = agent.recover();
+            if found.is_ok() {
+                return agent;
+            }
+            memory = agent.pool.memory;
+        }
+    }
+
+    fn new(settings: Settings, pool: Pool, replaced: Option<Unusable>, now: Now) -> Self {
+        let (key, journal) = (settings.key, pool.journal.capacity());
+        Self {
+            host: HostId::of(&settings.name),
+            now,
+            replaced,
+            totals: Totals::default(),
+            changes: Changes::default(),
+            // With the totals, the two budgets leave a fifth of the journal for changes between snapshots.
+            sources: Sources::new(key, journal / 5),
+            pins: Pins::new(key, journal / 5 * 3, pool.log.most_carried()),
+            visits: Visits::new(key, (pool.memory.len() / 2048).max(1024)),
+            links: Links::new(&settings.coordinators, now.ms),
+            reports: Reports::new(now.ms),
+            judge: Judge::default(),
+            sweep_ms: now.ms,
+            pool,
+            settings,
+        }
+    }
+
+    /// The pool as a kill would leave it: nothing more is committed.
+    pub fn into_memory(self) -> Memory {
+        self.pool.memory
+    }
+
+    /// Why the agent started a new pool, if it did.
+    pub fn replaced(&self) -> Option<Unusable> {
+        self.replaced
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.pool.epoch
+    }
+
+    pub fn crumb(&self) -> Crumb {
+        Crumb::new(self.host, self.pool.epoch)
+    }
+
+    pub fn is_pinned(&self, trace: TraceId) -> bool {
+        self.pins.get(self.settings.key.hash(trace)).is_some_and(|pin| pin.trace == trace)
+    }
+
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.judge.set_rules(rules);
+        // What is redacted may have changed.
+        self.links.iter_mut().for_each(|link| link.sources_sent.clear());
+    }
+
+    /// A number of the caller's that commits with the records, to tell after a restart how far it had got.
+    pub fn receipt(&self) -> u64 {
+        self.totals.receipt
+    }
+
+    pub fn set_receipt(&mut self, receipt: u64) {
+        self.totals.receipt = receipt;
+        self.changes.any = true;
+    }
+
+    /// The caller must first have ingested whatever the host's processes recorded before the message arrived.
+    pub fn receive(&mut self, now: Now, link: usize, message: ToAgent) {
+        self.now = now;
+        if !self.heard(link) {
+            return;
+        }
+        match message {
+            ToAgent::Ask { trace, ticket, trigger } => self.ask(link, trace, ticket, trigger),
+            ToAgent::RollCall { round, watched, fingerprints } => {
+                self.links[link].roll_calls.push((round, watched, fingerprints));
+            }
+            ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
+            ToAgent::Credit(bytes) => self.links[link].credit += i64::from(bytes),
+            ToAgent::Shed(shedding) => self.links[link].shedding = *shedding,
+            ToAgent::Thresholds(thresholds) => self.judge.set_thresholds(thresholds, now.ms),
+            ToAgent::Draining => {
+                self.links[link].draining = true;
+                self.pins.touch_all();
+            }
+            ToAgent::Rejected(_) => self.link_down(now, link),
+            ToAgent::Ping => self.links[link].pings += 1,
+            ToAgent::Pong => {}
+        }
+    }
+
+    /// Acts on the time and on everything passed in since the last call, and commits.
+    pub fn advance(&mut self, now: Now) {
+        self.now = now;
+        if now.ms >= self.sweep_ms {
+            self.sweep();
+        }
+        self.check_silence();
+        self.announce();
+        self.review_pins();
+        (0..self.links.len()).for_each(|link| self.serve(link));
+        self.report();
+        self.commit();
+    }
+
+    /// The messages for a link, in order. Take them only after [`Agent::advance`], which commits what they tell of.
+    pub fn output(&mut self, link: usize) -> &mut Vec<ToCoordinator> {
+        &mut self.links[link].out
+    }
+
+    /// When [`Agent::advance`] must next be called if nothing else happens. It may be the present.
+    pub fn deadline_ms(&self) -> u64 {
+        let timers = [self.pins.deadline_ms(), self.links.deadline_ms(self.now.ms), self.report_deadline_ms()];
+        timers.into_iter().flatten().fold(self.sweep_ms, u64::min)
+    }
+
+    /// The history that the pool really holds, where that is less than it is meant to.
+    fn real_horizon_ms(&self) -> u64 {
+        let held = if self.pool.log.is_evicting() { self.history_ms().max(1_000) } else { u64::MAX };
+        held.min(self.settings.horizon_ms)
+    }
+
+    fn history_ms(&self) -> u64 {
+        self.pool.log.whole_since_ms().map_or(0, |since| self.now.ms.saturating_sub(since))
+    }
+
+    fn sweep(&mut self) {
+        self.sweep_ms = self.now.ms + (self.real_horizon_ms() / 16).clamp(50, 2_000);
+        self.sweep_visits();
+        self.expire_watches();
+        self.expire_sources();
+    }
+}

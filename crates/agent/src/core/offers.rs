@@ -1,0 +1,95 @@
+//! What each pin needs next: an offer, a timer, a turn on a link, or its end.
+
+use backtrail_model::{Trigger, TriggerId};
+use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
+
+use super::Agent;
+use super::pin::Offered;
+
+const OFFER_RETRY_MS: u64 = 1_000;
+const ORPHAN_MS: u64 = 2_000;
+const LONGEST_LATE_MS: u64 = 15_000;
+
+impl Agent {
+    pub(super) fn review_pins(&mut self) {
+        self.pins.run_timers(self.now.ms);
+        let mut touched = std::mem::take(&mut self.pins.touched);
+        for hash in touched.drain(..) {
+            let Some(pin) = self.pins.get_mut(hash) else { continue };
+            if std::mem::take(&mut pin.touched) {
+                self.links.schedule(hash, pin);
+                let due_ms = self.review(hash);
+                self.pins.set_timer(hash, due_ms);
+            }
+        }
+        debug_assert!(self.pins.touched.is_empty(), "a review touches no pin");
+        self.pins.touched = touched;
+        self.pins.run_timers(self.now.ms);
+    }
+
+    /// Returns when to look at the pin again. A change in any link has every pin looked at.
+    fn review(&mut self, hash: u64) -> Option<u64> {
+        let (now_ms, late_ms) = (self.now.ms, (self.real_horizon_ms() / 4).min(LONGEST_LATE_MS));
+        let pin = self.pins.get_mut(hash)?;
+        let subscribed = self.links.live_subscriber(pin).is_some();
+        pin.orphaned_ms = (!subscribed && pin.asked.is_some()).then(|| pin.orphaned_ms.unwrap_or(now_ms));
+        // The time from which there has been something to offer.
+        let since_ms = if !pin.pending.is_empty() {
+            0
+        } else if subscribed {
+            self.links.set_offered(pin, None, now_ms);
+            return None;
+        } else if let Some(orphaned_ms) = pin.orphaned_ms {
+            orphaned_ms + ORPHAN_MS
+        } else {
+            match (pin.ending, pin.unstored, self.visits.is_running(pin.trace)) {
+                (false, true, true) => pin.hold_ms.max(pin.quiet_ms + late_ms),
+                (false, true, false) => pin.hold_ms,
+                (false, false, running) if running || !pin.subscriptions.is_empty() => return None,
+                _ => {
+                    self.end_pin(hash);
+                    return None;
+                }
+            }
+        };
+        if now_ms < since_ms {
+            self.links.set_offered(pin, None, now_ms);
+            return Some(since_ms);
+        }
+        let standing = pin.offered.filter(|offered| {
+            let link = &self.links[usize::from(offered.link)];
+            link.is_live()
+                && match offered.answered {
+                    true => pin.subscription(offered.link.into()).is_some(),
+                    false => now_ms < offered.at_ms + OFFER_RETRY_MS && !self.links.is_passed_over(link),
+                }
+        });
+        if let Some(offered) = standing.filter(|_| pin.pending.iter().all(|pending| pending.offered)) {
+            return (!offered.answered).then_some(offered.at_ms + OFFER_RETRY_MS);
+        }
+        let Some(owner) = self.links.owner(pin.trace, now_ms).filter(|&owner| self.links[owner].is_live()) else {
+            self.links.set_offered(pin, None, now_ms);
+            return self.links.starting_until_ms(now_ms);
+        };
+        let has_earlier = standing.is_some_and(|offered| usize::from(offered.link) == owner);
+        let mut offer = |reason, since_ms: u64| {
+            let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
+            let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.crumbs.clone() };
+            self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
+        };
+        for pending in pin.pending.iter_mut().filter(|pending| !(has_earlier && pending.offered)) {
+            let id = TriggerId { host: self.host, epoch: self.pool.epoch, sequence: pending.sequence };
+            let trigger = Trigger { id, class: pending.class, kind: pending.cause.kind(), unix_us: pending.unix_us };
+            offer(OfferReason::Fired { trigger, cause: pending.cause.clone() }, pending.since_ms);
+            pending.offered = true;
+        }
+        match (pin.pending.is_empty(), pin.asked) {
+            (true, Some(trigger)) => offer(OfferReason::Orphaned { trigger }, since_ms),
+            // Each late offer starts a revision of its own, with its whole time for the walk.
+            (true, None) => offer(OfferReason::Late, now_ms),
+            (false, _) => {}
+        }
+        self.links.set_offered(pin, Some(Offered { link: owner as u16, at_ms: now_ms, answered: false }), now_ms);
+        Some(now_ms + OFFER_RETRY_MS)
+    }
+}

@@ -1,0 +1,186 @@
+//! One pinned trace: where its records are, who is waiting for them, and why it must stay.
+
+use backtrail_model::record::{Body, Record};
+use backtrail_model::{Cause, Class, Crumb, Ticket, TraceId, Trigger};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::Now;
+
+/// A pin lists at most this many other hosts. The coordinator finds any more in the records themselves.
+const MOST_CRUMBS: usize = 4096;
+
+/// A trigger that fired here and has no outcome yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pending {
+    pub sequence: u64,
+    pub class: Class,
+    pub unix_us: u64,
+    pub since_ms: u64,
+    /// Further triggers of this class, past a pin's limit, which end with this one.
+    pub repeats: u32,
+    pub cause: Cause,
+    #[serde(skip)]
+    pub offered: bool,
+}
+
+/// One extent of the piece.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    /// `None` once it was let go, past the limit for one pin.
+    pub extent: Option<u64>,
+    /// Its weight in the cold ring, if it is there only because it is pinned.
+    pub carried: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Subscription {
+    pub link: u16,
+    pub ticket: Ticket,
+    pub asks: u32,
+    /// The next record to send: its part, and the piece's bytes before it in that part.
+    pub part: u32,
+    pub offset: u32,
+    /// The pin's `version` when everything had last been sent.
+    pub caught_up: u64,
+    /// Record bytes sent, after redaction.
+    pub sent: u64,
+    pub crumbs_sent: u16,
+    /// A piece must go out, even an empty one.
+    pub owed: bool,
+    /// It is in its link's queue.
+    pub queued: bool,
+    pub told_more: bool,
+    pub told_evicted: bool,
+}
+
+/// The coordinator that the pin was last offered to.
+#[derive(Clone, Copy, Debug)]
+pub struct Offered {
+    pub link: u16,
+    pub at_ms: u64,
+    pub answered: bool,
+}
+
+#[derive(Debug)]
+pub struct Pin {
+    pub trace: TraceId,
+    /// The highest class that has asked for it, which decides its turn and when it is given up.
+    pub class: Class,
+    /// In the order of the stream.
+    pub parts: SmallVec<[Part; 2]>,
+    /// Where to start looking for an extent: parts reach the end of the ring roughly in order.
+    pub hint: u32,
+    /// Grows with each record. Zero while there is none.
+    pub version: u64,
+    /// About the piece's length.
+    pub bytes: u64,
+    /// The sum of its parts' weights.
+    pub carried: usize,
+    pub evicted: bool,
+    pub crumbs: SmallVec<[Crumb; 8]>,
+    /// The piece's age at some moment, and that moment.
+    age: Option<(u64, u64)>,
+    pub pending: SmallVec<[Pending; 1]>,
+    /// From the last `Ask`, until a release.
+    pub asked: Option<Trigger>,
+    pub subscriptions: SmallVec<[Subscription; 1]>,
+    pub offered: Option<Offered>,
+    /// When the last live subscriber vanished.
+    pub orphaned_ms: Option<u64>,
+    /// It has records that no acknowledged revision is known to have.
+    pub unstored: bool,
+    /// When it was made, or last released.
+    pub quiet_ms: u64,
+    /// No `Late` offer is made before this time.
+    pub hold_ms: u64,
+    /// A coordinator has already said once that the trace is not flagged.
+    pub unflagged: bool,
+    /// It is kept only until its last subscription ends.
+    pub ending: bool,
+    /// Its share of the journal's budget.
+    pub charge: usize,
+    /// When it is next to be reviewed.
+    pub due_ms: Option<u64>,
+    pub touched: bool,
+    pub unsaved: bool,
+}
+
+impl Pin {
+    /// What a pin with no trigger counts for: at least the length of its journal entry.
+    pub const BASE_CHARGE: usize = 72;
+
+    pub fn new(trace: TraceId, now_ms: u64) -> Self {
+        Self {
+            trace,
+            class: Class::Slow,
+            parts: SmallVec::new(),
+            hint: 0,
+            version: 0,
+            bytes: 0,
+            carried: 0,
+            evicted: false,
+            crumbs: SmallVec::new(),
+            age: None,
+            pending: SmallVec::new(),
+            asked: None,
+            subscriptions: SmallVec::new(),
+            offered: None,
+            orphaned_ms: None,
+            unstored: false,
+            quiet_ms: now_ms,
+            hold_ms: 0,
+            unflagged: false,
+            ending: false,
+            charge: 0,
+            due_ms: None,
+            touched: false,
+            unsaved: false,
+        }
+    }
+
+    /// At least what a pending trigger adds to the entry.
+    pub fn trigger_charge(cause: &Cause) -> usize {
+        48 + [&cause.rule, &cause.service, &cause.operation, &cause.error].iter().map(|text| text.len()).sum::<usize>()
+    }
+
+    pub fn due_charge(&self) -> usize {
+        let triggers: usize = self.pending.iter().map(|pending| Self::trigger_charge(&pending.cause)).sum();
+        // An entry has pending triggers or the last Ask's, never both.
+        (24 + triggers).max(Self::BASE_CHARGE)
+    }
+
+    pub fn raise_class(&mut self) {
+        let classes = self.pending.iter().map(|pending| pending.class).chain(self.asked.map(|asked| asked.class));
+        self.class = classes.fold(self.class, Class::max);
+    }
+
+    /// Learns the hosts and the time that a record names. It came at `came_ms`.
+    #[inline]
+    pub fn learn(&mut self, record: &Record<'_>, came_ms: u64, now: Now) {
+        let mut age_ms = now.ms.saturating_sub(came_ms);
+        if let Body::Begin { start_unix_ns: start @ 1.., .. } = record.body {
+            age_ms = age_ms.max((now.unix_us / 1_000).saturating_sub(start / 1_000_000));
+        }
+        self.age = Some((age_ms.max(self.age_ms(now.ms)), now.ms));
+        for crumb in record.crumbs() {
+            if self.crumbs.len() < MOST_CRUMBS && !self.crumbs.contains(&crumb) {
+                self.crumbs.push(crumb);
+            }
+        }
+    }
+
+    pub fn age_ms(&self, now_ms: u64) -> u64 {
+        self.age.map_or(0, |(age_ms, then_ms)| age_ms + now_ms.saturating_sub(then_ms))
+    }
+
+    pub fn subscription(&self, link: usize) -> Option<usize> {
+        self.subscriptions.iter().position(|subscription| usize::from(subscription.link) == link)
+    }
+
+    pub fn part_of(&mut self, extent: u64) -> Option<&mut Part> {
+        let mut places = (self.hint as usize..self.parts.len()).chain(0..self.hint as usize);
+        self.hint = places.find(|&place| self.parts[place].extent == Some(extent))? as u32;
+        Some(&mut self.parts[self.hint as usize])
+    }
+}

@@ -1,0 +1,166 @@
+//! What the agent says about itself: its registration, its status and its sketches.
+
+use backtrail_model::{HostInfo, HostStatus, Refusal, TraceId};
+use backtrail_wire::link::ToCoordinator;
+
+use super::{Agent, Now};
+
+const CHANGED_STATUS_MS: u64 = 1_000;
+const STEADY_STATUS_MS: u64 = 10_000;
+const SKETCHES_MS: u64 = 1_000;
+/// A report names this many refused traces at most, higher classes first. The rest are only counted.
+const MOST_REFUSALS: usize = 4096;
+
+#[derive(Debug, Default)]
+pub struct Reports {
+    info: HostInfo,
+    /// `info` may no longer be right.
+    pub info_stale: bool,
+    /// The last status that was sent, when, and on which link.
+    status: HostStatus,
+    status_ms: Option<u64>,
+    status_link: Option<usize>,
+    /// That link has failed since, and the report may not have arrived.
+    resend: bool,
+    refusals: [Vec<Refusal>; 3],
+    sketches_ms: u64,
+    pub pins_given_up: u64,
+    pub sent_bytes: u64,
+}
+
+impl Reports {
+    pub fn new(now_ms: u64) -> Self {
+        Self { info_stale: true, sketches_ms: now_ms, ..Self::default() }
+    }
+
+    pub fn note(&mut self, refusal: Refusal) {
+        let list = &mut self.refusals[refusal.class as usize];
+        if list.len() < MOST_REFUSALS && list.last() != Some(&refusal) {
+            list.push(refusal);
+        }
+    }
+
+    pub fn link_lost(&mut self, link: usize) {
+        self.resend |= self.status_link == Some(link);
+    }
+}
+
+impl Agent {
+    /// The present state, with the sequence number of the last report.
+    pub fn status(&self) -> HostStatus {
+        HostStatus { history_ms: self.history_ms(), ..self.counts() }
+    }
+
+    /// The status apart from its history, which changes all the time.
+    fn counts(&self) -> HostStatus {
+        HostStatus {
+            sequence: self.totals.status_sequence,
+            ledger: self.totals.ledger,
+            history_ms: 0,
+            evicting: self.pool.log.is_evicting(),
+            pins: self.pins.all.len() as u64,
+            pinned_bytes: self.pins.bytes,
+            dropped_records: self.totals.dropped_records,
+        }
+    }
+
+    /// The pins that this process had no room to make or keep.
+    pub fn pins_given_up(&self) -> u64 {
+        self.reports.pins_given_up
+    }
+
+    /// The record bytes that this process has sent, before compression.
+    pub fn sent_bytes(&self) -> u64 {
+        self.reports.sent_bytes
+    }
+
+    /// Sends a last status and deregisters the host. Call it only when no trigger is pending.
+    pub fn goodbye(&mut self, now: Now) {
+        self.now = now;
+        if let Some(link) = self.status_link() {
+            self.send_status(link);
+        }
+        self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(ToCoordinator::Goodbye));
+        self.commit();
+    }
+
+    pub(super) fn hello(&self) -> ToCoordinator {
+        let (info, key_check) = (Box::new(self.reports.info.clone()), self.settings.key.check());
+        ToCoordinator::Hello { info, key_check, pool_age_ms: self.now.ms.saturating_sub(self.pool.created_ms) }
+    }
+
+    /// Tells every coordinator of a change in the host's registration.
+    pub(super) fn announce(&mut self) {
+        if !std::mem::take(&mut self.reports.info_stale) {
+            return;
+        }
+        let info = HostInfo {
+            name: self.settings.name.clone(),
+            epoch: self.pool.epoch,
+            addresses: self.settings.addresses.clone(),
+            services: self.sources.services(),
+            export_delay_ms: self.totals.exporter.map_or(0, |(delay_ms, _)| delay_ms),
+            uncounted: self.totals.loose_ms.is_some(),
+        };
+        if info != self.reports.info {
+            self.reports.info = info;
+            let hello = self.hello();
+            self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(hello.clone()));
+        }
+    }
+
+    /// Hosts spread their reports over the coordinators as traces are spread.
+    fn status_link(&self) -> Option<usize> {
+        let owner = self.links.owner(TraceId::from(u128::from(self.host.0)), u64::MAX);
+        owner.filter(|&link| self.links[link].is_live())
+    }
+
+    fn has_news_to_report(&self) -> bool {
+        let reports = &self.reports;
+        reports.resend || reports.refusals.iter().any(|list| !list.is_empty()) || self.counts() != reports.status
+    }
+
+    fn status_due_ms(&self) -> u64 {
+        let interval_ms = if self.has_news_to_report() { CHANGED_STATUS_MS } else { STEADY_STATUS_MS };
+        self.reports.status_ms.map_or(0, |sent_ms| sent_ms + interval_ms)
+    }
+
+    pub(super) fn report_deadline_ms(&self) -> Option<u64> {
+        let sketches_ms = if self.judge.has_samples() { self.reports.sketches_ms + SKETCHES_MS } else { u64::MAX };
+        self.links.iter().any(|link| link.is_live()).then(|| self.status_due_ms().min(sketches_ms))
+    }
+
+    pub(super) fn report(&mut self) {
+        let now_ms = self.now.ms;
+        if self.report_deadline_ms().is_none_or(|due_ms| now_ms < due_ms) {
+            return;
+        }
+        if let Some(link) = self.status_link().filter(|_| now_ms >= self.status_due_ms()) {
+            self.send_status(link);
+        }
+        if self.judge.has_samples() && now_ms >= self.reports.sketches_ms + SKETCHES_MS {
+            self.reports.sketches_ms = now_ms;
+            let sketches = self.judge.take_sketches(now_ms);
+            for link in self.links.iter_mut().filter(|link| link.is_live() && !sketches.is_empty()) {
+                link.out.push(ToCoordinator::Sketches(sketches.clone()));
+            }
+        }
+    }
+
+    fn send_status(&mut self, place: usize) {
+        let is_news = self.has_news_to_report();
+        self.totals.status_sequence += 1;
+        self.changes.any = true;
+        let (status, counts) = (Box::new(self.status()), self.counts());
+        let (reports, link) = (&mut self.reports, &mut self.links[place]);
+        (reports.status, reports.status_ms, reports.status_link) = (counts, Some(self.now.ms), Some(place));
+        reports.resend = false;
+        let refusals = reports.refusals.iter_mut().rev().flat_map(std::mem::take).collect::<Vec<_>>();
+        link.out.push(ToCoordinator::Status { status, refusals: refusals.into_iter().take(MOST_REFUSALS).collect() });
+        // News must not vanish into a paused coordinator, so it is followed up like an offer.
+        if is_news {
+            link.begin_expecting(self.now.ms);
+            link.unconfirmed = true;
+        }
+    }
+}

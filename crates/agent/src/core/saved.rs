@@ -1,0 +1,165 @@
+//! What goes into the journal, and how an agent comes back from it.
+
+use std::borrow::Cow;
+
+use backtrail_model::record::{Body, Record};
+use backtrail_model::{Ledger, Source, TraceId, Trigger};
+use serde::{Deserialize, Serialize};
+
+use super::pin::{Pending, Pin};
+use super::{Agent, new_map};
+use crate::pool::Unusable;
+
+/// Figures that change with most transactions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub receipt: u64,
+    pub ledger: Ledger,
+    pub next_trigger: u64,
+    pub status_sequence: u64,
+    pub dropped_records: u64,
+    /// The last moment at which a record may have been lost on its way into the pool.
+    pub loss_ms: Option<u64>,
+    /// The longest export delay of late, and when it was last seen.
+    pub exporter: Option<(u32, u64)>,
+    /// When a loose span last came.
+    pub loose_ms: Option<u64>,
+}
+
+/// What the next commit must write.
+#[derive(Debug, Default)]
+pub struct Changes {
+    /// Records or totals have changed.
+    pub any: bool,
+    encoded: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Entry<'a> {
+    /// Ends every commit.
+    Totals {
+        transaction: u64,
+        totals: Cow<'a, Totals>,
+    },
+    Source {
+        number: u32,
+        process: Option<u64>,
+        source: Cow<'a, Source>,
+    },
+    SourceGone {
+        number: u32,
+    },
+    Pin {
+        trace: TraceId,
+        asked: Option<Trigger>,
+        pending: Cow<'a, [Pending]>,
+    },
+    PinGone {
+        hash: u64,
+    },
+}
+
+fn encode(entry: &Entry<'_>, out: &mut Vec<u8>) {
+    postcard::to_io(entry, out).expect("entries are plain data and a Vec never fills");
+}
+
+impl Agent {
+    /// Makes everything that was passed in so far survive a kill.
+    pub fn commit(&mut self) {
+        if !std::mem::take(&mut self.changes.any) && self.pins.unsaved.is_empty() && self.sources.unsaved.is_empty() {
+            return;
+        }
+        let mut out = std::mem::take(&mut self.changes.encoded);
+        let transaction = self.pool.log.end_transaction(&mut self.pool.memory);
+        let totals = Entry::Totals { transaction, totals: Cow::Borrowed(&self.totals) };
+        self.sources.unsaved.iter().for_each(|&number| encode(&self.source_entry(number), &mut out));
+        self.sources.unsaved.clear();
+        for hash in self.pins.unsaved.drain(..) {
+            match self.pins.all.get_mut(&hash) {
+                Some(pin) if pin.unsaved => {
+                    pin.unsaved = false;
+                    encode(&pin_entry(pin), &mut out);
+                }
+                Some(_) => {}
+                None => encode(&Entry::PinGone { hash }, &mut out),
+            }
+        }
+        encode(&totals, &mut out);
+        if self.pool.journal.takes(out.len()) {
+            self.pool.journal.append(&mut self.pool.memory, &out);
+        } else {
+            out.clear();
+            self.sources.numbers().for_each(|number| encode(&self.source_entry(number), &mut out));
+            self.pins.all.values().for_each(|pin| encode(&pin_entry(pin), &mut out));
+            encode(&totals, &mut out);
+            self.pool.journal.replace(&mut self.pool.memory, &out);
+        }
+        out.clear();
+        out.shrink_to(64 << 10);
+        self.changes.encoded = out;
+    }
+
+    fn source_entry(&self, number: u32) -> Entry<'_> {
+        self.sources.get(number).map_or(Entry::SourceGone { number }, |held| Entry::Source {
+            number,
+            process: held.process,
+            source: Cow::Borrowed(&held.source),
+        })
+    }
+
+    pub(super) fn recover(&mut self) -> Result<(), Unusable> {
+        let (key, now) = (self.settings.key, self.now);
+        let (mut pins, mut committed) = (new_map(key), 0);
+        let mut rest = self.pool.journal.recover(&self.pool.memory)?;
+        while !rest.is_empty() {
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Unusable::Corrupt)?;
+            match entry {
+                Entry::Totals { transaction, totals } => (committed, self.totals) = (transaction, totals.into_owned()),
+                Entry::Source { number, process, source } => {
+                    self.sources.restore(number, Some((process, source.into_owned())), now.ms)?;
+                }
+                Entry::SourceGone { number } => self.sources.restore(number, None, now.ms)?,
+                Entry::Pin { trace, asked, pending } => {
+                    pins.insert(key.hash(trace), (trace, asked, pending.into_owned()));
+                }
+                Entry::PinGone { hash } => drop(pins.remove(&hash)),
+            }
+        }
+        let pool = &mut self.pool;
+        for hashes in [&mut pool.evicted, &mut pool.stored, &mut pool.called] {
+            hashes.recover(&pool.memory)?;
+        }
+        let (visits, sources) = (&mut self.visits, &self.sources);
+        pool.log.recover(&mut pool.memory, key, committed, |&Record { header, body }, came_ms| {
+            match body {
+                Body::Begin { .. } => {
+                    visits.begin(&header, sources.get(header.source).and_then(|held| held.process), came_ms);
+                }
+                Body::End { .. } => visits.end(&header, came_ms),
+                _ => {}
+            }
+            !matches!(body, Body::Begin { .. } | Body::Span(_)) || sources.get(header.source).is_some()
+        })?;
+        if let Some(loss_ms) = self.totals.loss_ms {
+            self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);
+        }
+        for (hash, (trace, asked, pending)) in pins {
+            let mut pin = self.gather(trace, hash);
+            (pin.asked, pin.pending) = (asked, pending.into());
+            pin.raise_class();
+            if !self.pins.restore(hash, pin) {
+                return Err(Unusable::Corrupt);
+            }
+            // Had one of its visits been open too long, the trace would be pinned just as it is.
+            self.visits.excuse(trace, now.ms.saturating_sub(self.real_horizon_ms() / 2));
+        }
+        Ok(())
+    }
+}
+
+fn pin_entry(pin: &Pin) -> Entry<'_> {
+    // While a trigger is pending, a restarted agent offers that and is asked again.
+    let asked = pin.asked.filter(|_| pin.pending.is_empty());
+    Entry::Pin { trace: pin.trace, asked, pending: Cow::Borrowed(&pin.pending) }
+}

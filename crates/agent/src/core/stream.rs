@@ -1,0 +1,164 @@
+//! Answering a coordinator: subscriptions, pieces under credit, and roll calls.
+
+use backtrail_model::record::Body;
+use backtrail_model::{Fingerprint, Source, Ticket, TraceId, Trigger};
+use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, RollAnswer, ToCoordinator};
+
+use super::pin::{Offered, Subscription};
+use super::{Agent, sources};
+
+/// One `advance` sends about this much on a link at most, so that rings and other links never wait long.
+const MOST_AT_ONCE: i64 = 2 << 20;
+
+impl Agent {
+    pub(super) fn ask(&mut self, link: usize, trace: TraceId, ticket: Ticket, trigger: Trigger) {
+        let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
+        if !self.pin(trace, hash, trigger.class, 0) {
+            self.reports.pins_given_up += 1;
+            return self.links[link].out.push(ToCoordinator::GaveUp { ticket });
+        }
+        let pin = self.pins.get_mut(hash).expect("it was just pinned");
+        let fresh = Subscription { link: link as u16, ticket, ..Subscription::default() };
+        let place = pin.subscription(link).unwrap_or_else(|| {
+            self.links[link].outstanding += 1;
+            pin.subscriptions.push(fresh.clone());
+            pin.subscriptions.len() - 1
+        });
+        let subscription = &mut pin.subscriptions[place];
+        if subscription.ticket != ticket {
+            *subscription = fresh;
+        }
+        subscription.asks += 1;
+        subscription.owed = true;
+        // An upgrade must not wait for its turn in the lower class.
+        subscription.queued &= trigger.class <= pin.class;
+        (pin.asked, pin.ending) = (Some(trigger), false);
+        if let Some(offered) = pin.offered.filter(|offered| usize::from(offered.link) == link) {
+            self.links.set_offered(pin, Some(Offered { answered: true, ..offered }), now_ms);
+        }
+        self.pins.changed(hash);
+    }
+
+    /// Sends what the link is due: pieces by class and in turn, then answers to its roll calls, then to its pings.
+    pub(super) fn serve(&mut self, link: usize) {
+        let floor = (self.links[link].credit - MOST_AT_ONCE).max(0);
+        while self.links[link].credit > floor
+            && let Some(hash) = self.links[link].turns.iter_mut().rev().find_map(|turns| turns.pop_front())
+        {
+            self.send_piece(link, hash, true);
+        }
+        let mut owed = std::mem::take(&mut self.links[link].owed);
+        owed.drain(..).for_each(|hash| self.send_piece(link, hash, false));
+        self.links[link].owed = owed;
+        self.trim_turns(link);
+        for (round, watched, batch) in std::mem::take(&mut self.links[link].roll_calls) {
+            let hits = Fingerprint::read_all(&batch).zip(0..).filter(|&(called, _)| self.has_news(link, called));
+            let hits = hits.map(|(_, place)| place).collect();
+            let answer = RollAnswer { round, hits, loss_ms_ago: self.loss_ms_ago() };
+            self.links[link].out.push(ToCoordinator::RollAnswer(answer));
+            self.watch(Fingerprint::read_all(&batch).take(watched as usize));
+        }
+        let link = &mut self.links[link];
+        link.out.extend(std::iter::repeat_n(ToCoordinator::Pong, std::mem::take(&mut link.pings)));
+    }
+
+    /// Subscriptions that end while a link has no credit leave their turns behind.
+    fn trim_turns(&mut self, place: usize) {
+        let link = &mut self.links[place];
+        for turns in link.turns.iter_mut().filter(|turns| turns.len() > 64 + 4 * link.outstanding) {
+            let mut seen = std::collections::BTreeSet::new();
+            turns.retain(|&hash| {
+                self.pins.get(hash).is_some_and(|pin| pin.subscription(place).is_some()) && seen.insert(hash)
+            });
+        }
+    }
+
+    /// Whether the host holds or has evicted anything with this fingerprint that the link has not been sent.
+    #[inline]
+    fn has_news(&self, link: usize, called: Fingerprint) -> bool {
+        let is_news = |hash| {
+            let Some(pin) = self.pins.get(hash) else { return true };
+            pin.subscription(link).is_none_or(|place| pin.subscriptions[place].caught_up != pin.version)
+        };
+        self.pool.log.matches(called).any(|(_, extent)| is_news(extent.hash))
+            || self.pool.evicted.matches(&self.pool.memory, called).any(is_news)
+    }
+
+    fn loss_ms_ago(&self) -> Option<u64> {
+        let loss_ms = self.totals.loss_ms.max(self.pool.evicted.forgotten_ms(&self.pool.memory));
+        loss_ms.map(|loss_ms| self.now.ms.saturating_sub(loss_ms))
+    }
+
+    /// Sends the subscription's next records if it is its turn, and otherwise the empty piece that it may be owed.
+    fn send_piece(&mut self, link: usize, hash: u64, is_turn: bool) {
+        let loss_ms_ago = self.loss_ms_ago();
+        let Some(pin) = self.pins.get_mut(hash) else { return };
+        let Some(place) = pin.subscription(link) else { return };
+        let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
+        let has_records = is_turn && std::mem::take(&mut subscription.queued) && subscription.caught_up != pin.version;
+        if !std::mem::take(&mut subscription.owed) && !has_records {
+            return;
+        }
+        let mut records = Vec::new();
+        if has_records {
+            records.reserve(pin.bytes.saturating_sub(subscription.sent).min(MAX_PIECE_BYTES as u64) as usize);
+            let redactor = self.judge.redactor();
+            'parts: while let Some(part) = pin.parts.get(subscription.part as usize) {
+                let mut offset = 0;
+                let stream = part.extent.map(|extent| self.pool.log.read(&self.pool.memory, extent, pin.trace));
+                for (record, bytes) in stream.into_iter().flatten() {
+                    offset += bytes.len() as u32;
+                    if offset <= subscription.offset {
+                        continue;
+                    }
+                    let before = records.len();
+                    if redactor.is_empty() {
+                        records.extend_from_slice(bytes)
+                    } else {
+                        redactor.records(bytes, &mut records)
+                    }
+                    if records.len() > MAX_PIECE_BYTES && before > 0 {
+                        records.truncate(before);
+                        break 'parts;
+                    }
+                    subscription.offset = offset;
+                    let number = record.header.source;
+                    if matches!(record.body, Body::Begin { .. } | Body::Span(_))
+                        && let Some(held) = self.sources.get(number)
+                        && link.sources_sent.get(number as usize) != Some(&held.generation)
+                    {
+                        link.sources_sent.resize(link.sources_sent.len().max(number as usize + 1), 0);
+                        link.sources_sent[number as usize] = held.generation;
+                        let source = sources::with_host(Source::clone(&held.source), &self.settings.name);
+                        link.out.push(ToCoordinator::Source { number, source: Box::new(redactor.source(&source)) });
+                    }
+                }
+                // The last part may still grow, so the stream stays in it.
+                if subscription.part as usize + 1 == pin.parts.len() {
+                    subscription.caught_up = pin.version;
+                    break;
+                }
+                (subscription.part, subscription.offset) = (subscription.part + 1, 0);
+            }
+        }
+        let more = subscription.caught_up != pin.version;
+        if more && !std::mem::replace(&mut subscription.queued, true) {
+            link.turns[pin.class as usize].push_back(hash);
+        }
+        let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
+        (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
+        subscription.sent += records.len() as u64;
+        link.credit -= records.len() as i64;
+        self.reports.sent_bytes += records.len() as u64;
+        link.out.push(ToCoordinator::Piece(Piece {
+            ticket: subscription.ticket,
+            asks: subscription.asks,
+            records,
+            more,
+            crumbs: if more { pin.crumbs[crumbs_sent.into()..].to_vec() } else { Vec::new() },
+            age_ms: pin.age_ms(self.now.ms),
+            evicted: pin.evicted,
+            loss_ms_ago,
+        }));
+    }
+}

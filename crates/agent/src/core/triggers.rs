@@ -1,0 +1,175 @@
+//! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
+
+use backtrail_model::{Cause, Class, Refusal, RefusalReason, Ticket, TraceId, TriggerId};
+use backtrail_wire::link::{Outcome, ToCoordinator};
+
+use super::Agent;
+use super::pin::{Offered, Pending, Pin, Subscription};
+use super::watch::Ending;
+
+/// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its class.
+const MOST_PENDING: usize = 8;
+const UNFLAGGED_RETRY_MS: u64 = 10_000;
+const LATER_RETRY_MS: u64 = 2_000;
+
+impl Agent {
+    pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, cause: Cause) {
+        let (hash, sequence) = (self.settings.key.hash(trace), self.totals.next_trigger);
+        self.totals.next_trigger += 1;
+        self.totals.ledger[class as usize].fired += 1;
+        self.changes.any = true;
+        let is_settled = |pin: &Pin| !pin.unstored && pin.asked.is_none() && pin.pending.is_empty();
+        if class != Class::Manual
+            && matches!(self.ending(hash), Some(Ending::Stored(stored)) if class <= stored)
+            && self.pins.get(hash).is_none_or(is_settled)
+        {
+            self.totals.ledger[class as usize].merged += 1;
+            return;
+        }
+        match self.pins.get_mut(hash) {
+            Some(pin) if pin.trace == trace && pin.pending.len() >= MOST_PENDING => {
+                if let Some(earlier) = pin.pending.iter_mut().rfind(|pending| pending.class == class) {
+                    earlier.repeats += 1;
+                    return self.pins.changed(hash);
+                }
+            }
+            Some(_) => {}
+            None if self.links.admits(trace, class, cause.kind(), self.now.ms) => {}
+            None => return self.refuse(trace, class, RefusalReason::Overload, 1),
+        }
+        if !self.pin(trace, hash, class, Pin::trigger_charge(&cause)) {
+            return self.refuse(trace, class, RefusalReason::PinSpace, 1);
+        }
+        let pending = Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false };
+        let pin = self.pins.get_mut(hash).expect("it was just pinned");
+        pin.pending.push(pending);
+        pin.ending = false;
+        self.pins.changed(hash);
+    }
+
+    fn refuse(&mut self, trace: TraceId, class: Class, reason: RefusalReason, triggers: u64) {
+        self.totals.ledger[class as usize].refused[reason as usize] += triggers;
+        self.changes.any = true;
+        self.reports.note(Refusal { trace, class, reason, host: self.host });
+    }
+
+    /// Turns the pins that lost their room into refusals.
+    pub(super) fn refuse_given_up(&mut self) {
+        while let Some(mut pin) = self.pins.given_up.pop() {
+            self.reports.pins_given_up += 1;
+            for pending in &pin.pending {
+                self.refuse(pin.trace, pending.class, RefusalReason::PinSpace, 1 + u64::from(pending.repeats));
+            }
+            if let Some(asked) = pin.asked.filter(|_| pin.pending.is_empty()) {
+                self.refuse(pin.trace, asked.class, RefusalReason::PinSpace, 0);
+            }
+            for subscription in &pin.subscriptions {
+                self.links[usize::from(subscription.link)]
+                    .out
+                    .push(ToCoordinator::GaveUp { ticket: subscription.ticket });
+            }
+            self.links.detach(&mut pin);
+            self.doubt_ending(self.settings.key.hash(pin.trace));
+        }
+    }
+
+    pub(super) fn release(&mut self, link: usize, trace: TraceId, ticket: Option<Ticket>, outcome: Outcome) {
+        let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
+        let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace) else { return };
+        let place = pin.subscription(link).filter(|&place| Some(pin.subscriptions[place].ticket) == ticket);
+        if ticket.is_some() && place.is_none() {
+            return;
+        }
+        let ended = place.map(|place| pin.subscriptions.remove(place));
+        self.links[link].outstanding -= usize::from(ended.is_some());
+        let other = self.links.live_subscriber(pin);
+        // What is still pending waits for the other subscriber's release, and is otherwise offered afresh.
+        let waits_for = other.map(|link| Offered { link, at_ms: now_ms, answered: true });
+        let was_late = pin.pending.is_empty() && pin.asked.is_none();
+        pin.quiet_ms = now_ms;
+        match outcome {
+            Outcome::Stored { class, by, taken } => {
+                let whole = |ended: &Subscription| ended.caught_up == pin.version && taken >= ended.sent;
+                pin.unstored &= !ended.as_ref().is_some_and(whole);
+                (pin.asked, pin.unflagged, pin.ending) = (None, false, false);
+                // A coordinator that answers a late offer without asking must not be offered it again at once.
+                pin.hold_ms = if was_late && ended.is_none() { now_ms + LATER_RETRY_MS } else { 0 };
+                self.links.set_offered(pin, None, now_ms);
+                let unstored = pin.unstored;
+                self.settle(hash, class, by);
+                self.note_ending(hash, if unstored { Ending::Unsure } else { Ending::Stored(class) });
+            }
+            Outcome::Closed => {
+                (pin.asked, pin.unstored) = (None, false);
+                self.settle(hash, Class::Manual, None);
+                self.note_ending(hash, Ending::Closed);
+                self.end_pin(hash);
+            }
+            // Without a ticket it answers an offer, and this link's own subscription goes on too.
+            Outcome::Refused { class, .. } if other.is_some() => {
+                if pin.pending.iter().all(|pending| pending.class <= class) {
+                    pin.pending.iter_mut().for_each(|pending| pending.offered = true);
+                    self.links.set_offered(pin, waits_for, now_ms);
+                } else {
+                    self.links.set_offered(pin, None, now_ms);
+                }
+            }
+            Outcome::Refused { class, reason } => {
+                let (refused, rest): (Vec<_>, Vec<_>) =
+                    pin.pending.drain(..).partition(|pending| pending.class <= class);
+                pin.pending = rest.into();
+                let is_over = pin.pending.is_empty();
+                pin.asked = None;
+                self.links.set_offered(pin, None, now_ms);
+                for pending in refused {
+                    self.refuse(trace, pending.class, reason, 1 + u64::from(pending.repeats));
+                }
+                if is_over {
+                    self.doubt_ending(hash);
+                    self.end_pin(hash);
+                }
+            }
+            Outcome::Unflagged | Outcome::Later => {
+                if ended.is_some() && other.is_none() {
+                    pin.asked = None;
+                }
+                if pin.pending.is_empty() && pin.asked.is_none() {
+                    self.links.set_offered(pin, None, now_ms);
+                    let unflagged = outcome == Outcome::Unflagged;
+                    pin.hold_ms = now_ms + if unflagged { UNFLAGGED_RETRY_MS } else { LATER_RETRY_MS };
+                    if unflagged && std::mem::replace(&mut pin.unflagged, true) {
+                        self.end_pin(hash);
+                    }
+                }
+            }
+        }
+        self.pins.changed(hash);
+    }
+
+    /// Ends the pending triggers that a stored revision of `class` covers.
+    fn settle(&mut self, hash: u64, class: Class, by: Option<TriggerId>) {
+        let Some(pin) = self.pins.get_mut(hash) else { return };
+        pin.pending.retain(|pending| {
+            if pending.class <= class {
+                let id = TriggerId { host: self.host, epoch: self.pool.epoch, sequence: pending.sequence };
+                let (counts, stored) = (&mut self.totals.ledger[pending.class as usize], u64::from(by == Some(id)));
+                counts.stored += stored;
+                counts.merged += 1 + u64::from(pending.repeats) - stored;
+            }
+            pending.class > class
+        });
+    }
+
+    /// Ends a pin that has no trigger left, or lets it end with its last subscription.
+    ///
+    /// A silent subscriber may wake and go on with its stream, so the pin stays for as long as that link does.
+    pub(super) fn end_pin(&mut self, hash: u64) {
+        let Some(pin) = self.pins.get_mut(hash) else { return };
+        self.links.set_offered(pin, None, self.now.ms);
+        if pin.subscriptions.is_empty() {
+            self.pins.remove(hash);
+        } else {
+            pin.ending = true;
+        }
+    }
+}

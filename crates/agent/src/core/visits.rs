@@ -1,0 +1,179 @@
+//! The visits in flight on this host, and the triggers that fire for those that hang or whose process dies.
+
+use backtrail_model::record::{Body, Header, Record, flag};
+use backtrail_model::{Cause, Class, ClusterKey, TraceId};
+use smallvec::SmallVec;
+
+use super::{Agent, Map, new_map};
+
+/// An exporter's visit is given up after this many horizons, since its process may have died unseen.
+const EXPORTED_HORIZONS: u64 = 5;
+/// And any visit after this many, in case its ring was removed.
+const LONGEST_HORIZONS: u64 = 24 * 60;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Visit {
+    id: u64,
+    process: Option<u64>,
+    pub since_ms: u64,
+    /// Its process dropped records at this time, and its End may have been one.
+    doubted_ms: Option<u64>,
+    /// Its Begin's flags. [`flag::ENTRY`] is cleared once it has been open too long.
+    flags: u8,
+    /// The End came first, and waits here for the Begin.
+    ended: bool,
+}
+
+#[derive(Debug)]
+pub struct Visits {
+    by_trace: Map<TraceId, SmallVec<[Visit; 1]>>,
+    len: usize,
+    /// Further visits are recorded as usual, but nothing fires for them and they do not count as running.
+    limit: usize,
+}
+
+impl Visits {
+    pub fn new(key: ClusterKey, limit: usize) -> Self {
+        Self { by_trace: new_map(key), len: 0, limit }
+    }
+
+    pub fn begin(&mut self, header: &Header, process: Option<u64>, now_ms: u64) {
+        let (id, flags) = (header.visit, header.flags);
+        self.pair(header.trace, Visit { id, process, since_ms: now_ms, doubted_ms: None, flags, ended: false });
+    }
+
+    pub fn end(&mut self, header: &Header, now_ms: u64) {
+        let visit =
+            Visit { id: header.visit, process: None, since_ms: now_ms, doubted_ms: None, flags: 0, ended: true };
+        self.pair(header.trace, visit);
+    }
+
+    /// A Begin and an End cancel each other, whichever comes first.
+    #[inline]
+    fn pair(&mut self, trace: TraceId, half: Visit) {
+        use std::collections::hash_map::Entry;
+        let has_room = self.len < self.limit;
+        match self.by_trace.entry(trace) {
+            Entry::Vacant(entry) if has_room => drop(entry.insert([half].into())),
+            Entry::Vacant(_) => return,
+            Entry::Occupied(mut entry) => match entry.get().iter().rposition(|visit| visit.id == half.id) {
+                Some(place) if entry.get()[place].ended != half.ended => {
+                    entry.get_mut().swap_remove(place);
+                    if entry.get().is_empty() {
+                        entry.remove();
+                    }
+                    self.len -= 1;
+                    return;
+                }
+                None if has_room => entry.get_mut().push(half),
+                _ => return,
+            },
+        }
+        self.len += 1;
+    }
+
+    pub fn is_running(&self, trace: TraceId) -> bool {
+        self.by_trace.get(&trace).is_some_and(|visits| visits.iter().any(|visit| !visit.ended))
+    }
+
+    /// Notes that the End of each chosen visit may have been dropped.
+    pub fn doubt(&mut self, time_ms: u64, chosen: impl Fn(&Visit) -> bool) {
+        for visit in self.by_trace.values_mut().flatten().filter(|visit| chosen(visit)) {
+            visit.doubted_ms.get_or_insert(time_ms);
+        }
+    }
+
+    pub fn doubt_process(&mut self, process: Option<u64>, now_ms: u64) {
+        self.doubt(now_ms, |visit| visit.process == process);
+    }
+
+    /// The trace's visits from before `time_ms` will not fire for being open too long.
+    pub fn excuse(&mut self, trace: TraceId, time_ms: u64) {
+        let visits = self.by_trace.get_mut(&trace).into_iter().flatten();
+        visits.filter(|visit| visit.since_ms <= time_ms).for_each(|visit| visit.flags &= !flag::ENTRY);
+    }
+
+    fn retain(&mut self, mut keep: impl FnMut(TraceId, &mut Visit) -> bool) {
+        self.by_trace.retain(|&trace, visits| {
+            self.len -= visits.len();
+            visits.retain(|visit| keep(trace, visit));
+            self.len += visits.len();
+            !visits.is_empty()
+        });
+        if self.by_trace.capacity() > 1024.max(8 * self.by_trace.len()) {
+            self.by_trace.shrink_to_fit();
+        }
+    }
+}
+
+impl Agent {
+    /// Ends the visits that a dead process left open.
+    pub(super) fn close_visits(&mut self, process: u64) {
+        let open =
+            self.visits.by_trace.iter().flat_map(|(&trace, visits)| visits.iter().map(move |&visit| (trace, visit)));
+        let open: Vec<_> = open.filter(|(_, visit)| visit.process == Some(process)).collect();
+        for (trace, visit) in open {
+            if visit.flags & flag::AUTOMATIC != 0 {
+                let cause = Cause { error: "the process died".into(), ..self.describe(trace, visit.id, "crash") };
+                self.fire(trace, Class::Error, self.now.unix_us, cause);
+            }
+            let header = Header { trace, visit: visit.id, source: 0, flags: flag::CRASHED };
+            if visit.doubted_ms.is_some() {
+                // It may have ended long ago, so the death is no evidence of a crash during it.
+                self.visits.end(&header, self.now.ms);
+                self.pins.touch(self.settings.key.hash(trace));
+            } else {
+                let mut end = Vec::new();
+                Record { header, body: Body::End { records: 0 } }.append_to(&mut end);
+                self.take_records(Some(process), &[], &end);
+            }
+        }
+    }
+
+    /// Fires for requests that are still open at half the horizon, and forgets visits whose other half is lost.
+    pub(super) fn sweep_visits(&mut self) {
+        const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
+        let (now_ms, horizon_ms, half_ms) = (self.now.ms, self.settings.horizon_ms, self.real_horizon_ms() / 2);
+        let (mut hung, mut forgotten) = (Vec::new(), Vec::new());
+        self.visits.retain(|trace, visit| {
+            let age_ms = now_ms.saturating_sub(visit.since_ms);
+            if visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY && age_ms >= half_ms {
+                visit.flags &= !flag::ENTRY;
+                hung.push((trace, visit.id));
+            }
+            let keep = match visit {
+                Visit { ended: true, .. } => age_ms < horizon_ms / 2,
+                Visit { doubted_ms: Some(doubted_ms), .. } => now_ms < *doubted_ms + horizon_ms,
+                Visit { process: None, .. } => age_ms < EXPORTED_HORIZONS * horizon_ms,
+                Visit { .. } => age_ms < LONGEST_HORIZONS * horizon_ms,
+            };
+            forgotten.extend((!keep).then_some(trace));
+            keep
+        });
+        for (trace, visit) in hung {
+            let cause = self.describe(trace, visit, "still_open");
+            if self.judge.watches_open(&cause.service, cause.operation.as_bytes()) {
+                self.fire(trace, Class::Slow, self.now.unix_us, cause);
+            }
+        }
+        forgotten.into_iter().for_each(|trace| self.pins.touch(self.settings.key.hash(trace)));
+    }
+
+    /// Names the visit's service and operation, if its Begin is still here.
+    fn describe(&mut self, trace: TraceId, visit: u64, rule: &str) -> Cause {
+        let log = &mut self.pool.log;
+        let extents = log.extents(self.settings.key.hash(trace)).filter(|&extent| log.is_structural(extent));
+        for extent in extents.collect::<Vec<_>>().into_iter().rev() {
+            for (Record { header, body }, _) in log.read(&self.pool.memory, extent, trace) {
+                if let (Body::Begin { operation, .. }, Some(held)) = (body, self.sources.get(header.source))
+                    && header.visit == visit
+                {
+                    let operation = String::from_utf8_lossy(operation).chars().take(128).collect();
+                    let service = held.source.service.chars().take(128).collect();
+                    return Cause { rule: rule.into(), service, operation, ..Cause::default() };
+                }
+            }
+        }
+        Cause { rule: rule.into(), ..Cause::default() }
+    }
+}

@@ -1,0 +1,78 @@
+//! The traces whose later records must be reported: those that were stored lately, and those that roll calls named.
+
+use backtrail_model::{Class, Fingerprint, TraceId};
+
+use super::Agent;
+use crate::pool::chains::fingerprint;
+
+/// What is known of a trace whose pin has ended. It takes the place of the low bits of its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// A revision of this class has every record that came here.
+    Stored(Class),
+    /// It is watched, but this host may hold records that no revision has.
+    Unsure,
+    /// It takes no more revisions.
+    Closed,
+}
+
+const ENDINGS: [Ending; 5] = [
+    Ending::Stored(Class::Slow),
+    Ending::Stored(Class::Error),
+    Ending::Stored(Class::Manual),
+    Ending::Unsure,
+    Ending::Closed,
+];
+const ENDING_BITS: u64 = 7;
+
+impl Agent {
+    pub(super) fn note_ending(&mut self, hash: u64, ending: Ending) {
+        let code = ENDINGS.iter().position(|&listed| listed == ending).expect("every ending is listed") as u64;
+        self.pool.stored.extend(&mut self.pool.memory, [hash & !ENDING_BITS | code], self.now.ms);
+    }
+
+    #[inline]
+    pub(super) fn ending(&self, hash: u64) -> Option<Ending> {
+        let mut entries = self.pool.stored.matches(&self.pool.memory, fingerprint(hash));
+        let newest = entries.find(|entry| (entry ^ hash) & !ENDING_BITS == 0)?;
+        ENDINGS.get((newest & ENDING_BITS) as usize).copied()
+    }
+
+    /// The host has records of the trace that may never be stored, so a further trigger must not merge here.
+    pub(super) fn doubt_ending(&mut self, hash: u64) {
+        if let Some(Ending::Stored(_)) = self.ending(hash) {
+            self.note_ending(hash, Ending::Unsure);
+        }
+    }
+
+    pub(super) fn watch(&mut self, fingerprints: impl Iterator<Item = Fingerprint>) {
+        let hashes = fingerprints.map(|fingerprint| fingerprint.0 << 24);
+        self.pool.called.extend(&mut self.pool.memory, hashes, self.now.ms);
+    }
+
+    /// Pins a watched trace for a `Late` offer, as its next record arrives. Returns whether it did.
+    #[inline]
+    pub(super) fn pin_if_watched(&mut self, trace: TraceId, hash: u64) -> bool {
+        let class = match self.ending(hash) {
+            Some(Ending::Closed) => return false,
+            Some(Ending::Stored(class)) => class,
+            None if self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next().is_none() => return false,
+            Some(Ending::Unsure) | None => Class::Slow,
+        };
+        self.doubt_ending(hash);
+        // Late work never takes the place of a trace that has no revision yet.
+        if !self.pin(trace, hash, Class::Slow, 0) {
+            self.reports.pins_given_up += 1;
+            return false;
+        }
+        self.pins.get_mut(hash).expect("it was just pinned").class = class;
+        self.pins.changed(hash);
+        true
+    }
+
+    pub(super) fn expire_watches(&mut self) {
+        let (pool, long_ago) = (&mut self.pool, self.now.ms.saturating_sub(self.settings.horizon_ms));
+        pool.stored.expire(&mut pool.memory, long_ago);
+        pool.called.expire(&mut pool.memory, long_ago);
+    }
+}

@@ -1,0 +1,10 @@
+//! The agent: one on each host. It keeps the host's recent records in a pool, pins those of flagged traces, and
+//! serves them to coordinators.
+//!
+//! [`Agent`] makes every decision, and has no I/O, clock or randomness of its own. [`run`] is the shell around it.
+
+mod core;
+mod pool;
+
+pub use crate::core::{Agent, Batch, Feed, Fired, Now, Settings};
+pub use pool::{MIN_POOL_BYTES, Memory, Unusable};

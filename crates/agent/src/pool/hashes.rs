@@ -1,0 +1,121 @@
+//! A bounded set of recent hashes, eight bytes of the pool each. When it is full it forgets its oldest segment.
+//!
+//! ```text
+//! control words:  head    tail    forgotten time    the latest time in each segment
+//! ```
+
+use backtrail_model::Fingerprint;
+
+use super::chains::{Chains, fingerprint};
+use super::{Memory, Region, Unusable};
+
+const SEGMENTS: u64 = 32;
+const HEAD: usize = 0;
+const TAIL: usize = 8;
+const FORGOTTEN: usize = 16;
+const TIMES: usize = 24;
+pub const CONTROL_LEN: usize = TIMES + 8 * SEGMENTS as usize;
+
+#[derive(Debug)]
+pub struct Hashes {
+    control: usize,
+    entries: Entries,
+    chains: Chains,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entries {
+    at: usize,
+    capacity: u64,
+}
+
+impl Entries {
+    #[inline]
+    fn place(self, number: u64) -> usize {
+        self.at + 8 * (number % self.capacity) as usize
+    }
+
+    fn per_segment(self) -> u64 {
+        self.capacity / SEGMENTS
+    }
+}
+
+impl Hashes {
+    pub fn new(control: usize, region: Region) -> Self {
+        let entries = Entries { at: region.at, capacity: region.len as u64 / 8 / SEGMENTS * SEGMENTS };
+        Self { control, entries, chains: Chains::default() }
+    }
+
+    pub fn recover(&mut self, memory: &Memory) -> Result<(), Unusable> {
+        let (head, tail, entries) = (memory.load(self.control + HEAD), memory.load(self.control + TAIL), self.entries);
+        if head < tail || head - tail > entries.capacity || head > u64::MAX / 2 {
+            return Err(Unusable::Corrupt);
+        }
+        self.chains = Chains::starting_at(tail);
+        let hash_of = |number| memory.load(entries.place(number));
+        (tail..head).for_each(|number| self.chains.push(hash_of(number), hash_of));
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.chains.first() == self.chains.end()
+    }
+
+    fn time_at(&self, number: u64) -> usize {
+        self.control + TIMES + 8 * (number / self.entries.per_segment() % SEGMENTS) as usize
+    }
+
+    /// Adds hashes that all have one time.
+    pub fn extend(&mut self, memory: &mut Memory, hashes: impl IntoIterator<Item = u64>, time_ms: u64) {
+        let entries = self.entries;
+        let (mut place, mut left_in_segment) = (0, 0);
+        for hash in hashes {
+            if left_in_segment == 0 {
+                let head = self.chains.end();
+                memory.store(self.control + HEAD, head);
+                (place, left_in_segment) = (entries.place(head), entries.per_segment() - head % entries.per_segment());
+                while head + left_in_segment - self.chains.first() > entries.capacity {
+                    self.forget_segment(memory);
+                }
+                // A time left from the segment's last use is older, so it never makes an entry seem newer for long.
+                memory.store(self.time_at(head), memory.load(self.time_at(head)).max(time_ms));
+            }
+            memory.write(place, &hash.to_ne_bytes());
+            self.chains.push(hash, |number| memory.load(entries.place(number)));
+            (place, left_in_segment) = (place + 8, left_in_segment - 1);
+        }
+        memory.store(self.control + HEAD, self.chains.end());
+    }
+
+    fn forget_segment(&mut self, memory: &mut Memory) {
+        let first = self.chains.first();
+        let tail = (first + 1).next_multiple_of(self.entries.per_segment()).min(self.chains.end());
+        let forgotten = memory.load(self.control + FORGOTTEN).max(memory.load(self.time_at(first)));
+        memory.store(self.control + FORGOTTEN, forgotten);
+        memory.store(self.control + TAIL, tail);
+        self.chains.forget_before(tail);
+    }
+
+    /// Forgets the segments whose every entry is older than `time_ms`.
+    pub fn expire(&mut self, memory: &mut Memory, time_ms: u64) {
+        while !self.is_empty() && memory.load(self.time_at(self.chains.first())) < time_ms {
+            self.forget_segment(memory);
+        }
+    }
+
+    /// The latest time of anything that was forgotten.
+    pub fn forgotten_ms(&self, memory: &Memory) -> Option<u64> {
+        (self.chains.first() > 0).then(|| memory.load(self.control + FORGOTTEN))
+    }
+
+    /// The hashes with this fingerprint, newest first.
+    #[inline]
+    pub fn matches(&self, memory: &Memory, wanted: Fingerprint) -> impl Iterator<Item = u64> {
+        let hashes = self.chains.candidates(wanted).map(|number| memory.load(self.entries.place(number)));
+        hashes.filter(move |&hash| fingerprint(hash) == wanted)
+    }
+
+    pub fn contains(&self, memory: &Memory, hash: u64) -> bool {
+        self.matches(memory, fingerprint(hash)).any(|held| held == hash)
+    }
+}

@@ -1,0 +1,147 @@
+//! Making room in the cold ring: the oldest block goes, and its pinned records are carried to the ring's start.
+//!
+//! A carried copy is never larger than its block, and the ring always has room for one, so the copy is whole before
+//! the original is given up.
+
+use std::ops::Range;
+
+use backtrail_model::TraceId;
+use backtrail_model::record::records;
+
+use super::block::{HEADER_LEN, Head};
+use super::{Block, Log, Place, Surroundings, compress};
+use crate::pool::Memory;
+use crate::pool::index::Extent;
+
+/// The number of lately evicted traces that are not noted again.
+pub const NOTED: usize = 512;
+
+/// Says which records must stay. Pins are references to extents, so the keeper follows them as they move.
+pub trait Keeper {
+    /// The trace to keep, if this extent of it must stay. Over a lap of the ring, the weights of the extents that
+    /// are kept must stay within [`Log::most_carried`].
+    fn keeps(&mut self, hash: u64, extent: u64) -> Option<TraceId>;
+
+    /// A kept extent has a new number, and takes `weight` bytes of the ring.
+    fn moved(&mut self, hash: u64, from: u64, to: u64, weight: usize);
+}
+
+/// An extent of the oldest block.
+struct Leaving {
+    number: u64,
+    extent: Extent,
+    range: Range<usize>,
+    keep: Option<TraceId>,
+}
+
+impl Log {
+    /// The most weight that may be kept. It leaves room for a new block, for a copy, and for overshooting by a block,
+    /// and it keeps the copying to three times the intake.
+    pub fn most_carried(&self) -> usize {
+        let longest = lz4_flex::block::get_maximum_output_size(self.longest_record()) + HEADER_LEN + 8;
+        (self.capacity() / 4 * 3).min(self.capacity() - 3 * longest.max(2 * self.longest_ordinary()))
+    }
+
+    pub(super) fn make_room<K: Keeper>(&mut self, around: &mut Surroundings<'_, K>, weight: usize) {
+        loop {
+            let to_carry = self.large.iter().copied().max().unwrap_or(self.longest_ordinary()).max(weight);
+            if self.cold_weight + weight + to_carry <= self.capacity() {
+                return;
+            }
+            self.evict_oldest(around);
+        }
+    }
+
+    fn evict_oldest<K: Keeper>(&mut self, around: &mut Surroundings<'_, K>) {
+        let number = self.cold_blocks.pop_front().expect("an empty ring has room for any block");
+        let block = self.block(number).clone();
+        let describe = |number| {
+            let extent = self.index.get(number);
+            let (range, keep) = (extent.range(block.head.valid_len as usize), around.keeper.keeps(extent.hash, number));
+            Leaving { number, extent, range, keep }
+        };
+        let leaving: Vec<Leaving> = block.extents.clone().map(describe).collect();
+        let carried_whole = leaving.iter().any(|extent| extent.keep.is_some()) && self.carry(around, number, &leaving);
+        if !carried_whole {
+            let lost = leaving.iter().filter(|extent| extent.keep.is_none()).map(|lost| lost.extent.hash);
+            // A trace that spans neighbouring blocks is noted once, at a time when it had already begun.
+            let unnoted = |&hash: &u64| std::mem::replace(&mut self.noted[hash as usize % NOTED], hash) != hash;
+            around.evicted.extend(around.memory, lost.filter(unnoted), block.head.last_ms);
+        }
+        self.bounds.cold_first += block.head.cold_len() as u64;
+        self.bounds.whole_since_ms = self.bounds.whole_since_ms.max(block.head.last_ms);
+        self.bounds.store(around.memory, self.control);
+        self.cold_weight -= block.weight();
+        if block.head.cold_len() > self.longest_ordinary() {
+            self.large.pop_front();
+        }
+        self.blocks[number.wrapping_sub(self.first_block) as usize].place = Place::Gone;
+        while let Some(gone) = self.blocks.pop_front_if(|block| block.place == Place::Gone) {
+            self.index.forget_before(gone.extents.end);
+            self.first_block = self.first_block.wrapping_add(1);
+        }
+    }
+
+    /// Copies the kept records to the ring's start. Returns whether the others came along.
+    fn carry<K: Keeper>(&mut self, around: &mut Surroundings<'_, K>, number: u32, leaving: &[Leaving]) -> bool {
+        let (old, new) = (self.block(number).head, self.next_block());
+        let unkept: usize = leaving.iter().filter(|extent| extent.keep.is_none()).map(|e| e.range.len()).sum();
+        // A block that is mostly pinned, as a giant trace's are, moves as it is, for the cost of a copy.
+        let sifted = (unkept > old.valid_len as usize / 4).then(|| self.sift(around.memory, number, leaving));
+        let sifted = sifted.filter(|(head, ..)| head.stored_len < old.stored_len);
+        let whole = sifted.is_none();
+        let (head, packed, ranges) = sifted.unwrap_or_else(|| {
+            let (at, mut joined) = (self.bounds.cold_first + HEADER_LEN as u64, Vec::new());
+            let packed = self.cold.read(around.memory, at, old.stored_len as usize, &mut joined).to_vec();
+            (old, packed, leaving.iter().map(|extent| extent.range.clone()).collect())
+        });
+        let first = self.index.end();
+        let moving = || leaving.iter().filter(|extent| whole || extent.keep.is_some()).zip(&ranges).zip(first..);
+        for ((old, range), _) in moving() {
+            self.index.push(old.extent.hash, new, range.clone(), old.extent.is_structural());
+        }
+        self.blocks.push_back(Block { head, place: Place::Gone, extents: first..self.index.end() });
+        self.write_cold(around.memory, new, head, &packed);
+        let kept = || moving().filter(|((old, _), _)| old.keep.is_some());
+        let kept_len = kept().map(|((_, range), _)| range.len()).sum::<usize>().max(1);
+        for ((old, range), to) in kept() {
+            let weight = (self.block(new).weight() * range.len()).div_ceil(kept_len);
+            around.keeper.moved(old.extent.hash, old.number, to, weight);
+        }
+        whole
+    }
+
+    /// A block of the kept records alone, and each kept extent's range in it.
+    fn sift(&mut self, memory: &Memory, number: u32, leaving: &[Leaving]) -> (Head, Vec<u8>, Vec<Range<usize>>) {
+        let mut head = self.block(number).head;
+        let mut carried = std::mem::take(&mut self.carried);
+        carried.clear();
+        let raw = self.raw(memory, number);
+        // Records keep their order, so that those of an unfinished transaction stay at the end.
+        let mut kept: Vec<(usize, &[u8], usize)> = Vec::new();
+        for (place, extent) in leaving.iter().filter(|extent| extent.keep.is_some()).enumerate() {
+            let mut at = extent.range.start;
+            for (record, bytes) in records(raw.get(extent.range.clone()).unwrap_or_default()).flatten() {
+                kept.extend((Some(record.header.trace) == extent.keep).then_some((at, bytes, place)));
+                at += bytes.len();
+            }
+        }
+        kept.sort_unstable_by_key(|&(at, ..)| at);
+        let mut ranges = vec![0..0; leaving.iter().filter(|extent| extent.keep.is_some()).count()];
+        let old_safe_len = std::mem::take(&mut head.safe_len) as usize;
+        for (at, bytes, place) in kept {
+            let start = if ranges[place].is_empty() { carried.len() } else { ranges[place].start };
+            carried.extend_from_slice(bytes);
+            ranges[place] = start..carried.len();
+            if at < old_safe_len {
+                head.safe_len = carried.len() as u32;
+            }
+        }
+        let mut packed = Vec::new();
+        let len = compress(&carried, &mut packed);
+        packed.truncate(len);
+        (head.stored_len, head.raw_len, head.valid_len) = (len as u32, carried.len() as u32, carried.len() as u32);
+        self.carried = carried;
+        (head, packed, ranges)
+    }
+}

@@ -1,0 +1,114 @@
+//! The pool: what an agent keeps across its own restarts, in memory of a fixed size.
+//!
+//! ```text
+//! header | control words | journal, two halves | evicted | stored | called | hot slots | cold ring
+//! ```
+//!
+//! Records go into the [`log`]. Pins, triggers, counts and sources go into the [`journal`], whose commit is the one
+//! store that makes a transaction, records included, survive. The three sets of [`hashes`] need no transaction.
+
+pub mod chains;
+pub mod hashes;
+pub mod index;
+pub mod journal;
+pub mod log;
+mod memory;
+
+use backtrail_model::Epoch;
+use hashes::Hashes;
+use journal::Journal;
+use log::Log;
+pub use memory::Memory;
+
+/// The smallest pool that has room for all its parts.
+pub const MIN_POOL_BYTES: usize = 128 << 10;
+
+/// "BTPOOL" and the format's version.
+const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL01");
+const MAGIC_AT: usize = 0;
+const IDENTITY_AT: usize = 8;
+const SIZE_AT: usize = 16;
+const EPOCH_AT: usize = 24;
+const CREATED_AT: usize = 32;
+const JOURNAL_CONTROL_AT: usize = 64;
+const LOG_CONTROL_AT: usize = 128;
+const HASHES_CONTROL_AT: usize = 256;
+const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
+
+/// Why an agent did not keep the pool that it found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unusable {
+    #[error("there was no pool")]
+    Absent,
+    #[error("the pool has another format")]
+    Version,
+    #[error("the pool was made with another size, host name or cluster key, or before the last boot")]
+    Foreign,
+    #[error("the pool is corrupt")]
+    Corrupt,
+}
+
+/// A range of the pool's bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Region {
+    pub at: usize,
+    pub len: usize,
+}
+
+#[derive(Debug)]
+pub struct Pool {
+    pub memory: Memory,
+    pub epoch: Epoch,
+    pub created_ms: u64,
+    pub journal: Journal,
+    pub log: Log,
+    /// The traces of which records were evicted.
+    pub evicted: Hashes,
+    /// The traces that were stored or closed lately.
+    pub stored: Hashes,
+    /// The fingerprints that roll calls asked to have watched.
+    pub called: Hashes,
+}
+
+impl Pool {
+    /// Says whether the memory holds a pool that an agent with this identity made.
+    pub fn check(memory: &Memory, identity: u64) -> Result<(), Unusable> {
+        match memory.load(MAGIC_AT) {
+            0 => Err(Unusable::Absent),
+            MAGIC if (memory.load(IDENTITY_AT), memory.load(SIZE_AT)) == (identity, memory.len() as u64) => Ok(()),
+            MAGIC => Err(Unusable::Foreign),
+            _ => Err(Unusable::Version),
+        }
+    }
+
+    /// Makes the memory an empty pool.
+    pub fn format(memory: &mut Memory, identity: u64, epoch: Epoch, now_ms: u64) {
+        memory.store(MAGIC_AT, 0);
+        memory.write(0, &[0; HEADER_LEN]);
+        memory.store(IDENTITY_AT, identity);
+        memory.store(SIZE_AT, memory.len() as u64);
+        memory.store(EPOCH_AT, epoch.0);
+        memory.store(CREATED_AT, now_ms);
+        memory.store(MAGIC_AT, MAGIC);
+    }
+
+    /// Lays out the parts. Each must then be recovered before it is used.
+    pub fn new(memory: Memory) -> Self {
+        let size = memory.len();
+        assert!(size >= MIN_POOL_BYTES, "a pool needs at least {MIN_POOL_BYTES} bytes");
+        let mut end = HEADER_LEN;
+        let mut take = |len: usize| {
+            let region = Region { at: end.next_multiple_of(64), len: len / 1024 * 1024 };
+            end = region.at + region.len;
+            region
+        };
+        let journal = Journal::new(JOURNAL_CONTROL_AT, take(2 * (size / 12).min(16 << 20)));
+        let [evicted, stored, called] = [(0, 32), (1, 128), (2, 64)]
+            .map(|(place, share)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(size / share)));
+        let hot = take((size / 16).min(8 << 20));
+        let cold_at = end.next_multiple_of(64);
+        let log = Log::new(LOG_CONTROL_AT, hot, Region { at: cold_at, len: (size - cold_at) / 8 * 8 });
+        let (epoch, created_ms) = (Epoch(memory.load(EPOCH_AT)), memory.load(CREATED_AT));
+        Self { memory, epoch, created_ms, journal, log, evicted, stored, called }
+    }
+}
