@@ -3,8 +3,13 @@
 //!
 //! [`Agent`] makes every decision, and has no I/O, clock or randomness of its own. [`run`] is the shell around it.
 
+mod config;
 mod core;
 mod pool;
+mod shell;
 
-pub use crate::core::{Agent, Batch, Feed, Fired, Now, Settings};
+pub use crate::core::{Agent, Batch, Feed, Now, Settings};
 pub use pool::{MIN_POOL_BYTES, Memory, Unusable};
+pub use backtrail_ring::Fired;
+pub use config::Config;
+pub use shell::run;

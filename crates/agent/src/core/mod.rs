@@ -17,7 +17,8 @@ mod triggers;
 mod visits;
 mod watch;
 
-use backtrail_model::{Cause, Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, TraceId};
+use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, TraceId};
+use backtrail_ring::Fired;
 use backtrail_rules::{Judge, Rules};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 use links::Links;
@@ -66,15 +67,6 @@ pub enum Feed {
     Process(u64),
     /// An OpenTelemetry SDK, which may hold a span this long. Nothing tells when its process dies.
     Exporter { delay_ms: u32 },
-}
-
-/// A trigger that an application fired.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Fired {
-    pub trace: TraceId,
-    pub class: Class,
-    pub unix_us: u64,
-    pub cause: Cause,
 }
 
 /// What one feed has produced since its last batch. The fields take effect in order.

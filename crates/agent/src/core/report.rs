@@ -52,7 +52,7 @@ impl Agent {
     }
 
     /// The status apart from its history, which changes all the time.
-    fn counts(&self) -> HostStatus {
+    pub(crate) fn counts(&self) -> HostStatus {
         HostStatus {
             sequence: self.totals.status_sequence,
             ledger: self.totals.ledger,

@@ -1,0 +1,184 @@
+//! The agent's I/O: rings, links, OTLP and HTTP around one [`Agent`], on one thread.
+
+mod drain;
+mod host;
+mod http;
+mod link;
+mod pool_file;
+mod rules_file;
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Poll;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use backtrail_model::{Epoch, HostId};
+use backtrail_node::{Node, Role};
+use backtrail_otlp::Intake;
+use drain::Drain;
+use host::Host;
+use link::Link;
+use rules_file::RulesFile;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Agent, Config, Now, Settings, Unusable};
+
+/// After this long, one connected coordinator is enough to be ready.
+const ALL_LINKS_MS: u64 = 2_000;
+/// A leaving agent waits this long for its pins to end. It deregisters only if its triggers have.
+const LEAVING_MS: u64 = 25_000;
+const LAST_WRITES: Duration = Duration::from_secs(1);
+
+/// The lock is never contended. It lets HTTP handlers look at the host between turns.
+type Shared = Arc<Mutex<Host>>;
+
+fn lock(shared: &Shared) -> MutexGuard<'_, Host> {
+    shared.lock().expect("no turn has panicked")
+}
+
+fn now() -> Now {
+    let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
+    Now { ms: read(ClockId::Boottime).as_millis() as u64, unix_us: read(ClockId::Realtime).as_micros() as u64 }
+}
+
+/// Runs an agent until `shutdown`, or until it is told to leave the fleet. The pool stays for the next one.
+pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let node = Node::new(&config.node, Role::Agent)?;
+    let host = open(&config, &node).await?;
+    let crumb = host.agent.crumb();
+    let shared = Arc::new(Mutex::new(host));
+    let intake = Intake::bind(&config.otlp).await?;
+    let (leave, stop_serving) = (CancellationToken::new(), CancellationToken::new());
+    let _stop_on_error = stop_serving.clone().drop_guard();
+    http::register_metrics(&node.metrics, shared.clone(), intake.counters());
+    let http = node.serve_http(http::routes(shared.clone(), leave.clone()), stop_serving.clone())?;
+    tracing::info!(name = node.name, http = %http.address, "the agent is running");
+    let (exporter, exports) = mpsc::channel(2);
+    tokio::spawn(intake.serve(crumb, exporter, stop_serving.clone()));
+
+    let timer = Box::pin(tokio::time::sleep(Duration::ZERO));
+    let mut turns = Turns { shared: &shared, exports, timer, timer_ms: 0 };
+    let all_links_ms = now().ms + ALL_LINKS_MS;
+    let serving = turns.until(|host, now| {
+        let open = host.links.iter().filter(|link| link.is_open()).count();
+        node.set_ready(open == host.links.len() || open > 0 && now.ms >= all_links_ms);
+        false
+    });
+    tokio::select! {
+        biased;
+        () = serving => {}
+        () = pin!(shutdown.cancelled()) => {}
+        () = pin!(leave.cancelled()) => {}
+    }
+    node.set_ready(false);
+    if leave.is_cancelled() || config.leave_on_stop {
+        turns.leave().await;
+    }
+    let flushed = poll_fn(|context| {
+        let mut host = lock(&shared);
+        host.poll_links(context);
+        if host.links.iter().all(Link::is_flushed) { Poll::Ready(()) } else { Poll::Pending }
+    });
+    // Whatever does not get out in time, the next agent offers again.
+    let _ = tokio::time::timeout(LAST_WRITES, flushed).await;
+    drop(turns);
+    stop_serving.cancel();
+    http.stopped().await;
+    Ok(())
+}
+
+async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
+    let coordinators = &config.coordinators;
+    ensure!((1..=1024).contains(&coordinators.len()), "--coordinators needs 1 to 1024 addresses");
+    for (place, address) in coordinators.iter().enumerate() {
+        ensure!(!coordinators[..place].contains(address), "--coordinators names {address} twice");
+        node.security.check_dialable(address).context("--coordinators")?;
+    }
+    let mut rules_file = config.rules.clone().map(RulesFile::new);
+    let rules = rules_file.as_mut().and_then(RulesFile::reload).transpose()?;
+    let in_data_dir = || format!("--data-dir {}", config.data_dir.display());
+    let memory = pool_file::open(&config.data_dir, config.pool_size).await.with_context(in_data_dir)?;
+    let boot = std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the kernel's boot ID")?;
+    let settings = Settings {
+        name: node.name.as_str().into(),
+        addresses: config.addresses.iter().map(Into::into).collect(),
+        key: node.cluster_key,
+        coordinators: coordinators.iter().map(|address| HostId::of(address)).collect(),
+        horizon_ms: config.horizon.as_millis() as u64,
+        fresh_epoch: Epoch(rand::random()),
+        boot: xxhash_rust::xxh3::xxh3_64(&boot),
+    };
+    let mut agent = Agent::open(settings, memory, now());
+    match agent.replaced() {
+        None => tracing::info!(pins = agent.status().pins, "took over the pool"),
+        Some(Unusable::Absent) => {}
+        Some(reason) => tracing::warn!(%reason, "started a new pool"),
+    }
+    rules.into_iter().for_each(|rules| agent.set_rules(rules));
+    let drain = Drain::open(&config.data_dir, &node.name, &mut agent, now()).with_context(in_data_dir)?;
+    let links = coordinators.iter().map(|address| Link::new(address, &node.security)).collect();
+    Ok(Host::new(agent, drain, links, rules_file))
+}
+
+/// The loop: a turn for each frame, export and deadline.
+struct Turns<'a> {
+    shared: &'a Shared,
+    exports: mpsc::Receiver<backtrail_otlp::Batch>,
+    timer: Pin<Box<Sleep>>,
+    timer_ms: u64,
+}
+
+impl Turns<'_> {
+    /// Takes turns until `is_done` says so after one.
+    async fn until(&mut self, mut is_done: impl FnMut(&mut Host, Now) -> bool) {
+        poll_fn(|context| {
+            let mut host = lock(self.shared);
+            let mut has_work = host.poll_links(context) | self.timer.as_mut().poll(context).is_ready();
+            while let Poll::Ready(Some(export)) = self.exports.poll_recv(context) {
+                host.take_export(now(), export);
+                has_work = true;
+            }
+            if !has_work {
+                return Poll::Pending;
+            }
+            let now = now();
+            let next_ms = host.turn(now);
+            if is_done(&mut host, now) {
+                return Poll::Ready(());
+            }
+            if next_ms != self.timer_ms || self.timer.is_elapsed() {
+                self.timer_ms = next_ms;
+                self.timer.as_mut().reset(Instant::now() + Duration::from_millis(next_ms.saturating_sub(now.ms)));
+            }
+            // Other tasks get their turn before the next of these.
+            if host.poll_links(context) | self.timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Serves until nothing is pinned, and then deregisters.
+    async fn leave(&mut self) {
+        let give_up_ms = now().ms + LEAVING_MS;
+        self.until(|host, now| {
+            host.drain.run(&mut host.agent, now);
+            host.agent.counts().pins == 0 || now.ms >= give_up_ms
+        })
+        .await;
+        let mut host = lock(self.shared);
+        let pending: u64 = host.agent.counts().ledger.iter().map(|counts| counts.pending()).sum();
+        if pending > 0 {
+            return tracing::warn!(pending, "triggers are still pending, so the host stays registered");
+        }
+        host.agent.goodbye(now());
+        host.send();
+        tracing::info!("the host has left the fleet");
+    }
+}
