@@ -9,7 +9,7 @@ mod pool;
 mod shell;
 
 pub use crate::core::{Agent, Batch, Feed, Now, Settings};
-pub use pool::{MIN_POOL_BYTES, Memory, Unusable};
 pub use backtrail_ring::Fired;
 pub use config::Config;
+pub use pool::{MIN_POOL_BYTES, Memory, Unusable};
 pub use shell::run;

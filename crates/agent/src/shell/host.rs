@@ -46,14 +46,17 @@ impl Host {
 
     pub fn take_export(&mut self, now: Now, export: backtrail_otlp::Batch) {
         let batch = Batch::new(Feed::Exporter { delay_ms: export.export_delay_ms });
-        self.agent.ingest(now, &Batch { sources: std::slice::from_ref(&export.source), records: &export.records, ..batch });
+        self.agent
+            .ingest(now, &Batch { sources: std::slice::from_ref(&export.source), records: &export.records, ..batch });
         self.agent.commit();
         export.taken();
     }
 
     /// Returns the time of the next turn.
     pub fn turn(&mut self, now: Now) -> u64 {
-        let asks = |(_, event): &(usize, Event)| matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall { .. }));
+        let asks = |(_, event): &(usize, Event)| {
+            matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall { .. }))
+        };
         if now.ms >= self.drain.due_ms() || self.events.iter().any(asks) {
             self.drain.run(&mut self.agent, now);
         }
@@ -118,7 +121,8 @@ impl Host {
     /// One line for each sort of refusal or loss since the last such lines.
     fn warn_of_losses(&mut self, now: Now) {
         let (status, (before, warned_ms)) = (self.agent.counts(), &mut self.warned);
-        for (class, reason) in Class::ALL.into_iter().flat_map(|class| RefusalReason::ALL.map(|reason| (class, reason))) {
+        for (class, reason) in Class::ALL.into_iter().flat_map(|class| RefusalReason::ALL.map(|reason| (class, reason)))
+        {
             let refused = |status: &HostStatus| status.ledger[class as usize].refused[reason as usize];
             let count = refused(&status) - refused(before);
             if count > 0 {

@@ -35,7 +35,9 @@ impl Log {
         let bounds = Bounds::load(memory, self.control);
         let within = |first: u64, end: u64, most: u64| first <= end && end - first <= most && end < u64::MAX / 2;
         sound(within(bounds.hot_first, bounds.hot_end, self.hot.slots) && committed < u64::MAX / 2)?;
-        sound(within(bounds.cold_first, bounds.cold_end, self.capacity() as u64) && bounds.cold_first.is_multiple_of(8))?;
+        sound(
+            within(bounds.cold_first, bounds.cold_end, self.capacity() as u64) && bounds.cold_first.is_multiple_of(8),
+        )?;
         (self.bounds, self.transaction) = (bounds, committed + 1);
         let mut position = bounds.cold_first;
         while position < bounds.cold_end {
