@@ -6,12 +6,12 @@ pub(crate) fn write(out: &mut Vec<u8>, value: &impl Serialize) {
     serde_json::to_writer(out, value).expect("keys are strings and a Vec never fills");
 }
 
-/// An object with its closing brace replaced by `,"key":`.
+/// An object with its closing brace replaced by `,"key":[`.
 pub(crate) fn open_with(object: &impl Serialize, key: &str) -> Vec<u8> {
     let mut out = Vec::new();
     write(&mut out, object);
     out.pop();
-    out.extend_from_slice(format!(",\"{key}\":").as_bytes());
+    out.extend_from_slice(format!(",\"{key}\":[").as_bytes());
     out
 }
 

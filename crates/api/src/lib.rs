@@ -4,6 +4,7 @@ mod bulk;
 mod compat;
 mod error;
 mod fleet;
+mod forward;
 mod head;
 mod json;
 mod otlp;
@@ -20,15 +21,13 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::routing::{get, post};
+use backtrail_node::Metrics;
 use bytes::Bytes;
+pub use forward::Config;
+use futures::future::OptionFuture;
 pub use store::{Absence, Commit, Fleet, FleetHost, Replica, Revision, Store, Stored, Unavailable};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
-
-/// The API's settings, to be flattened into the store's.
-#[derive(Clone, Debug, Default, clap::Args)]
-#[group(id = "api")]
-pub struct Config {}
 
 /// One node's API. Clones share their state.
 #[derive(Clone)]
@@ -37,17 +36,19 @@ pub struct Api {
     index: Arc<search::Index>,
     giant_reads: Arc<Semaphore>,
     history: Arc<fleet::History>,
+    forwarder: Option<Arc<forward::Forwarder>>,
 }
 
 impl Api {
     /// `index_dir` holds the search index, which is rebuilt from the store's commits wherever it is missing.
-    pub fn new(store: Arc<dyn Store>, _config: Config, index_dir: &Path) -> anyhow::Result<Self> {
+    pub fn new(store: Arc<dyn Store>, config: Config, index_dir: &Path) -> anyhow::Result<Self> {
         std::fs::create_dir_all(index_dir)?;
         Ok(Self {
             index: search::Index::new(store.clone(), index_dir).into(),
             store,
             giant_reads: Semaphore::new(spans::GIANT_READS).into(),
             history: Arc::default(),
+            forwarder: forward::Forwarder::new(config)?,
         })
     }
 
@@ -66,14 +67,23 @@ impl Api {
             .route("/api/v1/fleet", get(fleet::hosts))
             .route("/api/v1/thresholds", get(fleet::thresholds))
             .route("/api/v1/cluster", get(fleet::cluster))
+            .route("/api/v1/forwarding", get(forward::status))
             .merge(compat::router())
             .with_state(self.clone())
             .merge(web::router())
     }
 
+    /// Adds forwarding's metrics to the node's, if it is on.
+    pub fn export_metrics(&self, metrics: &Metrics) {
+        if let Some(forwarder) = self.forwarder.clone() {
+            forwarder.export(metrics);
+        }
+    }
+
     /// Indexes, forwards and samples the ledger until `shutdown`.
     pub async fn run(self, shutdown: CancellationToken) {
-        let work = async { tokio::join!(self.index.follow(), fleet::sample_ledger(&self)) };
+        let forwarding = OptionFuture::from(self.forwarder.clone().map(|forwarder| forwarder.run(&self)));
+        let work = async { tokio::join!(self.index.follow(), forwarding, fleet::sample_ledger(&self)) };
         shutdown.run_until_cancelled(work).await;
     }
 

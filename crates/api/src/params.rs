@@ -23,6 +23,10 @@ impl<S: Sync> FromRequestParts<S> for Params {
 }
 
 impl Params {
+    pub fn rename(&mut self, new_name: impl Fn(&str) -> String) {
+        self.0.iter_mut().for_each(|(name, _)| *name = new_name(name));
+    }
+
     pub fn all(&mut self, name: &str) -> Vec<String> {
         self.0.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
     }

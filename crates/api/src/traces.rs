@@ -66,9 +66,9 @@ async fn open(api: &Api, id: &str, mut params: Params) -> Result<(Opened, Window
     Ok((api.reader().find(id.parse()?, wanted).await?, window))
 }
 
-/// The revision's head, with the output of `inner` under `key`.
+/// The revision's head, with the output of `inner` in the array `key`.
 fn within_head<R>(opened: &Opened, window: Window, key: &str, inner: R) -> Framed<R> {
-    let after = if window.limit.is_some() { [",\"more_spans\":false}", ",\"more_spans\":true}"] } else { ["}"; 2] };
+    let after = if window.limit.is_some() { ["],\"more_spans\":false}", "],\"more_spans\":true}"] } else { ["]}"; 2] };
     Framed { before: json::open_with(&Head::of(opened), key), inner, after }
 }
 
@@ -88,7 +88,7 @@ pub(crate) async fn outline(api: State<Api>, Path(id): Path<String>, params: Par
     api.respond(&opened, window, within_head(&opened, window, "spans", rows), JSON).await
 }
 
-/// Writes an outline's rows, and then the fields that they refer to.
+/// Writes an outline's rows, and then the fields that they refer to, up to the items of its `sources`.
 struct Rows {
     origin_unix_ns: u64,
     /// The number of each (service, host).
@@ -97,10 +97,6 @@ struct Rows {
 }
 
 impl Render for Rows {
-    fn open(&mut self, out: &mut Vec<u8>) {
-        out.push(b'[');
-    }
-
     fn spans(&mut self, source: &Arc<Source>, spans: &[&[u8]], out: &mut Vec<u8>) {
         let next = self.sources.len();
         let source = *self.sources.entry((source.service.clone(), source.host.clone())).or_insert(next);
@@ -127,8 +123,12 @@ impl Render for Rows {
         sources.sort_unstable_by_key(|&(_, number)| number);
         let sources: Vec<_> =
             sources.iter().map(|((service, host), _)| json!({"service": service, "host": host})).collect();
-        out.extend_from_slice(format!("],\"origin_unix_ns\":\"{}\",\"sources\":", self.origin_unix_ns).as_bytes());
-        json::write(out, &sources);
+        out.extend_from_slice(format!("],\"origin_unix_ns\":\"{}\",\"sources\":[", self.origin_unix_ns).as_bytes());
+        let mut started = false;
+        for source in sources {
+            comma(&mut started, out);
+            json::write(out, &source);
+        }
     }
 }
 

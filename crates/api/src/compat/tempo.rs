@@ -11,13 +11,13 @@ use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Source, TraceId};
 use serde_json::json;
 
+use crate::Api;
 use crate::error::Failure;
 use crate::head::warnings;
 use crate::otlp::{Dialect, Json, Protobuf};
 use crate::reader::Wanted;
 use crate::spans::{Framed, Render, Window};
 use crate::traces::JSON;
-use crate::{Api, json};
 
 const PROTOBUF: &str = "application/protobuf";
 
@@ -43,7 +43,7 @@ async fn first_version(api: State<Api>, Path(id): Path<String>, headers: HeaderM
         return api.respond(&opened, Window::default(), Protobuf(opened.trace), PROTOBUF).await;
     }
     let inner = Json::new(opened.trace, Dialect::Standard);
-    api.respond(&opened, Window::default(), Framed { before: b"{\"batches\":".into(), inner, after: ["}"; 2] }, JSON)
+    api.respond(&opened, Window::default(), Framed { before: b"{\"batches\":[".into(), inner, after: ["]}"; 2] }, JSON)
         .await
 }
 
@@ -61,14 +61,11 @@ async fn second_version(api: State<Api>, Path(id): Path<String>, headers: Header
         let inner = TraceField { trace: opened.trace, scratch: Vec::new() };
         return api.respond(&opened, Window::default(), Framed { before, inner, after: [""; 2] }, PROTOBUF).await;
     }
-    let status = if message.is_empty() {
-        json!({"metrics": {}})
-    } else {
-        json!({"metrics": {}, "status": "PARTIAL", "message": message})
-    };
-    let before = [&json::open_with(&status, "trace")[..], b"{\"resourceSpans\":"].concat();
+    let status =
+        if message.is_empty() { String::new() } else { format!(r#""status":"PARTIAL","message":{},"#, json!(message)) };
+    let before = format!(r#"{{"metrics":{{}},{status}"trace":{{"resourceSpans":["#).into_bytes();
     let inner = Json::new(opened.trace, Dialect::Standard);
-    api.respond(&opened, Window::default(), Framed { before, inner, after: ["}}"; 2] }, JSON).await
+    api.respond(&opened, Window::default(), Framed { before, inner, after: ["]}}"; 2] }, JSON).await
 }
 
 /// Writes the response's `trace` field once for each group. Protobuf merges the repeats, so the whole trace's length

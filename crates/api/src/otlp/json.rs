@@ -19,7 +19,7 @@ pub(crate) enum Dialect {
     Standard,
 }
 
-/// Writes an array of `ResourceSpans`.
+/// Writes the items of an array of `ResourceSpans`.
 pub(crate) struct Json {
     trace: TraceId,
     dialect: Dialect,
@@ -86,10 +86,6 @@ impl Json {
 }
 
 impl Render for Json {
-    fn open(&mut self, out: &mut Vec<u8>) {
-        out.push(b'[');
-    }
-
     fn spans(&mut self, source: &Arc<Source>, spans: &[&[u8]], out: &mut Vec<u8>) {
         comma(&mut self.started, out);
         out.extend_from_slice(b"{\"resource\":");
@@ -108,10 +104,6 @@ impl Render for Json {
             out.push(b'}');
         }
         out.extend_from_slice(b"]}]}");
-    }
-
-    fn close(&mut self, _more: bool, out: &mut Vec<u8>) {
-        out.push(b']');
     }
 }
 

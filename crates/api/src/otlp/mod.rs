@@ -6,6 +6,6 @@ mod schema;
 mod tidy;
 
 pub(crate) use json::{Dialect, Json};
-pub(crate) use protobuf::Protobuf;
+pub(crate) use protobuf::{Protobuf, bytes_of, text_array, write_attribute, write_resource_spans};
 pub(crate) use schema::{RESOURCE, SCOPE, SPAN};
 pub(crate) use tidy::tidy;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use backtrail_model::proto::{Value, write_field, write_varint};
+use backtrail_model::proto::{Fields, Value, write_field, write_varint};
 use backtrail_model::{Source, TraceId};
 
 use super::{RESOURCE, SCOPE, SPAN, tidy};
@@ -57,6 +57,24 @@ pub(crate) fn write_attribute(out: &mut Vec<u8>, number: u32, key: &str, value: 
     write_field(&mut pair, 1, Value::Bytes(key.as_bytes()));
     write_field(&mut pair, 2, Value::Bytes(&any));
     write_field(out, number, Value::Bytes(&pair));
+}
+
+/// The content of each field `number` of a message.
+pub(crate) fn bytes_of(message: &[u8], number: u32) -> impl Iterator<Item = &[u8]> {
+    Fields::new(message).filter_map(move |field| match field {
+        (found, Value::Bytes(bytes)) if found == number => Some(bytes),
+        _ => None,
+    })
+}
+
+/// An `ArrayValue` of strings.
+pub(crate) fn text_array(texts: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<u8> {
+    let mut array = Vec::new();
+    for text in texts {
+        write_head(&mut array, 1, field_len(text.as_ref().len()));
+        write_field(&mut array, 1, Value::Bytes(text.as_ref().as_bytes()));
+    }
+    array
 }
 
 /// The length of a field below 16 that holds `len` bytes.
