@@ -149,14 +149,13 @@ impl Outlet {
         tally: &mut Tally,
     ) -> Result<(u64, u32), Failure> {
         let (mut accepted, mut delay_ms, mut input) = (0, 0, 0);
-        let mut counted = Vec::new();
+        let mut counted = false;
         for span in spans {
-            let start = out.len();
             match span::append(span, out)? {
                 Appended::Loose => (accepted, delay_ms) = (accepted + 1, delay_ms.max(self.stock_delay_ms)),
                 Appended::Counted { export_delay_ms } => {
                     (accepted, delay_ms) = (accepted + 1, delay_ms.max(export_delay_ms));
-                    counted.push(start..out.len());
+                    counted = true;
                 }
                 Appended::Nothing(rejection) => tally.reject(rejection, 1),
             }
@@ -165,7 +164,9 @@ impl Outlet {
                 break;
             }
         }
-        self.resends.lock().unwrap_or_else(PoisonError::into_inner).remove_from(out, &counted);
+        if counted {
+            self.resends.lock().unwrap_or_else(PoisonError::into_inner).remove_from(out);
+        }
         Ok((accepted, delay_ms))
     }
 }

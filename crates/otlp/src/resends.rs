@@ -1,13 +1,12 @@
-//! Drops the counted spans that an exporter sends again, so that the agent sees each visit begin and end once.
+//! Drops the counted records that arrive a second time, so that the agent sees each visit begin and end once.
 //!
-//! It remembers only recent spans, and nothing across a restart. Verdicts do not depend on it: records from OTLP are
+//! It remembers only recent records, and nothing across a restart. Verdicts do not depend on it: records from OTLP are
 //! marked repeatable, and coordinators count each of those once.
 
-use std::ops::Range;
-
+use backtrail_model::record::{LOOSE_VISIT, Record};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The spans in each of two generations. Full, they take about 2 MiB.
+/// The records in each of two generations. Full, they take about 2 MiB.
 const GENERATION: usize = 100_000;
 
 #[derive(Default)]
@@ -17,12 +16,19 @@ pub struct Resends {
 }
 
 impl Resends {
-    /// Notes each of the ascending `spans`, and removes from `records` those that were noted before.
-    pub fn remove_from(&mut self, records: &mut Vec<u8>, spans: &[Range<usize>]) {
-        let resent: Vec<_> = spans.iter().filter(|&span| !self.is_new(xxh3_64(&records[span.clone()]))).collect();
-        for span in resent.into_iter().rev() {
-            records.drain(span.clone());
+    /// Notes each counted record, and removes those that were noted before.
+    pub fn remove_from(&mut self, records: &mut Vec<u8>) {
+        let (mut read, mut kept) = (0, 0);
+        while let Ok((record, len)) = Record::parse(&records[read..]) {
+            if record.header.visit == LOOSE_VISIT || self.is_new(xxh3_64(&records[read..read + len])) {
+                if kept != read {
+                    records.copy_within(read..read + len, kept);
+                }
+                kept += len;
+            }
+            read += len;
         }
+        records.truncate(kept);
     }
 
     fn is_new(&mut self, hash: u64) -> bool {
