@@ -1,0 +1,65 @@
+"use strict";
+// Response trails, in and out, through the diagnostics channels of `node:http` and `fetch`.
+
+const { subscribe } = require("node:diagnostics_channel");
+const trail = require("./trail.js");
+
+/** @typedef {import("node:http").IncomingMessage} IncomingMessage */
+/** @typedef {{request: IncomingMessage, response: import("node:http").ServerResponse}} Exchange */
+
+/**
+ * Reports each response to a traced request, and takes its trail off so that a proxying handler cannot pass it on.
+ * @param {(tracestate: string, header: string, proxied: boolean) => void} onReply
+ */
+function watchReplies(onReply) {
+  subscribe("http.client.response.finish", (message) => {
+    const { request, response } =
+      /** @type {{request: import("node:http").ClientRequest, response: IncomingMessage}} */ (message);
+    const tracestate = request.getHeader("tracestate");
+    if (typeof tracestate !== "string") return;
+    const { headers } = response;
+    const proxied = trail.PROXY_HEADERS.some((name) => name in headers);
+    onReply(tracestate, String(headers[trail.REPLY_HEADER] ?? ""), proxied);
+    delete headers[trail.REPLY_HEADER];
+  });
+  subscribe("undici:request:headers", (message) => {
+    // Names and values in turn, as strings or buffers. Before undici 6 a request's headers are one string.
+    const { request, response } = /** @type {Record<string, {headers: unknown[]}>} */ (message);
+    const sent = Array.isArray(request.headers) ? request.headers.lastIndexOf("tracestate") : -1;
+    if (sent < 0 || !Array.isArray(response.headers)) return;
+    const names = response.headers.map((text, place) => (place % 2 ? "" : String(text).toLowerCase()));
+    const place = names.indexOf(trail.REPLY_HEADER);
+    const header = place < 0 ? "" : String(response.headers.splice(place, 2)[1]);
+    const proxied = trail.PROXY_HEADERS.some((name) => names.includes(name));
+    onReply(String(request.headers[sent + 1]), header, proxied);
+  });
+}
+
+/**
+ * Returns a function that, called as a visit begins with a trail, gives its response one.
+ * @param {import("./visit.js").Process} process
+ * @returns {(visit: import("./visit.js").Visit, inbound: string) => void}
+ */
+function answerTrails(process) {
+  // The channel fires just before the instrumentation starts the request's span.
+  /** @type {Exchange | undefined} */
+  let latest;
+  subscribe("http.server.request.start", (message) => {
+    latest = /** @type {Exchange} */ (message);
+  });
+  return (visit, inbound) => {
+    const exchange = latest;
+    latest = undefined;
+    if (!exchange?.request.headers.tracestate?.includes(inbound)) return;
+    const { localAddress = "", localPort } = exchange.request.socket;
+    const host = localAddress.replace(/^::ffff:/, "");
+    const address = host && (host.includes(":") ? `[${host}]:${localPort}` : `${host}:${localPort}`);
+    visit.onServed = () => {
+      if (exchange.response.headersSent) return;
+      exchange.response.setHeader(trail.REPLY_HEADER, trail.reply(process.crumb, visit.served, address));
+    };
+    visit.onServed();
+  };
+}
+
+module.exports = { answerTrails, watchReplies };

@@ -1,0 +1,115 @@
+"use strict";
+// The text of trails, as docs/trail-format.md specifies. Crumbs are spliced, never decoded.
+
+const TRACESTATE_KEY = "bt";
+const REPLY_HEADER = "backtrail-trail";
+// A response with one of these came through a proxy.
+const PROXY_HEADERS = ["via", "x-envoy-upstream-service-time"];
+const UNKNOWN_CRUMB = "A".repeat(12);
+
+const MAX_OTHER_CRUMBS = 7;
+const HOST_LEN = 8;
+const MAX_MEMBERS = 32;
+const MAX_TRACESTATE_LEN = 512;
+const LONG_MEMBER = 128;
+const DOWN = /^(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))[\w-]*$/;
+const BACK = /^(1((?:[\w-]{12}){1,8}))[\w-]*(?:\.(.*))?$/;
+const MEMBER = /^[a-z0-9][a-z0-9_*/@-]{0,255}=[ -<>-~]{1,256}$/;
+const LOOPBACK = /^(localhost|127\.[\d.]+|\[::1\]|\[::ffff:127\.[\d.]+\]):/i;
+
+/** @typedef {{text: string, crumbs: string[], address: string}} Back A response's valid trail. */
+
+/**
+ * A request's valid trail, and what the visit's own calls carry after its crumb: the entry, the caller, then the
+ * earlier hosts.
+ * @param {string} value
+ * @returns {{text: string, passed: string} | undefined}
+ */
+function parseDown(value) {
+  const [, text, crumbs] = DOWN.exec(value) ?? [];
+  if (!text) return undefined;
+  return { text, passed: crumbs.slice(12, 24) + crumbs.slice(0, 12) + crumbs.slice(24, 12 * MAX_OTHER_CRUMBS) };
+}
+
+/**
+ * Our member, then as many of the other vendors' members of `inbound` as W3C Trace Context allows.
+ * @param {string} spanId
+ * @param {number} number
+ * @param {string} own
+ * @param {string} passed
+ * @param {string} inbound
+ * @returns {string}
+ */
+function tracestate(spanId, number, own, passed, inbound) {
+  const members = [`${TRACESTATE_KEY}=1${spanId}${number.toString(16)}.${own}${passed}`];
+  for (const untrimmed of inbound.split(",")) {
+    const member = untrimmed.trim();
+    const key = member.slice(0, member.indexOf("=") + 1);
+    if (members.length < MAX_MEMBERS && !members.some((kept) => kept.startsWith(key)) && MEMBER.test(member)) {
+      members.push(member);
+    }
+  }
+  while (members.join(",").length > MAX_TRACESTATE_LEN) {
+    // With no long member the place is -1, which is the last.
+    members.splice(members.findLastIndex((member) => member.length > LONG_MEMBER), 1);
+  }
+  return members.join(",");
+}
+
+/**
+ * @param {string} header
+ * @returns {Back | undefined}
+ */
+function parseBack(header) {
+  const [, text, crumbs, address = ""] = BACK.exec(header) ?? [];
+  return text ? { text, crumbs: crumbs.match(/.{12}/g) ?? [], address } : undefined;
+}
+
+/**
+ * Adds the hosts that `served` does not name yet, while there is room.
+ * @param {string[]} served
+ * @param {Back} back
+ * @param {string} own
+ */
+function addServed(served, back, own) {
+  for (const crumb of back.crumbs) {
+    if (crumb !== own && crumb !== UNKNOWN_CRUMB && !served.includes(crumb) && served.length < MAX_OTHER_CRUMBS) {
+      served.push(crumb);
+    }
+  }
+}
+
+/**
+ * @param {string} own
+ * @param {string[]} served
+ * @param {string} address Where this server listens. It is left out if it is empty, long or not printable.
+ * @returns {string}
+ */
+function reply(own, served, address) {
+  return `1${own}${served.join("")}${/^[!-~]{1,128}$/.test(address) ? `.${address}` : ""}`;
+}
+
+/**
+ * Whether the replier listens on the address that was dialled. On two hosts, a loopback address is two sockets.
+ * @param {Back} back
+ * @param {string} dialled
+ * @param {string} own
+ * @returns {boolean}
+ */
+function provesDirect(back, dialled, own) {
+  if (!back.address || back.address.toLowerCase() !== dialled.toLowerCase()) return false;
+  return !LOOPBACK.test(dialled) || (own !== UNKNOWN_CRUMB && back.crumbs[0].startsWith(own.slice(0, HOST_LEN)));
+}
+
+module.exports = {
+  PROXY_HEADERS,
+  REPLY_HEADER,
+  TRACESTATE_KEY,
+  UNKNOWN_CRUMB,
+  addServed,
+  parseBack,
+  parseDown,
+  provesDirect,
+  reply,
+  tracestate,
+};

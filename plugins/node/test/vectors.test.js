@@ -1,0 +1,31 @@
+"use strict";
+const assert = require("node:assert/strict");
+const { test } = require("node:test");
+const trail = require("../src/trail.js");
+const { own, ...vectors } = require("../../../docs/trail-vectors.json");
+
+// Parsing `traceparent` and finding our member are the SDK's work.
+for (const vector of vectors.down) {
+  test(`down: ${vector.name}`, () => {
+    const inbound = vector.parent ? vector.tracestate : "";
+    const member = inbound.split(",").find((member) => member.trim().startsWith("bt=")) ?? "";
+    const down = trail.parseDown(member.trim().slice(3));
+    assert.equal(down?.text ?? null, vector.trail);
+    assert.equal(trail.tracestate(vector.span, vector.number, own, down?.passed ?? "", inbound), vector.tracestate_out);
+  });
+}
+
+for (const vector of vectors.back) {
+  test(`back: ${vector.name}`, () => {
+    const served = [];
+    for (const back of vector.replies.map(trail.parseBack).filter(Boolean)) trail.addServed(served, back, own);
+    assert.equal(trail.reply(own, served, vector.address), vector.reply);
+  });
+}
+
+for (const vector of vectors.direct) {
+  test(`direct: ${vector.name}`, () => {
+    const back = trail.parseBack(vector.reply);
+    assert.equal(back !== undefined && trail.provesDirect(back, vector.dialled, own), vector.direct);
+  });
+}

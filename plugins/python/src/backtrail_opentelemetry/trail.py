@@ -1,0 +1,95 @@
+"""The text of trails, as docs/trail-format.md specifies. Crumbs are spliced, never decoded."""
+
+import ipaddress
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+TRACESTATE_KEY = "bt"
+REPLY_HEADER = "backtrail-trail"
+#: A response with one of these came through a proxy.
+PROXY_HEADERS = ("via", "x-envoy-upstream-service-time")
+UNKNOWN_CRUMB = "A" * 12
+CRUMB = re.compile(r"[\w-]{12}", re.ASCII)
+
+_MAX_OTHER_CRUMBS = 7
+_HOST_LEN = 8
+_MAX_MEMBERS = 32
+_MAX_TRACESTATE_LEN = 512
+_LONG_MEMBER = 128
+_DOWN = re.compile(r"(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))[\w-]*", re.ASCII)
+_BACK = re.compile(r"(1((?:[\w-]{12}){1,8}))[\w-]*(?:\.(.*))?", re.ASCII)
+_ADDRESS = re.compile(r"[!-~]{1,128}")
+_MEMBER = re.compile(r"[a-z0-9][a-z0-9_*/@-]{0,255}=[ -<>-~]{1,256}")
+
+
+class Down(NamedTuple):
+    """A request's valid trail."""
+
+    text: str
+    #: What the visit's own calls carry after its crumb: the entry, the caller, then the earlier hosts.
+    passed: str
+
+
+class Back(NamedTuple):
+    """A response's valid trail."""
+
+    text: str
+    crumbs: list[str]
+    address: str
+
+
+def parse_down(value: str) -> Down | None:
+    match = _DOWN.fullmatch(value)
+    if match is None:
+        return None
+    crumbs = match[2]
+    return Down(match[1], crumbs[12:24] + crumbs[:12] + crumbs[24 : 12 * _MAX_OTHER_CRUMBS])
+
+
+def tracestate(span_id: int, number: int, own: str, passed: str, inbound: str) -> str:
+    """Our member, then as many of the other vendors' members of `inbound` as W3C Trace Context allows."""
+    ours = f"{TRACESTATE_KEY}=1{span_id:016x}{number:x}.{own}{passed}"
+    by_key = {TRACESTATE_KEY: ours}
+    for member in inbound.split(","):
+        member = member.strip(" \t")
+        key = member.partition("=")[0]
+        if key not in by_key and len(by_key) < _MAX_MEMBERS and _MEMBER.fullmatch(member):
+            by_key[key] = member
+    members = list(by_key.values())
+    while len(header := ",".join(members)) > _MAX_TRACESTATE_LEN:
+        long = [member for member in members if len(member) > _LONG_MEMBER]
+        members.remove((long or members)[-1])
+    return header
+
+
+def parse_back(header: str) -> Back | None:
+    match = _BACK.fullmatch(header)
+    return None if match is None else Back(match[1], CRUMB.findall(match[2]), match[3] or "")
+
+
+def add_served(served: list[str], back: Back, own: str) -> None:
+    """Adds the hosts that `served` does not name yet, while there is room."""
+    for crumb in back.crumbs:
+        if crumb not in (own, UNKNOWN_CRUMB, *served) and len(served) < _MAX_OTHER_CRUMBS:
+            served.append(crumb)
+
+
+def reply(own: str, served: Sequence[str], address: str = "") -> str:
+    """The address is left out if it is empty, long or not printable."""
+    return f"1{own}{''.join(served)}{f'.{address}' if _ADDRESS.fullmatch(address) else ''}"
+
+
+def proves_direct(back: Back, dialled: str, own: str) -> bool:
+    """Whether the replier listens on the address that was dialled. On two hosts, a loopback address is two sockets."""
+    if not back.address or back.address.lower() != dialled.lower():
+        return False
+    same_host = own != UNKNOWN_CRUMB and own[:_HOST_LEN] == back.crumbs[0][:_HOST_LEN]
+    return same_host or not _is_loopback(dialled.rpartition(":")[0].strip("[]").lower())
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host.removeprefix("::ffff:")).is_loopback
+    except ValueError:
+        return host == "localhost"
