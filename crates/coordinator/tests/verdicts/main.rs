@@ -1,0 +1,157 @@
+//! One request a test, with the verdict that it must get.
+
+mod rig;
+
+use backtrail_model::Class;
+use backtrail_wire::link::{OfferReason, Outcome};
+use rig::{Rig, Via};
+
+/// A finished request through hosts 0, 1, 2 and 3, each calling the next.
+fn chain(via: Via) -> Rig {
+    let mut rig = Rig::new(8);
+    let mut visits = vec![rig.begin(0, 0, "")];
+    for host in 1..4 {
+        visits.push(rig.call(visits[host - 1], host, via));
+    }
+    rig.end(&visits, 0);
+    rig
+}
+
+fn collect(rig: &mut Rig, ms: u64) -> Vec<String> {
+    rig.fire(0, Class::Error);
+    rig.run(ms);
+    rig.verdicts()
+}
+
+#[test]
+fn crumbs_alone_prove_direct_calls_even_with_a_stranger_down() {
+    let mut rig = chain(Via::Direct);
+    rig.kill(5);
+    assert_eq!(collect(&mut rig, 100), ["4 spans"]);
+    assert!(rig.hosts.iter().all(|host| host.rolls_heard == 0));
+    assert!(matches!(rig.hosts[0].released[..], [Outcome::Stored { by: Some(_), .. }]));
+    assert!(matches!(rig.hosts[3].released[..], [Outcome::Stored { by: None, .. }]));
+}
+
+#[test]
+fn a_proxy_retry_is_found_by_asking_only_its_service() {
+    let mut rig = Rig::new(8);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Proxy);
+    let tries = [rig.begin(5, entry, &trail), rig.begin(1, entry, &trail), entry];
+    rig.end(&tries, 0);
+    rig.kill(2);
+    assert_eq!(collect(&mut rig, 200), ["3 spans"]);
+    let asked: Vec<usize> = (0..8).filter(|&host| rig.hosts[host].rolls_heard > 0).collect();
+    assert_eq!(asked, [1, 5]);
+}
+
+#[test]
+fn a_silent_host_that_could_have_had_a_call_leaves_the_trace_unverified() {
+    let mut rig = chain(Via::Proxy);
+    rig.hosts[5].is_paused = true;
+    assert_eq!(collect(&mut rig, 7100), ["4 spans, host-5 unverified"]);
+}
+
+#[test]
+fn timeouts_and_queues_are_closed_by_a_roll_call() {
+    for via in [Via::Timeout, Via::Queue] {
+        assert_eq!(collect(&mut chain(via), 300), ["4 spans"]);
+    }
+}
+
+#[test]
+fn hosts_behind_a_dead_one_are_collected_and_it_completes_the_trace_when_it_returns() {
+    let mut rig = chain(Via::Direct);
+    rig.kill(1);
+    assert_eq!(collect(&mut rig, 7100), ["3 spans, host-1 unreachable"]);
+    rig.start(1);
+    rig.run(500);
+    assert_eq!(rig.verdicts()[1..], ["4 spans"]);
+    assert_eq!(rig.revisions[1].1.spans.len(), 1, "stored spans are not stored again");
+}
+
+#[test]
+fn a_host_that_comes_back_empty_has_crashed() {
+    let mut rig = chain(Via::Direct);
+    rig.lose_pool(2);
+    assert_eq!(collect(&mut rig, 300), ["3 spans, host-2 crashed"]);
+}
+
+#[test]
+fn an_evicted_piece_names_its_host_even_with_no_crumb() {
+    for via in [Via::Direct, Via::Queue] {
+        let mut rig = chain(via);
+        rig.evict(3);
+        assert_eq!(collect(&mut rig, 300), ["3 spans, host-3 evicted"]);
+    }
+}
+
+#[test]
+fn a_visit_short_of_its_count_is_not_made_whole_by_arriving_twice() {
+    let mut rig = Rig::new(2);
+    let entry = rig.begin(0, 0, "");
+    let child = rig.call(entry, 1, Via::Direct);
+    rig.end(&[child], 1);
+    assert!(collect(&mut rig, 100).is_empty());
+    rig.kill(1);
+    rig.start(1);
+    rig.end(&[entry], 0);
+    rig.run(500);
+    assert_eq!(rig.verdicts(), ["2 spans, host-1 evicted"]);
+}
+
+#[test]
+fn a_running_request_is_stored_in_time_and_whole_later() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    assert_eq!(collect(&mut rig, 7100), ["1 spans, host-0 running"]);
+    let child = rig.call(entry, 1, Via::Direct);
+    rig.end(&[child, entry], 0);
+    rig.offer(0, OfferReason::Late);
+    rig.run(300);
+    assert_eq!(rig.verdicts()[1..], ["2 spans"]);
+}
+
+#[test]
+fn a_message_that_nobody_has_is_unanswered() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    assert_eq!(collect(&mut rig, 7100), ["1 spans, ? unanswered"]);
+    assert!(rig.revisions[0].1.gaps[0].detail.starts_with("host-0 sent a message"));
+}
+
+#[test]
+fn a_stripped_or_forged_trail_costs_only_a_roll_call() {
+    for trail in ["", "1ffffffffffffffff1.ZZZZZZZZZZZZ", "junk"] {
+        let mut rig = Rig::new(4);
+        let entry = rig.begin(0, 0, "");
+        rig.send_call(entry, 1, Via::Timeout);
+        let child = rig.begin(1, entry, trail);
+        rig.end(&[entry, child], 0);
+        assert_eq!(collect(&mut rig, 300), ["2 spans"], "{trail}");
+    }
+}
+
+#[test]
+fn only_a_higher_class_makes_a_revision_of_the_same_spans() {
+    let mut rig = chain(Via::Direct);
+    for class in [Class::Slow, Class::Slow, Class::Error] {
+        rig.fire(2, class);
+        rig.run(200);
+    }
+    let classes: Vec<Class> = rig.revisions.iter().map(|(_, seal)| seal.class).collect();
+    assert_eq!(classes, [Class::Slow, Class::Error]);
+    assert_eq!(rig.verdicts(), ["4 spans", "4 spans"]);
+}
+
+#[test]
+fn a_late_offer_of_an_unflagged_trace_moves_no_bytes() {
+    let mut rig = chain(Via::Direct);
+    rig.offer(1, OfferReason::Late);
+    rig.run(200);
+    assert_eq!(rig.hosts[1].released, [Outcome::Unflagged]);
+    assert!(rig.revisions.is_empty());
+}
