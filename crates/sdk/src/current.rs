@@ -9,53 +9,96 @@ use pin_project_lite::pin_project;
 
 use crate::span::{Context, Span};
 
+#[derive(Default)]
+struct Current {
+    span: Span,
+    /// The `tracing` spans that this thread has entered, by their IDs there.
+    entered: Vec<(u64, Context)>,
+    /// How many of them were entered before `span` became current.
+    floor: usize,
+}
+
 thread_local! {
-    static CURRENT: RefCell<Span> = RefCell::new(Span::default());
+    static CURRENT: RefCell<Current> = RefCell::default();
 }
 
-/// Exchanges `span` with the current one. Moving a span in and out touches no shared counter.
+/// `None` while the thread is exiting.
 #[inline]
-pub(crate) fn swap(span: &mut Span) {
-    let _ = CURRENT.try_with(|current| current.try_borrow_mut().map(|mut current| mem::swap(&mut *current, span)));
+fn with<T>(work: impl FnOnce(&mut Current) -> T) -> Option<T> {
+    CURRENT.try_with(|current| current.try_borrow_mut().ok().map(|mut current| work(&mut current))).ok().flatten()
 }
 
-/// Swaps back when it is dropped.
-struct Swapped<'a>(&'a mut Span);
+/// A span that has changed places with the current one, until this is dropped. That touches no shared counter.
+struct Swapped<'a> {
+    span: &'a mut Span,
+    floor: usize,
+}
 
 impl<'a> Swapped<'a> {
     #[inline]
     fn new(span: &'a mut Span) -> Self {
-        swap(span);
-        Self(span)
+        let floor = with(|current| {
+            mem::swap(&mut current.span, span);
+            mem::replace(&mut current.floor, current.entered.len())
+        });
+        Self { span, floor: floor.unwrap_or(0) }
     }
 }
 
 impl Drop for Swapped<'_> {
     #[inline]
     fn drop(&mut self) {
-        swap(self.0);
+        with(|current| {
+            mem::swap(&mut current.span, self.span);
+            // A `tracing` guard held across an await must not adopt the next request on this thread.
+            current.entered.truncate(mem::replace(&mut current.floor, self.floor));
+        });
         if thread::panicking() {
-            self.0.fail_unless_failed("panicked");
+            self.span.fail_unless_failed("panicked");
         }
     }
 }
 
-/// Edits the current span. Outside a visit, and inside `edit` itself, that is a span which records nothing.
+/// Edits the span that [`Span::in_scope`], [`InSpan::in_span`] or the server layer made current. Outside a visit,
+/// and inside `edit` itself, that is a span which records nothing.
 #[inline]
 pub fn with_current<T>(edit: impl FnOnce(&mut Span) -> T) -> T {
-    edit(Swapped::new(&mut Span::default()).0)
+    edit(Swapped::new(&mut Span::default()).span)
+}
+
+/// The innermost context, with its ID in `tracing` if it came from there.
+#[inline]
+pub(crate) fn with_innermost<T: Default>(work: impl FnOnce(&Context, Option<u64>) -> T) -> T {
+    let done = with(|current| match current.entered.get(current.floor..).and_then(<[_]>::last) {
+        Some((id, context)) => work(context, Some(*id)),
+        None => work(&current.span, None),
+    });
+    done.unwrap_or_default()
+}
+
+#[cfg(feature = "tracing")]
+pub(crate) fn enter(id: u64, context: Context) {
+    with(|current| current.entered.push((id, context)));
+}
+
+#[cfg(feature = "tracing")]
+pub(crate) fn exit(id: u64) {
+    with(|current| {
+        let place = current.entered.iter().rposition(|(entered, _)| *entered == id);
+        place.filter(|&place| place >= current.floor).map(|place| current.entered.remove(place))
+    });
 }
 
 /// The context of the current span, to take into a task or thread.
 #[inline]
 pub fn current() -> Context {
-    with_current(|span| span.context())
+    with_innermost(|context, _| context.clone())
 }
 
 /// Begins a child of the current span.
 #[inline]
 pub fn span(name: &str) -> Span {
-    with_current(|parent| parent.span(name))
+    with_innermost(|parent, _| parent.span(name))
 }
 
 impl Span {

@@ -30,6 +30,10 @@ mod local;
 mod recorder;
 mod span;
 mod text;
+#[cfg(feature = "tower")]
+pub mod tower;
+#[cfg(feature = "tracing")]
+mod tracing_layer;
 mod trail;
 mod value;
 mod visit;
@@ -42,5 +46,7 @@ pub use current::{InSpan, Traced, current, span, with_current};
 pub use recorder::{Builder, DEFAULT_DATA_DIR, Reason, Recorder, Scope};
 pub use span::{Context, Kind, Link, Span};
 pub use text::HeaderText;
+#[cfg(feature = "tracing")]
+pub use tracing_layer::TracingLayer;
 pub use value::{Attributes, Value};
 pub use visit::Inbound;

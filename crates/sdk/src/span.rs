@@ -36,6 +36,9 @@ mod field {
     pub const STATUS: u8 = 15;
 }
 
+/// The field number of an `Event`'s attributes.
+pub const EVENT_ATTRIBUTES: u8 = 3;
+
 /// Where the values of the fixed fields lie in a span's record.
 const START_AT: usize = HEADER_LEN + 1;
 const END_AT: usize = START_AT + 9;
@@ -140,13 +143,20 @@ impl Draft {
         fits
     }
 
-    fn event(&mut self, unix_ns: u64, name: &str, attributes: Attributes<'_>) {
-        let len = 9 + field_len(name.len()) + attributes_len(attributes);
-        if self.has_room(field::EVENTS, len) {
+    /// Returns the buffer for the event's attributes, which take `attributes_len` bytes, if it has room.
+    fn open_event(&mut self, unix_ns: u64, name: &str, attributes_len: usize) -> Option<&mut Buffer> {
+        let len = 9 + field_len(name.len()) + attributes_len;
+        self.has_room(field::EVENTS, len).then(|| {
             self.buffer.open(field::EVENTS, len);
             self.buffer.fixed64_field(1, unix_ns);
             self.buffer.bytes_field(2, name.as_bytes());
-            self.buffer.attributes(3, attributes);
+            &mut self.buffer
+        })
+    }
+
+    fn event(&mut self, unix_ns: u64, name: &str, attributes: Attributes<'_>) {
+        if let Some(buffer) = self.open_event(unix_ns, name, attributes_len(attributes)) {
+            buffer.attributes(EVENT_ATTRIBUTES, attributes);
         }
     }
 
@@ -327,6 +337,15 @@ impl Span {
     pub fn event(&mut self, name: &str, attributes: Attributes<'_>) -> &mut Self {
         let now = self.context.visit.as_ref().map_or(0, |visit| visit.now());
         self.edit(|draft| draft.event(now, name, attributes))
+    }
+
+    #[cfg(feature = "tracing")]
+    pub(crate) fn encoded_event(&mut self, name: &str, attributes: &[u8]) {
+        if let (Some(visit), Some(draft)) = (&self.context.visit, &mut self.draft)
+            && let Some(buffer) = draft.open_event(visit.now(), name, attributes.len())
+        {
+            buffer.push(attributes);
+        }
     }
 
     pub fn event_at(&mut self, time: SystemTime, name: &str, attributes: Attributes<'_>) -> &mut Self {

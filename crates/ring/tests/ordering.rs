@@ -1,0 +1,82 @@
+//! The chunk protocol under every interleaving and every reordering that the memory model allows.
+
+use loom::cell::UnsafeCell;
+use loom::sync::Arc;
+use loom::sync::atomic::{AtomicU64, Ordering};
+use loom::thread;
+
+#[path = "../src/cursor.rs"]
+mod cursor;
+
+/// A chunk whose records are one byte long. Loom fails the test if two accesses to a byte are not ordered.
+struct Chunk {
+    cursor: cursor::Cursor,
+    active: AtomicU64,
+    bytes: Vec<UnsafeCell<u8>>,
+}
+
+#[allow(unsafe_code)]
+impl Chunk {
+    fn new(capacity: usize) -> Arc<Self> {
+        let bytes = (0..capacity).map(|_| UnsafeCell::new(0)).collect();
+        Arc::new(Self { cursor: cursor::Cursor::default(), active: AtomicU64::new(1), bytes })
+    }
+
+    fn append(&self, byte: u8) -> Option<u8> {
+        let position = self.cursor.claim(1, self.bytes.len() as u64, &self.active, 1)?;
+        // SAFETY: loom checks that the access is exclusive.
+        self.bytes[position as usize % self.bytes.len()].with_mut(|cell| unsafe { *cell = byte });
+        self.cursor.publish(position + 1);
+        Some(byte)
+    }
+
+    fn drain(&self, seen: &mut Vec<u8>) {
+        if self.active.load(Ordering::Acquire) == 0 {
+            return;
+        }
+        for position in self.cursor.consumed()..self.cursor.committed() {
+            // SAFETY: loom checks that no write is concurrent.
+            seen.push(self.bytes[position as usize % self.bytes.len()].with(|cell| unsafe { *cell }));
+        }
+        self.cursor.consume(seen.len() as u64);
+    }
+}
+
+/// Each list of bytes is written by one thread, while `read` runs. Every accepted byte must be read once.
+fn check(capacity: usize, writers: &'static [&'static [u8]], read: fn(&Chunk, &mut Vec<u8>)) {
+    loom::model(move || {
+        let chunk = Chunk::new(capacity);
+        let spawn = |bytes: &'static &[u8]| {
+            let chunk = Arc::clone(&chunk);
+            thread::spawn(move || bytes.iter().filter_map(|&byte| chunk.append(byte)).collect::<Vec<_>>())
+        };
+        let threads: Vec<_> = writers.iter().map(spawn).collect();
+        let mut seen = Vec::new();
+        read(&chunk, &mut seen);
+        let accepted: Vec<_> = threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect();
+        chunk.drain(&mut seen);
+        seen.sort_unstable();
+        assert!(!accepted.is_empty());
+        assert_eq!(seen, accepted);
+    });
+}
+
+#[test]
+fn two_writers_never_share_a_byte() {
+    check(2, &[&[1], &[2]], Chunk::drain);
+}
+
+#[test]
+fn a_byte_is_overwritten_only_after_it_was_read() {
+    check(1, &[&[1, 2]], |chunk, seen| (0..2).for_each(|_| chunk.drain(seen)));
+}
+
+#[test]
+fn parking_never_hides_a_record() {
+    check(2, &[&[1, 2]], |chunk, seen| {
+        for _ in 0..2 {
+            chunk.drain(seen);
+            chunk.cursor.park(seen.len() as u64, &chunk.active, 1);
+        }
+    });
+}

@@ -1,0 +1,300 @@
+//! A writer and a reader on real files, through restarts, deaths and damage.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use backtrail_model::record::{self, Body, Header, Record};
+use backtrail_model::{Class, Crumb, Epoch, HostId, Source};
+use backtrail_ring::{Firing, Lane, RINGS_FOLDER, Rings, Writer};
+use rand::prelude::*;
+use tempfile::tempdir;
+
+fn writer(folder: &Path, ring_bytes: usize) -> Writer {
+    Writer::create(folder, ring_bytes, &Source { service: "rates".into(), ..Source::default() }).unwrap()
+}
+
+/// Appends a record that is known by its number, and whose content follows from it.
+fn append(writer: &Writer, lane: &mut Lane, number: u64, len: usize) -> bool {
+    let (header, mut bytes) = (Header { trace: 1.into(), visit: number, source: 0, flags: 0 }, Vec::new());
+    Record { header, body: Body::Span(&vec![number as u8; len]) }.append_to(&mut bytes);
+    writer.append(lane, &bytes, 1)
+}
+
+fn fire(writer: &Writer, class: Class, number: u64) -> bool {
+    writer.fire(&Firing { trace: 1.into(), class, unix_us: number, rule: b"rule", operation: b"op", error: b"\xff" })
+}
+
+fn ring_files(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder.join(RINGS_FOLDER)).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Seen {
+    records: Vec<u64>,
+    triggers: Vec<u64>,
+    dropped: u64,
+    dropped_triggers: [u64; 3],
+    corrupt: bool,
+    closed: usize,
+}
+
+struct Agent {
+    rings: Rings,
+    now: Instant,
+}
+
+impl Agent {
+    fn new(folder: &Path, epoch: u64, committed: u64) -> Self {
+        Self { rings: Rings::open(folder, "host-0", Epoch(epoch), committed).unwrap(), now: Instant::now() }
+    }
+
+    fn read(&mut self, sequence: u64, seen: &mut Seen) -> bool {
+        let drained = self.rings.drain(self.now, sequence, |batch| {
+            for (record, _) in record::records(batch.records).map(Result::unwrap) {
+                assert!((record.header.source as usize) < batch.sources.len());
+                let number = record.header.visit;
+                let sound = matches!(record.body, Body::Span(bytes) if bytes.iter().all(|&byte| byte == number as u8));
+                seen.records.push(if sound { number } else { u64::MAX });
+            }
+            seen.triggers.extend(batch.triggers.iter().map(|fired| fired.unix_us));
+            seen.dropped += batch.dropped_records;
+            (0..3).for_each(|class| seen.dropped_triggers[class] += batch.dropped_triggers[class]);
+            seen.corrupt |= batch.corrupt;
+            seen.closed += usize::from(batch.closed);
+        });
+        drained.again
+    }
+
+    /// Drains and commits, late enough that writers are checked for life.
+    fn audit(&mut self) -> Seen {
+        let mut seen = Seen::default();
+        self.now += Duration::from_secs(1);
+        self.read(1, &mut seen);
+        self.rings.commit();
+        seen.records.sort_unstable();
+        seen
+    }
+}
+
+#[test]
+fn either_side_may_start_first_and_a_dead_ring_is_read_then_removed() {
+    let folder = tempdir().unwrap();
+    let early = writer(folder.path(), 64 << 10);
+    append(&early, &mut Lane::default(), 1, 10);
+    assert_eq!(fs::metadata(&ring_files(folder.path())[0]).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(Crumb::from_text(&early.crumb()), None);
+    let mut agent = Agent::new(folder.path(), 5, 0);
+    assert_eq!(Crumb::from_text(&early.crumb()), Some(Crumb::new(HostId::of("host-0"), Epoch(5))));
+    assert!(early.host_name().eq("host-0".bytes()));
+    assert_eq!(agent.audit(), Seen { records: vec![1], ..Seen::default() });
+
+    // Many rings come within one tick of the folder's time stamp.
+    for number in 2..50 {
+        let late = writer(folder.path(), 64 << 10);
+        append(&late, &mut Lane::default(), number, 10);
+        let mut seen = Seen::default();
+        agent.read(1, &mut seen);
+        assert_eq!(seen.records, [number]);
+    }
+    append(&early, &mut Lane::default(), 50, 10);
+    drop(early);
+    assert_eq!(agent.audit(), Seen { records: vec![50], closed: 49, ..Seen::default() });
+    assert!(ring_files(folder.path()).is_empty() && agent.rings.is_empty());
+}
+
+#[test]
+fn a_parked_chunk_is_read_without_an_audit() {
+    let folder = tempdir().unwrap();
+    let (writer, mut agent) = (writer(folder.path(), 64 << 10), Agent::new(folder.path(), 1, 0));
+    (0..2).for_each(|_| assert_eq!(agent.audit(), Seen::default()));
+    append(&writer, &mut Lane::default(), 1, 10);
+    fire(&writer, Class::Slow, 2);
+    let mut seen = Seen::default();
+    agent.read(1, &mut seen);
+    assert_eq!((seen.records, seen.triggers), (vec![1], vec![2]));
+}
+
+#[test]
+fn a_flood_of_records_and_slow_triggers_leaves_room_for_errors() {
+    let folder = tempdir().unwrap();
+    let (writer, mut agent) = (writer(folder.path(), 64 << 10), Agent::new(folder.path(), 1, 0));
+    let mut lane = Lane::default();
+    let records = (0..1000).filter(|&number| append(&writer, &mut lane, number, 96)).count();
+    let slow = (0..1000).filter(|&number| fire(&writer, Class::Slow, number)).count();
+    assert!(records * 128 > 60 << 10 && fire(&writer, Class::Error, 0) && fire(&writer, Class::Manual, 0));
+    let seen = agent.audit();
+    assert_eq!((seen.records.len(), seen.dropped), (records, 1000 - records as u64));
+    assert_eq!((seen.triggers.len(), seen.dropped_triggers), (slow + 2, [1000 - slow as u64, 0, 0]));
+    assert!(append(&writer, &mut lane, 7, writer.max_append() - record::HEADER_LEN));
+    assert_eq!(agent.audit().records, [7]);
+}
+
+#[test]
+fn everything_arrives_exactly_once_wherever_the_agent_is_killed() {
+    for seed in 0..40 {
+        let (folder, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(seed));
+        let writers = [(); 2].map(|()| writer(folder.path(), 64 << 10));
+        let (mut expected, mut pool, mut committed, mut number) = (Seen::default(), Seen::default(), 0, 0);
+        let (mut agent, mut lane) = (Agent::new(folder.path(), 1, 0), Lane::default());
+        for round in (0..100).rev() {
+            let (mut stored, mut sequence) = (pool.clone(), committed);
+            for _ in 0..random.random_range(1..3) {
+                for _ in 0..random.random_range(0..60) {
+                    number += 1;
+                    let writer = writers.choose(&mut random).unwrap();
+                    let len = random.random_range(0..20_000) >> random.random_range(0..8);
+                    match random.random_ratio(1, 5) {
+                        true if fire(writer, Class::Error, number) => expected.triggers.push(number),
+                        true => expected.dropped_triggers[1] += 1,
+                        false if append(writer, &mut lane, number, len) => expected.records.push(number),
+                        false => expected.dropped += 1,
+                    }
+                }
+                sequence += 1;
+                agent.now += Duration::from_millis(random.random_range(0..300));
+                agent.read(sequence, &mut stored);
+            }
+            let steps = if round == 0 { 3 } else { random.random_range(0..5) };
+            if steps >= 1 {
+                (pool, committed) = (stored, sequence);
+            }
+            if steps >= 2 {
+                agent.rings.commit();
+            }
+            if steps < 3 {
+                drop(agent);
+                agent = Agent::new(folder.path(), 1, committed);
+            }
+        }
+        pool.records.sort_unstable();
+        pool.triggers.sort_unstable();
+        assert!(expected.dropped > 0);
+        assert_eq!(pool, expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn concurrent_records_arrive_whole_once_and_before_what_follows_them() {
+    let folder = tempdir().unwrap();
+    let (writer, mut agent) = (writer(folder.path(), 256 << 10), Agent::new(folder.path(), 1, 0));
+    let (stop, mut all) = (AtomicBool::new(false), std::collections::HashSet::new());
+    let write = |thread: u64| {
+        // Changing lanes puts consecutive records in different chunks.
+        let (mut lanes, mut number) = ([(); 3].map(|()| Lane::default()), thread << 32);
+        while !stop.load(Ordering::Relaxed) {
+            if append(&writer, &mut lanes[number as usize % 3], number, number as usize % 700) {
+                number += 1;
+            }
+            thread::yield_now();
+        }
+        number - (thread << 32)
+    };
+    let mut take = |agent: &mut Agent| {
+        let mut seen = Seen::default();
+        agent.now += Duration::from_millis(50);
+        let again = agent.read(1, &mut seen);
+        agent.rings.commit();
+        let new = !seen.corrupt && seen.records.iter().all(|&number| number != u64::MAX && all.insert(number));
+        let ordered = again || seen.records.iter().all(|&number| number as u32 == 0 || all.contains(&(number - 1)));
+        (new && ordered, all.len() as u64)
+    };
+    let (sound, written) = thread::scope(|scope| {
+        let threads: Vec<_> = (0..4).map(|thread| scope.spawn(move || write(thread))).collect();
+        let (sound, _) =
+            std::iter::repeat_with(|| take(&mut agent)).find(|&(sound, len)| !sound || len > 100_000).unwrap();
+        stop.store(true, Ordering::Relaxed);
+        (sound, threads.into_iter().map(|thread| thread.join().unwrap()).sum::<u64>())
+    });
+    assert!(sound);
+    assert_eq!(take(&mut agent), (true, written));
+}
+
+#[test]
+fn a_truncated_ring_kills_neither_side_and_is_replaced() {
+    for len in [0, 4096, 70_000] {
+        let folder = tempdir().unwrap();
+        let victim = writer(folder.path(), 1 << 20);
+        let file = File::options().write(true).open(&ring_files(folder.path())[0]).unwrap();
+        let (neighbour, mut agent) = (writer(folder.path(), 64 << 10), Agent::new(folder.path(), 1, 0));
+        let mut lane = Lane::default();
+        append(&victim, &mut lane, 1, 10);
+        file.set_len(len).unwrap();
+        append(&victim, &mut lane, 2, 10);
+        append(&neighbour, &mut lane, 3, 10);
+        assert_eq!(agent.audit(), Seen { records: vec![3], corrupt: true, ..Seen::default() });
+        victim.maintain(Instant::now()).unwrap();
+        append(&victim, &mut lane, 4, 10);
+        assert_eq!(agent.audit(), Seen { records: vec![4], dropped: 1, corrupt: true, closed: 1, ..Seen::default() });
+        assert_eq!((agent.audit(), agent.rings.len()), (Seen::default(), 2));
+    }
+}
+
+#[test]
+fn what_was_unread_when_the_folder_was_removed_reaches_the_next_agent() {
+    for old_agent_lives in [false, true] {
+        let folder = tempdir().unwrap();
+        let data_dir = folder.path().join("agent");
+        let (writer, mut lane) = (writer(&data_dir, 64 << 10), Lane::default());
+        append(&writer, &mut lane, 1, 10);
+        let mut agent = Agent::new(&data_dir, 1, 0);
+        agent.audit();
+        let agent = old_agent_lives.then_some(agent);
+        fs::remove_dir_all(&data_dir).unwrap();
+        append(&writer, &mut lane, 2, 10);
+        append(&writer, &mut lane, 3, 1 << 20);
+        fire(&writer, Class::Error, 4);
+        (0..2).for_each(|_| writer.maintain(Instant::now()).unwrap());
+        let seen = agent.unwrap_or_else(|| Agent::new(&data_dir, 2, 0)).audit();
+        assert_eq!(seen, Seen { records: vec![2], triggers: vec![4], dropped: 1, ..Seen::default() });
+    }
+}
+
+#[test]
+fn random_damage_harms_only_its_own_ring() {
+    let mut noticed = 0;
+    for seed in 0..400 {
+        let (folder, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(seed));
+        let victim = writer(folder.path(), 64 << 10);
+        let file = File::options().write(true).open(&ring_files(folder.path())[0]).unwrap();
+        let (neighbour, mut lane) = (writer(folder.path(), 64 << 10), Lane::default());
+        let mut agent = Agent::new(folder.path(), 1, 0);
+        for round in 0..6 {
+            for number in 0..100 {
+                append(&victim, &mut lane, number, random.random_range(0..300));
+                fire(&victim, Class::Slow, number);
+            }
+            for _ in 0..random.random_range(1..30) {
+                let place = [0..1200, 0..9000, 16_384..16_420, 65_536..131_000].choose(&mut random).unwrap().clone();
+                let bytes = (random.random::<u64>() >> random.random_range(0..64)).to_le_bytes();
+                file.write_at(&bytes[..random.random_range(1..=8)], random.random_range(place)).unwrap();
+            }
+            if random.random_ratio(1, 3) {
+                drop(agent);
+                agent = Agent::new(folder.path(), 1, u64::MAX);
+            }
+            append(&neighbour, &mut lane, 7_000_000 + round, 10);
+            let seen = agent.audit();
+            assert!(seen.records.contains(&(7_000_000 + round)), "seed {seed}");
+            noticed += usize::from(seen.corrupt);
+            victim.maintain(Instant::now()).unwrap();
+        }
+    }
+    assert!(noticed > 1200, "{noticed}");
+}
+
+#[test]
+fn files_that_are_no_rings_are_reported_once_and_removed() {
+    let folder = tempdir().unwrap();
+    let mut agent = Agent::new(folder.path(), 1, 0);
+    let rings = folder.path().join(RINGS_FOLDER);
+    fs::write(rings.join("0000000000000001.ring"), b"short").unwrap();
+    fs::write(rings.join("0000000000000002.ring"), vec![7; 128 << 10]).unwrap();
+    fs::create_dir(rings.join("0000000000000003.ring")).unwrap();
+    fs::write(rings.join("notes.txt"), b"kept").unwrap();
+    assert_eq!(agent.audit(), Seen { corrupt: true, closed: 2, ..Seen::default() });
+    assert_eq!((agent.audit(), ring_files(folder.path()).len()), (Seen::default(), 2));
+}

@@ -1,0 +1,158 @@
+//! A span and a call for each request that a client sends.
+
+use std::fmt::Display;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{self, Poll, ready};
+
+use http::header::VIA;
+use http::uri::Authority;
+use http::{HeaderName, HeaderValue, Request, Response};
+use http_body::Body;
+use pin_project_lite::pin_project;
+use tower_layer::Layer;
+use tower_service::Service;
+
+use super::exchange::{Exchange, Short, Side, TracedBody};
+use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE};
+use crate::{Call, Context, Kind, Peer, Route};
+
+/// Envoy sets this on every response that it passes on, also as a sidecar that the caller cannot see.
+static ENVOY_TIME: HeaderName = HeaderName::from_static("x-envoy-upstream-service-time");
+
+/// Records each request as a client span and a call, under the current span or under a [`Context`] in the request's
+/// extensions. Outside a visit it leaves requests alone.
+///
+/// Put it inside any layer that retries or hedges, so that each attempt is a call, and outside any that moves
+/// requests to another task.
+#[derive(Clone, Debug, Default)]
+pub struct ClientLayer {
+    service: Option<Arc<str>>,
+    dialled: Option<Authority>,
+    /// `None` leaves it to the reply.
+    route: Option<Route<'static>>,
+}
+
+impl ClientLayer {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The `service.name` of every server that this client can reach. It narrows roll calls to that service's hosts.
+    pub fn service(self, service: &str) -> Self {
+        Self { service: Some(service.into()), ..self }
+    }
+
+    /// The `host:port` that the client connects to, where requests do not say, as with a tonic channel.
+    pub fn dialled(self, dialled: Authority) -> Self {
+        Self { dialled: Some(dialled), ..self }
+    }
+
+    /// Declares that nothing between this client and its servers retries or mirrors; see [`Route::Direct`].
+    pub fn direct(self) -> Self {
+        Self { route: Some(Route::Direct), ..self }
+    }
+
+    /// Never takes a reply as direct. Use it behind a transparent proxy that does not mark its responses.
+    pub fn proxied(self) -> Self {
+        Self { route: Some(Route::Unknown), ..self }
+    }
+}
+
+impl<S> Layer<S> for ClientLayer {
+    type Service = Client<S>;
+
+    fn layer(&self, inner: S) -> Client<S> {
+        Client { inner, settings: self.clone() }
+    }
+}
+
+/// See [`ClientLayer`].
+#[derive(Clone, Debug)]
+pub struct Client<S> {
+    inner: S,
+    settings: ClientLayer,
+}
+
+impl<S, Out, In> Service<Request<Out>> for Client<S>
+where
+    S: Service<Request<Out>, Response = Response<In>, Error: Display>,
+    In: Body,
+{
+    type Response = Response<TracedBody<In>>;
+    type Error = S::Error;
+    type Future = ClientFuture<S::Future>;
+
+    fn poll_ready(&mut self, task: &mut task::Context<'_>) -> Poll<Result<(), S::Error>> {
+        self.inner.poll_ready(task)
+    }
+
+    fn call(&mut self, mut request: Request<Out>) -> Self::Future {
+        let parent = request.extensions_mut().remove::<Context>();
+        let begin = |name: &str| parent.map_or_else(|| crate::span(name), |parent| parent.span(name));
+        let mut exchange = Exchange::new(Side::Client, &request, None, begin);
+        let authority = self.settings.dialled.as_ref().or(request.uri().authority());
+        // Whatever precedes an at sign is a user name and password.
+        let address = authority.and_then(|authority| authority.as_str().rsplit('@').next()).unwrap_or_default();
+        let implied_port = match request.uri().scheme_str() {
+            _ if authority.is_none_or(|authority| authority.port().is_some()) => "",
+            Some("https") => ":443",
+            _ => ":80",
+        };
+        let dialled = Short::of(&[address, implied_port]);
+        let service = self.settings.service.as_deref().unwrap_or_default();
+
+        exchange.span.set_kind(Kind::Client);
+        if let Some(authority) = authority {
+            exchange.span.attribute("server.address", authority.host());
+            if let Some(port) = authority.port_u16() {
+                exchange.span.attribute("server.port", port);
+            }
+        }
+        let call = exchange.span.call(Peer { dialled: dialled.as_str(), service });
+        if exchange.span.is_recording() {
+            let (traceparent, tracestate) = (call.traceparent(), call.tracestate());
+            for (name, text) in [(&TRACEPARENT, traceparent.as_bytes()), (&TRACESTATE, tracestate.as_bytes())] {
+                if let Ok(value) = HeaderValue::from_bytes(text) {
+                    let _ = request.headers_mut().try_insert(name, value);
+                }
+            }
+        }
+        ClientFuture { future: self.inner.call(request), call, exchange, dialled, route: self.settings.route }
+    }
+}
+
+pin_project! {
+    /// See [`ClientLayer`].
+    pub struct ClientFuture<F> {
+        #[pin]
+        future: F,
+        call: Call,
+        exchange: Exchange,
+        dialled: Short,
+        route: Option<Route<'static>>,
+    }
+}
+
+impl<F, In: Body, E: Display> Future for ClientFuture<F>
+where
+    F: Future<Output = Result<Response<In>, E>>,
+{
+    type Output = Result<Response<TracedBody<In>>, E>;
+
+    fn poll(self: Pin<&mut Self>, task: &mut task::Context<'_>) -> Poll<Self::Output> {
+        let this = self.project();
+        let result = ready!(this.future.poll(task));
+        let call = std::mem::take(this.call);
+        let mut response = result.inspect_err(|error| this.exchange.fail(error))?;
+        let headers = response.headers_mut();
+        let route =
+            this.route.unwrap_or_else(|| match headers.contains_key(VIA) || headers.contains_key(&ENVOY_TIME) {
+                true => Route::Unknown,
+                false => Route::Dialled(this.dialled.as_str()),
+            });
+        let trail = headers.remove(&REPLY_TRAIL);
+        call.replied(trail.as_ref().map_or(&[][..], HeaderValue::as_bytes), route);
+        Poll::Ready(Ok(this.exchange.respond(response)))
+    }
+}

@@ -1,0 +1,254 @@
+//! Recording the spans and events of the `tracing` crate.
+
+use std::cell::Cell;
+use std::fmt::{self, Write};
+
+use tracing::field::{Field, Visit};
+use tracing::span::{Attributes, Id, Record};
+use tracing::{Event, Level, Subscriber};
+use tracing_subscriber::layer::{Context, Layer};
+use tracing_subscriber::registry::LookupSpan;
+
+use crate::encode::Buffer;
+use crate::span::EVENT_ATTRIBUTES;
+use crate::{Inbound, Kind, Link, Recorder, Span, Value, current, with_current};
+
+/// Records `tracing` spans inside a visit as its spans, and events as theirs.
+///
+/// A span outside any visit begins one if its `otel.kind` is `server` or `consumer`, continuing the trace in its
+/// `traceparent` and `tracestate` fields if it has them. `otel.name`, `otel.status_code` and
+/// `otel.status_description` are understood too, and an event of level ERROR fails the `tracing` span around it.
+///
+/// ```
+/// use tracing_subscriber::prelude::*;
+///
+/// # let recorder = backtrail_sdk::Recorder::default();
+/// tracing_subscriber::registry().with(backtrail_sdk::TracingLayer::new(recorder)).init();
+/// ```
+#[derive(Clone, Debug)]
+pub struct TracingLayer {
+    recorder: Recorder,
+    max_level: Level,
+    all_roots: bool,
+}
+
+impl TracingLayer {
+    pub fn new(recorder: Recorder) -> Self {
+        Self { recorder, max_level: Level::INFO, all_roots: false }
+    }
+
+    /// The most verbose level recorded; INFO by default. Below that, libraries have spans that last as long as a
+    /// connection, and such a span would keep open the visit that happened to make the connection.
+    pub fn max_level(self, max_level: Level) -> Self {
+        Self { max_level, ..self }
+    }
+
+    /// Makes every span outside a visit begin one, whatever its `otel.kind`.
+    pub fn all_roots(self) -> Self {
+        Self { all_roots: true, ..self }
+    }
+
+    fn begin_visit(&self, attributes: &Attributes<'_>) -> Span {
+        if !self.all_roots && attributes.fields().field("otel.kind").is_none() {
+            return Span::default();
+        }
+        Scratch::with(|scratch| {
+            let (mut kind, [traceparent, tracestate]) = (None, &mut scratch.kept);
+            let mut note = |name: &str, value: Value<'_>| match (name, value) {
+                ("otel.kind", Value::Text(text)) => kind = kind_of(text),
+                ("traceparent", Value::Text(text)) => traceparent.push_str(text),
+                ("tracestate", Value::Text(text)) => tracestate.push_str(text),
+                _ => {}
+            };
+            attributes.record(&mut Values(&mut scratch.text, &mut note));
+            let (name, inbound) = (attributes.metadata().name(), Inbound::new(traceparent, tracestate));
+            match kind {
+                Some(Kind::Consumer) => self.recorder.visit(name, inbound.consumer()),
+                _ if self.all_roots || kind == Some(Kind::Server) => self.recorder.visit(name, inbound),
+                _ => Span::default(),
+            }
+        })
+    }
+}
+
+impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
+    fn on_new_span(&self, attributes: &Attributes<'_>, id: &Id, registry: Context<'_, S>) {
+        let name = attributes.metadata().name();
+        if *attributes.metadata().level() > self.max_level {
+            return;
+        }
+        let mut span = match attributes.parent() {
+            Some(parent) => edit_nearest(&registry, parent, |parent| parent.span(name)),
+            None if attributes.is_contextual() => crate::span(name),
+            None => Span::default(),
+        };
+        if !span.is_recording() {
+            span = self.begin_visit(attributes);
+        }
+        if let Some(data) = registry.span(id).filter(|_| span.is_recording()) {
+            set_fields(&mut span, |visitor| attributes.record(visitor));
+            data.extensions_mut().replace(span);
+        }
+    }
+
+    fn on_record(&self, id: &Id, values: &Record<'_>, registry: Context<'_, S>) {
+        edit(&registry, id, |span| set_fields(span, |visitor| values.record(visitor)));
+    }
+
+    fn on_follows_from(&self, id: &Id, follows: &Id, registry: Context<'_, S>) {
+        if let Some((trace, span)) = edit(&registry, follows, |earlier| (earlier.trace_id(), earlier.span_id())) {
+            edit(&registry, id, |later| _ = later.link(Link { trace, span, ..Link::default() }));
+        }
+    }
+
+    fn on_event(&self, event: &Event<'_>, registry: Context<'_, S>) {
+        let metadata = event.metadata();
+        let (recording, entered) = current::with_innermost(|context, id| (context.is_recording(), id));
+        if *metadata.level() > self.max_level || (event.parent().is_none() && !(recording && event.is_contextual())) {
+            return;
+        }
+        Scratch::with(|scratch| {
+            let Scratch { text, kept: [message, error], attributes } = scratch;
+            let mut note = |name: &str, value: Value<'_>| match (name, value) {
+                ("message", Value::Text(text)) => message.push_str(text),
+                _ => {
+                    if let ("error", Value::Text(text)) = (name, value) {
+                        error.push_str(text);
+                    }
+                    attributes.attributes(EVENT_ATTRIBUTES, &[(name, value)]);
+                }
+            };
+            event.record(&mut Values(text, &mut note));
+            let origin = [("level", metadata.level().as_str().into()), ("target", metadata.target().into())];
+            attributes.attributes(EVENT_ATTRIBUTES, &origin);
+            let name = [message, error].into_iter().find(|text| !text.is_empty()).map_or(metadata.name(), |text| text);
+            match event.parent().cloned().or(entered.map(Id::from_u64)) {
+                Some(id) => edit_nearest(&registry, &id, |span| {
+                    span.encoded_event(name, attributes.as_bytes());
+                    if *metadata.level() == Level::ERROR {
+                        span.fail_unless_failed(name);
+                    }
+                }),
+                // A logged error may have been handled: the response decides whether a server's own span failed.
+                None => with_current(|span| span.encoded_event(name, attributes.as_bytes())),
+            }
+        });
+    }
+
+    fn on_enter(&self, id: &Id, registry: Context<'_, S>) {
+        if let Some(context) = edit(&registry, id, |span| span.context()) {
+            current::enter(id.into_u64(), context);
+        }
+    }
+
+    fn on_exit(&self, id: &Id, _: Context<'_, S>) {
+        current::exit(id.into_u64());
+    }
+
+    // There is no `on_close`: the registry then drops the span's extensions, which ends it.
+}
+
+fn edit<S, T>(registry: &Context<'_, S>, id: &Id, edit: impl FnOnce(&mut Span) -> T) -> Option<T>
+where
+    S: Subscriber + for<'a> LookupSpan<'a>,
+{
+    registry.span(id)?.extensions_mut().get_mut().map(edit)
+}
+
+/// Edits the span, or if it is not recorded, its nearest ancestor that is.
+fn edit_nearest<S, T: Default>(registry: &Context<'_, S>, id: &Id, mut edit: impl FnMut(&mut Span) -> T) -> T
+where
+    S: Subscriber + for<'a> LookupSpan<'a>,
+{
+    let mut ancestors = registry.span_scope(id).into_iter().flatten();
+    ancestors.find_map(|data| data.extensions_mut().get_mut().map(&mut edit)).unwrap_or_default()
+}
+
+fn set_fields(span: &mut Span, record: impl FnOnce(&mut dyn Visit)) {
+    let mut set = |name: &str, value: Value<'_>| {
+        match (name, value) {
+            ("otel.name", Value::Text(name)) => span.set_name(name),
+            ("otel.kind", Value::Text(kind)) => span.set_kind(kind_of(kind).unwrap_or(Kind::Internal)),
+            ("otel.status_description" | "otel.status_message", Value::Text(message)) => span.fail(message),
+            ("otel.status_code", Value::Text(code)) if code.eq_ignore_ascii_case("ok") => span.succeed(),
+            ("otel.status_code", Value::Text(code)) if code.eq_ignore_ascii_case("error") => {
+                span.fail_unless_failed("");
+                &mut *span
+            }
+            ("traceparent" | "tracestate", _) => &mut *span,
+            _ => span.attribute(name, value),
+        };
+    };
+    Scratch::with(|scratch| record(&mut Values(&mut scratch.text, &mut set)));
+}
+
+fn kind_of(text: &str) -> Option<Kind> {
+    let kinds = [
+        ("server", Kind::Server),
+        ("client", Kind::Client),
+        ("producer", Kind::Producer),
+        ("consumer", Kind::Consumer),
+    ];
+    kinds.into_iter().find(|(name, _)| name.eq_ignore_ascii_case(text)).map(|(_, kind)| kind)
+}
+
+/// A thread's room for formatting fields.
+#[derive(Default)]
+struct Scratch {
+    text: String,
+    kept: [String; 2],
+    attributes: Buffer,
+}
+
+impl Scratch {
+    /// It is taken out while in use, since a field's `Debug` may itself log.
+    fn with<T>(work: impl FnOnce(&mut Self) -> T) -> T {
+        thread_local! {
+            static SCRATCH: Cell<Option<Box<Scratch>>> = const { Cell::new(None) };
+        }
+        let mut scratch = SCRATCH.try_with(Cell::take).ok().flatten().unwrap_or_default();
+        let done = work(&mut scratch);
+        scratch.kept.iter_mut().for_each(String::clear);
+        scratch.attributes.clear();
+        let _ = SCRATCH.try_with(|spare| spare.set(Some(scratch)));
+        done
+    }
+}
+
+/// Hands each field to a function as an attribute, formatting it in the string where it must.
+struct Values<'a, F>(&'a mut String, &'a mut F);
+
+impl<F: FnMut(&str, Value<'_>)> Visit for Values<'_, F> {
+    fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        self.0.clear();
+        let _ = write!(self.0, "{value:?}");
+        self.1(field.name(), Value::Text(self.0));
+    }
+
+    fn record_str(&mut self, field: &Field, value: &str) {
+        self.1(field.name(), value.into());
+    }
+
+    fn record_i64(&mut self, field: &Field, value: i64) {
+        self.1(field.name(), value.into());
+    }
+
+    fn record_u64(&mut self, field: &Field, value: u64) {
+        match i64::try_from(value) {
+            Ok(value) => self.record_i64(field, value),
+            Err(_) => self.record_debug(field, &value),
+        }
+    }
+
+    fn record_f64(&mut self, field: &Field, value: f64) {
+        self.1(field.name(), value.into());
+    }
+
+    fn record_bool(&mut self, field: &Field, value: bool) {
+        self.1(field.name(), value.into());
+    }
+
+    fn record_bytes(&mut self, field: &Field, value: &[u8]) {
+        self.1(field.name(), value.into());
+    }
+}

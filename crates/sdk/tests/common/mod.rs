@@ -1,0 +1,128 @@
+//! A stand-in for the agent, which decodes what it reads with the stock OTLP types.
+#![allow(dead_code)]
+
+use std::fmt::Write;
+use std::time::Instant;
+
+use backtrail_model::record::{self, Body, Record, flag};
+use backtrail_model::{Epoch, Source};
+use backtrail_ring::{Fired, Rings};
+use backtrail_sdk::{Builder, Recorder};
+use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
+use opentelemetry_proto::tonic::trace::v1::Span;
+use prost::Message;
+use tempfile::TempDir;
+
+pub struct Host {
+    pub recorder: Recorder,
+    pub folder: TempDir,
+    rings: Rings,
+    bytes: Vec<u8>,
+    pub sources: Vec<Source>,
+    pub triggers: Vec<Fired>,
+    pub dropped: u64,
+    pub closed: bool,
+}
+
+impl Host {
+    pub fn new(name: &str) -> Self {
+        Self::with(name, Epoch(1), |builder| builder)
+    }
+
+    pub fn with(name: &str, epoch: Epoch, configure: impl FnOnce(Builder) -> Builder) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let recorder =
+            configure(Recorder::builder("rates").data_dir(folder.path()).ring_bytes(1 << 20)).build().unwrap();
+        let rings = Rings::open(folder.path(), name, epoch, 0).unwrap();
+        Self { recorder, folder, rings, bytes: vec![], sources: vec![], triggers: vec![], dropped: 0, closed: false }
+    }
+
+    pub fn drain(&mut self) -> &mut Self {
+        self.rings.drain(Instant::now(), 1, |batch| {
+            assert!(!batch.corrupt);
+            self.bytes.extend_from_slice(batch.records);
+            self.sources = batch.sources.to_vec();
+            self.triggers.extend_from_slice(batch.triggers);
+            self.dropped += batch.dropped_records;
+            self.closed |= batch.closed;
+        });
+        self.rings.commit();
+        self
+    }
+
+    pub fn forget(&mut self) {
+        self.drain().bytes.clear();
+        self.triggers.clear();
+    }
+
+    pub fn records(&self) -> Vec<Record<'_>> {
+        record::records(&self.bytes).map(|record| record.unwrap().0).collect()
+    }
+
+    /// By start time.
+    pub fn spans(&self) -> Vec<Span> {
+        let decode = |record: Record<'_>| match record.body {
+            Body::Span(span) => Some(Span::decode(span).unwrap()),
+            _ => None,
+        };
+        let mut spans: Vec<_> = self.records().into_iter().filter_map(decode).collect();
+        spans.sort_by_key(|span| span.start_time_unix_nano);
+        spans
+    }
+
+    /// The visits that have a Begin, an End, and as many records as the End says.
+    pub fn whole_visits(&self) -> usize {
+        let mut visits = std::collections::HashMap::<_, (u32, u32, Vec<u32>)>::new();
+        for record in self.records() {
+            let (begins, counted, ends) = visits.entry((record.header.trace, record.header.visit)).or_default();
+            match record.body {
+                Body::Begin { .. } => *begins += 1,
+                Body::End { records } => ends.push(records),
+                _ => *counted += 1,
+            }
+        }
+        visits.values().filter(|(begins, counted, ends)| *begins == 1 && *ends == [*counted]).count()
+    }
+
+    /// For each reply, whether it is direct.
+    pub fn replies(&self) -> Vec<bool> {
+        let replies = self.records().into_iter().filter(|record| matches!(record.body, Body::Reply { .. }));
+        replies.map(|record| record.header.flags & flag::DIRECT != 0).collect()
+    }
+
+    /// The spans as an indented tree, each with its error.
+    pub fn tree(&self) -> String {
+        fn print(spans: &[Span], span: &Span, depth: usize, out: &mut String) {
+            let error =
+                span.status.iter().find(|status| status.code == 2).map(|status| format!(" !{}", status.message));
+            writeln!(out, "{}{}{}", "  ".repeat(depth), span.name, error.unwrap_or_default()).unwrap();
+            for child in spans.iter().filter(|child| child.parent_span_id == span.span_id) {
+                print(spans, child, depth + 1, out);
+            }
+        }
+        let (spans, mut out) = (self.spans(), String::new());
+        for root in spans.iter().filter(|span| spans.iter().all(|parent| parent.span_id != span.parent_span_id)) {
+            print(&spans, root, 0, &mut out);
+        }
+        out
+    }
+}
+
+pub fn show(attributes: &[KeyValue]) -> String {
+    let pairs = attributes.iter().map(|pair| format!("{}={}", pair.key, show_value(pair.value.as_ref().unwrap())));
+    pairs.collect::<Vec<_>>().join(" ")
+}
+
+fn show_value(value: &AnyValue) -> String {
+    use any_value::Value::*;
+    match &value.value {
+        Some(StringValue(text)) => format!("'{text}'"),
+        Some(BoolValue(value)) => value.to_string(),
+        Some(IntValue(value)) => value.to_string(),
+        Some(DoubleValue(value)) => format!("{value:?}"),
+        Some(BytesValue(bytes)) => format!("b{bytes:?}"),
+        Some(ArrayValue(array)) => format!("[{}]", array.values.iter().map(show_value).collect::<Vec<_>>().join(" ")),
+        Some(KvlistValue(map)) => format!("{{{}}}", show(&map.values)),
+        _ => "empty".into(),
+    }
+}

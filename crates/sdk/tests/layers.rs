@@ -1,0 +1,250 @@
+//! The tower and `tracing` layers, with real axum, hyper and tonic servers on loopback.
+#![cfg(all(feature = "axum", feature = "tracing"))]
+
+mod common;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{HeaderMap, Request, Response, StatusCode};
+use axum::routing::get;
+use backtrail_model::record::Body as Record;
+use backtrail_sdk::tower::{ClientLayer, ServerLayer};
+use backtrail_sdk::{InSpan, Inbound, REPLY_HEADER, TracingLayer, span, with_current};
+use common::{Host, show};
+use futures::{StreamExt, stream};
+use http_body_util::BodyExt;
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use tokio::net::TcpListener;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_client::HealthClient;
+use tower::{Layer, ServiceExt};
+use tracing::{Instrument, debug_span, error, info, info_span};
+use tracing_subscriber::layer::SubscriberExt;
+
+async fn listen() -> (TcpListener, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    (listener, address)
+}
+
+async fn serve(host: &Host, router: Router) -> SocketAddr {
+    let (listener, address) = listen().await;
+    let router = router.layer(ServerLayer::new(host.recorder.clone()).listening_on(address));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    address
+}
+
+async fn fetch(layer: ClientLayer, url: String) -> Option<Response<Body>> {
+    let client = layer.layer(Client::builder(TokioExecutor::new()).build_http());
+    let (head, body) = client.oneshot(Request::get(url).body(Body::empty()).unwrap()).await.ok()?.into_parts();
+    Some(Response::from_parts(head, body.collect().await.ok()?.to_bytes().into()))
+}
+
+async fn tree_of(host: &mut Host, visits: usize) -> String {
+    for _ in 0..3000 {
+        if host.drain().whole_visits() >= visits {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(host.whole_visits(), visits);
+    host.tree()
+}
+
+#[tokio::test]
+async fn a_failure_two_hops_deep_fires_once_at_the_entry_and_no_trail_leaves() {
+    let (mut front, mut back) = (Host::new("host-0"), Host::new("host-0"));
+    let tariff = async || {
+        with_current(|span| _ = span.attribute("zone", 3));
+        StatusCode::SERVICE_UNAVAILABLE
+    };
+    let behind = serve(&back, Router::new().route("/tariff/{zone}", get(tariff))).await;
+    let url = format!("http://user:secret@{behind}/tariff/3?key=secret");
+    let quote = async move || fetch(ClientLayer::new().service("tariffs"), url.clone()).await.unwrap();
+    let entry = serve(&front, Router::new().route("/quote", get(quote))).await;
+
+    let client = Client::builder(TokioExecutor::new()).build_http::<Body>();
+    let response = client.get(format!("http://{entry}/quote").parse().unwrap()).await.unwrap();
+    assert!(response.status() == 503 && !response.headers().contains_key(REPLY_HEADER));
+    assert_eq!(tree_of(&mut front, 1).await, "GET /quote !Service Unavailable\n  GET !Service Unavailable\n");
+    assert_eq!(tree_of(&mut back, 1).await, "GET /tariff/{zone} !Service Unavailable\n");
+    assert_eq!((front.triggers.len(), back.triggers.len(), front.replies()), (1, 0, vec![true]));
+    assert_eq!(back.spans()[0].parent_span_id, front.spans()[1].span_id);
+    assert_eq!(
+        show(&back.spans()[0].attributes),
+        "http.request.method='GET' url.path='/tariff/3' http.route='/tariff/{zone}' zone=3 http.response.status_code=503"
+    );
+    let Record::Call { dialled, service, .. } = front.records()[1].body else { panic!() };
+    assert_eq!((dialled, service), (behind.to_string().as_bytes(), &b"tariffs"[..]));
+    assert!(!format!("{:?}", front.spans()).contains("secret"));
+}
+
+#[tokio::test]
+async fn a_reply_is_direct_only_with_proof_or_a_declaration() {
+    let (mut caller, near, far) = (Host::new("host-0"), Host::new("host-0"), Host::new("host-1"));
+    let router = Router::new().route("/", get(async || "")).route("/via", get(async || [("via", "1.1 proxy")]));
+    let (near_address, far_address) = (serve(&near, router.clone()).await, serve(&far, router).await);
+    for (layer, url, direct) in [
+        (ClientLayer::new(), format!("http://{near_address}/"), true),
+        (ClientLayer::new(), format!("http://{near_address}/via"), false),
+        (ClientLayer::new().proxied(), format!("http://{near_address}/"), false),
+        (ClientLayer::new(), format!("http://{far_address}/"), false),
+        (ClientLayer::new().direct(), format!("http://{far_address}/"), true),
+    ] {
+        fetch(layer, url.clone()).in_span(caller.recorder.visit("op", Inbound::default())).await.unwrap();
+        assert_eq!(caller.drain().replies(), [direct], "{url}");
+        caller.forget();
+    }
+}
+
+#[tokio::test]
+async fn header_lines_are_joined_and_a_wildcard_listener_gives_its_host_name() {
+    let host = Host::new("host-7");
+    let layer = ServerLayer::new(host.recorder.clone()).listening_on("0.0.0.0:8080".parse().unwrap());
+    let request = || {
+        Request::get("/")
+            .header("traceparent", "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01")
+            .header("tracestate", "rojo=1")
+            .header("tracestate", "bt=100f067aa0ba902b71.BBBBBBBBBBBB")
+    };
+    let ask = async |layer: ServerLayer| -> HeaderMap {
+        let router = Router::new().route("/", get(async || [(REPLY_HEADER, "1CCCCCCCCCCCC")])).layer(layer);
+        router.oneshot(request().body(Body::empty()).unwrap()).await.unwrap().headers().clone()
+    };
+    assert!(ask(layer.clone()).await[REPLY_HEADER].to_str().unwrap().ends_with(".host-7:8080"));
+    assert!(!ask(layer.edge()).await.contains_key(REPLY_HEADER));
+}
+
+#[tokio::test]
+async fn panics_cancellations_and_broken_streams_fail_the_visit() {
+    let mut host = Host::new("host-0");
+    let (started, mut has_started) = tokio::sync::mpsc::channel(1);
+    let streams = |last: Result<&'static str, &'static str>| {
+        get(async move || Body::from_stream(stream::iter([Ok("first"), last]).inspect(|_| drop(span("part")))))
+    };
+    let router = Router::new()
+        .route("/panic", get(async || -> () { panic!("on purpose") }))
+        .route("/stream", streams(Ok("last")))
+        .route("/broken", streams(Err("disk gone")))
+        .route(
+            "/hang",
+            get(async move || futures::future::join(started.send(()), std::future::pending::<()>()).await.1),
+        );
+    let address = serve(&host, router).await;
+    for (path, tree, fires) in [
+        ("panic", "GET /panic !panicked\n", 1),
+        ("stream", "GET /stream\n  part\n  part\n", 0),
+        ("broken", "GET /broken !disk gone\n  part\n  part\n", 1),
+        ("missing/7", "GET\n", 0),
+        ("hang", "GET /hang !cancelled\n", 1),
+    ] {
+        tokio::select! {
+            _ = fetch(ClientLayer::new(), format!("http://{address}/{path}")) => {}
+            _ = has_started.recv() => {}
+        }
+        assert_eq!((&*tree_of(&mut host, 1).await, host.triggers.len()), (tree, fires));
+        host.forget();
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_times_out_has_no_reply() {
+    let mut host = Host::new("host-0");
+    let (_silent, address) = listen().await;
+    let request =
+        tokio::time::timeout(Duration::from_millis(20), fetch(ClientLayer::new(), format!("http://{address}/")));
+    assert!(request.in_span(host.recorder.visit("op", Inbound::default())).await.is_err());
+    assert_eq!((&*tree_of(&mut host, 1).await, host.replies()), ("op\n  GET !cancelled\n", vec![]));
+}
+
+#[tokio::test]
+async fn grpc_statuses_are_read_from_headers_and_trailers() {
+    let (mut caller, mut server) = (Host::new("host-0"), Host::new("host-0"));
+    let (listener, address) = listen().await;
+    let (_reporter, health) = tonic_health::server::health_reporter();
+    let layer = ServerLayer::new(server.recorder.clone()).listening_on(address);
+    let incoming = tonic::transport::server::TcpIncoming::from(listener);
+    tokio::spawn(tonic::transport::Server::builder().layer(layer).add_service(health).serve_with_incoming(incoming));
+    let channel = tonic::transport::Channel::from_shared(format!("http://{address}")).unwrap().connect().await.unwrap();
+    let mut client = HealthClient::new(ClientLayer::new().dialled(address.to_string().parse().unwrap()).layer(channel));
+    let calls = async {
+        client.check(HealthCheckRequest::default()).await.unwrap();
+        client.check(HealthCheckRequest { service: "unknown".into() }).await.unwrap_err();
+    };
+    calls.in_span(caller.recorder.visit("op", Inbound::default())).await;
+    let check = "grpc.health.v1.Health/Check";
+    assert_eq!(tree_of(&mut caller, 1).await, format!("op\n  {check}\n  {check} !NOT_FOUND\n"));
+    assert_eq!(tree_of(&mut server, 2).await, format!("{check}\n{check}\n"));
+    assert!(show(&server.spans()[0].attributes).ends_with("rpc.grpc.status_code=0"));
+    assert_eq!(caller.replies(), [true, true]);
+
+    server.forget();
+    let fails_late = tower::service_fn(async |_: Request<Body>| {
+        let trailers = HeaderMap::from_iter([("grpc-status".parse().unwrap(), "13".parse().unwrap())]);
+        Ok::<_, String>(Response::new(Body::from("part").with_trailers(async { Some(Ok(trailers)) })))
+    });
+    let request = Request::post("/a.B/C").header("content-type", "application/grpc").body(Body::empty()).unwrap();
+    let response = ServerLayer::new(server.recorder.clone()).layer(fails_late).oneshot(request).await.unwrap();
+    response.into_body().collect().await.unwrap();
+    assert_eq!((&*tree_of(&mut server, 1).await, server.triggers.len()), ("a.B/C !INTERNAL\n", 1));
+}
+
+fn subscribe(host: &Host) -> tracing::subscriber::DefaultGuard {
+    tracing::subscriber::set_default(tracing_subscriber::registry().with(TracingLayer::new(host.recorder.clone())))
+}
+
+#[tokio::test]
+async fn tracing_spans_and_events_join_the_visit() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    info_span!("outside any visit").in_scope(|| info!("ignored"));
+    let handler = async {
+        error!(code = 7, "handled");
+        let lookup = info_span!("lookup", zone = 3, huge = u64::MAX, found = tracing::field::Empty);
+        let work = async {
+            tokio::task::yield_now().await;
+            debug_span!("too verbose").in_scope(|| drop(span("native")));
+            tracing::Span::current().record("found", tracing::field::debug(Some(1)));
+            error!(error = "no tariff");
+        };
+        tokio::spawn(work.instrument(lookup)).await.unwrap();
+    };
+    handler.in_span(host.recorder.visit("request", Inbound::default())).await;
+    assert_eq!(tree_of(&mut host, 1).await, "request\n  lookup !no tariff\n    native\n");
+    let spans = host.spans();
+    assert_eq!(show(&spans[1].attributes), "zone=3 huge='18446744073709551615' found='Some(1)'");
+    let event = &spans[0].events[0];
+    assert_eq!((&*event.name, &*show(&event.attributes)), ("handled", "code=7 level='ERROR' target='layers'"));
+    assert!(host.triggers.is_empty());
+}
+
+#[tokio::test]
+async fn a_consumer_span_begins_a_visit() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let traceparent = "00-0000000000000000000000000000002a-00f067aa0ba902b7-01";
+    info_span!("job", otel.kind = "consumer", otel.name = "print label", traceparent).in_scope(|| {
+        drop(info_span!("render"));
+        error!("out of paper");
+    });
+    assert_eq!(tree_of(&mut host, 1).await, "print label !out of paper\n  render\n");
+    assert_eq!(host.triggers[0].trace, 42.into());
+}
+
+#[tokio::test]
+async fn a_guard_held_across_an_await_does_not_adopt_another_request() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let careless = async {
+        let _guard = info_span!("careless").entered();
+        tokio::task::yield_now().await;
+    };
+    let other = async { drop(info_span!("own child")) };
+    let [first, second] = ["first", "second"].map(|name| host.recorder.visit(name, Inbound::default()));
+    tokio::join!(biased; careless.in_span(first), other.in_span(second));
+    assert_eq!(tree_of(&mut host, 2).await, "first\n  careless\nsecond\n  own child\n");
+}

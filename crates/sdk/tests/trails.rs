@@ -1,0 +1,140 @@
+//! The published trail vectors, and mutations of them.
+
+mod common;
+
+use backtrail_model::Epoch;
+use backtrail_model::record::{Body, flag};
+use backtrail_model::trail::{Crumbs, Trail};
+use backtrail_sdk::{Inbound, Peer, Route};
+use common::Host;
+use rand::prelude::*;
+use serde_json::Value;
+
+fn vectors(list: &str) -> (Host, Vec<Value>) {
+    let all: Value = serde_json::from_str(include_str!("../../../docs/trail-vectors.json")).unwrap();
+    let host = Host::with(text(&all["host"]), Epoch(all["epoch"].as_u64().unwrap()), |builder| builder);
+    let vectors = all[list].as_array().unwrap().clone();
+    assert!(!vectors.is_empty());
+    (host, vectors)
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap_or_default()
+}
+
+fn with_trail() -> Inbound<'static> {
+    Inbound::new("00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01", "bt=100f067aa0ba902b71.BBBBBBBBBBBB")
+}
+
+#[test]
+fn going_down() {
+    let (mut host, vectors) = vectors("down");
+    for vector in vectors {
+        let name = text(&vector["name"]);
+        let visit = host.recorder.visit("op", Inbound::new(text(&vector["traceparent"]), text(&vector["tracestate"])));
+        let call = visit.call(Peer::default());
+        let (trace, span) = (visit.trace_id().to_string(), format!("{:016x}", visit.span_id()));
+        let records = host.drain().records();
+        let Body::Begin { parent_span, trail, .. } = records[0].body else { panic!("{name}") };
+        assert_eq!(trail, text(&vector["trail"]).as_bytes(), "{name}");
+        assert_eq!(records[0].header.flags & flag::ENTRY != 0, trail.is_empty(), "{name}");
+        assert_eq!(visit.reply_trail("").is_none(), trail.is_empty(), "{name}");
+        if vector["trace_id"].is_null() {
+            assert!(parent_span == 0 && !text(&vector["traceparent"]).to_lowercase().contains(&trace), "{name}");
+        } else {
+            assert_eq!(format!("{parent_span:016x}"), vector["parent"], "{name}");
+            let expected = format!("00-{}-{span}-{}", text(&vector["trace_id"]), text(&vector["flags"]));
+            assert_eq!(call.traceparent().as_str(), expected, "{name}");
+        }
+        // The SDK chooses its own span IDs and numbers.
+        let given = format!("{}{:x}.", text(&vector["span"]), vector["number"].as_u64().unwrap());
+        let expected = text(&vector["tracestate_out"]).replace(&given, &format!("{span}1."));
+        assert_eq!(call.tracestate().as_str(), expected, "{name}");
+        drop((call, visit));
+        host.forget();
+    }
+}
+
+#[test]
+fn a_trail_names_its_call_record() {
+    let mut host = Host::new("host-0");
+    let visit = host.recorder.visit("op", Inbound::default());
+    for _ in 0..5000 {
+        host.forget();
+        let tracestate = visit.call(Peer::default()).tracestate();
+        let trail = Trail::parse(&tracestate.as_bytes()[3..]).unwrap();
+        let call = Body::Call { span: trail.span, number: trail.number, dialled: b"", service: b"" };
+        assert_eq!(host.drain().records()[0].body, call);
+    }
+}
+
+#[test]
+fn coming_back() {
+    let (host, vectors) = vectors("back");
+    for vector in vectors {
+        let visit = host.recorder.visit("op", with_trail());
+        for reply in vector["replies"].as_array().unwrap() {
+            visit.call(Peer::default()).replied(text(reply), Route::Unknown);
+        }
+        assert_eq!(
+            visit.reply_trail(text(&vector["address"])).unwrap().as_str(),
+            vector["reply"],
+            "{}",
+            vector["name"]
+        );
+    }
+}
+
+#[test]
+fn direct_replies() {
+    let (mut host, vectors) = vectors("direct");
+    for vector in vectors {
+        let visit = host.recorder.visit("op", Inbound::default());
+        visit.call(Peer::default()).replied(text(&vector["reply"]), Route::Dialled(text(&vector["dialled"])));
+        assert_eq!(host.drain().replies(), [vector["direct"].as_bool().unwrap()], "{}", vector["name"]);
+        host.forget();
+    }
+}
+
+#[test]
+fn a_trail_from_outside_is_ignored() {
+    let mut host = Host::new("host-0");
+    let visit = host.recorder.visit("op", with_trail().from_outside());
+    assert_eq!(visit.reply_trail(""), None);
+    assert!(!visit.call(Peer::default()).tracestate().as_str().contains("BBBB"));
+    assert_ne!(host.drain().records()[0].header.flags & flag::ENTRY, 0);
+}
+
+#[test]
+fn mutated_headers_never_panic_and_never_make_a_bad_header() {
+    let (mut host, down) = vectors("down");
+    let replies = vectors("direct").1;
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut mutate = |value: &Value| {
+        let mut bytes = text(value).repeat(*[1, 1, 1, 1, 1, 40].choose(&mut random).unwrap()).into_bytes();
+        for _ in 0..random.random_range(0..3) {
+            let at = random.random_range(0..=bytes.len());
+            let byte = if random.random() { random.random() } else { *b",=. -0fA".choose(&mut random).unwrap() };
+            let end = bytes.len().min(at + random.random_range(0..3));
+            bytes.splice(at..end, vec![byte; random.random_range(0..3)]);
+        }
+        bytes
+    };
+    for round in 0..30_000 {
+        let vector = &down[round % down.len()];
+        let (traceparent, tracestate) = (mutate(&vector["traceparent"]), mutate(&vector["tracestate"]));
+        let visit = host.recorder.visit("op", Inbound::new(&traceparent, &tracestate));
+        let call = visit.call(Peer::default());
+        let sent = call.tracestate();
+        assert!(sent.as_bytes().iter().all(|byte| matches!(byte, b' '..=b'~')), "{sent}");
+        let members: Vec<_> = sent.as_str().split(',').collect();
+        assert!(members.len() <= 32 && members[0].len() < 128, "{sent}");
+        assert!(members.iter().all(|member| member.matches('=').count() == 1), "{sent}");
+        assert_eq!(Trail::parse(&members[0].as_bytes()[3..]).unwrap().span, visit.span_id());
+        call.replied(&mutate(&replies[round % replies.len()]["reply"]), Route::Dialled("10.0.0.7:8080"));
+        assert!(visit.reply_trail("").is_none_or(|trail| Crumbs::of_reply(trail.as_bytes()).nearest().is_some()));
+        drop(visit);
+        assert_eq!((host.drain().whole_visits(), host.spans().len()), (1, 1));
+        host.forget();
+    }
+}
