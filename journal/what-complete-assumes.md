@@ -1,0 +1,36 @@
+# What `complete` may assume
+
+Most of the proof is mechanical. These are the places where two wishes conflicted, and which way each went. They were
+settled by argument and then checked in the simulator, not by benchmark.
+
+**A parent from outside.** A visit has a `traceparent` but no trail, and no call matches it. It is either the true
+edge of the fleet, or the child of a stock OpenTelemetry SDK that still holds its spans in a 5 s batch. The first idea
+was to wait only when some host has advertised an export delay. That is wrong on the first request after a deploy: no
+stock SDK has exported yet, so the roll call is clean and a one-service fragment is sealed as complete. So such a trace
+always waits `--export-delay` (6 s). A fleet behind a gateway that makes its own `traceparent`, and with no stock SDKs,
+can set it to zero.
+
+**Forged crumbs against unknown hosts.** A crumb that names a host outside the roster is ignored; otherwise anyone could
+spoil every verdict. A crumb that names a real host *and* its real 24-bit epoch is believed, and leaves a gap if that
+host has nothing. The case that decided it: a Python entry service that is still running has exported nothing, and
+looks exactly like a forgery.
+
+**Narrowing the roll call.** Among 2,000 hosts one is nearly always down, so blaming every silent host would make every
+timeout `unverified`. Two things are narrowed separately:
+
+- *Who is blamed:* the hosts registered for the call's declared service.
+- *Who is asked:* the same hosts, but only when a visit of that service has borne the name out. A DNS name that differs
+  from `service.name` must not hide a host from the pin.
+
+Asking only registered hosts races with a process that has just started. So every host gets every round, with only its
+own services' fingerprints, and says that its services changed before it answers. It is then asked again. An empty
+round costs about 20 bytes.
+
+**When a roll call counts.** "An answer closes edges known before it was asked" is not enough. A call that is still in
+flight can be retried by a proxy after the answer. A round covers a trace only if the set of open edges, and whether
+each had settled, is unchanged since it was sent. An earlier round still pins.
+
+**Silence.** A host can answer one frame and pause before the next, so "heard from lately" does not mean "owes
+nothing". Each batch ends with a one-byte ping, and a host is silent when a ping is 300 ms old and nothing has been heard
+since. Before a seal with gaps, each live host in doubt is asked once more; without that, a paused host's finished visit
+would be reported as `running`.
