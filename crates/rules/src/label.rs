@@ -26,12 +26,19 @@ pub fn of_failure(span: &[u8], head: &SpanHead<'_>, redactor: &Redactor) -> Text
     let code = STATUS_CODES.iter().find_map(|&(key, protocol)| {
         Some(format!("{protocol} {}", shortened(&read(span, field::SPAN_ATTRIBUTES, key)?, 3)))
     });
-    code.map_or_else(|| without_particulars(head.status_message), Text::from)
+    code.map_or_else(|| failure_label(head.status_message), Text::from)
 }
 
-/// The words before the first colon or quote, less those with digits or the look of a path or address.
-fn without_particulars(message: &[u8]) -> Text {
+/// An error message as a label: the words before the first colon or quote, less those with digits or the look of a
+/// path or address. A protocol's status, such as `HTTP 503`, stays as it is.
+pub fn failure_label(message: &[u8]) -> Text {
     let message = shortened(message, 4 * MAX_LABEL_LEN);
+    if let Some((protocol, code)) = message.split_once(' ')
+        && code.len() <= 3
+        && STATUS_CODES.iter().any(|&(_, known)| known == protocol)
+    {
+        return message;
+    }
     let start = message.split([':', '"', '\n']).next().unwrap_or_default();
     let is_particular = |word: &str| word.contains(|c: char| c.is_numeric() || "/@=".contains(c));
     let words: Vec<&str> = start.split_whitespace().filter(|word| !is_particular(word)).collect();

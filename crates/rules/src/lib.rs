@@ -15,6 +15,7 @@ mod redact;
 
 pub use file::{Rules, RulesError};
 pub use judge::Judge;
+pub use label::failure_label;
 pub use merger::{Merger, MergerConfig};
 pub use operations::OTHER_OPERATIONS;
 pub use redact::Redactor;

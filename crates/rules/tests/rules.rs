@@ -118,6 +118,7 @@ fn a_bad_file_is_refused_with_its_line_and_cause() {
 
 #[test]
 fn a_failure_is_labelled_without_ids_or_redacted_values() {
+    assert_eq!(backtrail_rules::failure_label(b"HTTP 503"), "HTTP 503");
     let exception = message(&[(11, Bytes(&attribute(3, "exception.type", (1, Bytes(b"KeyError")))))]);
     for (rules, extra, expected) in [
         ("# none", exception.clone(), "KeyError"),

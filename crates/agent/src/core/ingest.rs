@@ -1,7 +1,7 @@
 //! The way of a record into the pool.
 
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, records};
-use backtrail_model::{RefusalReason, TraceId};
+use backtrail_model::{Cause, RefusalReason, TraceId};
 use backtrail_ring::Fired;
 
 use super::{Agent, Batch, Feed, Now};
@@ -37,7 +37,8 @@ impl Agent {
             self.visits.doubt_process(process, now.ms);
         }
         for Fired { trace, class, unix_us, cause } in batch.triggers {
-            self.fire(*trace, *class, *unix_us, cause.clone());
+            let error = backtrail_rules::failure_label(cause.error.as_bytes());
+            self.fire(*trace, *class, *unix_us, Cause { error, ..cause.clone() });
         }
         for (counts, dropped) in self.totals.ledger.iter_mut().zip(batch.dropped_triggers) {
             // The figure is the application's, and may be nonsense.
