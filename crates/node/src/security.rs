@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
@@ -51,7 +52,7 @@ impl Security {
                 return Err(io::Error::new(ErrorKind::PermissionDenied, format!("{address} {NEEDS_TLS}")));
             }
             let socket = TcpStream::connect(&resolved[..]).await?;
-            socket.set_nodelay(true)?;
+            tune(SockRef::from(&socket))?;
             Ok(match &self.tls {
                 Some(tls) => Stream::Tls(Box::new(tls.dialer.connect(server_name(role), socket).await?.into())),
                 None => Stream::Plain(socket),
@@ -138,13 +139,20 @@ pub(crate) fn is_loopback(address: SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
 }
 
+/// A machine that vanishes closes nothing. The kernel's probes end an idle link to it, within three seconds of its
+/// return or fifteen of its silence, so that the dialer connects again.
+fn tune(socket: SockRef) -> io::Result<()> {
+    let probes = TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
+    socket.set_tcp_keepalive(&probes.with_retries(12))?;
+    socket.set_tcp_nodelay(true)
+}
+
 pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
-        // Accepted sockets inherit these.
-        socket.set_nodelay(true)?;
-        socket.set_keepalive(true)?;
+        // Accepted sockets inherit the options.
+        tune(SockRef::from(&socket))?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };

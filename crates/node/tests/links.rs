@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 use backtrail_node::certificates::Authority;
-use backtrail_node::{Peer, Role, Security};
+use backtrail_node::{Peer, Role, Security, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 fn node(cluster: &Path, role: Role, name: Option<&str>) -> Security {
@@ -13,18 +13,25 @@ fn node(cluster: &Path, role: Role, name: Option<&str>) -> Security {
     Security::new(Some(&dir), role).unwrap()
 }
 
+fn assert_tuned(stream: &Stream) {
+    let socket = socket2::SockRef::from(stream.socket());
+    assert!(socket.tcp_nodelay().unwrap() && socket.keepalive().unwrap());
+    assert_eq!(socket.tcp_keepalive_time().unwrap().as_secs(), 3);
+}
+
 /// Succeeds only if a byte makes the round trip, and gives the dialer as the listener saw it.
 async fn link(dialer: &Security, expects: Role, listener: &Security, allows: &'static [Role]) -> io::Result<Peer> {
     let listener = listener.listen("127.0.0.1:0".parse().unwrap(), allows).unwrap();
     let listen = async {
         let (mut stream, peer) = listener.accept().await.handshake().await?;
-        assert!(stream.socket().nodelay()?);
+        assert_tuned(&stream);
         let byte = stream.read_u8().await?;
         stream.write_u8(byte).await?;
         stream.flush().await.map(|()| peer)
     };
     let dial = async {
         let mut stream = dialer.connect(&listener.address().to_string(), expects).await?;
+        assert_tuned(&stream);
         stream.write_u8(7).await?;
         stream.flush().await?;
         stream.read_u8().await
