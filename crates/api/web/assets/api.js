@@ -45,6 +45,12 @@
  *   pending: number, lost_pools: number}} Host
  */
 
+/**
+ * @typedef {{name: string | null, address: string, up: boolean, replicas: number, leads: number, waiting: number,
+ *   disk_used_bytes: number | null, disk_capacity_bytes: number | null, admits: string | null}} Store
+ */
+
+/** @typedef {{stores?: Store[], coordinators?: {name: string}[], missing_replicas?: number, leaderless_groups?: number}} Cluster */
 /** @typedef {{fired: number, merged: number, stored: number, refused: number, pending: number}} Counts */
 /** @typedef {Record<"manual" | "error" | "slow", Counts>} Classes */
 /** @typedef {Classes & {time: string}} Sample */

@@ -6,7 +6,7 @@ import { badge, fill, h, keepFresh, note, panel, table, warning } from "./dom.js
 import { bytes, count, duration, number } from "./format.js";
 import { ledgerPlot } from "./plot.js";
 
-/** @import { Classes, Host, Sample } from "./api.js" */
+/** @import { Classes, Cluster, Host, Sample, Store } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @typedef {Classes & {refusals: {class: string, reason: string, host: string | null, count: number}[], unknown: {host: string}[]}} Ledger */
 /** @typedef {{service: string, operation: string, slow_ns: number, samples: number}} Threshold */
@@ -28,7 +28,9 @@ export async function showFleet(main, query) {
     "aria-label": "Filter",
   });
   const [problems, top, lists] = [h("div"), h("div", { class: "stack" }), h("div", { class: "stack" })];
-  fill(main, [problems, top, h("div", { class: "toolbar" }, filter), lists]);
+  const nodes = h("div");
+  keepFresh(async () => fill(nodes, [await ask("cluster").then(nodesPanel, () => null)]));
+  fill(main, [problems, top, nodes, h("div", { class: "toolbar" }, filter), lists]);
   let showLists = () => {};
   filter.addEventListener("input", () => {
     history.replaceState(null, "", `?${new URLSearchParams({ filter: filter.value })}`);
@@ -139,6 +141,31 @@ function ledgerPanel(ledger, samples, width) {
     ),
     ledger.unknown.length > 0 &&
       note(`${count(ledger.unknown.length, "host")} lost a pool. Triggers fired just before that are in no count.`),
+  );
+}
+
+/** @param {Cluster} cluster */
+function nodesPanel({ stores = [], coordinators = [], missing_replicas: missing = 0, leaderless_groups: stuck = 0 }) {
+  /** @param {Store} store */
+  const state = ({ up, waiting, admits }) => {
+    if (!up) return badge("error", "down");
+    if (waiting) return badge("slow", "catching up");
+    if (admits === "error") return badge("slow", "refusing slow traces");
+    return admits === "slow" ? badge("up") : badge("error", "full");
+  };
+  const rows = stores.map((store) => [
+    store.name,
+    state(store),
+    store.address,
+    store.replicas,
+    store.leads,
+    store.up && `${bytes(store.disk_used_bytes ?? 0)} of ${bytes(store.disk_capacity_bytes ?? 0)}`,
+  ]);
+  return panel(
+    "Store nodes",
+    `coordinators: ${coordinators.map(({ name }) => name).join(", ") || "none"}`,
+    missing + stuck > 0 && warning(`${count(missing, "replica")} missing, ${count(stuck, "group")} unable to store.`),
+    table(["Node", "State", "Address", "#Replicas", "#Leads", "#Disk"], rows),
   );
 }
 

@@ -4,7 +4,7 @@ import { CLASSES, ask } from "./api.js";
 import { badge, fill, h, keepFresh } from "./dom.js";
 import { count, number } from "./format.js";
 
-/** @import { Host, Sample } from "./api.js" */
+/** @import { Cluster, Host, Sample } from "./api.js" */
 
 const LATELY_MS = 5 * 60_000;
 
@@ -25,8 +25,8 @@ export function watchHealth(element) {
 }
 
 async function check() {
-  /** @type {[{hosts: Host[]}, {samples: Sample[]}]} */
-  const [{ hosts }, { samples }] = await Promise.all([ask("fleet"), ask("ledger/history")]);
+  /** @type {[{hosts: Host[]}, {samples: Sample[]}, Cluster]} */
+  const [{ hosts }, { samples }, cluster] = await Promise.all([ask("fleet"), ask("ledger/history"), ask("cluster")]);
   const silent = hosts.filter((host) => host.state === "silent");
   const last = samples.at(-1);
   const first = last && samples.find((sample) => Date.parse(last.time) - Date.parse(sample.time) <= LATELY_MS);
@@ -35,5 +35,7 @@ async function check() {
   if (silent.length)
     marks.push(badge("error", `${silent.length === 1 ? silent[0].name : count(silent.length, "host")} silent`));
   if (refused > 0) marks.push(badge("slow", `${number(refused)} refused in 5 min`));
+  if (!cluster.coordinators?.length) marks.push(badge("error", "no coordinator"));
+  if (cluster.missing_replicas) marks.push(badge("slow", `${count(cluster.missing_replicas, "replica")} missing`));
   return marks;
 }

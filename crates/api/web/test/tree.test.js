@@ -1,0 +1,109 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { duration, parseTime } from "../assets/format.js";
+import { NONE, Spans, Tree, criticalPath, firstFailure } from "../assets/tree.js";
+
+/** Each span is [ID, parent, start, duration, failed, kind]. */
+function tree(rows, gaps = []) {
+  const spans = rows.map(([id, parent, start, took, failed = 0, kind = 1]) => [
+    id,
+    parent,
+    0,
+    id,
+    kind,
+    start,
+    took,
+    failed,
+  ]);
+  return new Tree(new Spans({ origin_unix_ns: "0", spans, sources: [{ service: "s", host: "h" }] }), gaps);
+}
+
+function outline(tree) {
+  return Array.from(
+    tree.order,
+    (node) => ".".repeat(tree.depth[node]) + (tree.gap(node)?.host ?? tree.spans.ids[node]),
+  ).join(" ");
+}
+
+test("children follow their parent by start, and a gap hangs under its span", () => {
+  const gaps = [
+    { host: "lost", parent_span_id: "b" },
+    { host: "loose", parent_span_id: null },
+  ];
+  assert.equal(
+    outline(
+      tree(
+        [
+          ["c", "a", 5, 1],
+          ["b", "a", 2, 1],
+          ["a", "", 0, 9],
+        ],
+        gaps,
+      ),
+    ),
+    "a .b ..lost .c loose",
+  );
+});
+
+test("cycles, twins, orphans and unknown times each get one row", () => {
+  const broken = tree([
+    ["a", "b", 1, 1],
+    ["b", "a", 2, 1],
+    ["c", "c", null, null],
+    ["d", "gone", 3, 1],
+    ["d", "", 4, 1],
+  ]);
+  assert.equal(outline(broken), "d d a .b c");
+  assert.equal(criticalPath(broken).longest, 3);
+  assert.equal(criticalPath(tree([])).longest, NONE);
+});
+
+test("a chain far deeper than the call stack is arranged", () => {
+  const deep = tree(Array.from({ length: 200_000 }, (_, at) => [`${at}`, `${at - 1}`, at, 2 * (200_000 - at), 1]));
+  assert.equal(firstFailure(deep), 199_999);
+  assert.ok(criticalPath(deep).includes.every(Boolean));
+});
+
+test("the critical path takes what was waited for, and stops at a timeout", () => {
+  const spans = [
+    ["root", "", 0, 100],
+    ["first", "root", 0, 20],
+    ["quicker twin", "root", 30, 20],
+    ["timed out", "root", 30, 60],
+    ["runs on", "timed out", 35, 900],
+    ["consumer", "root", 95, 500, 0, 5],
+  ];
+  const path = criticalPath(tree(spans));
+  assert.deepEqual(
+    spans.filter((_, node) => path.includes[node]).map(([id]) => id),
+    ["root", "first", "timed out", "runs on"],
+  );
+  assert.deepEqual([path.longest, path.longestNs], [4, 55]);
+});
+
+test("the deepest failure is not an error that was handled", () => {
+  const spans = [
+    ["a", "", 0, 9, 1],
+    ["b", "a", 1, 2],
+    ["c", "b", 1, 2],
+    ["handled", "c", 1, 1, 1],
+    ["d", "a", 4, 4, 1],
+    ["cause", "d", 5, 1, 1],
+  ];
+  assert.equal(firstFailure(tree(spans)), 5);
+});
+
+test("times are read as on-call types them", () => {
+  const now = Date.parse("2027-01-05T03:00:00Z");
+  const read = (text) => new Date(parseTime(text, now)).toJSON().slice(5, 16);
+  assert.deepEqual(["15m", "2:40", "23:00", "2027-01-01 08:00", "2027-01-01T08:00:00+02:00"].map(read), [
+    "01-05T02:45",
+    "01-05T02:40",
+    "01-04T23:00",
+    "01-01T08:00",
+    "01-01T06:00",
+  ]);
+  for (const bad of ["15", "25:00", "01/02/2027"]) assert.throws(() => parseTime(bad, now), /is not a time/);
+  assert.deepEqual([51_240_000, 0, NaN].map(duration), ["51.2 ms", "0 ms", "?"]);
+});
