@@ -1,0 +1,54 @@
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: agent}
+spec:
+  selector: {matchLabels: {app: backtrail-agent}}
+  updateStrategy: {rollingUpdate: {maxUnavailable: 5%}}
+  template:
+    metadata: {labels: {app: backtrail-agent}}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      tolerations: [{operator: Exists}]
+      securityContext: {runAsUser: 7400, runAsGroup: 7400, fsGroup: 7400}
+      volumes:
+        - {name: settings, secret: {secretName: agent, defaultMode: 0440}}
+        # On the node, so that the pool outlives the pod and applications can share the rings.
+        - {name: pool, hostPath: {path: /dev/shm/backtrail, type: DirectoryOrCreate}}
+      initContainers:
+        - name: folders
+          image: backtrail
+          command: [sh, -c, "install -d -o 7400 -g 7400 -m 0710 /pool && install -d -o 7400 -g 7400 -m 3770 /pool/rings"]
+          securityContext: {runAsUser: 0}
+          volumeMounts: [{name: pool, mountPath: /pool}]
+      containers:
+        - name: agent
+          image: backtrail
+          args:
+            - agent
+            - --config=/etc/backtrail/agent.toml
+            - --data-dir=/pool
+            - --http=0.0.0.0:7410
+            - --otlp-grpc=0.0.0.0:4317
+            - --otlp-http=0.0.0.0:4318
+          ports:
+            - {name: https, containerPort: 7410}
+            - {name: otlp-grpc, containerPort: 4317}
+            - {name: otlp-http, containerPort: 4318}
+          readinessProbe: {httpGet: {path: /ready, port: https, scheme: HTTPS}, periodSeconds: 2}
+          resources: {requests: {cpu: 100m, memory: 512Mi}}
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          env:
+            - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          volumeMounts:
+            - {name: settings, mountPath: /etc/backtrail, readOnly: true}
+            - {name: pool, mountPath: /pool}
+---
+# Leads each pod to the agent on its own node, and is not reachable from outside the cluster.
+apiVersion: v1
+kind: Service
+metadata: {name: otlp}
+spec:
+  internalTrafficPolicy: Local
+  selector: {app: backtrail-agent}
+  ports: [{name: otlp-grpc, port: 4317}, {name: otlp-http, port: 4318}]

@@ -1,0 +1,65 @@
+# promtool test rules deploy/prometheus/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a young pool, a mistyped trigger, a short restart and one cut-off store node raise nothing
+    input_series:
+      - {series: 'backtrail_agent_triggers_refused_total{class="manual", reason="not_found"}', values: 0+1x30}
+      - {series: 'backtrail_agent_triggers_refused_total{class="error", reason="overload"}', values: 7+0x30}
+      - {series: 'backtrail_agent_triggers_pending', values: 3+0x30}
+      - {series: 'backtrail_coordinator_revisions_total{verdict="complete"}', values: 0+100x30}
+      - {series: 'backtrail_coordinator_revisions_total{verdict="partial"}', values: 0+5x30}
+      - {series: 'backtrail_agent_history_seconds', values: 4+0x30}
+      - {series: 'backtrail_agent_evicting', values: 0+0x30}
+      - {series: 'backtrail_agent_coordinators_connected', values: 2+0x30}
+      - {series: 'backtrail_agent_coordinators_silent', values: 1+0x30}
+      - {series: 'backtrail_store_missing_replicas', values: 0+0x25 13+0x4}
+      - {series: 'backtrail_store_leaderless_groups{instance="a"}', values: 13+0x30}
+      - {series: 'backtrail_store_leaderless_groups{instance="b"}', values: 0+0x30}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: []}
+
+  - name: each kind of trouble raises its alert
+    input_series:
+      - {series: 'backtrail_agent_triggers_refused_total{class="error", reason="overload"}', values: 0+1x30}
+      - {series: 'backtrail_agent_triggers_refused_total{class="slow", reason="overload"}', values: 0+1x30}
+      - {series: 'backtrail_coordinator_revisions_total{verdict="complete"}', values: 0+10x30}
+      - {series: 'backtrail_coordinator_revisions_total{verdict="partial"}', values: 0+10x30}
+      - {series: 'backtrail_agent_history_seconds', values: 4+0x30}
+      - {series: 'backtrail_agent_evicting', values: 1+0x30}
+      - {series: 'backtrail_agent_dropped_records_total', values: 0+1x30}
+      - {series: 'backtrail_agent_coordinators_connected', values: 2+0x30}
+      - {series: 'backtrail_agent_coordinators_silent', values: 2+0x30}
+      - {series: 'backtrail_agent_rules_rejected', values: 1+0x30}
+      - {series: 'backtrail_store_missing_replicas', values: 13+0x30}
+      - {series: 'backtrail_store_leaderless_groups', values: 1+0x30}
+      - {series: 'backtrail_store_disk_used_bytes', values: 75+0x30}
+      - {series: 'backtrail_store_disk_capacity_bytes', values: 100+0x30}
+      - {series: 'backtrail_store_repairs_total', values: 0+0x9 1+0x20}
+      - {series: 'backtrail_store_failed_repairs_total', values: 0+0x30}
+      - {series: 'up{job="backtrail-stores"}', values: 0+0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="BacktrailErrorsRefused"}', value: 1}
+          - {labels: '{alertname="BacktrailSlowRefused"}', value: 1}
+          - {labels: '{alertname="BacktrailPartialTraces"}', value: 1}
+          - {labels: '{alertname="BacktrailShortHistory"}', value: 1}
+          - {labels: '{alertname="BacktrailRecordsDropped"}', value: 1}
+          - {labels: '{alertname="BacktrailAgentCutOff"}', value: 1}
+          - {labels: '{alertname="BacktrailRulesRejected"}', value: 1}
+          - {labels: '{alertname="BacktrailReplicasMissing"}', value: 1}
+          - {labels: '{alertname="BacktrailShardStalled"}', value: 1}
+          - {labels: '{alertname="BacktrailDiskFilling"}', value: 1}
+          - {labels: '{alertname="BacktrailDiskDamaged"}', value: 1}
+          - {labels: '{alertname="BacktrailNodeDown"}', value: 1}
+
+  - name: pending triggers page when no coordinator is left to report anything
+    input_series:
+      - {series: 'backtrail_agent_triggers_pending', values: 3+0x10}
+    alert_rule_test:
+      - alertname: BacktrailNothingStored
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Triggers are pending and no trace is being stored.}

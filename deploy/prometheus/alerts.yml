@@ -1,0 +1,72 @@
+# docs/alerts.md says what to do about each.
+groups:
+  - name: backtrail
+    rules:
+      - alert: BacktrailErrorsRefused
+        expr: >-
+          sum by (reason) (increase(backtrail_agent_triggers_refused_total{class!="slow", reason!="not_found"}[5m])) > 0
+        labels: {severity: page}
+        annotations: {summary: "Traces of failed requests are being refused ({{ $labels.reason }})."}
+      - alert: BacktrailSlowRefused
+        expr: sum by (reason) (increase(backtrail_agent_triggers_refused_total{class="slow"}[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Traces of slow requests are being refused ({{ $labels.reason }})."}
+      - alert: BacktrailNothingStored
+        expr: >-
+          sum(min_over_time(backtrail_agent_triggers_pending[2m])) > 0
+          unless sum(rate(backtrail_coordinator_revisions_total[2m])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Triggers are pending and no trace is being stored."}
+      - alert: BacktrailPartialTraces
+        expr: >-
+          sum(rate(backtrail_coordinator_revisions_total{verdict="partial"}[10m]))
+          / sum(rate(backtrail_coordinator_revisions_total[10m])) > 0.2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanizePercentage }} of stored revisions have gaps."}
+      - alert: BacktrailShortHistory
+        expr: backtrail_agent_history_seconds < 20 and backtrail_agent_evicting == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} holds only {{ $value | humanizeDuration }} of history."}
+      - alert: BacktrailRecordsDropped
+        expr: rate(backtrail_agent_dropped_records_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps dropping records."}
+      - alert: BacktrailAgentCutOff
+        expr: backtrail_agent_coordinators_connected - backtrail_agent_coordinators_silent < 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} reaches no coordinator."}
+      - alert: BacktrailRulesRejected
+        expr: backtrail_agent_rules_rejected == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has a bad rules file, and keeps its earlier rules."}
+      - alert: BacktrailReplicasMissing
+        expr: max(backtrail_store_missing_replicas) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} replicas are down or behind."}
+      - alert: BacktrailShardStalled
+        expr: min(backtrail_store_leaderless_groups) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards cannot store traces."}
+      - alert: BacktrailDiskFilling
+        expr: backtrail_store_disk_used_bytes / backtrail_store_disk_capacity_bytes > 0.7
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its disk."}
+      - alert: BacktrailDiskDamaged
+        expr: increase(backtrail_store_repairs_total[1h]) + increase(backtrail_store_failed_repairs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} found damaged data on its disk."}
+      - alert: BacktrailNodeDown
+        expr: up{job=~"backtrail.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
