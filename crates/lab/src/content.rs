@@ -41,7 +41,7 @@ pub struct SpanSpec {
     pub operation: u64,
     pub visit: u32,
     pub span: u32,
-    /// The size to aim for, as OTLP protobuf with a trace ID. No span is smaller than about 300 bytes.
+    /// The size to aim for, as OTLP protobuf with a trace ID.
     pub bytes: u32,
 }
 
@@ -59,6 +59,11 @@ pub struct Content {
 }
 
 impl Content {
+    /// How many of the attributes fit in a span of this size.
+    pub fn attribute_count(bytes: u32) -> usize {
+        2 + [130, 160, 190, 225, 275, 275].iter().filter(|&&needs| bytes >= needs).count()
+    }
+
     #[inline]
     pub fn attributes(&mut self, spec: SpanSpec) -> [(&'static str, Value<'_>); 8] {
         let mut random = Random::new(mix(spec.trace_seed, u64::from(spec.visit) << 32 | u64::from(spec.span)));
@@ -113,7 +118,7 @@ impl Content {
         write_field(out, 7, Fixed64(start));
         write_field(out, 8, Fixed64(start + u64::from(random.below(1 << 22))));
         let (mut any, mut pair) = (Vec::new(), Vec::new());
-        for (key, value) in self.attributes(spec) {
+        for (key, value) in self.attributes(spec).into_iter().take(Self::attribute_count(spec.bytes)) {
             any.clear();
             pair.clear();
             match value {

@@ -1,4 +1,23 @@
-//! Load, faults and checking for Backtrail.
+//! Load, faults and checking for Backtrail. `docs/lab.md` is the manual.
 
+mod api;
+mod check;
+mod cluster;
 pub mod content;
+mod link;
+pub mod load;
+mod part;
+mod player;
 pub mod random;
+pub mod replay;
+mod report;
+pub mod run;
+pub mod scenario;
+mod truth;
+mod usage;
+mod verdict;
+mod watch;
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,166 @@
+//! A client of the product's HTTP APIs, which are all that the checker sees of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use backtrail_model::{Class, TraceId};
+use bytes::{Buf, Bytes, BytesMut};
+use reqwest::{Client, RequestBuilder, Response, StatusCode};
+use serde::Deserialize;
+
+const QUICK: Duration = Duration::from_secs(2);
+const PATIENT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Gap {
+    pub host: Option<String>,
+    pub reason: String,
+    pub detail: String,
+}
+
+impl Gap {
+    pub fn names(&self, host: &str) -> bool {
+        self.host.as_deref() == Some(host)
+    }
+}
+
+/// A trace without its spans. Where there is none, `revision` is zero and `state` says why.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default)]
+pub struct Head {
+    pub revision: u32,
+    pub latest_revision: u32,
+    pub complete: bool,
+    pub gaps: Vec<Gap>,
+    pub state: String,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, serde::Serialize)]
+pub struct Counts {
+    pub fired: u64,
+    pub merged: u64,
+    pub stored: u64,
+    pub refused: u64,
+    pub pending: u64,
+}
+
+pub type Ledger = BTreeMap<Class, Counts>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Status {
+    pub readable: bool,
+    pub complete: bool,
+}
+
+/// One frame of a bulk read. A head begins each trace.
+pub enum Frame {
+    Head(Head),
+    Spans(Bytes),
+    Failed(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct Api {
+    client: Client,
+    token: Option<String>,
+}
+
+impl Api {
+    pub const MAX_BULK: usize = 4096;
+
+    pub fn new(client: reqwest::ClientBuilder, token: Option<String>) -> Result<Self> {
+        let client = client.no_proxy().connect_timeout(QUICK).read_timeout(PATIENT).pool_idle_timeout(QUICK);
+        Ok(Self { client: client.build()?, token })
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        Ok(self.token.iter().fold(request, RequestBuilder::bearer_auth).send().await?)
+    }
+
+    async fn get(&self, url: String, timeout: Duration) -> Result<Response> {
+        self.send(self.client.get(url).timeout(timeout)).await
+    }
+
+    fn bulk(&self, url: String, traces: &[TraceId]) -> RequestBuilder {
+        self.client.post(url).body(traces.iter().flat_map(|trace| trace.0).collect::<Vec<u8>>())
+    }
+
+    pub async fn is_ready(&self, node: &str) -> bool {
+        self.get(format!("{node}/ready"), QUICK).await.is_ok_and(|response| response.status().is_success())
+    }
+
+    /// Whether the store node sees every shard with all its replicas.
+    pub async fn has_all_replicas(&self, store: &str) -> bool {
+        let metrics = async { anyhow::Ok(self.get(format!("{store}/metrics"), QUICK).await?.text().await?) };
+        metrics.await.is_ok_and(|text| text.lines().any(|line| line == "backtrail_store_missing_replicas 0"))
+    }
+
+    pub async fn is_pinned(&self, agent: &str, trace: TraceId) -> Result<bool> {
+        let response = self.get(format!("{agent}/api/v1/pins/{trace}"), QUICK).await?;
+        Ok(response.status() != StatusCode::NOT_FOUND && response.error_for_status().is_ok())
+    }
+
+    pub async fn statuses(&self, store: &str, traces: &[TraceId]) -> Result<Vec<Status>> {
+        let request = self.bulk(format!("{store}/api/v1/bulk/status"), traces).timeout(QUICK);
+        let body = self.send(request).await?.error_for_status()?.bytes().await?;
+        ensure!(body.len() == 2 * traces.len(), "{} bytes of status for {} traces", body.len(), traces.len());
+        Ok(body.chunks(2).map(|pair| Status { readable: pair[0] > 0, complete: pair[1] == 1 }).collect())
+    }
+
+    /// `revision` is a number or `latest`.
+    pub async fn traces(&self, store: &str, revision: &str, traces: Vec<TraceId>) -> Result<Frames> {
+        let request = self.bulk(format!("{store}/api/v1/bulk/traces?revision={revision}"), &traces);
+        Ok(Frames { response: self.send(request).await?.error_for_status()?, buffer: BytesMut::new() })
+    }
+
+    /// A plain read, as on-call makes it: the body of a 200 or 404.
+    pub async fn trace(&self, store: &str, trace: TraceId) -> Result<Bytes> {
+        let response = self.get(format!("{store}/api/v1/traces/{trace}"), QUICK).await?;
+        let response =
+            if response.status() == StatusCode::NOT_FOUND { response } else { response.error_for_status()? };
+        Ok(response.bytes().await?)
+    }
+
+    pub async fn search(&self, store: &str, query: &str) -> Result<()> {
+        self.get(format!("{store}/api/v1/traces?{query}"), PATIENT).await?.error_for_status()?.bytes().await?;
+        Ok(())
+    }
+
+    pub async fn ledger(&self, store: &str) -> Result<Ledger> {
+        let response = self.get(format!("{store}/api/v1/ledger"), QUICK).await?.error_for_status()?;
+        let json: serde_json::Value = response.json().await?;
+        Class::ALL.into_iter().map(|class| Ok((class, Counts::deserialize(&json[class.name()])?))).collect()
+    }
+}
+
+pub struct Frames {
+    response: Response,
+    buffer: BytesMut,
+}
+
+impl Frames {
+    pub async fn next(&mut self) -> Result<Option<Frame>> {
+        loop {
+            if let [kind, a, b, c, d, ref rest @ ..] = self.buffer[..]
+                && let len = u32::from_le_bytes([a, b, c, d]) as usize
+                && rest.len() >= len
+            {
+                self.buffer.advance(5);
+                let body = self.buffer.split_to(len).freeze();
+                return Ok(Some(match kind {
+                    1 => Frame::Head(serde_json::from_slice(&body).context("a trace's head")?),
+                    2 => Frame::Spans(body),
+                    3 => Frame::Failed(String::from_utf8_lossy(&body).into_owned()),
+                    _ => bail!("a frame of kind {kind}"),
+                }));
+            }
+            match self.response.chunk().await? {
+                Some(chunk) => self.buffer.extend_from_slice(&chunk),
+                None if self.buffer.is_empty() => return Ok(None),
+                None => bail!("the answer ended inside a frame"),
+            }
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! The sweep after a load: it reads every tracked request back from the store nodes and judges it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use backtrail_model::Class;
+use futures::{StreamExt, stream};
+
+use super::{Case, Circumstances, Finding, Findings, Promise, Revision, Tally};
+use crate::api::{Api, Frame};
+use crate::load::{Key, Load};
+use crate::truth::{Book, NEVER};
+use crate::watch::{Read, Subject, Watched};
+
+/// Past this many pages, the other store nodes are compared on an even sample of this many.
+const PAGES_COMPARED: usize = 256;
+const MAX_UNFLAGGED_CHECKED: u64 = 4_000_000;
+const RETRY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Stored,
+    Refused,
+    Expired,
+    /// Neither stored nor refused. It is a violation unless every trigger was lost with its host.
+    Missing,
+}
+
+/// What became of one flagged request.
+#[derive(Clone, Copy, Debug)]
+pub struct Outcome {
+    pub key: Key,
+    pub fate: Fate,
+    /// The highest that was fired.
+    pub class: Class,
+    pub spans: u32,
+    pub ended_ms: u32,
+    pub is_harmed: bool,
+    /// Its first trigger was fired on a host that was never struck.
+    pub has_safe_trigger: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Audited {
+    pub findings: Findings,
+    /// In order of key.
+    pub outcomes: Vec<Outcome>,
+    /// Flagged or not.
+    pub traces_stored: u64,
+    pub later_revisions: u64,
+    pub spans_checked: u64,
+    pub compared_on_every_store: u64,
+    pub unflagged_checked: u64,
+    /// The number of first revisions that have each reason.
+    pub gaps: BTreeMap<String, u64>,
+    /// Requests whose findings may yet go away.
+    unsettled: Vec<Key>,
+}
+
+impl Audited {
+    fn merge(&mut self, other: Self) {
+        self.findings.merge(other.findings);
+        self.outcomes.extend(other.outcomes);
+        self.traces_stored += other.traces_stored;
+        self.later_revisions += other.later_revisions;
+        self.spans_checked += other.spans_checked;
+        self.compared_on_every_store += other.compared_on_every_store;
+        other.gaps.into_iter().for_each(|(reason, count)| *self.gaps.entry(reason).or_default() += count);
+        self.unsettled.extend(other.unsettled);
+    }
+}
+
+pub struct Audit {
+    pub subject: Arc<Subject>,
+    pub watched: Watched,
+    pub circumstances: Circumstances,
+    /// The store nodes that must all give the same answers.
+    pub stores: Vec<String>,
+    /// Only one page in this many is read back.
+    pub one_in: usize,
+}
+
+impl Audit {
+    /// What is merely not there yet is looked for again, for as long as `patience`.
+    pub async fn run(self: &Arc<Self>, patience: Duration) -> Result<Audited> {
+        let mut audited = Audited::default();
+        let pages = self.watched.book.pages.keys().step_by(self.one_in);
+        let mut work: Vec<(u64, Option<Vec<Key>>)> = pages.map(|&page| (page, None)).collect();
+        let compare_one_in = work.len().div_ceil(PAGES_COMPARED).max(1);
+        let workers = crate::cores().div_ceil(2).max(2);
+        let mut first_round_ended: Option<Instant> = None;
+        while !work.is_empty() {
+            let is_last = first_round_ended.is_some_and(|ended| ended.elapsed() > patience);
+            let examine = |(turn, (page, keys)): (usize, (u64, Option<Vec<Key>>))| {
+                let (audit, compare) = (self.clone(), turn % compare_one_in == 0);
+                tokio::spawn(
+                    async move { audit.page(page, keys, turn / compare_one_in + turn, compare, is_last).await },
+                )
+            };
+            let mut parts = stream::iter(work.into_iter().enumerate()).map(examine).buffer_unordered(workers);
+            while let Some(part) = parts.next().await {
+                audited.merge(part?);
+            }
+            first_round_ended.get_or_insert_with(Instant::now);
+            let (unsettled, page) = (std::mem::take(&mut audited.unsettled), |key: &Key| key.bits() / Book::PAGE);
+            work = unsettled.chunk_by(|a, b| page(a) == page(b)).map(|k| (page(&k[0]), Some(k.to_vec()))).collect();
+            if !work.is_empty() {
+                tokio::time::sleep(RETRY).await;
+            }
+        }
+        audited.outcomes.sort_unstable_by_key(|outcome| outcome.key);
+        self.untracked(&mut audited).await.context("looking for unflagged requests")?;
+        Ok(audited)
+    }
+
+    async fn page(&self, page: u64, only: Option<Vec<Key>>, turn: usize, compare: bool, is_last: bool) -> Audited {
+        let page = &self.watched.book.pages[&page];
+        let (mut visits, mut triggers) = (page.visits.clone(), page.triggers.clone());
+        visits.sort_by_key(|fact| fact.key);
+        triggers.sort_by_key(|fact| fact.key);
+        let keys = only.unwrap_or_else(|| visits.chunk_by(|a, b| a.key == b.key).map(|facts| facts[0].key).collect());
+        let requests: Vec<_> = keys.iter().map(|&key| self.subject.schedule.request(key)).collect();
+        fn of<T>(facts: &[T], key: Key, key_of: impl Fn(&T) -> Key) -> &[T] {
+            &facts[facts.partition_point(|fact| key_of(fact) < key)..facts.partition_point(|fact| key_of(fact) <= key)]
+        }
+        let case = |(&key, request)| {
+            let (visits, triggers) = (of(&visits, key, |fact| fact.key), of(&triggers, key, |fact| fact.key));
+            Case::new(Arc::as_ref(request), self.subject.schedule.cast(), &self.circumstances, visits, triggers)
+        };
+        let cases: Vec<_> = keys.iter().zip(&requests).map(case).collect();
+        let mut audited = Audited::default();
+        match self.examine(&keys, &cases, turn, compare, is_last).await {
+            Ok(examined) => audited = examined,
+            Err(error) if is_last => audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}")),
+            Err(_) => audited.unsettled = keys,
+        }
+        audited
+    }
+
+    async fn fetch<'a>(&'a self, store: usize, revision: &str, cases: &[&'a Case<'a>]) -> Result<Vec<Revision<'a>>> {
+        let mut revisions: Vec<Revision<'a>> = Vec::with_capacity(cases.len());
+        if cases.is_empty() {
+            return Ok(revisions);
+        }
+        let (store, traces) = (&self.stores[store % self.stores.len()], cases.iter().map(|case| case.request.trace));
+        let mut frames = self.subject.store_api.traces(store, revision, traces.collect()).await?;
+        while let Some(frame) = frames.next().await? {
+            match frame {
+                Frame::Head(head) => {
+                    let case = cases.get(revisions.len()).context("more traces than were asked for")?;
+                    revisions.push(Revision { head, tally: Tally::new(case.request, self.subject.schedule.cast()) });
+                }
+                Frame::Spans(spans) => revisions.last_mut().context("spans before a head")?.tally.add_protobuf(&spans),
+                Frame::Failed(why) => bail!("{store}: {why}"),
+            }
+        }
+        ensure!(revisions.len() == cases.len(), "{store} sent {} of {} traces", revisions.len(), cases.len());
+        Ok(revisions)
+    }
+
+    async fn examine(
+        &self,
+        keys: &[Key],
+        cases: &[Case<'_>],
+        turn: usize,
+        compare: bool,
+        is_last: bool,
+    ) -> Result<Audited> {
+        let cases: Vec<_> = cases.iter().collect();
+        let firsts = self.fetch(turn, "1", &cases).await?;
+        let revised = cases.iter().zip(&firsts).filter(|(_, first)| first.head.latest_revision > 1);
+        let revised: Vec<_> = revised.map(|(&case, _)| case).collect();
+        let mut latests = self.fetch(turn, "latest", &revised).await?.into_iter();
+        let mut elsewhere = Vec::new();
+        for other in (1..self.stores.len()).filter(|_| compare) {
+            elsewhere.push(self.fetch(turn + other, "1", &cases).await?);
+        }
+        let page = keys.first().map(|key| key.bits() / Book::PAGE);
+        let reads = self.watched.reads.answered.iter().filter(|read| Some(read.key.bits() / Book::PAGE) == page);
+        let reads: Vec<_> = reads.collect();
+
+        let mut audited = Audited::default();
+        for (place, ((&key, case), first)) in keys.iter().zip(cases).zip(&firsts).enumerate() {
+            let latest = (first.head.latest_revision > 1).then(|| latests.next()).flatten();
+            let (fate, mut passing) = self.fate(key, case, first);
+            let mut lasting = Vec::new();
+            if fate == Fate::Stored {
+                lasting.extend(std::iter::once(first).chain(&latest).flat_map(|revision| case.judge(revision)));
+                lasting.extend(latest.iter().flat_map(|latest| case.judge_growth(first, latest)));
+                passing.extend(case.judge_latest(latest.as_ref().unwrap_or(first)));
+                passing.extend(elsewhere.iter().find_map(|others| self.differs(key, first, &others[place])));
+            }
+            lasting.extend(reads.iter().filter(|read| read.key == key).find_map(|read| self.misread(read, first)));
+            if !passing.is_empty() && !is_last && lasting.is_empty() {
+                audited.unsettled.push(key);
+                continue;
+            }
+            audited.findings.extend(lasting.into_iter().chain(passing));
+            self.count(&mut audited, key, case, fate, latest.as_ref().unwrap_or(first));
+            let reasons: std::collections::BTreeSet<_> = first.head.gaps.iter().map(|gap| &gap.reason).collect();
+            reasons.into_iter().for_each(|reason| *audited.gaps.entry(reason.clone()).or_default() += 1);
+            audited.compared_on_every_store += u64::from(compare && fate == Fate::Stored);
+        }
+        Ok(audited)
+    }
+
+    fn count(&self, audited: &mut Audited, key: Key, case: &Case<'_>, fate: Fate, latest: &Revision<'_>) {
+        audited.traces_stored += u64::from(matches!(fate, Fate::Stored | Fate::Expired));
+        audited.later_revisions += u64::from(latest.head.revision > 1);
+        audited.spans_checked += latest.tally.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>();
+        let first = case.triggers.iter().min_by_key(|trigger| trigger.at_us);
+        audited.outcomes.extend(case.triggers.iter().map(|trigger| trigger.class).max().map(|class| Outcome {
+            key,
+            fate,
+            class,
+            spans: case.request.spans() as u32,
+            ended_ms: case.ended_ms(),
+            is_harmed: case.is_harmed(),
+            has_safe_trigger: first.is_some_and(|fact| !self.circumstances.harms.contains_key(&fact.host)),
+        }));
+    }
+
+    fn may_have_expired(&self, key: Key, at_ms: u32) -> bool {
+        let fired_ms = self.watched.sighting(key).fired_ms;
+        self.circumstances.retention_ms.is_some_and(|retention_ms| at_ms.saturating_sub(fired_ms) >= retention_ms)
+    }
+
+    fn fate(&self, key: Key, case: &Case<'_>, first: &Revision<'_>) -> (Fate, Vec<Finding>) {
+        let (head, is_flagged) = (&first.head, !case.triggers.is_empty());
+        let was_acknowledged = self.watched.sighting(key).readable_ms != NEVER;
+        let is_owed = case.triggers.iter().any(|trigger| !self.circumstances.harm(trigger.host).loses_data());
+        let (fate, problem) = match head.state.as_str() {
+            _ if head.revision > 0 && (is_flagged || case.may_have_fired_unseen()) => (Fate::Stored, None),
+            _ if head.revision > 0 => (Fate::Stored, Some((Promise::Scenario, "unflagged request stored"))),
+            "unavailable" => (Fate::Missing, Some((Promise::Durable, "unavailable"))),
+            _ if was_acknowledged && self.may_have_expired(key, self.subject.clock.ms()) => (Fate::Expired, None),
+            _ if was_acknowledged => (Fate::Missing, Some((Promise::Durable, "acknowledged trace lost"))),
+            "refused" if self.circumstances.refuses || !is_owed => (Fate::Refused, None),
+            "refused" => (Fate::Refused, Some((Promise::Scenario, "refused"))),
+            // Refused IDs are kept only within a budget. The ledger must still have counted this one.
+            "unknown" if self.circumstances.refuses => (Fate::Refused, None),
+            _ if is_owed => (Fate::Missing, Some((Promise::Counted, "neither stored nor refused"))),
+            _ if case.must_fire_by_crash() => (Fate::Missing, Some((Promise::Scenario, "crash did not fire"))),
+            _ => (Fate::Missing, None),
+        };
+        let detail = || {
+            format!(
+                "{} is {:?} ({:?}); triggers {:?}",
+                case.request.trace,
+                head.state,
+                head.reason,
+                case.triggers.first()
+            )
+        };
+        (fate, problem.map(|(promise, kind)| Finding { promise, kind, detail: detail() }).into_iter().collect())
+    }
+
+    fn differs(&self, key: Key, first: &Revision<'_>, other: &Revision<'_>) -> Option<Finding> {
+        let is_same = (other.tally.digest, &other.head.gaps) == (first.tally.digest, &first.head.gaps);
+        let has_expired = other.head.revision == 0 && self.may_have_expired(key, self.subject.clock.ms());
+        (!(is_same && other.tally.findings.is_empty() || has_expired)).then(|| {
+            let detail = format!("{}: {:?} against {:?}", self.subject.schedule.trace(key), other.head, first.head);
+            Finding { promise: Promise::Durable, kind: "store nodes disagree", detail }
+        })
+    }
+
+    fn misread(&self, read: &Read, first: &Revision<'_>) -> Option<Finding> {
+        let kind = match (read.head.revision, first.head.revision) {
+            (0, _) if self.may_have_expired(read.key, read.at_ms + read.took_us.div_ceil(1000)) => return None,
+            (0, _) => "acknowledged trace reported as not found",
+            (1, 0) => return None,
+            (1, _) if (read.digest, &read.head.gaps) == (first.tally.digest, &first.head.gaps) => return None,
+            _ => "a trace changed between reads",
+        };
+        let detail = format!("{} at {} ms: {:?}", self.subject.schedule.trace(read.key), read.at_ms, read.head);
+        Some(Finding { promise: Promise::Durable, kind, detail })
+    }
+
+    async fn untracked(&self, audited: &mut Audited) -> Result<()> {
+        let schedule = &self.subject.schedule;
+        for (number, stream) in schedule.streams.iter().enumerate().filter(|(_, stream)| !stream.tracked) {
+            let indexes =
+                (0..stream.requests()).step_by(stream.requests().div_ceil(MAX_UNFLAGGED_CHECKED).max(1) as usize);
+            let traces: Vec<_> = indexes.map(|index| schedule.trace(Key::new(number, index))).collect();
+            for (turn, traces) in traces.chunks(Api::MAX_BULK).enumerate() {
+                let statuses = self.subject.store_api.statuses(&self.stores[turn % self.stores.len()], traces).await?;
+                for (trace, _) in traces.iter().zip(statuses).filter(|(_, status)| status.readable) {
+                    audited.findings.add(Promise::Scenario, "unflagged request stored", trace.to_string());
+                }
+            }
+            audited.unflagged_checked += traces.len() as u64;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! The promises that are about time: pins within 2 s, and traces within 10 s.
+
+use super::audit::{Audit, Audited, Fate, Outcome};
+use super::{Findings, Promise};
+use crate::load::Load;
+use crate::truth::NEVER;
+use crate::watch::{PinProbe, Sighting};
+
+pub const DEADLINE_MS: u32 = 10_000;
+const PIN_DEADLINE_MS: u32 = 2_000;
+const RAN_ON_MS: u32 = 5_000;
+
+/// The request went on for long after its trigger, and not because a host died under it.
+pub fn ran_on(outcome: &Outcome, sighting: Sighting) -> bool {
+    outcome.ended_ms > sighting.fired_ms.saturating_add(RAN_ON_MS) && !(outcome.is_harmed && outcome.ended_ms == NEVER)
+}
+
+/// From the first trigger, or from the end of a request that ran on; [`NEVER`] if it was never seen complete.
+pub fn complete_after_ms(outcome: &Outcome, sighting: Sighting) -> u32 {
+    let from_ms = if ran_on(outcome, sighting) { outcome.ended_ms } else { sighting.fired_ms };
+    if sighting.complete_ms == NEVER { NEVER } else { sighting.complete_ms.saturating_sub(from_ms) }
+}
+
+/// The time from a trigger to its pin on one host.
+pub struct PinTime {
+    probe: PinProbe,
+    at_least_ms: u32,
+    pub at_most_ms: u32,
+}
+
+/// The probes of pins that were owed: the trace was admitted, and a live host had begun a visit before the trigger.
+pub fn pins<'a>(audit: &'a Audit, audited: &'a Audited) -> impl Iterator<Item = PinTime> + 'a {
+    audit.watched.pins.iter().filter_map(|&probe| {
+        let outcome =
+            audited.outcomes[audited.outcomes.binary_search_by_key(&probe.key, |outcome| outcome.key).ok()?];
+        let (request, fired_ms) =
+            (audit.subject.schedule.request(probe.key), audit.watched.sighting(probe.key).fired_ms);
+        let began_ms =
+            audit.watched.book.began_ms(probe.key, |visit| request.visits[visit as usize].process == probe.host)?;
+        let is_owed = outcome.fate == Fate::Stored && outcome.has_safe_trigger && began_ms <= fired_ms;
+        let is_telling = probe.missing_ms.is_some() || !probe.is_overdue && probe.pinned_ms != NEVER;
+        let at_least_ms = probe.missing_ms.unwrap_or_default().saturating_sub(fired_ms);
+        let at_most_ms = if probe.pinned_ms == NEVER { at_least_ms } else { probe.pinned_ms.saturating_sub(fired_ms) };
+        let is_live = !audit.circumstances.harms.contains_key(&probe.host);
+        (is_owed && is_telling && is_live).then_some(PinTime { probe, at_least_ms, at_most_ms })
+    })
+}
+
+/// Where the scenario `delays` traces on purpose, only pins have a deadline.
+pub fn check(audit: &Audit, audited: &Audited, delays: bool, findings: &mut Findings) {
+    let trace = |key| audit.subject.schedule.trace(key);
+    for PinTime { probe, at_least_ms, .. } in pins(audit, audited).filter(|pin| pin.at_least_ms > PIN_DEADLINE_MS) {
+        let fired_ms = audit.watched.sighting(probe.key).fired_ms;
+        let detail = format!("{} on host-{}, {at_least_ms} ms after {fired_ms} ms", trace(probe.key), probe.host);
+        findings.add(Promise::Pinned, "not pinned in 2 s", detail);
+    }
+    let can_complete = audit.circumstances.harms.is_empty() && !audit.circumstances.evicts;
+    for outcome in audited.outcomes.iter().filter(|o| !delays && o.fate == Fate::Stored && o.has_safe_trigger) {
+        let sighting = audit.watched.sighting(outcome.key);
+        let kind = if sighting.readable_ms.saturating_sub(sighting.fired_ms) > DEADLINE_MS {
+            "not readable in 10 s"
+        } else if can_complete && outcome.ended_ms != NEVER && complete_after_ms(outcome, sighting) > DEADLINE_MS {
+            "not complete in 10 s"
+        } else {
+            continue;
+        };
+        findings.add(
+            Promise::Scenario,
+            kind,
+            format!("{}: {sighting:?}, ended at {} ms", trace(outcome.key), outcome.ended_ms),
+        );
+    }
+}

@@ -1,0 +1,133 @@
+//! What a scenario must show beyond the promises.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::Class;
+use backtrail_node::Role;
+
+use super::audit::{Audit, Audited, Fate};
+use super::{Findings, Promise};
+use crate::player::USUAL_RING_BYTES;
+use crate::report::{Report, StreamReport};
+use crate::scenario::Expect;
+use crate::usage::{LAB, ROLES, Timeline};
+
+/// Two polls, by which two equal waits can differ.
+const POLLING_ERROR_MS: u32 = 40;
+/// The longest trail that the format allows.
+const MAX_HEADER: u64 = 128;
+
+pub struct Evidence<'a> {
+    pub report: &'a Report,
+    pub audit: &'a Audit,
+    pub audited: &'a Audited,
+    pub timeline: &'a Timeline,
+}
+
+impl Evidence<'_> {
+    pub fn check(&self, expects: &[Expect], findings: &mut Findings) {
+        let is_timed = self.report.setting.timed;
+        for &expect in expects.iter().filter(|expect| is_timed || !is_about_speed(expect)) {
+            if let Some(detail) = self.failure(expect) {
+                let promise =
+                    if matches!(expect, Expect::ErrorsFavoured) { Promise::Counted } else { Promise::Scenario };
+                findings.add(promise, "expectation not met", format!("{expect:?}: {detail}"));
+            }
+        }
+        if self.report.load.longest_header >= MAX_HEADER {
+            findings.add(Promise::Scenario, "header too long", self.report.load.longest_header.to_string());
+        }
+    }
+
+    fn stream(&self, name: &str) -> (usize, &StreamReport) {
+        self.report
+            .by_stream
+            .iter()
+            .enumerate()
+            .find(|(_, stream)| stream.name == name)
+            .expect("a stream of the scenario")
+    }
+
+    fn failure(&self, expect: Expect) -> Option<String> {
+        let unless = |holds: bool, detail: String| (!holds).then_some(detail);
+        let report = self.report;
+        match expect {
+            Expect::Gap(reasons) => {
+                unless(reasons.iter().any(|&reason| report.gaps.contains_key(reason)), format!("{:?}", report.gaps))
+            }
+            Expect::LaterRevisions => unless(report.later_revisions > 0, "there is none".into()),
+            Expect::Refusals => unless(report.figures.refused > 0, "there is none".into()),
+            Expect::Spared(name) => {
+                unless(self.stream(name).1.figures.refused == 0, self.stream(name).1.figures.to_string())
+            }
+            Expect::ErrorsFavoured => self.errors_refused_beside_slow(),
+            Expect::CompleteWithin(name, limit_ms) => {
+                let number = self.stream(name).0;
+                let sightings = self.audited.outcomes.iter().filter(|outcome| outcome.key.stream() == number);
+                let sightings = sightings.map(|outcome| self.audit.watched.sighting(outcome.key));
+                let slowest = sightings.map(|sighting| sighting.complete_ms.saturating_sub(sighting.fired_ms)).max();
+                unless(slowest.is_some_and(|ms| ms <= limit_ms), format!("it took {slowest:?} ms"))
+            }
+            Expect::WaitAtMostDoubled(base, other) => {
+                let [base, other] = [base, other].map(|name| self.stream(name).1.figures.stored_p99_ms);
+                let holds = base.zip(other).is_some_and(|(base, other)| other <= 2 * base + POLLING_ERROR_MS);
+                unless(holds, format!("{other:?} ms against {base:?} ms"))
+            }
+            Expect::KeepsUp(name) => {
+                let rate = |stream: &StreamReport| stream.figures.stored as f64 / (stream.until_s - stream.from_s);
+                let (own, best) = (rate(self.stream(name).1), report.by_stream.iter().map(rate).fold(0.0, f64::max));
+                unless(own >= 0.9 * best, format!("{own:.0} stored/s against {best:.0}"))
+            }
+            Expect::NoMoreTraffic(base, other) => {
+                // Status reports are seconds apart, so a short window may hold one more of them.
+                let [base, other] = [base, other].map(|name| self.stream(name).1.cost.network_bytes_per_s);
+                unless(base > 0.0 && other <= 1.5 * base, format!("{other} B/s against {base}"))
+            }
+            Expect::BytesPerTrace(name, limit) => {
+                let stream = self.stream(name).1;
+                let bytes = stream.cost.network_bytes_per_s / stream.planned_per_s;
+                unless(bytes > 0.0 && bytes <= limit as f64, format!("{bytes:.0} B"))
+            }
+            Expect::MemoryBelow(role, limit) => {
+                let shared = if role == Role::Agent { report.setting.pool_size + USUAL_RING_BYTES } else { 0 };
+                let largest = report.by_role[role.name()].largest_process_bytes;
+                unless(largest <= limit + shared, format!("{} MiB", largest >> 20))
+            }
+            Expect::FlatMemory => (0..LAB).find_map(|role| {
+                let third = report.setting.seconds / 3.0;
+                let peak = |from: f64| self.timeline.between(from, from + third).iter().map(|u| u.memory[role]).max();
+                let (middle, last) = (peak(third).unwrap_or_default(), peak(2.0 * third).unwrap_or_default());
+                unless(
+                    last <= middle + middle / 10,
+                    format!("{}: {} MiB, then {}", ROLES[role], middle >> 20, last >> 20),
+                )
+            }),
+            Expect::Expired => {
+                let left = self.audited.outcomes.iter().filter(|outcome| outcome.fate != Fate::Expired).count();
+                unless(left == 0, format!("{left} traces have not"))
+            }
+        }
+    }
+
+    fn errors_refused_beside_slow(&self) -> Option<String> {
+        // For each second: errors refused, slow requests stored, and slow requests.
+        let mut seconds: BTreeMap<u32, [u64; 3]> = BTreeMap::new();
+        for outcome in &self.audited.outcomes {
+            let counts = seconds.entry(self.audit.watched.sighting(outcome.key).fired_ms / 1000).or_default();
+            counts[0] += u64::from(outcome.class == Class::Error && outcome.fate == Fate::Refused);
+            counts[1] += u64::from(outcome.class == Class::Slow && outcome.fate == Fate::Stored);
+            counts[2] += u64::from(outcome.class == Class::Slow);
+        }
+        // Shedding that begins or ends within a second mixes the two, so one such second alone proves nothing.
+        let mixed: Vec<_> =
+            seconds.iter().filter(|(_, [errors, stored, slow])| *errors > 0 && 20 * stored > *slow).collect();
+        let (second, [errors, stored, slow]) = mixed.windows(2).find(|pair| pair[0].0 + 1 == *pair[1].0)?[1];
+        Some(format!("second {second} refused {errors} errors, and stored {stored} of {slow} slow requests"))
+    }
+}
+
+/// Such an expectation holds only on a machine that keeps up with the load, and at the scenario's own length.
+fn is_about_speed(expect: &Expect) -> bool {
+    use Expect::*;
+    matches!(expect, CompleteWithin(..) | WaitAtMostDoubled(..) | KeepsUp(_) | BytesPerTrace(..) | FlatMemory)
+}

@@ -1,0 +1,81 @@
+//! What was done to the hosts, which decides the gaps that are true and the spans that may be lost.
+
+use std::collections::BTreeMap;
+
+use crate::truth::NEVER;
+
+/// The sum of what befell one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Harm {
+    pub from_ms: u32,
+    pub until_ms: u32,
+    /// Its agent could not be reached.
+    pub silent: bool,
+    /// Its application died, so its last facts may be missing too.
+    pub application_died: bool,
+    /// Its pool was lost, with its pending triggers.
+    pub pool_lost: bool,
+    /// Records were lost on the way to its pool.
+    pub ring_lost: bool,
+}
+
+impl Harm {
+    pub const NONE: Self = Self {
+        from_ms: NEVER,
+        until_ms: 0,
+        silent: false,
+        application_died: false,
+        pool_lost: false,
+        ring_lost: false,
+    };
+    pub const SILENT: Self = Self { silent: true, ..Self::NONE };
+
+    pub fn is_gone(&self) -> bool {
+        self.silent && self.until_ms == NEVER
+    }
+
+    /// Its spans and triggers may never reach the store.
+    pub fn loses_data(&self) -> bool {
+        self.is_gone() || self.pool_lost || self.ring_lost
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Circumstances {
+    pub harms: BTreeMap<u32, Harm>,
+    /// Pools are meant to evict flagged requests.
+    pub evicts: bool,
+    /// Triggers may be refused.
+    pub refuses: bool,
+    /// Applications that die fire for their visits in flight.
+    pub fires_on_crash: bool,
+    /// Coordinators or store nodes were struck, so a trace's outcome may have been reported by a stand-in.
+    pub collection_harmed: bool,
+    /// The store forgets traces after this long.
+    pub retention_ms: Option<u32>,
+    /// How far the clocks of the lab's machines may disagree.
+    pub skew_ms: u32,
+}
+
+impl Circumstances {
+    pub fn harm(&self, host: u32) -> Harm {
+        self.harms.get(&host).copied().unwrap_or(Harm::NONE)
+    }
+
+    /// Adds harm that begins at `from_ms` and lasts until [`Self::mend`].
+    pub fn strike(&mut self, host: u32, from_ms: u32, new: Harm) {
+        let harm = self.harms.entry(host).or_insert(Harm::NONE);
+        *harm = Harm {
+            from_ms: harm.from_ms.min(from_ms),
+            until_ms: NEVER,
+            silent: harm.silent || new.silent,
+            application_died: harm.application_died || new.application_died,
+            pool_lost: harm.pool_lost || new.pool_lost,
+            ring_lost: harm.ring_lost || new.ring_lost,
+        };
+    }
+
+    pub fn mend(&mut self, host: u32, at_ms: u32) {
+        self.harms.entry(host).and_modify(|harm| harm.until_ms = at_ms);
+    }
+}

@@ -1,0 +1,18 @@
+//! The checker. It compares what the services did with what the HTTP API returns, and knows nothing of how the
+//! product reaches a verdict.
+
+pub mod audit;
+pub mod deadlines;
+pub mod expectations;
+mod findings;
+mod harm;
+mod judge;
+pub mod ledger;
+mod tally;
+#[cfg(test)]
+mod tests;
+
+pub use findings::{Finding, Findings, Promise};
+pub use harm::{Circumstances, Harm};
+pub use judge::{Case, Revision};
+pub use tally::Tally;

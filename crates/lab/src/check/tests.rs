@@ -1,0 +1,200 @@
+//! The checker is shown what a faulty product would return, and must say so.
+
+use backtrail_model::Class;
+use backtrail_model::proto::{Value, write_field};
+
+use super::{Case, Circumstances, Harm, Revision, Tally};
+use crate::api::{Gap, Head};
+use crate::content::{self, Content};
+use crate::load::{Cast, Hop, Key, Request, Topology, Visit};
+use crate::truth::{NEVER, TriggerFact, VisitFact, id_digest};
+
+const FIRED_MS: u32 = 100;
+
+#[derive(Clone, Copy)]
+struct Stored {
+    visit: u32,
+    span: u32,
+    id: u64,
+    host: u32,
+    seed: u64,
+}
+
+/// Host 0 calls host 1, which calls host 2. Host 0 also sends a message to host 3, and a copy goes to host 4.
+struct World {
+    cast: Cast,
+    request: Request,
+    facts: Vec<VisitFact>,
+    circumstances: Circumstances,
+    stored: Vec<Stored>,
+    gaps: Vec<Gap>,
+}
+
+fn span_id(visit: u32, span: u32) -> u64 {
+    u64::from(100 * (visit + 1) + span)
+}
+
+fn message(fields: &[(u32, Value<'_>)]) -> Vec<u8> {
+    let mut out = Vec::new();
+    fields.iter().for_each(|&(number, value)| write_field(&mut out, number, value));
+    out
+}
+
+fn attribute(key: &str, value: content::Value<'_>) -> Vec<u8> {
+    let any = match value {
+        content::Value::Text(text) => message(&[(1, Value::Bytes(text.as_bytes()))]),
+        content::Value::Int(number) => message(&[(3, Value::Varint(number as u64))]),
+    };
+    message(&[(1, Value::Bytes(key.as_bytes())), (2, Value::Bytes(&any))])
+}
+
+impl World {
+    fn new() -> Self {
+        let visit = |process, parent| Visit { process, parent, spans: 3, span_bytes: 500, ..Visit::default() };
+        let sent = |process| Visit { hop: Hop::Message { service_known: true }, ..visit(process, 0) };
+        let visits = vec![visit(0, 0), visit(1, 0), visit(2, 1), sent(3), Visit { copy: true, ..sent(4) }];
+        let ids = |visit| (0..3).fold(0u64, |sum, span| sum.wrapping_add(id_digest(span, span_id(visit, span))));
+        let fact =
+            |visit| VisitFact { key: Key::default(), visit, spans: 3, began_ms: 10, ended_ms: 20, ids: ids(visit) };
+        let stored = |n: u32| Stored { visit: n / 3, span: n % 3, id: span_id(n / 3, n % 3), host: n / 3, seed: 7 };
+        Self {
+            cast: Topology::new(8).cast(),
+            request: Request::new(1.into(), 7, visits),
+            facts: (0..5).map(fact).collect(),
+            circumstances: Circumstances::default(),
+            stored: (0..15).map(stored).collect(),
+            gaps: Vec::new(),
+        }
+    }
+
+    fn without(mut self, visit: u32) -> Self {
+        self.stored.retain(|span| span.visit != visit);
+        self
+    }
+
+    fn gap(mut self, host: u32, reason: &str) -> Self {
+        self.gaps.push(Gap { host: Some(format!("host-{host}")), reason: reason.into(), detail: String::new() });
+        self
+    }
+
+    fn killed(mut self, host: u32) -> Self {
+        self.circumstances.strike(host, 50, Harm::SILENT);
+        self
+    }
+
+    fn edit(mut self, edit: impl FnOnce(&mut Self)) -> Self {
+        edit(&mut self);
+        self
+    }
+
+    fn encode(&self, Stored { visit, span, id, host, seed }: Stored) -> Vec<u8> {
+        let caller = self.request.visits.get(visit as usize).map_or(0, |plan| plan.parent);
+        let parent = if span > 0 { span_id(visit, 0) } else { u64::from(visit > 0) * span_id(caller, 0) };
+        let mut bytes = message(&[
+            (1, Value::Bytes(&self.request.trace.0)),
+            (2, Value::Bytes(&id.to_be_bytes())),
+            (4, Value::Bytes(&parent.to_be_bytes())),
+            (5, Value::Bytes(self.cast.operations[0].as_bytes())),
+            (7, Value::Fixed64(1)),
+            (8, Value::Fixed64(2)),
+        ]);
+        let spec = content::SpanSpec { trace_seed: seed, operation: 0, visit, span, bytes: 500 };
+        for (key, value) in Content::default().attributes(spec) {
+            write_field(&mut bytes, 9, Value::Bytes(&attribute(key, value)));
+        }
+        let process = &self.cast.processes[host as usize];
+        let [host, service] = [("host.name", &process.host_name), ("service.name", &process.service)]
+            .map(|(key, text)| attribute(key, content::Value::Text(text)));
+        let resource = message(&[(1, Value::Bytes(&host)), (1, Value::Bytes(&service))]);
+        let scope = message(&[(2, Value::Bytes(&bytes))]);
+        message(&[(1, Value::Bytes(&message(&[(1, Value::Bytes(&resource)), (2, Value::Bytes(&scope))])))])
+    }
+
+    /// The kinds of what is wrong with the revision, and with it as the last one.
+    fn judged(&self) -> [Vec<&'static str>; 2] {
+        let mut tally = Tally::new(&self.request, &self.cast);
+        self.stored.iter().for_each(|&span| tally.add_protobuf(&self.encode(span)));
+        let head = Head { revision: 1, complete: self.gaps.is_empty(), gaps: self.gaps.clone(), ..Head::default() };
+        let triggers =
+            [TriggerFact { key: Key::default(), host: 0, class: Class::Error, at_us: u64::from(FIRED_MS) * 1000 }];
+        let case = Case::new(&self.request, &self.cast, &self.circumstances, &self.facts, &triggers);
+        let revision = Revision { head, tally };
+        [case.judge(&revision), case.judge_latest(&revision)].map(|found| found.iter().map(|f| f.kind).collect())
+    }
+
+    #[track_caller]
+    fn shows(&self, kinds: &[&str]) {
+        assert_eq!(self.judged()[0], kinds);
+    }
+}
+
+#[test]
+fn a_whole_trace_passes_in_any_order() {
+    assert_eq!(World::new().edit(|world| world.stored.reverse()).judged(), [[""; 0]; 2]);
+}
+
+#[test]
+fn a_dropped_span_is_caught() {
+    for place in 0..15 {
+        World::new().edit(|world| _ = world.stored.remove(place)).shows(&["false complete"]);
+    }
+}
+
+#[test]
+fn a_duplicated_span_is_caught() {
+    World::new().edit(|world| world.stored.push(world.stored[4])).shows(&["duplicate span"]);
+}
+
+#[test]
+fn a_foreign_span_is_caught() {
+    let added = |edit: fn(Stored) -> Stored| World::new().edit(|world| world.stored.push(edit(world.stored[4])));
+    added(|span| Stored { seed: 8, ..span }).shows(&["foreign span"]);
+    added(|span| Stored { visit: 9, ..span }).shows(&["foreign span"]);
+    added(|span| Stored { span: 3, ..span }).shows(&["foreign span"]);
+    added(|span| Stored { host: 5, ..span }).shows(&["foreign span"]);
+    World::new().edit(|world| world.stored[4].id = 1).shows(&["span with another ID"]);
+    World::new().edit(|world| _ = world.facts.pop()).shows(&["span that was never recorded"]);
+}
+
+#[test]
+fn a_false_complete_is_caught_whichever_visit_is_missing() {
+    for visit in 0..5 {
+        World::new().without(visit).shows(&["false complete"]);
+        World::new().without(visit).killed(visit).shows(&["false complete"]);
+    }
+}
+
+#[test]
+fn a_missing_host_must_be_named_with_the_true_reason() {
+    let dead = || World::new().without(1).killed(1);
+    dead().gap(1, "unreachable").shows(&[]);
+    dead().gap(1, "crashed").shows(&["untrue gap"]);
+    dead().gap(1, "evicted").shows(&["untrue gap"]);
+    dead().gap(1, "running").gap(2, "unreachable").shows(&["untrue gap"]);
+    dead().killed(6).gap(6, "unverified").shows(&["missing host not named"]);
+    dead().without(2).gap(1, "unreachable").shows(&["missing host not named"]);
+    World::new().gap(2, "running").shows(&["untrue gap"]);
+    World::new().gap(2, "unanswered").shows(&["untrue gap"]);
+}
+
+#[test]
+fn only_a_second_delivery_may_begin_after_a_complete_revision() {
+    let late =
+        |visit: u32| World::new().without(visit).edit(|world| world.facts[visit as usize].began_ms = FIRED_MS + 1);
+    assert_eq!(late(4).judged(), [vec![], vec!["spans of a live host never stored"]]);
+    late(2).shows(&["false complete"]);
+    late(2).gap(2, "unanswered").shows(&[]);
+    late(3).without(4).shows(&["false complete"]);
+}
+
+#[test]
+fn a_running_visit_must_be_declared_and_later_stored() {
+    let running = |ended_ms| {
+        World::new().edit(|world| {
+            world.stored.remove(9);
+            world.facts[3].ended_ms = ended_ms;
+        })
+    };
+    running(NEVER).shows(&["false complete"]);
+    assert_eq!(running(9000).gap(3, "running").judged(), [vec![], vec!["spans of a live host never stored"]]);
+}

@@ -1,0 +1,182 @@
+//! A cluster's processes on this machine: those of `backtrail up`, and those that the lab starts itself.
+
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use backtrail_node::Role;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+
+use crate::usage::Meter;
+
+const POLL: Duration = Duration::from_millis(20);
+
+/// An entry of `cluster.json`.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Node {
+    pub role: String,
+    pub name: String,
+    pub pid: u32,
+    pub command: Vec<String>,
+    pub http: String,
+    pub data_dir: Option<PathBuf>,
+}
+
+impl Node {
+    pub fn role(&self) -> Option<Role> {
+        Role::ALL.into_iter().find(|role| role.name() == self.role)
+    }
+
+    pub fn flag(&self, name: &str) -> Option<&str> {
+        self.command.iter().skip_while(|word| *word != name).nth(1).map(String::as_str)
+    }
+
+    pub fn set_flag(&mut self, name: &str, value: &str) {
+        match self.command.iter().position(|word| word == name) {
+            Some(place) => self.command[place + 1] = value.to_owned(),
+            None => self.command.extend([name.to_owned(), value.to_owned()]),
+        }
+    }
+
+    /// A process that has ended but is not reaped yet does not count.
+    pub fn is_running(&self) -> bool {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
+        stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with('Z') || rest.split(' ').nth(17) != Some("1"))
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = Pid::from_raw(self.pid as i32) {
+            kill_process(pid, signal).ok();
+        }
+    }
+
+    pub fn meter(&self, meter: &Meter) {
+        meter.follow_process(self.pid, self.role().map_or(crate::usage::LAB, |role| role as usize));
+        let port = self.flag("--listen").and_then(|address| address.rsplit_once(':')?.1.parse().ok());
+        if let Some((port, role)) = port.zip(self.role()) {
+            meter.follow_port(port, role);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Manifest {
+    pub nodes: Vec<Node>,
+}
+
+impl Manifest {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join("cluster.json");
+        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+        read().with_context(|| format!("cannot read {}: is `backtrail up` running there?", path.display()))
+    }
+
+    /// In order of their numbers.
+    pub fn with_role(&self, role: Role) -> Vec<Node> {
+        let mut nodes: Vec<_> = self.nodes.iter().filter(|node| node.role() == Some(role)).cloned().collect();
+        nodes.sort_by_key(|node| (node.name.len(), node.name.clone()));
+        nodes
+    }
+}
+
+/// The product's program, which lies beside the lab's.
+pub fn product() -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name("backtrail");
+    ensure!(path.exists(), "{} is missing: build the whole workspace, so that it lies beside the lab", path.display());
+    Ok(path)
+}
+
+/// The processes and the folder of one run. Dropping it ends the former and removes the latter.
+pub struct Site {
+    /// Stopped in order, so that it frees the agents' pools.
+    up: Option<Child>,
+    children: Vec<Child>,
+    pub dir: PathBuf,
+    pub logs: PathBuf,
+
+    keep_logs: Option<PathBuf>,
+}
+
+impl Site {
+    /// `dir` is made, and is removed at the end. The logs are first copied to `keep_logs`.
+    pub fn new(dir: PathBuf, keep_logs: Option<PathBuf>) -> Result<Self> {
+        let logs = dir.join("logs");
+        std::fs::create_dir_all(&logs).with_context(|| format!("cannot make {}", logs.display()))?;
+        Ok(Self { up: None, children: Vec::new(), dir, logs, keep_logs })
+    }
+
+    fn spawn(&self, name: &str, command: &[String]) -> Result<Child> {
+        let log = File::options().create(true).append(true).open(self.logs.join(format!("{name}.log")))?;
+        let mut process = Command::new(&command[0]);
+        // In a group of its own it does not see Ctrl-C, and is stopped in its turn.
+        process.args(&command[1..]).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        process.spawn().with_context(|| format!("cannot start {}", command[0]))
+    }
+
+    pub fn start(&mut self, node: &mut Node) -> Result<()> {
+        let child = self.spawn(&node.name, &node.command)?;
+        node.pid = child.id();
+        self.children.push(child);
+        Ok(())
+    }
+
+    pub fn last_words(&self, name: &str) -> String {
+        let log = std::fs::read_to_string(self.logs.join(format!("{name}.log"))).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(12)..].join("\n")
+    }
+
+    /// Runs `backtrail up` with these flags, and returns once every node is ready.
+    pub async fn up(&mut self, flags: Vec<String>) -> Result<Manifest> {
+        let start = [product()?.display().to_string(), "up".into(), "--dir".into(), self.dir.display().to_string()];
+        let up = self.spawn("up", &[&start[..], &flags].concat())?;
+        let up = self.up.insert(up);
+        while !self.dir.join("cluster.json").exists() {
+            if let Some(status) = up.try_wait()? {
+                self.up = None;
+                bail!("`backtrail up` ended with {status}:\n{}", self.last_words("up"));
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        Manifest::read(&self.dir)
+    }
+
+    /// The kind of file system that holds the store nodes' data.
+    pub fn medium(&self) -> &'static str {
+        const TMPFS_MAGIC: i64 = 0x0102_1994;
+        if rustix::fs::statfs(&self.dir).is_ok_and(|fs| fs.f_type == TMPFS_MAGIC) { "tmpfs" } else { "disk" }
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.children.iter_mut().for_each(|child| _ = child.kill());
+        self.children.iter_mut().for_each(|child| _ = child.wait());
+        if let Some(mut up) = self.up.take() {
+            kill_process(Pid::from_child(&up), Signal::TERM).ok();
+            up.wait().ok();
+        }
+        if let Some(kept) = self.keep_logs.as_ref().filter(|kept| std::fs::create_dir_all(kept).is_ok()) {
+            for log in std::fs::read_dir(&self.logs).into_iter().flatten().flatten() {
+                std::fs::copy(log.path(), kept.join(log.file_name())).ok();
+            }
+        }
+        std::fs::remove_dir_all(&self.dir).ok();
+    }
+}
+
+/// Polls until `holds`, and tells whether it did so in time.
+pub async fn eventually<F: Future<Output = bool>>(patience: Duration, mut holds: impl FnMut() -> F) -> bool {
+    let start = Instant::now();
+    while !holds().await {
+        if start.elapsed() > patience {
+            return false;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    true
+}

@@ -1,0 +1,58 @@
+//! The `backtrail-lab` program.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use backtrail_lab::{replay, run};
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Load, faults and checking for Backtrail. Exits with 1 on a violation, and with 2 if the run could not be made
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Play a file of requests through the SDK into a running `backtrail up`
+    Replay(replay::Args),
+    /// Start a cluster, load it, inject a scenario's faults and check every promise
+    Run(run::Args),
+    /// Play the applications that `run` is going to kill
+    #[command(hide = true)]
+    Play { part: PathBuf },
+}
+
+/// Tells whether the command found nothing wrong. A signal drops the work, which cleans up after itself.
+async fn execute(command: Command) -> Result<bool> {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let work = async {
+        match command {
+            Command::Replay(args) => replay::run(args).await.map(|()| true),
+            Command::Run(args) => run::run(args).await,
+            Command::Play { part } => run::play(&part).await.map(|()| true),
+        }
+    };
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut hangup = signal(SignalKind::hangup())?;
+    tokio::select! {
+        passed = work => passed,
+        _ = interrupt.recv() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+        _ = hangup.recv() => bail!("hung up"),
+    }
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    match execute(Command::parse()).await {
+        Ok(passed) => ExitCode::from(u8::from(!passed)),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

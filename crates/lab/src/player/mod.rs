@@ -1,0 +1,113 @@
+//! Plays a load through the real SDK, open loop: a request starts when it is due, whatever became of the others.
+
+mod message;
+mod stage;
+
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use backtrail_sdk::Recorder;
+pub use message::{Inbox, Message};
+use tokio::sync::mpsc::UnboundedSender;
+
+use self::stage::Stage;
+use crate::load::Load;
+use crate::truth::{Clock, Facts};
+
+const MIN_RING_BYTES: u64 = 1 << 20;
+/// The SDK's default.
+pub const USUAL_RING_BYTES: u64 = 16 << 20;
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The way to the lab processes that play other hosts.
+pub struct Remote {
+    /// For each host, the lab process that plays it.
+    pub placement: Vec<u32>,
+    pub own: u32,
+    pub send: Box<dyn Fn(u32, Message) + Send + Sync>,
+}
+
+pub struct Setup {
+    pub load: Arc<dyn Load>,
+    /// For each host that this process plays, its agent's data directory.
+    pub data_dirs: Vec<Option<PathBuf>>,
+    pub max_ring_bytes: u64,
+    pub automatic_triggers: bool,
+    /// This process may be killed, so it reports every step of a visit at once.
+    pub is_mortal: bool,
+}
+
+/// The applications of a load. The agents see them die when this is dropped.
+pub struct Player {
+    setup: Setup,
+    /// For each process. Those of other machines record nothing.
+    recorders: Vec<Recorder>,
+}
+
+pub struct Performance {
+    pub clock: Clock,
+    pub threads: usize,
+    /// Visits that are still running then never end.
+    pub stop_us: u64,
+    pub remote: Option<Remote>,
+    pub facts: UnboundedSender<Facts>,
+}
+
+impl Player {
+    /// Makes a ring for each process, with room for about two seconds of its spans.
+    pub fn new(setup: Setup) -> Result<Self> {
+        let recorder = |(process, peak): (&crate::load::Process, u64)| {
+            let Some(data_dir) = &setup.data_dirs[process.host as usize] else { return Ok(Recorder::default()) };
+            let ring_bytes = peak.saturating_mul(2).clamp(MIN_RING_BYTES, setup.max_ring_bytes).next_power_of_two();
+            let builder = Recorder::builder(&process.service).data_dir(data_dir).ring_bytes(ring_bytes as usize);
+            let built = builder.automatic_triggers(setup.automatic_triggers).build();
+            built.with_context(|| format!("cannot make a ring in {}", data_dir.display()))
+        };
+        let processes = setup.load.cast().processes.iter().zip(setup.load.peak_bytes_per_s());
+        Ok(Self { recorders: processes.map(recorder).collect::<Result<_>>()?, setup })
+    }
+
+    /// Waits until the agents of the hosts that are `expected` to run have found their rings, and tells if they did.
+    pub async fn attach(&self, expected: impl Fn(u32) -> bool) -> bool {
+        let start = Instant::now();
+        for (process, recorder) in self.setup.load.cast().processes.iter().zip(&self.recorders) {
+            while self.setup.data_dirs[process.host as usize].is_some()
+                && !recorder.is_attached()
+                && expected(process.host)
+            {
+                if start.elapsed() > ATTACH_TIMEOUT {
+                    return false;
+                }
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+        true
+    }
+
+    /// Starts the threads. The future ends when they have sent their last facts.
+    pub fn play(self: &Arc<Self>, performance: Performance) -> (Inbox, impl Future<Output = Result<()>> + use<>) {
+        let (senders, receivers): (Vec<_>, Vec<_>) = (0..performance.threads).map(|_| mpsc::channel()).unzip();
+        let (player, inbox) = (self.clone(), Inbox::new(senders));
+        let (done, finished) = tokio::sync::oneshot::channel();
+        let open = inbox.clone();
+        // Plain threads, so that a lab which is interrupted does not wait for them.
+        std::thread::spawn(move || {
+            std::thread::scope(|scope| {
+                for (thread, messages) in receivers.into_iter().enumerate() {
+                    let (player, performance) = (&*player, &performance);
+                    scope.spawn(move || Stage::new(player, performance, thread).run(&messages));
+                }
+            });
+            let mut last = Facts::default();
+            let processes = player.setup.load.cast().processes.iter().zip(&player.recorders);
+            let overflowed = processes.filter(|(_, recorder)| recorder.dropped_records() > 0);
+            last.totals.overflowed.extend(overflowed.map(|(process, _)| process.host));
+            performance.facts.send(last).ok();
+            drop((open, performance));
+            done.send(()).ok();
+        });
+        (inbox, async { finished.await.context("the player failed") })
+    }
+}

@@ -1,0 +1,300 @@
+//! `backtrail-lab run`: one scenario on a cluster of its own, on this machine.
+
+mod files;
+mod relay;
+mod saboteur;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use backtrail_node::{Role, parse};
+use clap::builder::{PossibleValue, PossibleValuesParser};
+use clap::value_parser;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::unbounded_channel;
+
+use self::saboteur::{APPLICATIONS, Saboteur};
+use crate::api::Api;
+use crate::check::Circumstances;
+use crate::cluster::{Node, Site, eventually};
+use crate::load::Topology;
+use crate::part::{CHECKER, Part, Script};
+use crate::random::Random;
+use crate::report::Setting;
+use crate::scenario::{self, Scenario, Size, Who};
+use crate::truth::Clock;
+use crate::usage::Meter;
+use crate::verdict::{self, Trial};
+use crate::watch::{Stores, Subject, Watcher};
+
+/// The lab process that plays the victims.
+const VICTIMS: u32 = 1;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[arg(value_parser = PossibleValuesParser::new(scenario::all().map(|s| PossibleValue::new(s.name).help(s.about))))]
+    scenario: String,
+
+    /// The number of agents
+    #[arg(long, value_name = "N", default_value_t = 200)]
+    #[arg(value_parser = value_parser!(u32).range(i64::from(Topology::MIN_HOSTS)..=20_000))]
+    hosts: u32,
+
+    /// Requests played a second, flagged or not [default: the scenario's, in proportion to the hosts]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    rps: Option<u32>,
+
+    /// The length of the load. Faults and phases keep their places in it [default: the scenario's]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=86_400))]
+    seconds: Option<u32>,
+
+    /// The share of those requests that is flagged; 0.05 makes a storm unthinned [default: the scenario's]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    flagged: Option<f64>,
+
+    /// Decides the traffic [default: a fresh one]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+
+    /// Where to make the run's folder, which holds the store nodes' data and is removed at the end
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    dir: PathBuf,
+
+    /// Copy the nodes' logs here at the end
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+
+    /// Judge answers only, and no deadline or rate: for a machine that is small or busy
+    #[arg(long)]
+    untimed: bool,
+
+    /// Read back only one trace in this many
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    check_one_in: u16,
+
+    /// The player's threads [default: one for each 12,000 requests a second]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+
+    /// The number of coordinators [default: the scenario's]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    coordinators: Option<u32>,
+
+    /// The number of store nodes [default: the scenario's]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    stores: Option<u32>,
+
+    /// The size of each agent's pool [default: the scenario's]
+    #[arg(long, value_name = "SIZE", value_parser = parse::size)]
+    pool_size: Option<u64>,
+
+    /// Further flags for `backtrail up`, such as --tls or --coordinator-flags '--threads 4'
+    #[arg(last = true, value_name = "UP FLAGS")]
+    up_flags: Vec<String>,
+}
+
+pub fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a number from 0 to 1")
+}
+
+struct Run<'a> {
+    args: &'a Args,
+    scenario: &'static Scenario,
+    size: Size,
+    setting: Setting,
+}
+
+/// Tells whether the run passed.
+pub async fn run(args: Args) -> Result<bool> {
+    let scenario = scenario::all().find(|scenario| scenario.name == args.scenario).context("no such scenario")?;
+    let size = Size {
+        hosts: args.hosts,
+        rps: args.rps.map_or(scenario.rps_per_host * f64::from(args.hosts), f64::from),
+        seconds: args.seconds.map_or(scenario.seconds, f64::from),
+        flagged: args.flagged.unwrap_or(scenario.flagged),
+        victims: Topology::new(args.hosts).victims((scenario.victims)(args.hosts)),
+    };
+    let mut setting = Setting {
+        scenario: scenario.name.into(),
+        seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+        seconds: size.seconds,
+        hosts: size.hosts,
+        coordinators: args.coordinators.unwrap_or_else(|| scenario.coordinators_for(&size)) as usize,
+        stores: args.stores.unwrap_or(scenario.stores) as usize,
+        machines: 1,
+        cores_of_checker: crate::cores(),
+        pool_size: args.pool_size.map_or_else(|| parse::size(scenario.pool_size), Ok).map_err(anyhow::Error::msg)?,
+        tls: args.up_flags.iter().any(|flag| flag == "--tls"),
+        timed: !args.untimed,
+        ..Setting::default()
+    };
+    let has_faults = !scenario.steps.is_empty();
+    let has_spares =
+        setting.coordinators >= scenario.coordinators as usize && setting.stores >= scenario.stores as usize;
+    let (coordinators, stores) = (scenario.coordinators, scenario.stores);
+    ensure!(has_spares || !has_faults, "this scenario needs {coordinators} coordinators and {stores} store nodes");
+    ensure!(size.flagged > 0.0 || scenario.flagged == 0.0, "this scenario needs flagged requests");
+    if let Some(path) = &args.report {
+        std::fs::write(path, "").with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let dir = std::path::absolute(&args.dir)?.join(format!("backtrail-lab-{:08x}", rand::random::<u32>()));
+    let mut site = Site::new(dir, args.logs.clone())?;
+    setting.store_medium = site.medium().into();
+    Run { args: &args, scenario, size, setting }.on(&mut site).await
+}
+
+impl Run<'_> {
+    fn up_flags(&self) -> Vec<String> {
+        let Setting { hosts, coordinators, stores, pool_size, .. } = self.setting;
+        let sizes = format!("--hosts {hosts} --coordinators {coordinators} --stores {stores} --pool-size {pool_size}");
+        let retention = self.scenario.retention_s.map(|seconds| (Role::Store, format!("--retention {seconds}s")));
+        let of_roles = (self.scenario.flags)(&self.size).into_iter().chain(retention);
+        let of_roles = of_roles.map(|(role, flags)| format!("--{role}-flags={flags}"));
+        sizes.split(' ').map(String::from).chain(of_roles).chain(self.args.up_flags.iter().cloned()).collect()
+    }
+
+    async fn saboteur<'s>(&self, site: &'s mut Site) -> Result<Saboteur<'s>> {
+        let Scenario { evicts, refuses, fires_on_crash, retention_s, .. } = *self.scenario;
+        let (manifest, meter) = (site.up(self.up_flags()).await?, Meter::default());
+        manifest.nodes.iter().for_each(|node| node.meter(&meter));
+        let [agents, coordinators, stores] = Role::ALL.map(|role| manifest.with_role(role));
+        let retention_ms = retention_s.map(|seconds| seconds * 1000);
+        let mut saboteur = Saboteur {
+            site,
+            nodes: [agents, coordinators, stores, Vec::new()],
+            victims: self.size.victims.clone(),
+            api: Api::new(reqwest::Client::builder(), None)?,
+            meter,
+            random: Random::new(self.setting.seed),
+            relay: None,
+            circumstances: Circumstances { evicts, refuses, fires_on_crash, retention_ms, ..Circumstances::default() },
+            history: Vec::new(),
+            ended: Vec::new(),
+        };
+        saboteur.prepare(self.scenario.steps).await?;
+        Ok(saboteur)
+    }
+
+    fn part(&self, agents: &[Node], own_address: String) -> Result<Part> {
+        let is_apart = self.scenario.steps.iter().any(|step| step.2 == Who::Applications);
+        let place = |host| if is_apart && self.size.victims.contains(&host) { VICTIMS } else { CHECKER };
+        let victims_address = is_apart.then(saboteur::free_address).transpose()?;
+        let streams = (self.scenario.streams)(&self.size);
+        let peak_rps = streams.iter().map(|stream| stream.per_s).fold(self.size.rps, f64::max);
+        let script = Script {
+            seed: self.setting.seed,
+            streams,
+            placement: (0..self.size.hosts).map(place).collect(),
+            addresses: std::iter::once(own_address).chain(victims_address).collect(),
+            stop_s: self.size.seconds + (self.scenario.tail_s)(&self.size),
+        };
+        Ok(Part {
+            script,
+            machine: CHECKER,
+            untracked: Some((0, 1)),
+            data_dirs: agents.iter().map(|agent| agent.data_dir.clone().unwrap_or_default()).collect(),
+            threads: self.args.threads.map_or((peak_rps / 12_000.0).ceil() as usize, usize::from),
+            automatic_triggers: false,
+            is_mortal: false,
+        })
+    }
+
+    /// Starts the victims' applications in a process of their own, so that they can really be killed.
+    fn start_victims(&self, part: &Part, clock: Clock, saboteur: &mut Saboteur<'_>) -> Result<()> {
+        let automatic_triggers = self.scenario.fires_on_crash;
+        let part =
+            Part { machine: VICTIMS, untracked: None, threads: 1, automatic_triggers, is_mortal: true, ..part.clone() };
+        let path = saboteur.site.dir.join("victims.json");
+        std::fs::write(&path, serde_json::to_vec(&(part, clock.start_unix_us))?)?;
+        let command = vec![std::env::current_exe()?.display().to_string(), "play".into(), path.display().to_string()];
+        let mut node = Node { name: "victims".into(), command, ..Node::default() };
+        saboteur.start(&mut node)?;
+        saboteur.nodes[APPLICATIONS].push(node);
+        Ok(())
+    }
+
+    async fn on(self, site: &mut Site) -> Result<bool> {
+        let mut saboteur = self.saboteur(site).await?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let part = self.part(&saboteur.nodes[Role::Agent as usize], listener.local_addr()?.to_string())?;
+        let player = part.player()?;
+        ensure!(player.attach(|_| true).await, "the agents did not find the applications' rings");
+        let has_victims = part.script.addresses.len() > 1;
+        let clock = Clock::starting_in(Duration::from_millis(if has_victims { 2000 } else { 300 }));
+        if has_victims {
+            self.start_victims(&part, clock, &mut saboteur)?;
+        }
+        let urls = |role: Role| saboteur.nodes[role as usize].iter().map(|node| node.http.clone());
+        let subject = Arc::new(Subject {
+            schedule: part.script.schedule(),
+            clock,
+            store_api: saboteur.api.clone(),
+            stores: Stores::new(urls(Role::Store)),
+            agent_api: saboteur.api.clone(),
+            agents: urls(Role::Agent).collect(),
+        });
+        let mut usage = saboteur.meter.start(clock, self.size.seconds as u32 + 2);
+
+        let (facts, received) = unbounded_channel();
+        let watcher = Watcher::start(subject.clone(), received);
+        let played = part.play(&player, clock, listener, facts.clone(), move |bulletin| {
+            bulletin.facts.into_iter().for_each(|batch| _ = facts.send(batch));
+        });
+        let struck = saboteur.strike(self.scenario.steps, self.size.seconds, clock, &subject.stores);
+        tokio::try_join!(played, struck)?;
+        let watched = verdict::watch_out(watcher, &subject, self.setting.timed).await?;
+        let disk_kept = self.await_expiry(&saboteur.nodes[Role::Store as usize]).await;
+        let died = self.unexpected_deaths(&saboteur);
+
+        let trial = Trial {
+            subject,
+            watched,
+            circumstances: saboteur.circumstances,
+            setting: Setting { faults: saboteur.history, ..self.setting },
+            timeline: std::iter::from_fn(|| usage.try_recv().ok()).collect(),
+            expects: self.scenario.expects.to_vec(),
+            delays: self.scenario.delays,
+            check_one_in: self.args.check_one_in.into(),
+            troubles: disk_kept.into_iter().chain(died).collect(),
+        };
+        verdict::publish(&trial.judge().await?, self.args.report.as_deref())
+    }
+
+    fn unexpected_deaths(&self, saboteur: &Saboteur<'_>) -> Vec<(&'static str, String)> {
+        let dead =
+            saboteur.nodes.iter().flatten().filter(|node| !node.is_running() && !saboteur.ended.contains(&node.pid));
+        dead.map(|node| ("node died by itself", format!("{}: {}", node.name, saboteur.site.last_words(&node.name))))
+            .collect()
+    }
+
+    /// Waits for the store nodes to free the disk of their traces, and says so if they do not.
+    async fn await_expiry(&self, stores: &[Node]) -> Option<(&'static str, String)> {
+        let retention = Duration::from_secs(self.scenario.retention_s?.into());
+        let bytes = |dir: &Path| files::files(dir).iter().map(|(_, len)| len).sum::<u64>();
+        let used = || stores.iter().flat_map(|store| &store.data_dir).map(|dir| bytes(dir)).sum::<u64>();
+        let before = used();
+        tokio::time::sleep(retention).await;
+        let is_freed = eventually(Duration::from_secs(60), || async { used() < before / 2 }).await;
+        (!is_freed).then(|| ("retention did not free the disk", format!("{before} bytes, then {}", used())))
+    }
+}
+
+/// `backtrail-lab play`: the victims' applications. They end when the lab that started them does.
+pub async fn play(path: &Path) -> Result<()> {
+    let (part, start_unix_us): (Part, u64) = serde_json::from_slice(&std::fs::read(path)?)?;
+    std::thread::spawn(|| {
+        std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
+        std::process::exit(0);
+    });
+    let player = part.player()?;
+    ensure!(player.attach(|_| true).await, "the agents did not find the applications' rings");
+    let listener = TcpListener::bind(&part.script.addresses[part.machine as usize]).await?;
+    part.play_and_report(&player, Clock::starting_at(start_unix_us), listener, unbounded_channel().1).await?;
+    std::future::pending().await
+}

@@ -1,0 +1,188 @@
+//! Scenarios without faults: peaks, storms, overload, and requests of extreme size.
+
+use backtrail_node::Role;
+
+use super::Expect::*;
+use super::{PEAK_SHARE, STORM, Scenario, Size};
+use crate::load::{Mix, Shape, Stream};
+
+const WHOLE: (f64, f64) = (0.0, 1.0);
+const MIB: u64 = 1 << 20;
+const OVERLOAD: Scenario = Scenario { seconds: 45.0, refuses: true, delays: true, ..STORM };
+/// A normal peak, with its unflagged requests thinned away.
+const PEAK: Scenario = Scenario { rps_per_host: 8.25, seconds: 20.0, ..STORM };
+
+/// Ordinary traces alone for a while, then beside `others`.
+fn beside(size: &Size, others: impl IntoIterator<Item = Stream>) -> Vec<Stream> {
+    let ordinary = [("alone", (0.0, 0.3)), ("beside", (0.3, 1.0))];
+    ordinary.into_iter().flat_map(|(name, when)| size.traffic(name, Mix::USUAL, when, 1.0)).chain(others).collect()
+}
+
+/// `count` requests within a tenth of a second.
+fn burst(size: &Size, name: &str, shape: Shape, at: f64, count: u32) -> Stream {
+    Stream::flagged(name, shape, (at * size.seconds, at * size.seconds + 0.1), 10.0 * f64::from(count))
+}
+
+/// A ramp up to `times` the rate, beside a rare kind of error, and then calm. Waits count again 10 s into the calm.
+fn overload(size: &Size, flood: Mix, times: f64) -> Vec<Stream> {
+    let mut streams: Vec<_> = [
+        ("before", Mix::USUAL, (0.0, 0.1), 0.1),
+        ("half", Mix::USUAL, (0.1, 0.2), 0.5),
+        ("storm", Mix::USUAL, (0.2, 0.3), 1.0),
+        ("overload", flood, (0.3, 0.65), times),
+        ("calming", Mix::USUAL, (0.65, 0.88), 0.1),
+        ("after", Mix::USUAL, (0.88, 1.0), 0.1),
+    ]
+    .into_iter()
+    .flat_map(|(name, mix, when, times)| size.traffic(name, mix, when, times))
+    .collect();
+    let rare = Shape::Lingering { spans: 3, work_us: 500 };
+    streams.push(Stream::flagged("rare", rare, size.window(0.3, 0.65), 5.0));
+    streams
+}
+
+const HOLDS: &[super::Expect] =
+    &[ErrorsFavoured, Spared("rare"), Spared("after"), KeepsUp("overload"), WaitAtMostDoubled("before", "after")];
+
+pub const SCENARIOS: &[Scenario] = &[
+    Scenario {
+        name: "steady",
+        about: "A normal peak: 50 requests a second for each host, of which 1.1% are flagged",
+        rps_per_host: 50.0,
+        seconds: 20.0,
+        flagged: PEAK_SHARE,
+        pool_size: "64MiB",
+        ..STORM
+    },
+    STORM,
+    Scenario {
+        name: "storm-hot",
+        about: "The storm, through the five hosts of one failing service",
+        streams: |size| size.traffic("hot", Mix { hot: true, errors: 1.0, ..Mix::USUAL }, WHOLE, 1.0),
+        expects: &[MemoryBelow(Role::Agent, 128 * MIB)],
+        ..STORM
+    },
+    Scenario {
+        name: "storm-proxied",
+        about: "The storm with every call through a proxy, so that every trace needs a roll call",
+        streams: |size| size.traffic("proxied", Mix { proxies: 1.0, copies: 0.01, ..Mix::USUAL }, WHOLE, 1.0),
+        ..STORM
+    },
+    Scenario {
+        name: "storm-timeouts",
+        about: "The storm as a timeout incident, in which one call in five is given up",
+        streams: |size| size.traffic("timeouts", Mix { timeouts: 0.2, ..Mix::USUAL }, WHOLE, 1.0),
+        ..STORM
+    },
+    Scenario {
+        name: "storm-large",
+        about: "A storm of a quarter as many traces, each four times as large",
+        streams: |size| size.traffic("large", Mix { size: 4.0, ..Mix::USUAL }, WHOLE, 0.25),
+        ..STORM
+    },
+    Scenario {
+        name: "walk",
+        about: "The walk alone: twelve hosts a trace with one bare span each, on one coordinator; give --hosts 12",
+        rps_per_host: 2500.0,
+        seconds: 10.0,
+        streams: |size| vec![Stream::flagged("bare", Shape::Bare, size.window(0.0, 1.0), size.rps)],
+        coordinators: 1,
+        ..STORM
+    },
+    Scenario {
+        name: "overload",
+        about: "Twice the storm, mostly of slow requests",
+        streams: |size| overload(size, Mix { errors: 0.1, ..Mix::USUAL }, 2.0),
+        expects: HOLDS,
+        ..OVERLOAD
+    },
+    Scenario {
+        name: "overload-all",
+        about: "A fleet-wide slowdown flags every request: four times the storm, or twenty with --rps",
+        streams: |size| overload(size, Mix { errors: 0.02, ..Mix::USUAL }, 4.0),
+        expects: HOLDS,
+        ..OVERLOAD
+    },
+    Scenario {
+        name: "overload-small-tier",
+        about: "A flood of one common error, at twice the storm, on a single coordinator with one thread",
+        streams: |size| overload(size, Mix { hot: true, errors: 0.9, inner_triggers: 0.0, ..Mix::USUAL }, 2.0),
+        coordinators: 1,
+        flags: |_| vec![(Role::Coordinator, "--threads 1".into())],
+        expects: HOLDS,
+        ..OVERLOAD
+    },
+    Scenario {
+        name: "wide",
+        about: "One request on every host, fired by a leaf; one fired by every host; then two dozen at once",
+        streams: |size| {
+            let wide = |name, all_fire, at, count| burst(size, name, Shape::Wide { all_fire }, at, count);
+            let dozens = [wide("dozen, by a leaf", false, 0.7, 12), wide("dozen, by all", true, 0.7, 12)];
+            beside(size, [wide("by a leaf", false, 0.35, 1), wide("by all", true, 0.5, 1)].into_iter().chain(dozens))
+        },
+        expects: &[
+            CompleteWithin("by a leaf", 2000),
+            CompleteWithin("by all", 2000),
+            WaitAtMostDoubled("alone", "beside"),
+        ],
+        ..PEAK
+    },
+    Scenario {
+        name: "giant",
+        about: "A million spans on one host, on 200 hosts, unflagged, and without end (fewer in a run under 30 s)",
+        seconds: 30.0,
+        streams: |size| {
+            let scale = (size.seconds / 30.0).min(1.0);
+            let (spans, work_us) = ((1e6 * scale * scale) as u32, (5e6 * scale) as u64);
+            let giant = |name, hosts, at| burst(size, name, Shape::Giant { spans, hosts, work_us }, at, 1);
+            let endless = burst(size, "endless", Shape::Lingering { spans, work_us: 200 * work_us }, 0.3, 1);
+            let giants =
+                [giant("one host", 1, 0.3), giant("200 hosts", 200, 0.55), giant("unflagged", 200, 0.8).unflagged()];
+            beside(size, giants.into_iter().chain([endless]))
+        },
+        pool_size: "448MiB",
+        expects: &[
+            CompleteWithin("one host", 10_000),
+            CompleteWithin("200 hosts", 10_000),
+            WaitAtMostDoubled("alone", "beside"),
+            Gap(&["running"]),
+            MemoryBelow(Role::Coordinator, 400 * MIB),
+        ],
+        ..PEAK
+    },
+    Scenario {
+        name: "quiet",
+        about: "No triggers, and then ten times the requests: traffic between nodes must not grow",
+        rps_per_host: 100.0,
+        seconds: 40.0,
+        flagged: 0.0,
+        streams: |size| {
+            let phases = [("start", (0.0, 0.25), 0.1), ("slow", (0.25, 0.5), 0.1), ("fast", (0.5, 1.0), 1.0)];
+            phases.into_iter().flat_map(|(name, when, times)| size.traffic(name, Mix::USUAL, when, times)).collect()
+        },
+        pool_size: "16MiB",
+        expects: &[NoMoreTraffic("slow, unflagged", "fast, unflagged")],
+        ..STORM
+    },
+    Scenario {
+        name: "network",
+        about: "The bytes between nodes with 0.1% and then 1.1% of a real fleet's requests flagged",
+        seconds: 30.0,
+        streams: |size| {
+            let phases = [("0.1%", (0.0, 0.5), 1.0 / 11.0), ("1.1%", (0.5, 1.0), 1.0)];
+            phases.into_iter().flat_map(|(name, when, times)| size.traffic(name, Mix::USUAL, when, times)).collect()
+        },
+        expects: &[BytesPerTrace("0.1%", 60_000_000 / 1500), BytesPerTrace("1.1%", 600_000_000 / 16_500)],
+        ..PEAK
+    },
+    Scenario {
+        name: "soak",
+        about: "Half an hour of a normal peak, with pools that evict: memory must stay flat",
+        rps_per_host: 100.0,
+        seconds: 1800.0,
+        flagged: PEAK_SHARE,
+        pool_size: "32MiB",
+        expects: &[FlatMemory],
+        ..STORM
+    },
+];

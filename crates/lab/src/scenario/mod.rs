@@ -1,0 +1,185 @@
+//! Scenarios as data: a load, the faults that strike during it, and what the run must show.
+
+mod faults;
+mod hidden;
+mod loads;
+
+use backtrail_node::Role;
+
+use crate::load::{Mix, Shape, Stream};
+
+/// The share of a fleet's requests that an incident flags, and that a normal peak does.
+pub const STORM_SHARE: f64 = 0.05;
+pub const PEAK_SHARE: f64 = 0.011;
+/// A real host's share of 1.5 million requests a second on 2,000 hosts.
+pub const REAL_RPS_PER_HOST: f64 = 750.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Who {
+    /// The victims' agents.
+    Agents,
+    /// The victims' applications, which run in a lab process of their own.
+    Applications,
+    One(Role, usize),
+    Every(Role),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Act {
+    Kill,
+    /// SIGTERM, and waits for the end.
+    Stop,
+    Pause,
+    Resume,
+    Start,
+    AwaitReady,
+    /// Removes a stopped node's data directory.
+    Wipe,
+    /// Copies a stopped node's data directory, and later puts the copy in its place.
+    Save,
+    Restore,
+    /// Flips one bit in the middle of each large file of a store node.
+    FlipBits,
+    /// Waits until every shard has all its replicas again.
+    AwaitRebuilt,
+    /// Starts a further store node, which takes the next number.
+    Add,
+    /// Takes a store node out of the cluster with the operator's command.
+    Remove,
+    /// The lab expects no more answers from this store node.
+    Forget,
+    /// Restarts agents so that they reach the coordinators through a relay. Its addresses also give their traces
+    /// other owners than the rest of the fleet does.
+    Relay,
+    /// Makes the relay pass nothing on, and pass everything on again.
+    CutOff,
+    Reconnect,
+    CorruptRings,
+    TruncateRings,
+}
+
+/// Steps run in order. `at` is a share of the load's length; a negative one is before the load.
+#[derive(Clone, Copy, Debug)]
+pub struct Step(pub f64, pub Act, pub Who);
+
+/// What a scenario must show beyond the promises. Streams are given by name.
+#[derive(Clone, Copy, Debug)]
+pub enum Expect {
+    /// Some first revision has a gap with one of these reasons, which shows that the fault struck.
+    Gap(&'static [&'static str]),
+    LaterRevisions,
+    Refusals,
+    /// Nothing of the stream is refused.
+    Spared(&'static str),
+    /// No two seconds in a row refuse errors while they store over a twentieth of their slow requests.
+    ErrorsFavoured,
+    /// Every request of the stream is complete this many milliseconds after its first trigger.
+    CompleteWithin(&'static str, u32),
+    /// The second stream's p99 wait is at most twice the first's.
+    WaitAtMostDoubled(&'static str, &'static str),
+    /// While this stream runs, traces are stored within a tenth of the best rate of the run.
+    KeepsUp(&'static str),
+    /// The second stream makes no more traffic between nodes than the first.
+    NoMoreTraffic(&'static str, &'static str),
+    /// The stream makes at most this many bytes between nodes for each flagged request.
+    BytesPerTrace(&'static str, u64),
+    /// No process of the role ever has more than this many bytes, beyond an agent's pool and ring.
+    MemoryBelow(Role, u64),
+    /// Memory in the last third of the run is within a tenth of that in the middle third.
+    FlatMemory,
+    /// Every trace has expired, and the store nodes' disks are nearly empty again.
+    Expired,
+}
+
+/// A scenario's size, from its defaults and the command line.
+#[derive(Clone, Debug)]
+pub struct Size {
+    pub hosts: u32,
+    pub rps: f64,
+    pub seconds: f64,
+    /// The share of `rps` that is flagged.
+    pub flagged: f64,
+    pub victims: Vec<u32>,
+}
+
+impl Size {
+    /// The load between two shares of its length.
+    fn window(&self, from: f64, until: f64) -> (f64, f64) {
+        (from * self.seconds, until * self.seconds)
+    }
+
+    /// Ordinary requests at `times` the rate. At least one in a hundred is unflagged, to show that none is stored.
+    fn traffic(&self, name: &str, mix: Mix, (from, until): (f64, f64), times: f64) -> Vec<Stream> {
+        let stream = |name: &str, share: f64| {
+            Stream::flagged(name, Shape::Mixed(mix), self.window(from, until), self.rps * times * share)
+        };
+        let unflagged = stream(&format!("{name}, unflagged"), (1.0 - self.flagged).max(0.01)).unflagged();
+        [stream(name, self.flagged), unflagged].into_iter().filter(|stream| stream.per_s > 0.0).collect()
+    }
+
+    fn usual(&self) -> Vec<Stream> {
+        self.traffic("usual", Mix::USUAL, (0.0, 1.0), 1.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    pub about: &'static str,
+    pub rps_per_host: f64,
+    pub seconds: f64,
+    pub flagged: f64,
+    pub streams: fn(&Size) -> Vec<Stream>,
+    /// How long after the last request began the last one has ended.
+    pub tail_s: fn(&Size) -> f64,
+    /// The number of hosts that steps strike, of so many.
+    pub victims: fn(u32) -> u32,
+    pub steps: &'static [Step],
+    pub expects: &'static [Expect],
+    /// The fewest.
+    pub coordinators: u32,
+    pub stores: u32,
+    pub pool_size: &'static str,
+    /// Flags for the nodes of a role.
+    pub flags: fn(&Size) -> Vec<(Role, String)>,
+    pub retention_s: Option<u32>,
+    pub evicts: bool,
+    pub refuses: bool,
+    /// Traces may miss their 10 s.
+    pub delays: bool,
+    pub fires_on_crash: bool,
+}
+
+impl Scenario {
+    /// One for each 20,000 flagged requests a second, unless the scenario is about a single one.
+    pub fn coordinators_for(&self, size: &Size) -> u32 {
+        let needed = (size.rps * size.flagged / 20_000.0).ceil() as u32;
+        if self.coordinators == 1 { 1 } else { self.coordinators.max(needed) }
+    }
+}
+
+const STORM: Scenario = Scenario {
+    name: "storm",
+    about: "An incident: 37.5 flagged requests a second for each host, with several triggers each",
+    rps_per_host: REAL_RPS_PER_HOST * STORM_SHARE,
+    seconds: 30.0,
+    flagged: 1.0,
+    streams: Size::usual,
+    tail_s: |_| 4.0,
+    victims: |_| 0,
+    steps: &[],
+    expects: &[],
+    coordinators: 2,
+    stores: 3,
+    pool_size: "256MiB",
+    flags: |_| Vec::new(),
+    retention_s: None,
+    evicts: false,
+    refuses: false,
+    delays: false,
+    fires_on_crash: false,
+};
+
+pub fn all() -> impl Iterator<Item = &'static Scenario> {
+    [loads::SCENARIOS, faults::SCENARIOS, hidden::SCENARIOS].into_iter().flatten()
+}

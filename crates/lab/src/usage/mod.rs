@@ -1,0 +1,129 @@
+//! What each role costs, read from the kernel once a second.
+
+mod sockets;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use backtrail_node::Role;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+use crate::truth::Clock;
+
+/// The product's roles in the order of [`Role`], then the lab itself.
+pub const ROLES: [&str; 4] = ["agent", "coordinator", "store", "lab"];
+pub const LAB: usize = 3;
+
+/// One second of the load. Arrays are indexed as [`ROLES`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub second: u32,
+    pub cpu_s: [f64; 4],
+    /// Resident, shared memory included.
+    pub memory: [u64; 4],
+    pub largest_process: [u64; 4],
+    /// Both ways, on the connections that the role accepts from other nodes.
+    pub network: [u64; 4],
+}
+
+/// The usage of all machines, by second.
+#[derive(Clone, Debug, Default)]
+pub struct Timeline(pub Vec<Usage>);
+
+impl Timeline {
+    fn add(&mut self, usage: Usage) {
+        self.0.resize(self.0.len().max(usage.second as usize + 1), Usage::default());
+        let sum = &mut self.0[usage.second as usize];
+        for role in 0..ROLES.len() {
+            sum.cpu_s[role] += usage.cpu_s[role];
+            sum.memory[role] += usage.memory[role];
+            sum.largest_process[role] = sum.largest_process[role].max(usage.largest_process[role]);
+            sum.network[role] += usage.network[role];
+        }
+    }
+
+    pub fn between(&self, from_s: f64, until_s: f64) -> &[Usage] {
+        self.0.get(from_s as usize..(until_s.ceil() as usize).min(self.0.len())).unwrap_or_default()
+    }
+}
+
+impl FromIterator<Usage> for Timeline {
+    fn from_iter<I: IntoIterator<Item = Usage>>(readings: I) -> Self {
+        let mut timeline = Self::default();
+        readings.into_iter().for_each(|usage| timeline.add(usage));
+        timeline
+    }
+}
+
+#[derive(Debug, Default)]
+struct Counters {
+    /// Each process's role, and its CPU time at the last reading.
+    processes: HashMap<u32, (usize, u64)>,
+    ports: HashMap<u16, usize>,
+    connections: HashMap<u64, u64>,
+}
+
+/// Follows the processes and ports that it is told of.
+#[derive(Clone, Debug, Default)]
+pub struct Meter(Arc<Mutex<Counters>>);
+
+/// CPU ticks and resident pages.
+fn process_counts(pid: u32) -> Option<(u64, u64)> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let number = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
+    Some((number(14)? + number(15)?, number(24)?))
+}
+
+impl Meter {
+    fn counters(&self) -> MutexGuard<'_, Counters> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn follow_process(&self, pid: u32, role: usize) {
+        self.counters().processes.insert(pid, (role, 0));
+    }
+
+    pub fn follow_port(&self, port: u16, role: Role) {
+        self.counters().ports.insert(port, role as usize);
+    }
+
+    fn read(&self, second: u32) -> Usage {
+        let Counters { processes, ports, connections } = &mut *self.counters();
+        let mut usage = Usage { second, ..Usage::default() };
+        processes.retain(|&pid, (role, last_ticks)| {
+            let Some((ticks, pages)) = process_counts(pid) else { return false };
+            let (used, bytes) = (ticks.saturating_sub(*last_ticks), pages * rustix::param::page_size() as u64);
+            *last_ticks = ticks;
+            usage.cpu_s[*role] += used as f64 / rustix::param::clock_ticks_per_second() as f64;
+            usage.memory[*role] += bytes;
+            usage.largest_process[*role] = usage.largest_process[*role].max(bytes);
+            true
+        });
+        let last = std::mem::take(connections);
+        for connection in sockets::connections().unwrap_or_default() {
+            if let Some(&role) = ports.get(&connection.local_port) {
+                usage.network[role] += connection.bytes.saturating_sub(*last.get(&connection.cookie).unwrap_or(&0));
+                connections.insert(connection.cookie, connection.bytes);
+            }
+        }
+        usage
+    }
+
+    /// Reports each second until `until_s`, on a thread of its own, since a reading of 2,000 processes takes a while.
+    pub fn start(&self, clock: Clock, until_s: u32) -> UnboundedReceiver<Usage> {
+        let (meter, (report, readings)) = (self.clone(), unbounded_channel());
+        meter.follow_process(std::process::id(), LAB);
+        std::thread::spawn(move || {
+            std::thread::sleep(clock.until(0));
+            let first = clock.ms() / 1000;
+            meter.read(first);
+            for second in first..until_s {
+                std::thread::sleep(clock.until(u64::from(second + 1) * 1_000_000));
+                report.send(meter.read(second)).ok();
+            }
+        });
+        readings
+    }
+}

@@ -1,0 +1,88 @@
+//! The kernel's byte counts for TCP connections, read through `sock_diag` netlink as `ss` reads them.
+
+use std::io;
+
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink, recv, send, socket};
+
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const REQUEST_AND_DUMP: u16 = 0x301;
+const INET_DIAG_INFO: u8 = 2;
+/// Every TCP state but `TIME_WAIT` and `LISTEN`.
+const STATES: u32 = !(1 << 6 | 1 << 10);
+const MESSAGE_HEADER: usize = 16;
+/// The size of `inet_diag_msg`, and the places of the local port and the cookie in it.
+const DIAG_MESSAGE: usize = 72;
+const LOCAL_PORT: usize = 4;
+const COOKIE: usize = 44;
+/// In `tcp_info`.
+const BYTES_ACKED: usize = 120;
+const BYTES_RECEIVED: usize = 128;
+
+pub struct Connection {
+    /// Unique to the connection.
+    pub cookie: u64,
+    pub local_port: u16,
+    /// Payload in both directions, without TCP and IP headers.
+    pub bytes: u64,
+}
+
+fn field<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> {
+    bytes.get(at..)?.first_chunk().copied()
+}
+
+/// Every IPv4 connection of this machine.
+pub fn connections() -> io::Result<Vec<Connection>> {
+    let socket = socket(AddressFamily::NETLINK, SocketType::DGRAM, Some(netlink::SOCK_DIAG))?;
+    let mut request = [0; 72];
+    request[..4].copy_from_slice(&72u32.to_ne_bytes());
+    request[4..6].copy_from_slice(&SOCK_DIAG_BY_FAMILY.to_ne_bytes());
+    request[6..8].copy_from_slice(&REQUEST_AND_DUMP.to_ne_bytes());
+    request[16..19].copy_from_slice(&[2, 6, 1 << (INET_DIAG_INFO - 1)]); // IPv4, TCP, with `tcp_info`
+    request[20..24].copy_from_slice(&STATES.to_ne_bytes());
+    send(&socket, &request, SendFlags::empty())?;
+
+    let (mut found, mut buffer) = (Vec::new(), vec![0; 64 << 10]);
+    loop {
+        let (len, _) = recv(&socket, &mut buffer[..], RecvFlags::empty())?;
+        let mut rest = &buffer[..len];
+        while let Some(len) = field(rest, 0).map(|len| u32::from_ne_bytes(len) as usize) {
+            if field(rest, 4) != Some(SOCK_DIAG_BY_FAMILY.to_ne_bytes()) {
+                return Ok(found);
+            }
+            found.extend(rest.get(MESSAGE_HEADER..len).and_then(connection));
+            rest = rest.get(len.max(MESSAGE_HEADER).next_multiple_of(4)..).unwrap_or_default();
+        }
+    }
+}
+
+fn connection(message: &[u8]) -> Option<Connection> {
+    let mut attribute = message.get(DIAG_MESSAGE..)?;
+    while u16::from_ne_bytes(field(attribute, 2)?) != u16::from(INET_DIAG_INFO) {
+        attribute =
+            attribute.get(usize::from(u16::from_ne_bytes(field(attribute, 0)?)).max(4).next_multiple_of(4)..)?;
+    }
+    let count = |at: usize| field(attribute, 4 + at).map(u64::from_ne_bytes);
+    Some(Connection {
+        cookie: u64::from_ne_bytes(field(message, COOKIE)?),
+        local_port: u16::from_be_bytes(field(message, LOCAL_PORT)?),
+        bytes: count(BYTES_ACKED)? + count(BYTES_RECEIVED)?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    #[test]
+    fn a_connection_s_bytes_are_counted() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let (mut client, (mut server, _)) = (TcpStream::connect(address).unwrap(), listener.accept().unwrap());
+        client.write_all(&[0; 5000]).unwrap();
+        server.read_exact(&mut [0; 5000]).unwrap();
+        let connections = super::connections().unwrap();
+        let accepted = connections.iter().filter(|connection| connection.local_port == address.port());
+        assert_eq!(accepted.map(|connection| connection.bytes).collect::<Vec<_>>(), [5000]);
+    }
+}

@@ -1,0 +1,91 @@
+//! The end of every run, on one machine or many: wait, read everything back, judge it, and write the report.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+
+use crate::check::audit::Audit;
+use crate::check::deadlines::{self, DEADLINE_MS};
+use crate::check::expectations::Evidence;
+use crate::check::{Circumstances, Harm, Promise, ledger};
+use crate::cluster::eventually;
+use crate::report::{Report, Setting};
+use crate::scenario::Expect;
+use crate::usage::Timeline;
+use crate::watch::{Subject, Watched, Watcher};
+
+/// How long after a load its last traces may take to settle: a seal's deadline, and a late offer's.
+const SETTLE: Duration = Duration::from_secs(25);
+const STORE_RETURN: Duration = Duration::from_secs(60);
+
+/// Watches on until the last request's deadline, unless everything is complete before.
+pub async fn watch_out(watcher: Watcher, subject: &Subject, is_timed: bool) -> Result<Watched> {
+    watcher.finish(subject.clock.ms() + if is_timed { DEADLINE_MS } else { 1000 }).await
+}
+
+pub struct Trial {
+    pub subject: Arc<Subject>,
+    pub watched: Watched,
+    pub circumstances: Circumstances,
+    pub setting: Setting,
+    pub timeline: Timeline,
+    pub expects: Vec<Expect>,
+    pub delays: bool,
+    pub check_one_in: usize,
+    /// What the run itself found wrong: a kind, and the detail.
+    pub troubles: Vec<(&'static str, String)>,
+}
+
+impl Trial {
+    pub async fn judge(self) -> Result<Report> {
+        let Self { subject, watched, mut circumstances, setting, timeline, expects, delays, check_one_in, troubles } =
+            self;
+        let overflowed = &watched.book.totals.overflowed;
+        let unprovoked: Vec<u32> =
+            overflowed.iter().copied().filter(|host| !circumstances.harms.contains_key(host)).collect();
+        for &host in overflowed {
+            circumstances
+                .harms
+                .entry(host)
+                .or_insert(Harm { from_ms: 0, until_ms: u32::MAX - 1, ..Harm::NONE })
+                .ring_lost = true;
+        }
+        let (stores, api) = (subject.stores.all(), &subject.store_api);
+        let are_ready = join_all(stores.iter().map(|store| eventually(STORE_RETURN, || api.is_ready(store)))).await;
+        let (ready, absent): (Vec<_>, Vec<_>) = stores.into_iter().zip(are_ready).partition(|&(_, is_ready)| is_ready);
+        anyhow::ensure!(!ready.is_empty(), "no store node is ready");
+
+        let stores = ready.into_iter().map(|(store, _)| store).collect();
+        let audit = Arc::new(Audit { subject, watched, circumstances, stores, one_in: check_one_in });
+        let mut audited = audit.run(SETTLE).await?;
+        let mut findings = std::mem::take(&mut audited.findings);
+        let (ledger, unbalanced) = ledger::check(&audit, &audited, SETTLE).await;
+        findings.merge(unbalanced);
+        troubles.into_iter().for_each(|(kind, detail)| findings.add(Promise::Scenario, kind, detail));
+        absent.into_iter().for_each(|(store, _)| findings.add(Promise::Scenario, "store node not ready", store));
+        if setting.timed {
+            deadlines::check(&audit, &audited, delays, &mut findings);
+            unprovoked
+                .iter()
+                .for_each(|host| findings.add(Promise::Scenario, "ring overflowed", format!("host-{host}")));
+        }
+        let mut report = Report::new(setting, &audit, &audited, ledger, &timeline);
+        Evidence { report: &report, audit: &audit, audited: &audited, timeline: &timeline }
+            .check(&expects, &mut findings);
+        report.set_findings(findings);
+        Ok(report)
+    }
+}
+
+/// Prints the report, writes it to `path`, and tells whether the run passed.
+pub fn publish(report: &Report, path: Option<&Path>) -> Result<bool> {
+    println!("{report}");
+    if let Some(path) = path {
+        let text = serde_json::to_string_pretty(report)? + "\n";
+        std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(report.problems.is_empty())
+}

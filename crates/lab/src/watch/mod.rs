@@ -1,0 +1,96 @@
+//! Watching a cluster from outside while it is loaded: when traces become readable, when hosts pin them, and what
+//! on-call's reads return.
+
+mod pins;
+mod poller;
+mod readers;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use backtrail_model::TraceId;
+use bytes::Bytes;
+pub use pins::PinProbe;
+pub use poller::{Sighting, Watched, Watcher, is_finely_polled};
+pub use readers::Read;
+
+use crate::api::{Api, Ledger, Status};
+use crate::load::Schedule;
+use crate::truth::Clock;
+
+/// How long a store node that failed a request is left alone, as a load balancer would leave it.
+const AVOID: Duration = Duration::from_secs(3);
+
+/// The load, and the cluster that it is played into.
+pub struct Subject {
+    pub schedule: Schedule,
+    pub clock: Clock,
+    pub store_api: Api,
+    pub stores: Stores,
+    pub agent_api: Api,
+    /// The URL of each host's agent.
+    pub agents: Vec<String>,
+}
+
+/// The URLs of the store nodes that belong to the cluster.
+#[derive(Debug, Default)]
+pub struct Stores {
+    /// With the time of each one's last failure.
+    nodes: Mutex<Vec<(String, Option<Instant>)>>,
+    turn: AtomicUsize,
+}
+
+impl Stores {
+    pub fn new(urls: impl IntoIterator<Item = String>) -> Self {
+        Self { nodes: Mutex::new(urls.into_iter().map(|url| (url, None)).collect()), ..Self::default() }
+    }
+
+    fn nodes(&self) -> MutexGuard<'_, Vec<(String, Option<Instant>)>> {
+        self.nodes.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn all(&self) -> Vec<String> {
+        self.nodes().iter().map(|(url, _)| url.clone()).collect()
+    }
+
+    pub fn set_member(&self, url: &str, is_member: bool) {
+        let mut nodes = self.nodes();
+        nodes.retain(|(other, _)| other != url);
+        nodes.extend(is_member.then(|| (url.to_owned(), None)));
+    }
+
+    /// Asks the next node in turn, and passes over those that failed lately.
+    pub async fn ask<T, F>(&self, request: impl FnOnce(String) -> F) -> anyhow::Result<T>
+    where
+        F: Future<Output = anyhow::Result<T>>,
+    {
+        let url = {
+            let (nodes, turn) = (self.nodes(), self.turn.fetch_add(1, Ordering::Relaxed));
+            let mut order = nodes.iter().cycle().skip(turn % nodes.len().max(1)).take(nodes.len());
+            let well = order.clone().find(|(_, failed)| failed.is_none_or(|at| at.elapsed() > AVOID));
+            well.or(order.next()).ok_or_else(|| anyhow::anyhow!("no store node is left"))?.0.clone()
+        };
+        let result = request(url.clone()).await;
+        if result.is_err() {
+            self.nodes().iter_mut().filter(|node| node.0 == url).for_each(|node| node.1 = Some(Instant::now()));
+        }
+        result
+    }
+}
+
+impl Subject {
+    /// From any store node.
+    pub async fn statuses(&self, traces: &[TraceId]) -> anyhow::Result<Vec<Status>> {
+        self.stores.ask(|store| async move { self.store_api.statuses(&store, traces).await }).await
+    }
+
+    /// A plain read from any store node.
+    pub async fn read(&self, trace: TraceId) -> anyhow::Result<Bytes> {
+        self.stores.ask(|store| async move { self.store_api.trace(&store, trace).await }).await
+    }
+
+    pub async fn ledger(&self) -> anyhow::Result<Ledger> {
+        self.stores.ask(|store| async move { self.store_api.ledger(&store).await }).await
+    }
+}

@@ -1,0 +1,210 @@
+//! Times each flagged request from its first trigger to its acknowledgement, by polling the store nodes.
+//!
+//! Polling every trace finely would load the store more than the storm does. So a sample is polled finely and gives
+//! the percentiles, and the others are polled just often enough to tell whether they made their deadline.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinHandle, JoinSet};
+
+use super::Subject;
+use super::pins::{self, PinProbe};
+use super::readers::{self, Reads};
+use crate::api::{Api, Status};
+use crate::load::{Key, Stream};
+use crate::random::mix;
+use crate::truth::{Book, Facts, NEVER};
+
+const TICK_MS: u32 = 20;
+const FINELY_POLLED_PER_S: f64 = 1000.0;
+const COARSE_AGES_MS: [u32; 6] = [1000, 2000, 4000, 7500, 9000, 9700];
+const MAX_POLLS_AT_ONCE: usize = 64;
+/// Pins are probed for one trace each tick from its trigger on, and for this many that are overdue.
+const OVERDUE_PROBES_PER_TICK: usize = 2;
+const OVERDUE_MS: u32 = 900;
+const MAX_PROBES_AT_ONCE: usize = 32;
+
+/// When the lab first saw each stage of a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub fired_ms: u32,
+    pub readable_ms: u32,
+    pub complete_ms: u32,
+    is_overdue: bool,
+}
+
+impl Sighting {
+    const NONE: Self = Self { fired_ms: NEVER, readable_ms: NEVER, complete_ms: NEVER, is_overdue: false };
+}
+
+pub fn is_finely_polled(stream: &Stream, key: Key) -> bool {
+    mix(key.bits(), 0).is_multiple_of((stream.per_s / FINELY_POLLED_PER_S).ceil() as u64)
+}
+
+#[derive(Default)]
+pub struct Watched {
+    pub book: Book,
+    sightings: Vec<Vec<Sighting>>,
+    pub pins: Vec<PinProbe>,
+    pub reads: Reads,
+}
+
+impl Watched {
+    pub fn flagged(&self) -> usize {
+        self.sightings.iter().flatten().filter(|sighting| sighting.fired_ms != NEVER).count()
+    }
+
+    pub fn sighting(&self, key: Key) -> Sighting {
+        self.sightings[key.stream()].get(key.index() as usize).copied().unwrap_or(Sighting::NONE)
+    }
+}
+
+pub struct Watcher {
+    finish: oneshot::Sender<u32>,
+    task: JoinHandle<Watched>,
+}
+
+impl Watcher {
+    pub fn start(subject: Arc<Subject>, facts: mpsc::UnboundedReceiver<Facts>) -> Self {
+        let (finish, finished) = oneshot::channel();
+        let flagged = |stream: &Stream| if stream.flagged { stream.requests() as usize } else { 0 };
+        let sightings = subject.schedule.streams.iter().map(|stream| vec![Sighting::NONE; flagged(stream)]).collect();
+        let (acknowledged, to_read) = mpsc::channel(1);
+        let readers = tokio::spawn(readers::run(subject.clone(), to_read));
+        let (due, polls, probes) = Default::default();
+        let watched = Watched { sightings, ..Watched::default() };
+        let poller = Poller { subject, watched, due, polls, probes, probes_left: [0; 2], acknowledged };
+        let task = tokio::spawn(async {
+            let watched = poller.run(facts, finished).await;
+            Watched { reads: readers.await.unwrap_or_default(), ..watched }
+        });
+        Self { finish, task }
+    }
+
+    /// Goes on until every flagged request is complete or `until_ms` has come. Every fact must have been sent.
+    pub async fn finish(self, until_ms: u32) -> anyhow::Result<Watched> {
+        self.finish.send(until_ms).ok();
+        Ok(self.task.await?)
+    }
+}
+
+/// The keys asked for, the answer if there was one, and when it came.
+type Poll = (Vec<Key>, Option<Vec<Status>>, u32);
+
+struct Poller {
+    subject: Arc<Subject>,
+    watched: Watched,
+    due: BinaryHeap<Reverse<(u32, Key)>>,
+    polls: JoinSet<Poll>,
+    probes: JoinSet<Vec<PinProbe>>,
+    /// In this tick: from the trigger on, and overdue.
+    probes_left: [usize; 2],
+    acknowledged: mpsc::Sender<Key>,
+}
+
+impl Poller {
+    async fn run(mut self, mut facts: mpsc::UnboundedReceiver<Facts>, mut finish: oneshot::Receiver<u32>) -> Watched {
+        let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS.into()));
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+        let (mut until_ms, mut is_over) = (None, false);
+        while !(is_over && self.polls.is_empty()) {
+            tokio::select! {
+                Some(facts) = facts.recv() => self.note(facts),
+                Some(Ok(poll)) = self.polls.join_next() => self.answered(poll),
+                Some(Ok(probes)) = self.probes.join_next() => self.watched.pins.extend(probes),
+                ms = &mut finish, if until_ms.is_none() => until_ms = Some(ms.unwrap_or_default()),
+                _ = ticks.tick(), if !is_over => {
+                    let now_ms = self.subject.clock.ms();
+                    let is_idle = self.due.is_empty() && self.polls.is_empty();
+                    is_over = facts.is_empty() && until_ms.is_some_and(|until_ms| is_idle || now_ms >= until_ms);
+                    self.poll(if is_over { NEVER } else { now_ms });
+                }
+            }
+        }
+        self.watched.pins.extend(self.probes.join_all().await.into_iter().flatten());
+        self.watched
+    }
+
+    fn sighting(&mut self, key: Key) -> &mut Sighting {
+        &mut self.watched.sightings[key.stream()][key.index() as usize]
+    }
+
+    fn note(&mut self, facts: Facts) {
+        for trigger in &facts.triggers {
+            let sighting = self.sighting(trigger.key);
+            let is_first = sighting.fired_ms == NEVER;
+            sighting.fired_ms = sighting.fired_ms.min(trigger.at_ms());
+            if is_first {
+                self.schedule(trigger.key, trigger.at_ms());
+                self.probe(trigger.key, false);
+            }
+        }
+        self.watched.book.add(facts);
+    }
+
+    fn probe(&mut self, key: Key, is_overdue: bool) {
+        let left = &mut self.probes_left[usize::from(is_overdue)];
+        if *left > 0 && self.probes.len() < MAX_PROBES_AT_ONCE << usize::from(is_overdue) {
+            *left -= 1;
+            let fired_ms = self.sighting(key).fired_ms;
+            self.probes.spawn(pins::probe(self.subject.clone(), key, fired_ms, is_overdue));
+        }
+    }
+
+    fn schedule(&mut self, key: Key, now_ms: u32) {
+        let Sighting { fired_ms, readable_ms, .. } = *self.sighting(key);
+        let age_ms = now_ms.saturating_sub(fired_ms);
+        let coarse = COARSE_AGES_MS.into_iter().find(|&coarse| coarse > age_ms);
+        let next_age_ms = if is_finely_polled(&self.subject.schedule.streams[key.stream()], key) {
+            (age_ms + (age_ms / 25).min(500)).min(coarse.unwrap_or(NEVER))
+        } else if coarse.is_none() && readable_ms != NEVER {
+            return;
+        } else {
+            coarse.unwrap_or(age_ms * 3 / 2)
+        };
+        self.due.push(Reverse((fired_ms + next_age_ms, key)));
+    }
+
+    fn poll(&mut self, until_ms: u32) {
+        // Ordinary probes take every third tick, so that they cost the agents next to nothing.
+        self.probes_left = [usize::from((until_ms / TICK_MS).is_multiple_of(3)), OVERDUE_PROBES_PER_TICK];
+        while self.polls.len() < MAX_POLLS_AT_ONCE {
+            let next = || self.due.peek().is_some_and(|Reverse((ms, _))| *ms <= until_ms).then(|| self.due.pop())?;
+            let keys: Vec<Key> = std::iter::from_fn(next).take(Api::MAX_BULK).map(|Reverse((_, key))| key).collect();
+            if keys.is_empty() {
+                break;
+            }
+            let subject = self.subject.clone();
+            self.polls.spawn(async move {
+                let traces: Vec<_> = keys.iter().map(|&key| subject.schedule.trace(key)).collect();
+                (keys, subject.statuses(&traces).await.ok(), subject.clock.ms())
+            });
+        }
+    }
+
+    fn answered(&mut self, (keys, statuses, at_ms): Poll) {
+        let Some(statuses) = statuses else {
+            return self.due.extend(keys.into_iter().map(|key| Reverse((at_ms, key))));
+        };
+        for (key, status) in keys.into_iter().zip(statuses) {
+            let sighting = self.sighting(key);
+            if status.complete {
+                sighting.complete_ms = at_ms;
+            }
+            if status.readable && sighting.readable_ms == NEVER {
+                sighting.readable_ms = at_ms;
+                self.acknowledged.try_send(key).ok();
+            } else if !status.readable && !sighting.is_overdue && at_ms > sighting.fired_ms + OVERDUE_MS {
+                sighting.is_overdue = true;
+                self.probe(key, true);
+            }
+            if !status.complete {
+                self.schedule(key, at_ms);
+            }
+        }
+    }
+}
