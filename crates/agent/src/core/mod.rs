@@ -13,6 +13,8 @@ mod report;
 mod saved;
 mod sources;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod triggers;
 mod visits;
 mod watch;

@@ -31,7 +31,8 @@ pub struct Pins {
     lowest: Class,
     charged: usize,
     budget: usize,
-    carried: usize,
+    /// By the class of the pin.
+    carried: [usize; Class::ALL.len()],
     most_carried: usize,
     pub bytes: u64,
 }
@@ -48,7 +49,7 @@ impl Pins {
             lowest: Class::Slow,
             charged: 0,
             budget,
-            carried: 0,
+            carried: [0; Class::ALL.len()],
             most_carried,
             bytes: 0,
         }
@@ -82,7 +83,9 @@ impl Pins {
     /// Has the pin reviewed, and saved by the next commit. Room for any growth must have been made.
     pub fn changed(&mut self, hash: u64) {
         let Some(pin) = self.all.get_mut(&hash) else { return };
+        self.carried[pin.class as usize] -= pin.carried;
         pin.raise_class();
+        self.carried[pin.class as usize] += pin.carried;
         self.lowest = self.lowest.min(pin.class);
         let charge = pin.due_charge();
         self.charged = self.charged - std::mem::replace(&mut pin.charge, charge) + charge;
@@ -110,7 +113,7 @@ impl Pins {
     pub fn remove(&mut self, hash: u64) -> Option<Box<Pin>> {
         let pin = self.all.remove(&hash)?;
         self.charged -= pin.charge;
-        self.carried -= pin.carried;
+        self.carried[pin.class as usize] -= pin.carried;
         self.bytes -= pin.bytes;
         if !pin.unsaved {
             self.unsaved.push(hash);
@@ -194,16 +197,23 @@ impl Pins {
         if self.touched.is_empty() { self.timers.peek().map(|&Reverse((due_ms, _))| due_ms) } else { Some(0) }
     }
 
-    /// Gives up pins until the rest are well within the budget: the lowest class first, and in it the heaviest.
+    /// Gives up the heaviest pins of lower classes until the rest are well within the budget, or else this one.
+    ///
+    /// This one is at the ring's end, so its room is free at once. Any other's is free only after a lap, which costs
+    /// the pool its whole history.
     #[cold]
-    fn shed_carried(&mut self) {
-        let carrying = self.all.iter().filter(|(_, pin)| pin.carried > 0);
-        let mut carrying: Vec<_> = carrying.map(|(&hash, pin)| (pin.class, Reverse(pin.carried), hash)).collect();
-        carrying.sort_unstable();
-        for (.., hash) in carrying {
-            if self.carried <= self.most_carried - self.most_carried / 32 {
-                return;
+    fn shed_carried(&mut self, hash: u64, class: Class) {
+        if self.carried[..class as usize].iter().any(|&carried| carried > 0) {
+            let lower = self.all.iter().filter(|(_, pin)| pin.carried > 0 && pin.class < class);
+            let mut lower: Vec<_> = lower.map(|(&hash, pin)| (pin.class, Reverse(pin.carried), hash)).collect();
+            lower.sort_unstable();
+            for (.., hash) in lower {
+                if self.carried.iter().sum::<usize>() > self.most_carried - self.most_carried / 16 {
+                    self.give_up(hash);
+                }
             }
+        }
+        if self.carried.iter().sum::<usize>() > self.most_carried {
             self.give_up(hash);
         }
     }
@@ -212,9 +222,9 @@ impl Pins {
 impl Keeper for Pins {
     #[inline]
     fn keeps(&mut self, hash: u64, extent: u64) -> Option<TraceId> {
-        self.get(hash)?;
-        if self.carried > self.most_carried {
-            self.shed_carried();
+        let class = self.get(hash)?.class;
+        if self.carried.iter().sum::<usize>() > self.most_carried {
+            self.shed_carried(hash, class);
         }
         let pin = self.all.get_mut(&hash)?;
         let has_room = pin.carried <= self.most_carried / 10 * 9;
@@ -225,7 +235,7 @@ impl Keeper for Pins {
         // A trace that never ends must not take the whole pool. It goes on without its oldest records.
         let carried = std::mem::replace(part, Part { extent: None, carried: 0 }).carried as usize;
         pin.carried -= carried;
-        self.carried -= carried;
+        self.carried[pin.class as usize] -= carried;
         self.mark_evicted(hash);
         None
     }
@@ -235,7 +245,7 @@ impl Keeper for Pins {
         let Some(part) = pin.part_of(from) else { return };
         let before = std::mem::replace(part, Part { extent: Some(to), carried: weight as u32 }).carried as usize;
         pin.carried = pin.carried - before + weight;
-        self.carried = self.carried - before + weight;
+        self.carried[pin.class as usize] = self.carried[pin.class as usize] - before + weight;
     }
 }
 

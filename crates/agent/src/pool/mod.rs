@@ -30,6 +30,7 @@ const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;
 const EPOCH_AT: usize = 24;
 const CREATED_AT: usize = 32;
+const CHECKSUM_AT: usize = 40;
 const JOURNAL_CONTROL_AT: usize = 64;
 const LOG_CONTROL_AT: usize = 128;
 const HASHES_CONTROL_AT: usize = 256;
@@ -70,11 +71,16 @@ pub struct Pool {
     pub called: Hashes,
 }
 
+fn header_checksum(memory: &Memory) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(memory.read(IDENTITY_AT, CHECKSUM_AT - IDENTITY_AT))
+}
+
 impl Pool {
     /// Says whether the memory holds a pool that an agent with this identity made.
     pub fn check(memory: &Memory, identity: u64) -> Result<(), Unusable> {
         match memory.load(MAGIC_AT) {
             0 => Err(Unusable::Absent),
+            MAGIC if memory.load(CHECKSUM_AT) != header_checksum(memory) => Err(Unusable::Corrupt),
             MAGIC if (memory.load(IDENTITY_AT), memory.load(SIZE_AT)) == (identity, memory.len() as u64) => Ok(()),
             MAGIC => Err(Unusable::Foreign),
             _ => Err(Unusable::Version),
@@ -89,6 +95,7 @@ impl Pool {
         memory.store(SIZE_AT, memory.len() as u64);
         memory.store(EPOCH_AT, epoch.0);
         memory.store(CREATED_AT, now_ms);
+        memory.store(CHECKSUM_AT, header_checksum(memory));
         memory.store(MAGIC_AT, MAGIC);
     }
 

@@ -1,0 +1,189 @@
+//! Triggers, offers, failover and the ledger.
+
+use backtrail_model::{Refusal, Shedding};
+
+use super::*;
+
+fn flagged(trace: u64, class: Class) -> Rig {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[span(trace, 0, 100)]);
+    rig.fire(trace, class);
+    rig
+}
+
+#[test]
+fn a_trigger_is_pinned_offered_to_its_owner_and_counted_once() {
+    let mut rig = flagged(1, Class::Error);
+    rig.fire(1, Class::Slow);
+    let offers = rig.offers();
+    assert_eq!(offers.iter().map(|(link, _)| *link).collect::<Vec<_>>(), [owners(1)[0]; 2]);
+    assert!(rig.is_pinned(1));
+    assert_eq!(rig.store(1, Class::Error, Some(trigger_of(&offers[0].1).id)), span(1, 0, 100));
+    rig.answer_offer(owners(1)[0], 1, Outcome::Stored { class: Class::Error, by: None, taken: 0 });
+    rig.wait(30_000);
+    assert_eq!(rig.counts(Class::Error), Counts { fired: 1, stored: 1, ..Counts::default() });
+    assert_eq!(rig.counts(Class::Slow), Counts { fired: 1, merged: 1, ..Counts::default() });
+    assert!(!rig.is_pinned(1) && rig.offers().is_empty());
+}
+
+#[test]
+fn an_unanswered_offer_is_repeated_each_second_and_an_answered_one_is_not() {
+    let mut rig = flagged(1, Class::Error);
+    rig.wait(2_100);
+    let waits: Vec<_> = rig.offers().iter().map(|(_, offer)| offer.waited_ms).collect();
+    assert_eq!(waits, [0, 1_000, 2_000]);
+    rig.ask(owners(1)[0], 1, Class::Error);
+    rig.wait(10_000);
+    assert_eq!(rig.offers(), []);
+}
+
+#[test]
+fn a_killed_or_draining_owner_is_replaced_at_once() {
+    let ([first, second, third], mut rig) = (owners(1), flagged(1, Class::Error));
+    rig.agent.link_down(rig.now, first);
+    rig.advance();
+    rig.receive(second, ToAgent::Draining);
+    assert_eq!(rig.offered_to(), [first, second, third]);
+}
+
+#[test]
+fn a_paused_owner_is_replaced_after_700_ms_whether_or_not_it_had_asked() {
+    for had_asked in [false, true] {
+        let ([first, second, _], mut rig) = (owners(1), flagged(1, Class::Error));
+        if had_asked {
+            rig.ask(first, 1, Class::Error);
+        }
+        rig.paused[first] = true;
+        rig.wait(699);
+        assert_eq!(rig.offered_to(), [first]);
+        rig.wait(1);
+        assert_eq!(rig.offered_to(), [second]);
+        // Its kernel still accepts connections, which proves nothing.
+        rig.agent.link_up(rig.now, first);
+        let other = (2..).find(|&trace| owners(trace)[0] == first).unwrap();
+        rig.fire(other, Class::Error);
+        assert_eq!(rig.offered_to(), [owners(other)[1]]);
+    }
+}
+
+#[test]
+fn with_no_coordinator_a_trigger_waits_for_one() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    (0..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
+    rig.fire(1, Class::Slow);
+    rig.wait(100_000);
+    rig.agent.link_up(rig.now, 2);
+    rig.advance();
+    let [(2, offer)] = &rig.offers()[..] else { panic!() };
+    assert_eq!(offer.waited_ms, 100_000);
+}
+
+#[test]
+fn a_pin_whose_subscriber_vanished_is_offered_after_two_seconds_even_across_a_restart() {
+    for restarts in [false, true] {
+        let ([first, second, _], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
+        rig.ask(first, 1, Class::Slow);
+        if restarts {
+            rig = rig.restart();
+        }
+        rig.agent.link_down(rig.now, first);
+        rig.wait(1_999);
+        assert_eq!(rig.offers(), []);
+        rig.wait(51);
+        let [(link, offer)] = rig.offers().try_into().unwrap();
+        assert_eq!((link, offer.reason), (second, OfferReason::Orphaned { trigger: foreign(Class::Slow) }));
+    }
+}
+
+#[test]
+fn a_higher_trigger_outlives_the_outcome_of_a_lower_one() {
+    let refusal = Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload };
+    for outcome in [refusal, Outcome::Stored { class: Class::Slow, by: None, taken: 132 }] {
+        let mut rig = flagged(1, Class::Slow);
+        rig.ask(owners(1)[0], 1, Class::Slow);
+        rig.fire(1, Class::Error);
+        rig.offers();
+        rig.release(owners(1)[0], 1, outcome);
+        let [(_, offer)] = rig.offers().try_into().unwrap();
+        assert_eq!(trigger_of(&offer).class, Class::Error);
+        assert_eq!((rig.counts(Class::Slow).pending(), rig.counts(Class::Error).pending()), (0, 1));
+    }
+}
+
+#[test]
+fn a_refusal_waits_for_another_live_subscriber() {
+    let ([first, second, _], mut rig) = (owners(1), flagged(1, Class::Error));
+    rig.ask(second, 1, Class::Error);
+    rig.answer_offer(first, 1, Outcome::Refused { class: Class::Error, reason: RefusalReason::Overload });
+    rig.wait(5_000);
+    assert_eq!((rig.offered_to(), rig.counts(Class::Error).pending()), (vec![first], 1));
+    rig.release(second, 1, Outcome::Stored { class: Class::Error, by: None, taken: 132 });
+    assert_eq!((rig.counts(Class::Error).merged, rig.is_pinned(1)), (1, false));
+}
+
+#[test]
+fn a_trigger_for_a_stored_trace_merges_here_unless_it_is_higher_manual_or_has_new_records() {
+    let mut rig = flagged(1, Class::Slow);
+    rig.store(1, Class::Slow, None);
+    rig = rig.restart();
+    rig.fire(1, Class::Slow);
+    assert_eq!((rig.counts(Class::Slow).merged, rig.offers().len()), (2, 0));
+    for class in [Class::Error, Class::Manual, Class::Manual] {
+        rig.fire(1, class);
+        assert_eq!(rig.offers().len(), 1);
+        rig.store(1, class, None);
+    }
+    rig.ingest(Batch { records: &span(1, 1, 100), triggers: &[fired(1, Class::Slow)], ..Batch::new(PROCESS) });
+    assert_eq!(rig.counts(Class::Slow).pending(), 1);
+}
+
+#[test]
+fn a_flood_of_triggers_for_one_trace_is_bounded_and_balances() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    (0..5_000).for_each(|_| rig.fire(1, Class::Error));
+    let offers = rig.offers();
+    assert_eq!(offers.len(), 8);
+    rig.store(1, Class::Error, Some(trigger_of(&offers[7].1).id));
+    assert_eq!(rig.counts(Class::Error), Counts { fired: 5_000, stored: 1, merged: 4_999, ..Counts::default() });
+}
+
+#[test]
+fn shed_triggers_are_refused_here_and_reported_unless_the_trace_is_pinned() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.ask(0, 2, Class::Slow);
+    let shedding = Shedding { class: Some(Class::Error), other_kinds: u16::MAX, ..Shedding::default() };
+    (0..LINKS).for_each(|link| rig.receive(link, ToAgent::Shed(Box::new(shedding.clone()))));
+    [(1, Class::Slow), (2, Class::Slow), (3, Class::Error)]
+        .into_iter()
+        .for_each(|(trace, class)| rig.fire(trace, class));
+    rig.ingest(Batch { dropped_triggers: [4, 0, 0], ..Batch::new(PROCESS) });
+    assert_eq!(rig.offers().iter().map(|(_, offer)| offer.trace).collect::<Vec<_>>(), [id(2), id(3)]);
+    rig.sent.clear();
+    rig.wait(1_000);
+    let [(status, refusals)] = rig
+        .take(|_, message| match message {
+            ToCoordinator::Status { status, refusals } => Some((status.clone(), refusals.clone())),
+            _ => None,
+        })
+        .try_into()
+        .unwrap();
+    let host = HostId::of("host");
+    assert_eq!(refusals, [Refusal { trace: id(1), class: Class::Slow, reason: RefusalReason::Overload, host }]);
+    assert_eq!(status.ledger[0], Counts { fired: 6, refused: [1, 0, 4, 0, 0, 0, 0], ..Counts::default() });
+}
+
+#[test]
+fn without_triggers_traffic_does_not_grow_with_the_request_rate() {
+    let messages = [4_000, 400_000].map(|bytes_a_second| {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        rig.fill(1 << 20);
+        rig.wait(20_000);
+        rig.sent.clear();
+        for _ in 0..30 {
+            rig.fill(bytes_a_second);
+            rig.wait(1_000);
+        }
+        rig.sent.len()
+    });
+    assert_eq!(messages, [3, 3]);
+}

@@ -1,0 +1,135 @@
+//! What happens when each part of the pool is full.
+
+use super::*;
+
+fn gave_up(rig: &mut Rig) -> Vec<u64> {
+    rig.take(|_, message| if let ToCoordinator::GaveUp { ticket } = message { Some(ticket.0) } else { None })
+}
+
+#[test]
+fn a_pinned_piece_keeps_its_order_through_many_laps_and_a_restart() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.fire(1, Class::Error);
+    let mut whole = Vec::new();
+    for number in 0..40 {
+        let span = span(1, number, if number % 10 == 3 { 5_000 } else { 300 });
+        whole.extend_from_slice(&span);
+        rig.record(&[span]);
+        rig.fill(60_000);
+    }
+    assert_eq!(rig.pull(0, 1), (whole.clone(), false));
+    rig = rig.restart();
+    rig.fill(1 << 20);
+    let (stream, evicted) = rig.pull(0, 1);
+    assert_eq!((sorted_records(&stream), evicted), (sorted_records(&whole), false));
+}
+
+#[test]
+fn a_stream_that_waits_for_credit_goes_on_where_it_was_after_its_records_moved() {
+    let mut rig = Rig::new(2 << 20);
+    let spans: Vec<_> = (0..2_000).flat_map(|number| [span(1, number, 468), span(2, number, 468)]).collect();
+    rig.record(&spans);
+    rig.ask(0, 1, Class::Error);
+    rig.fill(12 << 20);
+    assert_eq!(rig.pull(0, 1), (spans.into_iter().step_by(2).flatten().collect(), false));
+}
+
+#[test]
+fn a_piece_larger_than_the_pool_is_kept_whole_if_it_compresses_to_half_of_it() {
+    let mut rig = Rig::new(8 << 20);
+    let spans: Vec<_> = (0..19_000).map(|number| span(1, number, 468)).collect();
+    rig.record(&spans);
+    rig.fire(1, Class::Error);
+    rig.fill(30 << 20);
+    assert_eq!(rig.pull(0, 1), (spans.concat(), false));
+}
+
+#[test]
+fn a_trace_that_never_ends_loses_its_oldest_records_and_says_so_and_spares_the_others() {
+    let mut rig = Rig::new(1 << 20);
+    rig.record(&[span(2, 0, 468)]);
+    rig.fire(2, Class::Slow);
+    rig.fire(1, Class::Error);
+    (0..20_000).for_each(|number| rig.record(&[span(1, number, 468)]));
+    let (stream, evicted) = rig.pull(0, 1);
+    assert!(evicted && stream.ends_with(&span(1, 19_999, 468)));
+    assert_eq!(rig.pull(1, 2), (span(2, 0, 468), false));
+}
+
+#[test]
+fn pins_past_the_byte_budget_are_refused_whole_lowest_class_first() {
+    let mut rig = Rig::new(1 << 20);
+    let piece = |trace| (0..200).map(|number| span(trace, number, 468)).collect::<Vec<_>>();
+    for trace in 1..=30 {
+        rig.fire(trace, if trace % 3 == 0 { Class::Error } else { Class::Slow });
+        rig.record(&piece(trace));
+    }
+    rig.ask(1, 29, Class::Slow);
+    rig.fill(5 << 20);
+    let kept: Vec<u64> = (1..=30).filter(|&trace| rig.is_pinned(trace)).collect();
+    assert_eq!(rig.counts(Class::Error).pending(), 10);
+    assert_eq!(rig.refused(Class::Slow, RefusalReason::PinSpace), 30 - kept.len() as u64);
+    assert!(kept.len() < 20);
+    assert_eq!(gave_up(&mut rig) == [29], !kept.contains(&29));
+    rig.pieces();
+    for trace in kept {
+        assert!(rig.pull(0, trace) == (piece(trace).concat(), false), "trace {trace}");
+    }
+}
+
+#[test]
+fn a_full_pin_table_refuses_equals_and_gives_up_lower_classes() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    (1..=200).for_each(|trace| rig.ask(0, trace, Class::Slow));
+    let held = rig.agent.status().pins;
+    assert_eq!(gave_up(&mut rig), (held + 1..=200).collect::<Vec<_>>());
+    (201..=400).for_each(|trace| rig.fire(trace, Class::Error));
+    assert!(gave_up(&mut rig).len() as u64 >= held - 1);
+    let errors = rig.counts(Class::Error);
+    assert!(errors.pending() >= held - 1 && errors.refused_total() == 200 - errors.pending());
+    rig.fire(401, Class::Manual);
+    rig = rig.restart();
+    assert_eq!((rig.agent.replaced(), rig.is_pinned(401)), (None, true));
+}
+
+#[test]
+fn a_record_too_large_for_the_pool_marks_its_trace_and_spares_its_neighbours() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[span(1, 0, 50), span(1, 1, 20_000), span(2, 0, 50)]);
+    assert_eq!([rig.pull(0, 1), rig.pull(0, 2)], [(span(1, 0, 50), true), (span(2, 0, 50), false)]);
+    assert_eq!(rig.agent.status().dropped_records, 1);
+}
+
+#[test]
+fn the_sources_of_dead_processes_make_room_once_their_records_are_gone() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    for process in 10..400 {
+        let sources = [source(&format!("job-{process}"))];
+        let batch = Batch { sources: &sources, closed: true, ..Batch::new(Feed::Process(process)) };
+        rig.agent.ingest(rig.now, &Batch { records: &span(process, 0, 50), ..batch });
+        rig.fill(20_000);
+        rig.wait(10);
+        rig.pull(0, process);
+        let defined = rig.take(|_, message| match message {
+            ToCoordinator::Source { source, .. } => Some(source.service.clone()),
+            _ => None,
+        });
+        assert_eq!(defined, [sources[0].service.clone()]);
+        rig.release(0, process, Outcome::Closed);
+    }
+    assert_eq!(rig.agent.status().dropped_records, 0);
+}
+
+#[test]
+fn pins_of_one_class_that_overflow_do_not_cost_the_pool_its_newest_records() {
+    let mut rig = Rig::new(1 << 20);
+    for trace in 1..=21 {
+        let piece: Vec<_> = (0..200).map(|number| span(trace, number, 468)).collect();
+        rig.record(&piece);
+        rig.fire(trace, Class::Slow);
+    }
+    let piece: Vec<_> = (0..200).map(|number| span(99, number, 468)).collect();
+    rig.record(&piece);
+    assert!(rig.refused(Class::Slow, RefusalReason::PinSpace) > 0);
+    assert!(rig.pull(0, 99) == (piece.concat(), false));
+}

@@ -1,0 +1,199 @@
+//! Subscriptions, credit, roll calls and late records.
+
+use backtrail_model::proto::{Value, write_field};
+use backtrail_wire::link::{INITIAL_CREDIT, MAX_PIECE_BYTES};
+
+use super::*;
+
+fn reply_from(trace: u64, host: u64) -> (Vec<u8>, Crumb) {
+    let crumb = Crumb::new(HostId(host), Epoch(1));
+    (record(trace, 1, 0, Body::Reply { number: 0, trail: &[b"1".as_slice(), &crumb.to_text()].concat() }), crumb)
+}
+
+fn stored(taken: usize) -> Outcome {
+    Outcome::Stored { class: Class::Error, by: None, taken: taken as u64 }
+}
+
+#[test]
+fn a_subscription_gets_each_record_once_and_a_new_ticket_starts_again() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.ask(0, 1, Class::Error);
+    rig.record(&[span(1, 0, 50), span(2, 0, 50), span(1, 1, 50)]);
+    rig.ask(0, 1, Class::Error);
+    rig.record(&[span(1, 2, 50)]);
+    rig.receive(0, ToAgent::Ask { trace: id(1), ticket: Ticket(77), trigger: foreign(Class::Error) });
+    let spans = |numbers: std::ops::Range<u64>| numbers.flat_map(|number| span(1, number, 50)).collect::<Vec<_>>();
+    let got: Vec<_> = rig.pieces().into_iter().map(|piece| (piece.ticket.0, piece.asks, piece.records)).collect();
+    assert_eq!(got, [(1, 1, vec![]), (1, 1, spans(0..2)), (1, 2, vec![]), (1, 2, spans(2..3)), (77, 1, spans(0..3))]);
+    rig.release(0, 1, stored(1_000));
+    assert!(rig.is_pinned(1), "a release of the old ticket is ignored");
+}
+
+#[test]
+fn a_source_is_defined_once_with_the_host_before_its_first_piece_and_its_service_is_announced() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.sent.clear();
+    rig.record(&[span(1, 0, 50), span(2, 0, 50)]);
+    rig.ask(0, 1, Class::Error);
+    rig.ask(0, 2, Class::Error);
+    use ToCoordinator::{Hello, Piece, Source};
+    let sent = rig.take(|link, message| (link == 0).then(|| message.clone()));
+    let [Hello { info, .. }, Source { number: 0, source }, Piece(_), Piece(_)] = &sent[..] else { panic!("{sent:?}") };
+    assert_eq!((info.services.as_slice(), source.host.as_str()), (["rates".into()].as_slice(), "host"));
+    assert_eq!(source.resource, b"\n\x13\n\x09host.name\x12\x06\n\x04host");
+    assert_eq!(&sources::with_host((**source).clone(), &"host".into()), &**source);
+}
+
+#[test]
+fn an_exporter_is_announced_while_it_is_recent() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.sent.clear();
+    rig.ingest(Batch { records: &record(1, 0, 0, Body::Span(b"")), ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) });
+    rig = rig.restart();
+    rig.wait(11 * HORIZON_MS);
+    let announced = rig.take(|link, message| match message {
+        ToCoordinator::Hello { info, .. } if link == 0 => Some((info.export_delay_ms, info.uncounted)),
+        _ => None,
+    });
+    assert_eq!(announced, [(5_500, true), (0, false)]);
+}
+
+#[test]
+fn without_credit_an_ask_still_gets_its_crumbs_and_with_it_higher_classes_go_first_in_turns() {
+    let mut rig = Rig::new(16 << 20);
+    for trace in 1..=4 {
+        rig.record(&(0..600).map(|number| span(trace, number, 468)).collect::<Vec<_>>());
+    }
+    let (reply, crumb) = reply_from(2, 42);
+    rig.record(&[reply]);
+    rig.ask(0, 1, Class::Slow);
+    let sent: usize = rig.pieces().iter().map(|piece| piece.records.len()).sum();
+    assert!((INITIAL_CREDIT as usize..INITIAL_CREDIT as usize + MAX_PIECE_BYTES).contains(&sent));
+    rig.ask(0, 2, Class::Slow);
+    let [piece] = rig.pieces().try_into().unwrap();
+    assert_eq!((piece.records.len(), piece.more, piece.crumbs), (0, true, vec![crumb]));
+    rig.ask(0, 3, Class::Error);
+    rig.ask(0, 4, Class::Error);
+    rig.pieces();
+    assert_eq!(rig.call_roll(0, &[1, 2], 0).hits, [1], "only the first has been sent in full");
+    rig.receive(0, ToAgent::Credit(10 << 20));
+    let pieces = rig.pieces();
+    assert!(pieces.iter().all(|piece| piece.records.len() <= MAX_PIECE_BYTES && piece.crumbs.is_empty()));
+    assert_eq!(pieces.iter().map(|piece| piece.ticket.0).collect::<Vec<_>>(), [3, 4, 3, 4, 3, 4, 2, 2, 2]);
+}
+
+#[test]
+fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
+    let mut rig = Rig::new(1 << 20);
+    rig.record(&[span(1, 0, 50)]);
+    rig.fill(2_300_000);
+    rig.record(&[span(2, 0, 50), span(3, 0, 50)]);
+    rig.ask(0, 3, Class::Error);
+    assert_eq!(rig.call_roll(0, &[9, 1, 2, 3], 0), RollAnswer { round: 5, hits: vec![1, 2], loss_ms_ago: None });
+    assert_eq!(rig.call_roll(1, &[3], 0).hits, [0]);
+    assert_eq!(rig.pull(0, 1), (vec![], true));
+    rig.wait(500);
+    rig.fill(5 << 20);
+    rig.wait(300);
+    assert_eq!(rig.call_roll(0, &[], 0).loss_ms_ago, Some(300), "it has forgotten some evictions");
+    rig.ingest(Batch { dropped_records: 1, ..Batch::new(PROCESS) });
+    rig.wait(40);
+    assert_eq!(rig.restart().call_roll(0, &[], 0).loss_ms_ago, Some(41));
+}
+
+#[test]
+fn a_watched_trace_is_offered_when_it_arrives_and_let_go_after_two_denials() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.call_roll(0, &[1, 2, 3], 2);
+    rig = rig.restart();
+    rig.record(&[span(1, 0, 50), span(3, 0, 50)]);
+    let owner = owners(1)[0];
+    for (outcome, pause_ms) in [(Outcome::Later, 2_000), (Outcome::Unflagged, 10_000), (Outcome::Unflagged, 0)] {
+        let [(link, offer)] = rig.offers().try_into().unwrap();
+        assert_eq!((link, offer.trace, offer.reason), (owner, id(1), OfferReason::Late));
+        rig.answer_offer(owner, 1, outcome);
+        rig.wait(pause_ms - pause_ms.min(1));
+        assert_eq!(rig.offers(), []);
+        rig.wait(51);
+    }
+    assert!(!rig.is_pinned(1));
+    rig.wait(HORIZON_MS);
+    rig.record(&[span(2, 0, 50)]);
+    assert!(!rig.is_pinned(2), "the watch lasts one horizon");
+}
+
+#[test]
+fn records_that_a_revision_lacks_are_offered_late_until_the_trace_is_closed() {
+    let (owner, mut rig) = (owners(1)[0], Rig::new(MIN_POOL_BYTES));
+    rig.record(&[span(1, 0, 68), span(1, 1, 68)]);
+    rig.ask(owner, 1, Class::Error);
+    rig.release(owner, 1, stored(100));
+    assert_eq!(rig.offers()[0].1.reason, OfferReason::Late);
+    rig.store(1, Class::Error, None);
+    assert!(!rig.is_pinned(1));
+    rig.record(&[span(1, 2, 68)]);
+    assert_eq!(rig.offers()[0].1.reason, OfferReason::Late);
+    rig.answer_offer(owner, 1, Outcome::Closed);
+    rig.record(&[span(1, 3, 68)]);
+    assert!(!rig.is_pinned(1) && rig.offers().is_empty());
+}
+
+#[test]
+fn a_running_visit_keeps_its_pin_and_is_offered_every_quarter_horizon_and_when_it_ends() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[begin(1, 1, 0)]);
+    rig.store(1, Class::Error, None);
+    rig.wait(HORIZON_MS);
+    assert!(rig.is_pinned(1) && rig.offers().is_empty());
+    rig.record(&[span(1, 0, 50)]);
+    assert_eq!(rig.offers().len(), 1);
+    rig.store(1, Class::Error, None);
+    rig.record(&[span(1, 1, 50)]);
+    rig.wait(HORIZON_MS / 4 - 1);
+    assert_eq!(rig.offers(), []);
+    rig.record(&[end(1, 1)]);
+    assert_eq!(rig.offers().len(), 1);
+    rig.store(1, Class::Error, None);
+    assert!(!rig.is_pinned(1));
+}
+
+#[test]
+fn a_silent_subscriber_that_wakes_finds_its_stream_where_it_left_it() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let [first, second, _] = owners(1);
+    rig.record(&[span(1, 0, 68)]);
+    rig.ask(second, 1, Class::Error);
+    rig.paused[second] = true;
+    rig.wait(1_000);
+    rig.pieces();
+    rig.ask(first, 1, Class::Error);
+    rig.release(first, 1, stored(100));
+    rig.pieces();
+    rig.ask(second, 1, Class::Error);
+    assert_eq!(rig.pieces().iter().map(|piece| (piece.asks, piece.records.len())).collect::<Vec<_>>(), [(2, 0)]);
+    rig.release(second, 1, stored(100));
+    assert!(!rig.is_pinned(1));
+}
+
+#[test]
+fn a_ping_is_answered_after_the_pieces_and_answers_of_its_frame() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.sent.clear();
+    rig.agent.receive(rig.now, 0, ToAgent::Ping);
+    rig.agent.receive(rig.now, 0, ToAgent::RollCall { round: 1, watched: 9, fingerprints: vec![1, 2].into() });
+    rig.ask(0, 1, Class::Slow);
+    use ToCoordinator::{Piece, Pong, RollAnswer};
+    assert!(matches!(rig.sent[..], [(0, Piece(_)), (0, RollAnswer(_)), (0, Pong)]), "{:?}", rig.sent);
+}
+
+#[test]
+fn redacted_attributes_never_leave_and_taken_counts_what_did() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.agent.set_rules(Rules::parse("redact = [\"card\"]").unwrap());
+    let mut content = Vec::new();
+    write_field(&mut content, 9, Value::Bytes(b"\n\x04card\x12\x12\n\x104111111111111111"));
+    rig.record(&[record(1, 1, 0, Body::Span(&content))]);
+    let stream = rig.store(1, Class::Error, None);
+    assert!(stream.windows(4).any(|text| text == b"card") && !stream.windows(4).any(|text| text == b"4111"));
+    assert!(!rig.is_pinned(1));
+}

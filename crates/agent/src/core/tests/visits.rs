@@ -1,0 +1,76 @@
+//! Visits in flight: deaths, hangs, and Ends that come early or never.
+
+use backtrail_model::record::flag;
+
+use super::*;
+
+const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
+
+fn causes(rig: &mut Rig) -> Vec<(TraceId, Class, String)> {
+    let describe = |(_, offer): (usize, Offer)| match offer.reason {
+        OfferReason::Fired { trigger, cause } if offer.waited_ms == 0 => {
+            Some((offer.trace, trigger.class, format!("{} {} {}", cause.rule, cause.service, cause.operation)))
+        }
+        _ => None,
+    };
+    rig.offers().into_iter().filter_map(describe).collect()
+}
+
+#[test]
+fn a_death_ends_its_own_open_visits_once_even_if_the_agent_restarted_first() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[begin(1, 1, flag::AUTOMATIC), begin(2, 1, 0), end(3, 1), begin(3, 1, flag::AUTOMATIC)]);
+    rig.ingest(Batch { records: &begin(4, 1, flag::AUTOMATIC), ..Batch::new(Feed::Process(2)) });
+    rig = rig.restart();
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert_eq!(causes(&mut rig), [(id(1), Class::Error, "crash rates GET /".into())]);
+    rig = rig.restart();
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert_eq!(rig.counts(Class::Error).fired, 1);
+    let crashed = record(2, 1, flag::CRASHED, Body::End { records: 0 });
+    assert_eq!(rig.pull(0, 2).0, [begin(2, 1, 0), crashed].concat());
+    assert_eq!(rig.agent.processes(), [2]);
+}
+
+#[test]
+fn an_automatic_entry_fires_once_at_half_the_horizon() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[begin(1, 1, AUTOMATIC_ENTRY), begin(2, 1, flag::AUTOMATIC), begin(3, 1, flag::ENTRY)]);
+    rig.record(&[end(4, 1), begin(4, 1, AUTOMATIC_ENTRY)]);
+    rig.wait(HORIZON_MS / 2 - 1);
+    assert_eq!(rig.offers(), []);
+    rig.wait(2_001);
+    assert_eq!(causes(&mut rig), [(id(1), Class::Slow, "still_open rates GET /".into())]);
+    rig = rig.restart();
+    rig.wait(2 * HORIZON_MS);
+    assert_eq!(rig.counts(Class::Slow).fired, 1);
+}
+
+#[test]
+fn a_pool_with_little_history_fires_before_it_evicts_the_request() {
+    let mut rig = Rig::new(1 << 20);
+    for second in 0..20 {
+        if second == 10 {
+            rig.record(&[begin(1, 1, AUTOMATIC_ENTRY)]);
+        }
+        rig.fill(400_000);
+        rig.wait(1_000);
+    }
+    assert!((4_000..8_000).contains(&rig.agent.status().history_ms), "{:?}", rig.agent.status());
+    assert_eq!(rig.counts(Class::Slow).fired, 1);
+    assert_eq!(rig.pull(0, 1), (begin(1, 1, AUTOMATIC_ENTRY), false));
+}
+
+#[test]
+fn a_visit_whose_end_may_have_been_dropped_is_not_called_crashed_and_does_not_hold_its_pin_for_ever() {
+    for dies in [false, true] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        rig.ingest(Batch { records: &begin(1, 1, 0), dropped_records: 3, ..Batch::new(PROCESS) });
+        rig.store(1, Class::Error, None);
+        assert!(rig.is_pinned(1));
+        rig.ingest(Batch { closed: dies, ..Batch::new(PROCESS) });
+        rig.wait(if dies { 0 } else { HORIZON_MS + 2_000 });
+        assert!(!rig.is_pinned(1));
+        assert_eq!(rig.pull(0, 1).0, begin(1, 1, 0));
+    }
+}

@@ -1,0 +1,148 @@
+//! The agent as a real process, fed by the real SDK.
+
+mod support;
+
+use std::collections::HashMap;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+use backtrail_model::record::{Body, records};
+use backtrail_sdk::{Class, Inbound, Reason, Recorder, TraceId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
+use support::{AgentProcess, Seen, become_agent_if_asked, coordinator, eventually};
+
+const REASON: Reason<'_> = Reason { operation: "", error: "" };
+
+fn recorder(data_dir: &std::path::Path) -> Recorder {
+    Recorder::builder("rates").data_dir(data_dir).automatic_triggers(false).build().unwrap()
+}
+
+fn request(recorder: &Recorder, trace: TraceId, note: &str) {
+    let mut visit = recorder.visit("GET /", Inbound::root(trace));
+    visit.attribute("note", note);
+    visit.span("child").attribute("filler", "x".repeat(400).as_str());
+}
+
+fn spans(stream: &[u8]) -> usize {
+    records(stream).filter(|record| matches!(record.unwrap().0.body, Body::Span(_))).count()
+}
+
+fn terminate(agent: &mut AgentProcess) {
+    kill_process(Pid::from_child(&agent.child), Signal::TERM).unwrap();
+    assert!(agent.child.wait().unwrap().success());
+}
+
+#[test]
+fn kills_at_random_moments_lose_and_duplicate_no_span_and_no_trigger() {
+    become_agent_if_asked();
+    const THIS_TEST: &[&str] = &["kills_at_random_moments"];
+    let (folder, collected) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(HashMap::new())));
+    let seen = collected.clone();
+    let coordinator = coordinator(Duration::from_millis(2), move |event| {
+        if let Seen::Trace(trace, stream, evicted) = event {
+            seen.lock().unwrap().entry(trace).or_insert_with(Vec::new).push((spans(stream), evicted));
+        }
+    });
+    let start = || AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=16MiB"]);
+    let (recorder, done, mut random) = (recorder(folder.path()), AtomicBool::new(false), SmallRng::seed_from_u64(1));
+    let flagged = std::thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            let mut flagged = 0;
+            while !done.load(Ordering::Relaxed) && flagged < 20_000 {
+                flagged += 1;
+                (0..10).for_each(|place| request(&recorder, (flagged * 10 + place).into(), "n"));
+                assert!(recorder.trigger((flagged * 10).into(), Class::Error, REASON));
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            flagged
+        });
+        for round in 0..60 {
+            let agent = start();
+            if round % 3 > 0 {
+                agent.wait_until_ready();
+            }
+            std::thread::sleep(Duration::from_micros(random.random_range(0..40_000)));
+        }
+        done.store(true, Ordering::Relaxed);
+        load.join().unwrap()
+    });
+    let agent = start();
+    agent.wait_until_ready();
+    eventually("every trigger has an outcome", || agent.metric("triggers_stored_total") >= flagged as f64);
+    let totals = ["triggers_fired_total", "triggers_stored_total", "pins", "dropped_records_total"];
+    assert_eq!(totals.map(|name| agent.metric(name)), [flagged as f64, flagged as f64, 0.0, 0.0]);
+    let collected = collected.lock().unwrap();
+    assert_eq!(collected.len() as u128, flagged);
+    assert!(collected.values().flatten().all(|&outcome| outcome == (2, false)));
+}
+
+#[test]
+fn a_stop_keeps_the_pool_and_only_leaving_says_goodbye() {
+    become_agent_if_asked();
+    const THIS_TEST: &[&str] = &["a_stop_keeps_the_pool"];
+    let (folder, trace, (sender, events)) = (tempfile::tempdir().unwrap(), TraceId::from(7), mpsc::channel());
+    let coordinator = coordinator(Duration::ZERO, move |event| {
+        sender
+            .send(if let Seen::Trace(trace, stream, _) = event { Some((trace, spans(stream))) } else { None })
+            .unwrap();
+    });
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let start = |coordinator| AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=1MiB"]);
+    let mut agent = start(mute.local_addr().unwrap());
+    agent.wait_until_ready();
+    let (crumb, recorder) = (agent.request("GET", "/api/v1/crumb"), recorder(folder.path()));
+    request(&recorder, trace, "n");
+    assert!(recorder.trigger(trace, Class::Slow, REASON));
+    eventually("the trace is pinned", || agent.request("GET", "/api/v1/pins/7").unwrap().0 == 200);
+    assert_eq!(["8", "xyz"].map(|id| agent.request("GET", &format!("/api/v1/pins/{id}")).unwrap().0), [404, 400]);
+    assert_eq!(folder.path().join("pool").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(!start(coordinator).child.wait().unwrap().success(), "a second agent is refused");
+    terminate(&mut agent);
+
+    let mut agent = start(coordinator);
+    assert_eq!(events.recv().unwrap(), Some((trace, 2)));
+    assert_eq!(agent.request("GET", "/api/v1/crumb"), crumb);
+    eventually("the trigger has its outcome", || agent.metric("triggers_stored_total") == 1.0);
+    terminate(&mut agent);
+
+    std::fs::remove_file(folder.path().join("pool")).unwrap();
+    let mut agent = start(coordinator);
+    agent.wait_until_ready();
+    assert_ne!(agent.request("GET", "/api/v1/crumb"), crumb);
+    request(&recorder, 9.into(), "n");
+    assert!(recorder.trigger(9.into(), Class::Slow, REASON));
+    assert_eq!(agent.request("POST", "/api/v1/leave").unwrap().0, 202);
+    assert!(agent.child.wait().unwrap().success());
+    assert_eq!([events.recv().unwrap(), events.recv().unwrap()], [Some((9.into(), 2)), None]);
+}
+
+#[test]
+fn the_rules_file_is_reloaded_and_a_bad_one_leaves_the_old_rules() {
+    become_agent_if_asked();
+    const THIS_TEST: &[&str] = &["the_rules_file_is_reloaded"];
+    let (folder, (sender, leaks)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+    let coordinator = coordinator(Duration::ZERO, move |event| {
+        if let Seen::Trace(_, stream, _) = event {
+            sender.send(stream.windows(6).any(|text| text == b"secret")).unwrap();
+        }
+    });
+    let (rules, recorder) = (folder.path().join("rules.toml"), recorder(folder.path()));
+    let flags = ["--pool-size=1MiB", &format!("--rules={}", rules.display())];
+    let start = || AgentProcess::start(THIS_TEST, folder.path(), coordinator, &flags);
+    assert!(!start().child.wait().unwrap().success(), "it does not start without its rules");
+    std::fs::write(&rules, "redact = [\"note\"]").unwrap();
+    let agent = start();
+    agent.wait_until_ready();
+    for (trace, text, rejected, leaked) in [(1, "redact = oops", 1.0, false), (2, "redact = [\"other\"]", 0.0, true)] {
+        std::fs::write(&rules, text).unwrap();
+        eventually("the file has been read", || agent.metric("rules_rejected") == rejected);
+        request(&recorder, trace.into(), "secret");
+        assert!(recorder.trigger(trace.into(), Class::Error, REASON));
+        assert_eq!(leaks.recv().unwrap(), leaked);
+    }
+}

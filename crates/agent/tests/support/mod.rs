@@ -1,0 +1,157 @@
+//! A real agent process, and a stand-in coordinator that collects whatever it is offered.
+
+use std::collections::HashMap;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use backtrail_model::{Ticket, TraceId, Trigger};
+use backtrail_wire::frame::Codec;
+use backtrail_wire::link::{OfferReason, Outcome, ToAgent, ToCoordinator};
+use clap::Parser;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+/// Holds the agent's flags, one a line, in a copy of this program that is to be the agent.
+const FLAGS_VARIABLE: &str = "AGENT_FLAGS";
+
+#[derive(Parser)]
+struct Flags {
+    #[command(flatten)]
+    config: backtrail_agent::Config,
+}
+
+/// In a process that [`AgentProcess::start`] made, runs the agent and exits. Otherwise does nothing.
+pub fn become_agent_if_asked() {
+    let Ok(flags) = std::env::var(FLAGS_VARIABLE) else { return };
+    let config = Flags::parse_from(["agent"].into_iter().chain(flags.lines())).config;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let result = runtime.block_on(async {
+        let (shutdown, mut terminate) = (CancellationToken::new(), signal(SignalKind::terminate())?);
+        let stop = shutdown.clone().drop_guard();
+        tokio::spawn(async move { (terminate.recv().await, drop(stop)) });
+        backtrail_agent::run(config, shutdown).await
+    });
+    std::process::exit(result.inspect_err(|error| eprintln!("{error:#}")).is_err().into());
+}
+
+pub struct AgentProcess {
+    pub child: Child,
+    http: SocketAddr,
+}
+
+impl AgentProcess {
+    /// Runs this program again with `arguments`, which must lead it to [`become_agent_if_asked`].
+    pub fn start(arguments: &[&str], data_dir: &Path, coordinator: SocketAddr, flags: &[&str]) -> Self {
+        let http = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let (data_dir, flags) = (data_dir.display(), flags.join("\n"));
+        let flags = format!(
+            "--name=host\n--http={http}\n--data-dir={data_dir}\n--coordinators={coordinator}\n\
+             --otlp-grpc=127.0.0.1:0\n--otlp-http=127.0.0.1:0\n{flags}"
+        );
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        Self { child: command.args(arguments).env(FLAGS_VARIABLE, flags).stdout(Stdio::null()).spawn().unwrap(), http }
+    }
+
+    /// The status and body, or `None` if the agent does not answer.
+    pub fn request(&self, method: &str, path: &str) -> Option<(u16, String)> {
+        let (mut socket, mut response) = (TcpStream::connect(self.http).ok()?, String::new());
+        let request = format!("{method} {path} HTTP/1.0\r\nhost: {}\r\ncontent-length: 0\r\n\r\n", self.http);
+        socket.write_all(request.as_bytes()).ok()?;
+        socket.read_to_string(&mut response).ok()?;
+        Some((response.get(9..12)?.parse().ok()?, response.split_once("\r\n\r\n")?.1.to_owned()))
+    }
+
+    pub fn wait_until_ready(&self) {
+        eventually("the agent is ready", || self.request("GET", "/ready").is_some_and(|(status, _)| status == 200));
+    }
+
+    /// The sum of the metric over its labels.
+    pub fn metric(&self, name: &str) -> f64 {
+        let (text, name) = (self.request("GET", "/metrics").unwrap().1, format!("backtrail_agent_{name}"));
+        let lines = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(&name));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+    }
+}
+
+impl Drop for AgentProcess {
+    fn drop(&mut self) {
+        let _ = (self.child.kill(), self.child.wait());
+    }
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < Duration::from_secs(60), "it never came true that {what}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+pub enum Seen<'a> {
+    /// A trace's whole stream, and whether any of it was evicted.
+    Trace(TraceId, &'a [u8], bool),
+    Goodbye,
+}
+
+/// Listens on loopback for the rest of the process's life, and answers once in each `flush` interval.
+pub fn coordinator(flush: Duration, seen: impl FnMut(Seen<'_>) + Send + 'static) -> SocketAddr {
+    let (listener, seen) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(seen)));
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let seen = seen.clone();
+            std::thread::spawn(move || serve(socket, flush, |event| seen.lock().unwrap()(event)));
+        }
+    });
+    address
+}
+
+fn serve(mut socket: TcpStream, flush: Duration, mut seen: impl FnMut(Seen<'_>)) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
+    let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>)>::new();
+    let (mut tickets, mut replies) = (0, vec![ToAgent::Credit(32 << 20)]);
+    loop {
+        let mut output = Vec::new();
+        codec.encode(&std::mem::take(&mut replies), false, &mut output);
+        std::thread::sleep(flush);
+        socket.write_all(&output)?;
+        let len = socket.read(&mut chunk)?;
+        if len == 0 {
+            return Ok(());
+        }
+        input.extend_from_slice(&chunk[..len]);
+        let used = codec.decode(&input, |message| match message {
+            ToCoordinator::Offer(offer) => match offer.reason {
+                OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => {
+                    tickets += 1;
+                    collections.insert(Ticket(tickets), (offer.trace, trigger, Vec::new()));
+                    replies.push(ToAgent::Ask { trace: offer.trace, ticket: Ticket(tickets), trigger });
+                }
+                OfferReason::Late => {
+                    replies.push(ToAgent::Release { trace: offer.trace, ticket: None, outcome: Outcome::Closed });
+                }
+            },
+            ToCoordinator::Piece(piece) => {
+                replies.push(ToAgent::Credit(piece.records.len() as u32));
+                let Some((trace, trigger, stream)) = collections.get_mut(&piece.ticket) else { return };
+                stream.extend(piece.records);
+                if !piece.more {
+                    seen(Seen::Trace(*trace, stream, piece.evicted));
+                    let outcome =
+                        Outcome::Stored { class: trigger.class, by: Some(trigger.id), taken: stream.len() as u64 };
+                    replies.push(ToAgent::Release { trace: *trace, ticket: Some(piece.ticket), outcome });
+                    collections.remove(&piece.ticket);
+                }
+            }
+            ToCoordinator::Ping => replies.push(ToAgent::Pong),
+            ToCoordinator::Goodbye => seen(Seen::Goodbye),
+            _ => {}
+        });
+        input.drain(..used.unwrap());
+    }
+}
