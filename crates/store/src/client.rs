@@ -1,0 +1,323 @@
+//! The client through which a coordinator writes to the store.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backtrail_model::{Attempt, Chunk, Class, RefusalReason, Seal, Text, TraceId};
+use backtrail_node::prometheus::{IntCounter, IntGauge};
+use backtrail_node::{Node, throttled};
+use backtrail_pack::{Effort, Item, Packer};
+use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync};
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::protocol::Request;
+use crate::raft::Group;
+use crate::rpc::{Dialer, MAX_FRAME, Message};
+use crate::view::{Peer, View};
+
+/// A pack leaves once its items take this much before compression.
+const PACK_BYTES: usize = 2 << 20;
+const PACK_ITEMS: usize = 4096;
+/// A larger seal or chunk is refused as too large.
+const MAX_ITEM_BYTES: usize = MAX_FRAME / 2;
+/// For each shard, the packs of seals and the packs of chunks that may be under way. Further items wait.
+const PACKS_IN_FLIGHT: usize = 8;
+/// A seal waits for company: the shortest time when quiet, and the longest from `BUSY_RATE` items a second.
+const SHORTEST_WAIT: Duration = Duration::from_millis(2);
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+const BUSY_RATE: f64 = 1000.0;
+/// A call that its leader has not answered by then is made again. A change of leader does not wait for this.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Clones share one client, which stops when the last is dropped.
+#[derive(Clone)]
+pub struct StoreClient {
+    shared: Arc<Shared>,
+    _stop: Arc<DropGuard>,
+}
+
+struct Shared {
+    view: Arc<View>,
+    inbox: Mutex<Vec<StoreRequest>>,
+    wake: Notify,
+    replies: mpsc::UnboundedSender<Vec<StoreReply>>,
+    /// Who asked each [`StoreReply::IsPending`] that has no answer yet.
+    askers: Mutex<HashMap<u64, Arc<Peer>>>,
+    packers: Semaphore,
+    stop: CancellationToken,
+    pack_bytes: IntCounter,
+    packs_in_flight: IntGauge,
+}
+
+impl StoreClient {
+    /// Starts the client on the current runtime. `stores` need name only some of the store nodes.
+    pub fn start(stores: &[String], node: &Node) -> (Self, mpsc::UnboundedReceiver<Vec<StoreReply>>) {
+        let (replies, receiver) = mpsc::unbounded_channel();
+        let shared = Arc::new(Shared {
+            view: View::start(Dialer { security: node.security.clone(), key: node.cluster_key }, None, stores),
+            inbox: Mutex::default(),
+            wake: Notify::new(),
+            replies,
+            askers: Mutex::default(),
+            packers: Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            stop: CancellationToken::new(),
+            pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
+            packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
+        });
+        shared.spawn(shared.clone().dispatch());
+        shared.spawn(shared.clone().listen(node.name.as_str().into()));
+        (Self { _stop: shared.stop.clone().drop_guard().into(), shared }, receiver)
+    }
+
+    /// Never waits. The queue is as long as the caller makes it: the caller bounds what it has unanswered.
+    pub fn send(&self, request: StoreRequest) {
+        let mut inbox = self.shared.inbox.lock();
+        inbox.push(request);
+        if inbox.len() == 1 {
+            self.shared.wake.notify_one();
+        }
+    }
+}
+
+enum Write {
+    Seal(Box<Seal>),
+    Chunk(Chunk),
+}
+
+impl Write {
+    fn item(&self) -> Item<'_> {
+        match self {
+            Self::Seal(seal) => Item::Seal(seal),
+            Self::Chunk(chunk) => Item::Chunk(chunk),
+        }
+    }
+
+    fn class(&self) -> Class {
+        match self {
+            Self::Seal(seal) => seal.class,
+            Self::Chunk(chunk) => chunk.class,
+        }
+    }
+
+    /// Its attempt, and its index if it is a chunk.
+    fn receipt(&self) -> (Attempt, Option<u32>) {
+        match self {
+            Self::Seal(seal) => (seal.attempt, None),
+            Self::Chunk(chunk) => (chunk.attempt, Some(chunk.index)),
+        }
+    }
+}
+
+fn reply((attempt, chunk): (Attempt, Option<u32>), result: SealResult) -> StoreReply {
+    match (chunk, result) {
+        (None, result) => StoreReply::Seal { attempt, result },
+        (Some(index), SealResult::Refused(reason)) => StoreReply::Chunk { attempt, index, result: Err(reason) },
+        (Some(index), _) => StoreReply::Chunk { attempt, index, result: Ok(()) },
+    }
+}
+
+/// One shard's seals, or its chunks: they queue apart, so that a giant trace holds up no other.
+struct Lane {
+    writes: VecDeque<(Write, usize, Instant)>,
+    bytes: usize,
+    flights: Arc<Semaphore>,
+}
+
+impl Lane {
+    fn new() -> Self {
+        Self { writes: VecDeque::new(), bytes: 0, flights: Arc::new(Semaphore::new(PACKS_IN_FLIGHT)) }
+    }
+
+    /// The next pack's items, if they are due and may leave.
+    fn take(&mut self, wait: Duration) -> Option<(Vec<Write>, OwnedSemaphorePermit)> {
+        let is_due = self.writes.front()?.2.elapsed() >= wait || self.bytes >= PACK_BYTES;
+        let flight = is_due.then(|| self.flights.clone().try_acquire_owned().ok())??;
+        let (mut writes, mut bytes) = (Vec::new(), 0);
+        while let Some((write, size, _)) = self.writes.pop_front() {
+            writes.push(write);
+            bytes += size;
+            if bytes >= 2 * PACK_BYTES || writes.len() == PACK_ITEMS {
+                break;
+            }
+        }
+        self.bytes -= bytes;
+        Some((writes, flight))
+    }
+}
+
+/// Items and bytes a second, over about the last second.
+struct Rate {
+    items: f64,
+    bytes: f64,
+    at: Instant,
+}
+
+impl Rate {
+    fn decay(&mut self, now: Instant) {
+        let kept = (-(now - self.at).as_secs_f64()).exp();
+        *self = Self { items: self.items * kept, bytes: self.bytes * kept, at: now };
+    }
+
+    fn wait(&self) -> Duration {
+        LONGEST_WAIT.mul_f64((self.items / BUSY_RATE).min(1.0)).max(SHORTEST_WAIT)
+    }
+}
+
+impl Shared {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    async fn dispatch(self: Arc<Self>) {
+        let shards = self.view.wait_for_layout().await.shards();
+        let mut lanes: Vec<_> = (0..shards).map(|_| [Lane::new(), Lane::new()]).collect();
+        let (mut rate, mut requests) = (Rate { items: 0.0, bytes: 0.0, at: Instant::now() }, Vec::new());
+        loop {
+            let now = Instant::now();
+            rate.decay(now);
+            std::mem::swap(&mut requests, &mut self.inbox.lock());
+            let mut answers = Vec::new();
+            for request in requests.drain(..) {
+                let (trace, write) = match request {
+                    StoreRequest::Seal(seal) => (seal.trace, Write::Seal(seal)),
+                    StoreRequest::Chunk(chunk) => (chunk.trace, Write::Chunk(chunk)),
+                    StoreRequest::Prior { trace, ticket } => {
+                        let shared = self.clone();
+                        self.spawn(async move {
+                            let prior = shared.insist(trace.shard(shards), Request::Prior(trace), None).await;
+                            shared.replies.send(vec![StoreReply::Prior { ticket, prior }]).ok();
+                        });
+                        continue;
+                    }
+                    StoreRequest::Sync(sync) => {
+                        self.spawn(self.clone().sync(shards, sync));
+                        continue;
+                    }
+                    StoreRequest::Pending { query, pending } => {
+                        answers.push((query, pending));
+                        continue;
+                    }
+                };
+                let size = write.item().size();
+                if size > MAX_ITEM_BYTES {
+                    self.replies.send(vec![reply(write.receipt(), SealResult::Refused(RefusalReason::TooLarge))]).ok();
+                    continue;
+                }
+                (rate.items, rate.bytes) = (rate.items + 1.0, rate.bytes + size as f64);
+                let lane = &mut lanes[trace.shard(shards) as usize][usize::from(matches!(write, Write::Chunk(_)))];
+                lane.bytes += size;
+                lane.writes.push_back((write, size, now));
+            }
+            self.answer(answers);
+
+            let effort = Effort::for_rate(rate.bytes as u64);
+            for ([seals, chunks], shard) in lanes.iter_mut().zip(0..) {
+                while let Some((writes, flight)) = seals.take(rate.wait()).or_else(|| chunks.take(Duration::ZERO)) {
+                    self.spawn(self.clone().write(shard, writes, effort, flight));
+                }
+            }
+            if lanes.iter().flatten().all(|lane| lane.writes.is_empty()) {
+                self.wake.notified().await;
+            } else {
+                sleep((rate.wait() / 16).max(SHORTEST_WAIT)).await;
+            }
+        }
+    }
+
+    async fn write(self: Arc<Self>, shard: Group, writes: Vec<Write>, effort: Effort, _flight: OwnedSemaphorePermit) {
+        // What a filling disk will refuse goes in a pack of its own, which is then never written.
+        let admits = self.view.lead(shard).map_or(Some(Class::Slow), |lead| lead.admits);
+        let (wanted, unwanted) = writes.into_iter().partition(|write| admits.is_some_and(|low| write.class() >= low));
+        tokio::join!(self.write_pack(shard, wanted, effort), self.write_pack(shard, unwanted, Effort::Fast));
+    }
+
+    async fn write_pack(&self, shard: Group, writes: Vec<Write>, effort: Effort) {
+        thread_local!(static PACKER: RefCell<Packer> = RefCell::default());
+        if writes.is_empty() {
+            return;
+        }
+        self.packs_in_flight.inc();
+        let receipts: Vec<_> = writes.iter().map(Write::receipt).collect();
+        let packer = self.packers.acquire().await;
+        let pack = crate::blocking(move || {
+            PACKER.with_borrow_mut(|packer| packer.pack(&writes.iter().map(Write::item).collect::<Vec<_>>(), effort))
+        });
+        let pack = Bytes::from(pack.await);
+        drop(packer);
+        self.pack_bytes.inc_by(pack.len() as u64);
+        let results: Vec<SealResult> = self.insist(shard, Request::Write(shard), Some(pack)).await;
+        self.packs_in_flight.dec();
+        self.replies
+            .send(receipts.into_iter().zip(results).map(|(receipt, result)| reply(receipt, result)).collect())
+            .ok();
+    }
+
+    async fn sync(self: Arc<Self>, fleet: Group, mut sync: Box<Sync>) {
+        let (refusals, thresholds) = (std::mem::take(&mut sync.refusals), sync.thresholds.take());
+        if !refusals.is_empty() || thresholds.is_some() {
+            let notes = Message::new(&Request::Notes { refusals, thresholds }, []);
+            self.view.live().into_iter().for_each(|(peer, _)| self.tell(peer, notes.clone()));
+        }
+        let synced = self.insist(fleet, Request::Sync(sync), None).await;
+        self.replies.send(vec![StoreReply::Sync(synced)]).ok();
+    }
+
+    async fn insist<T: DeserializeOwned>(&self, group: Group, request: Request, pack: Option<Bytes>) -> T {
+        loop {
+            match self.view.call_leader(group, &request, pack.clone(), PATIENCE).await {
+                Ok(answer) => return answer,
+                Err(error) => throttled!(warn, %error, "the store does not answer; still trying"),
+            }
+        }
+    }
+
+    fn tell(&self, peer: Arc<Peer>, message: Message) {
+        self.spawn(async move { drop(peer.control.exchange(message, Duration::from_secs(2)).await) });
+    }
+
+    fn answer(&self, answers: Vec<(u64, bool)>) {
+        let mut batches = HashMap::<String, (Arc<Peer>, Vec<_>)>::default();
+        for (query, pending) in answers {
+            if let Some(peer) = self.askers.lock().remove(&query) {
+                batches.entry(peer.address.clone()).or_insert((peer, Vec::new())).1.push((query, pending));
+            }
+        }
+        batches.into_values().for_each(|(peer, batch)| self.tell(peer, Message::new(&Request::Answers(batch), [])));
+    }
+
+    /// Keeps a call open to each live store node, through which it asks whether traces are being collected.
+    async fn listen(self: Arc<Self>, name: Text) {
+        let (client, heard) = (rand::random(), Arc::new(Mutex::new(HashSet::default())));
+        loop {
+            for (peer, status) in self.view.live() {
+                if heard.lock().insert(status.address.clone()) {
+                    let request = Message::new(&Request::AwaitQueries { client, name: name.clone() }, []);
+                    let (shared, heard) = (self.clone(), heard.clone());
+                    self.spawn(async move {
+                        while let Ok((queries, _)) = peer.control.call(request.clone(), PATIENCE).await {
+                            shared.pass_on(&peer, queries);
+                        }
+                        heard.lock().remove(&status.address);
+                    });
+                }
+            }
+            sleep(Duration::from_millis(250)).await;
+        }
+    }
+
+    fn pass_on(&self, asker: &Arc<Peer>, queries: Vec<(u64, TraceId)>) {
+        if !queries.is_empty() {
+            self.askers.lock().extend(queries.iter().map(|(query, _)| (*query, asker.clone())));
+            let queries = queries.into_iter().map(|(query, trace)| StoreReply::IsPending { query, trace });
+            self.replies.send(queries.collect()).ok();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! A store node's settings.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use backtrail_node::{NodeConfig, parse};
+
+/// The number of shards in a new cluster. It spreads evenly over 1, 2, 3, 4, 6 or 12 nodes.
+pub const DEFAULT_SHARDS: u32 = 12;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "store")]
+pub struct Config {
+    #[command(flatten)]
+    pub node: NodeConfig,
+
+    /// Where to listen for coordinators and other store nodes
+    #[arg(long, env = "BACKTRAIL_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:7430")]
+    #[arg(value_parser = parse::listen_address)]
+    pub listen: SocketAddr,
+
+    /// The address at which other nodes reach this one, which is also its identity [default: --listen]
+    #[arg(long, env = "BACKTRAIL_ADVERTISE", value_name = "HOST:PORT", value_parser = parse::peer_address)]
+    pub advertise: Option<String>,
+
+    /// The folder for this node's replicas
+    #[arg(long, env = "BACKTRAIL_DATA_DIR", value_name = "DIR")]
+    pub data_dir: PathBuf,
+
+    /// Store nodes to contact first. The rest of the cluster is learned from them
+    #[arg(long, env = "BACKTRAIL_PEERS", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_parser = parse::peer_address)]
+    pub peers: Vec<String>,
+
+    /// How long a trace is kept after it was stored; the same on every store node
+    #[arg(long, env = "BACKTRAIL_RETENTION", value_name = "DURATION", default_value = "72h")]
+    #[arg(value_parser = at_least_a_second)]
+    pub retention: Duration,
+
+    /// The most disk to use. Slow traces are refused from 80% of it, errors from 95% [default: all that is free]
+    #[arg(long, env = "BACKTRAIL_MAX_DISK", value_name = "SIZE", value_parser = parse::size)]
+    pub max_disk: Option<u64>,
+
+    /// How long a store node may be silent before its replicas are rebuilt on the others
+    #[arg(long, env = "BACKTRAIL_REBUILD_AFTER", value_name = "DURATION", default_value = "30s")]
+    #[arg(value_parser = at_least_a_second)]
+    pub rebuild_after: Duration,
+
+    #[command(flatten)]
+    pub api: backtrail_api::Config,
+}
+
+fn at_least_a_second(text: &str) -> Result<Duration, String> {
+    let duration = parse::duration(text)?;
+    if duration < Duration::from_secs(1) { Err("give at least 1s".into()) } else { Ok(duration) }
+}

@@ -1,0 +1,383 @@
+//! A replica's log: its segments, the entries that are still in memory, its vote and its base.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::record::{self, PACK_OFFSET, Pages};
+use super::segment::{self, Segment};
+use super::small;
+use super::writer::{self, Job};
+use crate::hearing::Testimony;
+use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len};
+
+/// Written entries stay in memory for followers, the search index and early readers, within these bounds.
+const RECENT_BYTES: usize = 24 << 20;
+const RECENT_TIME: Duration = Duration::from_secs(5);
+/// One read returns about this much, or one entry.
+const READ_BYTES: u64 = 4 << 20;
+
+/// What stands for the entries that the log no longer has: a Raft snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Base {
+    pub last: Option<LogId>,
+    pub membership: Membership,
+    /// The fleet's state. A shard's is empty, since the entries have expired.
+    pub state: Bytes,
+}
+
+/// When a segment is closed.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub bytes: u64,
+    pub age: Duration,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ReadError {
+    /// The log does not reach the entry, or no longer has it.
+    Absent,
+    Damaged(LogId),
+}
+
+pub struct Log {
+    shared: Arc<Shared>,
+    jobs: mpsc::Sender<Job>,
+}
+
+pub(super) struct Shared {
+    pub dir: PathBuf,
+    pub state: Mutex<State>,
+    /// Held while segments are rewritten or removed.
+    pub files: Mutex<()>,
+    /// The lock on the data folder, held for as long as anything may write.
+    _lock: Arc<File>,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    /// Durable entries only.
+    pub segments: VecDeque<Segment>,
+    /// The newest entries, with every one that is not durable yet.
+    recent: VecDeque<(Entry, Instant)>,
+    recent_bytes: usize,
+    pub unwritten_bytes: usize,
+    pub disk_bytes: u64,
+    base: Base,
+    /// Entries up to here can no longer be read. It trails the base until Raft has done with them.
+    purged: Option<LogId>,
+    vote: Option<Vote>,
+    /// The membership that this replica knew when it was dropped from the group.
+    parting: Membership,
+    pub committed: Option<LogId>,
+}
+
+impl State {
+    pub fn durable_next(&self) -> u64 {
+        self.segments.back().map_or(0, Segment::next)
+    }
+
+    fn last(&self) -> Option<LogId> {
+        let durable = || self.segments.back().map(|segment| segment.log_id(segment.next() - 1));
+        self.recent.back().map(|(entry, _)| entry.log_id).or_else(durable).max(self.purged)
+    }
+
+    fn recent_from(&self, index: u64) -> Option<impl Iterator<Item = &Entry>> {
+        let place = index.checked_sub(self.recent.front()?.0.log_id.index)? as usize;
+        (place < self.recent.len()).then(|| self.recent.range(place..).map(|(entry, _)| entry))
+    }
+
+    fn segment(&self, index: u64) -> Option<&Segment> {
+        let segment = self.segments.get(self.segments.partition_point(|segment| segment.next() <= index));
+        segment.filter(|segment| segment.first <= index)
+    }
+
+    fn log_id(&self, index: u64) -> Option<LogId> {
+        let recent = self.recent_from(index).and_then(|mut entries| entries.next()).map(|entry| entry.log_id);
+        recent.or_else(|| Some(self.segment(index)?.log_id(index))).or(self.purged.filter(|id| id.index == index))
+    }
+
+    fn membership_at(&self, index: u64) -> Membership {
+        let unwritten = self.recent.iter().rev().take_while(|(entry, _)| entry.log_id.index >= self.durable_next());
+        let written = self.segments.iter().rev().flat_map(|segment| segment.memberships.iter().rev().cloned());
+        let mut all = unwritten.filter_map(|(entry, _)| segment::membership(entry)).chain(written);
+        let found = all.find(|membership| membership.log_id().index() <= Some(index));
+        found.filter(|found| found.log_id().index() > self.base.last.index()).unwrap_or(self.base.membership.clone())
+    }
+
+    fn purged_segments(&self) -> usize {
+        let covered = self.purged.min(self.base.last).next_index();
+        self.segments.iter().take_while(|segment| segment.is_closed && segment.next() <= covered).count()
+    }
+
+    fn drop_recent_while(&mut self, is_spare: impl Fn(&Self, &(Entry, Instant)) -> bool) {
+        while self.recent.front().is_some_and(|front| is_spare(self, front)) {
+            self.recent_bytes -= self.recent.pop_front().map_or(0, |(entry, _)| entry_len(&entry));
+        }
+    }
+
+    pub fn trim_recent(&mut self) {
+        self.drop_recent_while(|state, (entry, since)| {
+            let is_old = state.recent_bytes > RECENT_BYTES || since.elapsed() > RECENT_TIME;
+            is_old && entry.log_id.index < state.durable_next().max(state.purged.next_index())
+        });
+    }
+}
+
+impl Log {
+    pub fn open(dir: &Path, limits: Limits, lock: Arc<File>) -> io::Result<Self> {
+        super::create_dir(dir)?;
+        let base: Base = small::load(&dir.join("base"))?.unwrap_or_default();
+        let mark = writer::load_mark(dir)?;
+        let mut state = State {
+            vote: small::load_or_forget(&dir.join("vote"))?,
+            parting: small::load_or_forget(&dir.join("parting"))?.unwrap_or_default(),
+            purged: base.last,
+            base,
+            ..State::default()
+        };
+        let mut next = state.purged.next_index();
+        for first in segment::list(dir)? {
+            let mut segment = Segment::load(dir, first, mark.index())?;
+            let follows = if state.segments.is_empty() { first <= next } else { first == next };
+            if !follows || segment.next() <= next {
+                if first > next {
+                    tracing::warn!(dir = %dir.display(), first, "dropping a segment that follows a damaged one");
+                }
+                segment::remove(dir, first)?;
+                continue;
+            }
+            if !segment.is_closed {
+                segment.close(dir)?;
+            }
+            (next, state.disk_bytes) = (segment.next(), state.disk_bytes + segment.len());
+            state.segments.push_back(segment);
+        }
+        state.committed = mark.filter(|mark| state.log_id(mark.index) == Some(*mark)).max(state.purged);
+        let shared = Arc::new(Shared { dir: dir.into(), state: state.into(), files: Mutex::new(()), _lock: lock });
+        Ok(Self { jobs: writer::start(shared.clone(), limits)?, shared })
+    }
+
+    /// Empties a closed log's folder, but for its vote and the membership that no longer has this replica in it.
+    pub fn erase(dir: &Path, parting: &Membership) -> io::Result<()> {
+        small::save(&dir.join("parting"), parting)?;
+        segment::list(dir)?.into_iter().rev().try_for_each(|first| segment::remove(dir, first))?;
+        super::remove(&dir.join("base"))
+    }
+
+    pub fn testimony(&self) -> Testimony {
+        let state = self.shared.state.lock();
+        let known = [state.membership_at(u64::MAX), state.parting.clone()];
+        let membership = known.into_iter().max_by_key(|membership| *membership.log_id()).unwrap_or_default();
+        Testimony { vote: state.vote, last: state.last(), membership }
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.shared.state.lock().vote
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.shared.state.lock().last()
+    }
+
+    pub fn log_id(&self, index: u64) -> Option<LogId> {
+        self.shared.state.lock().log_id(index)
+    }
+
+    /// The first entry from each leader, and more, among the durable ones.
+    pub fn leaders(&self) -> Vec<LogId> {
+        self.shared.state.lock().segments.iter().flat_map(Segment::leaders).copied().collect()
+    }
+
+    pub fn purged(&self) -> Option<LogId> {
+        self.shared.state.lock().purged
+    }
+
+    pub fn base(&self) -> Base {
+        self.shared.state.lock().base.clone()
+    }
+
+    pub fn membership_at(&self, index: u64) -> Membership {
+        self.shared.state.lock().membership_at(index)
+    }
+
+    /// The last entry known to be committed. It is saved within a second, without a sync.
+    pub fn committed(&self) -> Option<LogId> {
+        self.shared.state.lock().committed
+    }
+
+    pub fn set_committed(&self, id: Option<LogId>) {
+        let mut state = self.shared.state.lock();
+        state.committed = state.committed.max(id);
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.shared.state.lock().disk_bytes
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.shared.state.lock().unwritten_bytes
+    }
+
+    /// The last committed entry of the oldest closed segments that hold nothing from `unix_us` or later.
+    pub fn last_before(&self, unix_us: u64) -> Option<LogId> {
+        let state = self.shared.state.lock();
+        let is_over = |segment: &&Segment| {
+            segment.is_closed && segment.newest_unix_us < unix_us && segment.next() <= state.committed.next_index()
+        };
+        state.segments.iter().take_while(is_over).last().map(|segment| segment.log_id(segment.next() - 1))
+    }
+
+    /// The entries can be read at once, and `done` is called when they are durable.
+    pub fn append(&self, entries: Vec<Entry>, done: impl FnOnce() + Send + 'static) {
+        let (mut state, now) = (self.shared.state.lock(), Instant::now());
+        for entry in &entries {
+            if state.recent.back().is_some_and(|(last, _)| last.log_id.index + 1 != entry.log_id.index) {
+                state.drop_recent_while(|_, _| true);
+            }
+            state.recent_bytes += entry_len(entry);
+            state.unwritten_bytes += entry_len(entry);
+            state.recent.push_back((entry.clone(), now));
+        }
+        self.jobs.send(Job::Append(entries, Box::new(done))).ok();
+    }
+
+    /// Runs a job after every earlier one.
+    async fn run(&self, job: impl FnOnce(writer::Done) -> Job) -> io::Result<()> {
+        let (done, finished) = oneshot::channel();
+        self.jobs.send(job(Box::new(move || done.send(()).unwrap_or(())))).ok();
+        finished.await.map_err(|_| io::Error::other("the log is closed"))
+    }
+
+    pub async fn flush(&self) -> io::Result<()> {
+        self.run(|done| Job::Append(Vec::new(), done)).await
+    }
+
+    /// Writes what is queued, and then nothing more.
+    pub async fn close(&self) {
+        self.run(Job::Close).await.ok();
+    }
+
+    pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
+        self.shared.state.lock().vote = Some(vote);
+        self.run(|done| Job::Vote(vote, done)).await
+    }
+
+    /// Removes the entries from `index` on.
+    pub async fn truncate(&self, index: u64) -> io::Result<()> {
+        self.run(|done| Job::Truncate(index, done)).await?;
+        let state = &mut *self.shared.state.lock();
+        state.recent.retain(|(entry, _)| entry.log_id.index < index);
+        state.recent_bytes = state.recent.iter().map(|(entry, _)| entry_len(entry)).sum();
+        Ok(())
+    }
+
+    /// Does nothing if the present base is newer.
+    pub fn save_base(&self, base: Base) -> io::Result<()> {
+        let _files = self.shared.files.lock();
+        if base.last > self.base().last {
+            small::save(&self.shared.dir.join("base"), &base)?;
+            self.shared.state.lock().base = base;
+        }
+        Ok(())
+    }
+
+    /// Gives up the entries up to `last`. Their segments go later, once the saved base stands for them.
+    pub fn purge(&self, last: LogId) {
+        let mut state = self.shared.state.lock();
+        state.purged = state.purged.max(Some(last));
+    }
+
+    pub fn has_purged_segments(&self) -> bool {
+        self.shared.state.lock().purged_segments() > 0
+    }
+
+    pub fn remove_purged_segments(&self) -> io::Result<()> {
+        let _files = self.shared.files.lock();
+        let mut state = self.shared.state.lock();
+        let count = state.purged_segments();
+        let gone: Vec<_> = state.segments.drain(..count).collect();
+        state.disk_bytes -= gone.iter().map(Segment::len).sum::<u64>();
+        drop(state);
+        gone.iter().try_for_each(|segment| segment::remove(&self.shared.dir, segment.first))
+    }
+
+    /// At least one entry from the start of the range, if that one is in memory.
+    pub fn read_recent(&self, range: Range<u64>) -> Option<Vec<Entry>> {
+        let (state, mut bytes) = (self.shared.state.lock(), 0);
+        let entries = state.recent_from(range.start)?.take_while(|entry| {
+            let fits = bytes < 2 * READ_BYTES && entry.log_id.index < range.end;
+            bytes += entry_len(entry) as u64;
+            fits
+        });
+        Some(entries.cloned().collect())
+    }
+
+    /// At least one entry from the start of the range, read from the disk and checked.
+    pub fn read(&self, range: Range<u64>) -> Result<Vec<Entry>, ReadError> {
+        let (first, places) = {
+            let state = self.shared.state.lock();
+            let segment = state.segment(range.start).ok_or(ReadError::Absent)?;
+            let start = segment.offset(range.start);
+            let indexes = (range.start..range.end.min(segment.next()))
+                .take_while(|&index| index == range.start || segment.offset(index + 1) - start <= READ_BYTES);
+            let place = |index| (segment.log_id(index), segment.offset(index)..segment.offset(index + 1));
+            (segment.first, indexes.map(place).collect::<Vec<_>>())
+        };
+        let (id, Range { start, end }) = places.first().ok_or(ReadError::Absent)?.clone();
+        let file = segment::open(&segment::path(&self.shared.dir, first), false).map_err(|_| ReadError::Damaged(id))?;
+        let all = segment::read(&file, start..places[places.len() - 1].1.end);
+        let bytes = all.or_else(|_| segment::read(&file, start..end)).unwrap_or_default();
+        let entries = places.into_iter().map_while(|(id, place)| {
+            let record = bytes.get((place.start - start) as usize..(place.end - start) as usize)?;
+            record::decode(&bytes.slice_ref(record)).filter(|entry| entry.log_id == id)
+        });
+        Some(entries.collect::<Vec<_>>()).filter(|entries| !entries.is_empty()).ok_or(ReadError::Damaged(id))
+    }
+
+    /// Some bytes of an entry's pack, if it is in memory.
+    pub fn read_recent_part(&self, index: u64, range: Range<usize>) -> Option<Bytes> {
+        let state = self.shared.state.lock();
+        let pack = &Command::of(state.recent_from(index)?.next()?)?.pack;
+        pack.get(range).map(|part| pack.slice_ref(part))
+    }
+
+    /// Some bytes of an entry's pack, unchecked, through the page cache.
+    pub fn read_part(&self, index: u64, range: Range<usize>) -> Option<Bytes> {
+        let (first, start, end) = {
+            let state = self.shared.state.lock();
+            let segment = state.segment(index)?;
+            (segment.first, segment.offset(index) + PACK_OFFSET as u64, segment.offset(index + 1))
+        };
+        let mut bytes = (start + range.end as u64 <= end).then(|| vec![0; range.len()])?;
+        let file = File::open(segment::path(&self.shared.dir, first)).ok()?;
+        file.read_exact_at(&mut bytes, start + range.start as u64).ok()?;
+        Some(bytes.into())
+    }
+
+    /// Writes a good copy of an entry over the log's own.
+    pub fn repair(&self, entry: &Entry) -> io::Result<()> {
+        let (_files, mut pages) = (self.shared.files.lock(), Pages::default());
+        let (record, index) = (record::encode(entry, &mut pages, 0), entry.log_id.index);
+        let place = self.shared.state.lock().segment(index).and_then(|segment| {
+            let (start, end) = (segment.offset(index), segment.offset(index + 1));
+            (segment.log_id(index) == entry.log_id && end - start == record.len() as u64)
+                .then_some((segment.first, start))
+        });
+        let Some((first, start)) = place else { return Ok(()) };
+        let file = segment::open(&segment::path(&self.shared.dir, first), true)?;
+        file.write_all_at(record, start)?;
+        file.sync_data()
+    }
+}

@@ -1,0 +1,145 @@
+//! One log entry on disk: whole pages, so that it can bypass the page cache and be rewritten alone.
+//!
+//! ```text
+//! record  header, the header again, pack, note, zeros to the end of the page
+//! header  eight u64 LE: checksum of the other seven; version << 8 | kind; index; term; leader; time in µs;
+//!         note length << 32 | pack length; checksum of pack and note
+//! ```
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::small::VERSION;
+use crate::raft::{Command, Entry, LogId, log_id};
+
+pub const PAGE: usize = 4096;
+const HEADER_LEN: usize = 64;
+pub const PACK_OFFSET: usize = 2 * HEADER_LEN;
+
+const BLANK: u8 = 0;
+const COMMAND: u8 = 1;
+const MEMBERSHIP: u8 = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub id: LogId,
+    pub unix_us: u64,
+    kind: u8,
+    pack_len: usize,
+    note_len: usize,
+    checksum: u64,
+}
+
+impl Header {
+    pub fn parse(record: &[u8]) -> Option<Self> {
+        record.as_chunks::<HEADER_LEN>().0.iter().take(2).find_map(|copy| {
+            let word = |place: usize| u64::from_le_bytes(copy.as_chunks().0[place]);
+            (word(0) == xxh3_64(&copy[8..]) && word(1) >> 8 == u64::from(VERSION)).then(|| Self {
+                id: log_id(word(3), word(4), word(2)),
+                unix_us: word(5),
+                kind: word(1) as u8,
+                pack_len: word(6) as u32 as usize,
+                note_len: (word(6) >> 32) as usize,
+                checksum: word(7),
+            })
+        })
+    }
+
+    pub fn record_len(&self) -> usize {
+        (PACK_OFFSET + self.pack_len + self.note_len).next_multiple_of(PAGE)
+    }
+
+    pub fn is_membership(&self) -> bool {
+        self.kind == MEMBERSHIP
+    }
+}
+
+/// `None` if the record is damaged.
+pub fn decode(record: &Bytes) -> Option<Entry> {
+    let header = Header::parse(record)?;
+    let body = record.get(PACK_OFFSET..PACK_OFFSET + header.pack_len + header.note_len)?;
+    let (pack, note) = (xxh3_64(body) == header.checksum).then(|| body.split_at(header.pack_len))?;
+    let payload = match header.kind {
+        BLANK => EntryPayload::Blank,
+        MEMBERSHIP => EntryPayload::Membership(postcard::from_bytes(note).ok()?),
+        _ => {
+            let (note, pack) = (record.slice_ref(note), record.slice_ref(pack));
+            EntryPayload::Normal(Command { unix_us: header.unix_us, note, pack })
+        }
+    };
+    Some(Entry { log_id: header.id, payload })
+}
+
+/// Writes the record into `pages` at a page boundary, and returns it.
+pub fn encode<'a>(entry: &Entry, pages: &'a mut Pages, at: usize) -> &'a [u8] {
+    let (kind, command) = match &entry.payload {
+        EntryPayload::Blank => (BLANK, Command::default()),
+        EntryPayload::Normal(command) => (COMMAND, command.clone()),
+        EntryPayload::Membership(nodes) => {
+            (MEMBERSHIP, Command { note: crate::encode(nodes).into(), ..<_>::default() })
+        }
+    };
+    let Command { unix_us, note, pack } = command;
+    let record = &mut pages.first(at + (PACK_OFFSET + pack.len() + note.len()).next_multiple_of(PAGE))[at..];
+    let (headers, rest) = record.split_at_mut(PACK_OFFSET);
+    let (body, padding) = rest.split_at_mut(pack.len() + note.len());
+    body[..pack.len()].copy_from_slice(&pack);
+    body[pack.len()..].copy_from_slice(&note);
+    padding.fill(0);
+    let LogId { leader_id, index } = entry.log_id;
+    let (format, lengths) = (u64::from(VERSION) << 8 | u64::from(kind), (note.len() as u64) << 32 | pack.len() as u64);
+    let words = [format, index, leader_id.term, leader_id.node_id, unix_us, lengths, xxh3_64(body)];
+    headers[8..HEADER_LEN].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+    let checksum = xxh3_64(&headers[8..HEADER_LEN]);
+    headers[..8].copy_from_slice(&checksum.to_le_bytes());
+    headers.copy_within(..HEADER_LEN, HEADER_LEN);
+    record
+}
+
+/// Page-aligned memory, as direct I/O needs.
+#[derive(Default)]
+pub struct Pages {
+    memory: Vec<u8>,
+    start: usize,
+}
+
+impl Pages {
+    /// The first `len` bytes. Growing keeps the content.
+    pub fn first(&mut self, len: usize) -> &mut [u8] {
+        if self.memory.len() - self.start < len {
+            let mut memory = vec![0; len.max(2 * self.memory.len()) + PAGE];
+            let (start, old) = (memory.as_ptr().addr().wrapping_neg() % PAGE, &self.memory[self.start..]);
+            memory[start..][..old.len()].copy_from_slice(old);
+            *self = Self { memory, start };
+        }
+        &mut self.memory[self.start..][..len]
+    }
+
+    pub fn into_bytes(self, len: usize) -> Bytes {
+        Bytes::from(self.memory).slice(self.start..self.start + len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
+        #[test]
+        fn a_damaged_record_is_never_misread(pack_len in 0..5000usize, bit in 0..PAGE * 8, cut in 0..3 * PAGE) {
+            let command = Command { unix_us: 9, note: "note".into(), pack: vec![7; pack_len].into() };
+            let entry = Entry { log_id: log_id(1, 2, 3), payload: EntryPayload::Normal(command) };
+            let mut record = encode(&entry, &mut Pages::default(), 0).to_vec();
+            record[bit / 8] ^= 1 << (bit % 8);
+            record.truncate(cut);
+            let body = PACK_OFFSET..PACK_OFFSET + pack_len + 4;
+            let is_whole = cut >= body.end && !body.contains(&(bit / 8));
+            prop_assert_eq!(decode(&record.into()), is_whole.then_some(entry));
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! The thread that writes one log: everything queued goes out in one write and one sync.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use backtrail_node::throttled;
+
+use super::log::{Limits, Shared};
+use super::record::{self, Pages};
+use super::segment::{self, Segment};
+use super::small;
+use crate::raft::{Command, Entry, LogId, Vote, entry_len, log_id};
+
+/// A write is about this large at most.
+const WRITE_BYTES: usize = 8 << 20;
+const TICK: Duration = Duration::from_millis(250);
+
+pub type Done = Box<dyn FnOnce() + Send>;
+
+pub enum Job {
+    Append(Vec<Entry>, Done),
+    Vote(Vote, Done),
+    Truncate(u64, Done),
+    Close(Done),
+}
+
+/// The thread ends on [`Job::Close`], or when the sender is dropped.
+pub(super) fn start(shared: Arc<Shared>, limits: Limits) -> io::Result<mpsc::Sender<Job>> {
+    let (jobs, queue) = mpsc::channel();
+    let writer = Writer { shared, limits, pages: Pages::default(), open: None, mark: None };
+    std::thread::Builder::new().name("log-writer".into()).spawn(move || writer.run(&queue))?;
+    Ok(jobs)
+}
+
+/// An entry that was both committed and durable.
+pub fn load_mark(dir: &Path) -> io::Result<Option<LogId>> {
+    let words = small::load_or_forget::<[[u8; 8]; 3]>(&dir.join("committed"))?;
+    Ok(words.map(|words| words.map(u64::from_le_bytes)).map(|[term, leader, index]| log_id(term, leader, index)))
+}
+
+struct Writer {
+    shared: Arc<Shared>,
+    limits: Limits,
+    pages: Pages,
+    /// The last segment, while it takes records.
+    open: Option<Open>,
+    mark: Option<LogId>,
+}
+
+struct Open {
+    file: File,
+    first: u64,
+    next: u64,
+    len: u64,
+    since: Instant,
+}
+
+impl Writer {
+    fn run(mut self, queue: &mpsc::Receiver<Job>) {
+        let (mut ticked, mut held) = (Instant::now(), None);
+        loop {
+            match held.take().map_or_else(|| queue.recv_timeout(TICK), Ok) {
+                Ok(Job::Append(mut entries, done)) => {
+                    let mut waiting = vec![done];
+                    while held.is_none() && entries.iter().map(entry_len).sum::<usize>() < WRITE_BYTES {
+                        match queue.try_recv() {
+                            Ok(Job::Append(more, done)) => {
+                                entries.extend(more);
+                                waiting.push(done);
+                            }
+                            Ok(other) => held = Some(other),
+                            Err(_) => break,
+                        }
+                    }
+                    let mut rest = &entries[..];
+                    while !rest.is_empty() {
+                        rest = &rest[self.persist(|writer| writer.append(rest))..];
+                    }
+                    waiting.into_iter().for_each(|done| done());
+                }
+                Ok(Job::Vote(vote, done)) => {
+                    self.persist(|writer| small::save(&writer.shared.dir.join("vote"), &vote));
+                    done();
+                }
+                Ok(Job::Truncate(index, done)) => {
+                    self.persist(|writer| writer.truncate(index));
+                    done();
+                }
+                Ok(Job::Close(done)) => {
+                    self.tick();
+                    drop(self);
+                    return done();
+                }
+                Err(RecvTimeoutError::Timeout) => self.pages = Pages::default(),
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if ticked.elapsed() >= TICK {
+                ticked = Instant::now();
+                self.tick();
+            }
+        }
+    }
+
+    /// Tries until it works. Meanwhile this replica acknowledges nothing, and the others carry the group.
+    fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> io::Result<T>) -> T {
+        loop {
+            match attempt(self) {
+                Ok(value) => return value,
+                Err(error) => throttled!(error, dir = %self.shared.dir.display(), %error, "cannot write the log"),
+            }
+            std::thread::sleep(TICK);
+        }
+    }
+
+    /// Writes at least the first of the entries, and says how many.
+    fn append(&mut self, entries: &[Entry]) -> io::Result<usize> {
+        let first = entries[0].log_id.index;
+        if self.open.as_ref().is_some_and(|open| open.next != first || open.len >= self.limits.bytes) {
+            self.close_segment()?;
+        }
+        let open = match &mut self.open {
+            Some(open) => open,
+            vacant => {
+                segment::remove(&self.shared.dir, first)?;
+                let path = segment::path(&self.shared.dir, first);
+                let file = segment::open(&path, true)?;
+                super::sync_parent(&path)?;
+                vacant.insert(Open { file, first, next: first, len: 0, since: Instant::now() })
+            }
+        };
+        let (mut lens, mut total) = (Vec::new(), 0);
+        for (entry, index) in entries.iter().zip(first..) {
+            if total >= WRITE_BYTES || entry.log_id.index != index {
+                break;
+            }
+            lens.push(record::encode(entry, &mut self.pages, total).len());
+            total += lens[lens.len() - 1];
+        }
+        open.file.write_all_at(self.pages.first(total), open.len)?;
+        open.file.sync_data()?;
+
+        let state = &mut *self.shared.state.lock();
+        if open.len == 0 {
+            state.segments.push_back(Segment::new(open.first));
+        }
+        let segment = state.segments.back_mut().expect("an open segment is never purged");
+        for (entry, &len) in entries.iter().zip(&lens) {
+            segment.push(entry, Command::of(entry).map_or(0, |command| command.unix_us), len);
+            state.unwritten_bytes -= entry_len(entry);
+        }
+        (open.next, open.len) = (segment.next(), segment.len());
+        state.disk_bytes += total as u64;
+        state.trim_recent();
+        Ok(lens.len())
+    }
+
+    fn close_segment(&mut self) -> io::Result<()> {
+        let last = self.shared.state.lock().segments.back().filter(|segment| !segment.is_closed).cloned();
+        if let Some(mut segment) = last {
+            segment.close(&self.shared.dir)?;
+            *self.shared.state.lock().segments.back_mut().expect("an open segment is never purged") = segment;
+        }
+        self.open = None;
+        Ok(())
+    }
+
+    fn truncate(&mut self, index: u64) -> io::Result<()> {
+        let shared = self.shared.clone();
+        let _files = shared.files.lock();
+        let last = || shared.state.lock().segments.back().map(|segment| segment.first);
+        while let Some(first) = last().filter(|&first| first >= index) {
+            self.open = None;
+            segment::remove(&shared.dir, first)?;
+            super::sync_parent(&segment::path(&shared.dir, first))?;
+            shared.state.lock().segments.pop_back();
+        }
+        let mut state = shared.state.lock();
+        if let Some(segment) = state.segments.back_mut().filter(|segment| segment.next() > index) {
+            segment.cut(index);
+        }
+        state.disk_bytes = state.segments.iter().map(Segment::len).sum();
+        drop(state);
+        self.close_segment()
+    }
+
+    fn tick(&mut self) {
+        let mark = {
+            let mut state = self.shared.state.lock();
+            state.trim_recent();
+            state.committed.filter(|id| id.index < state.durable_next())
+        };
+        let is_old = self.open.as_ref().is_some_and(|open| open.since.elapsed() >= self.limits.age);
+        let closed = if is_old { self.close_segment() } else { Ok(()) };
+        if let Err(error) = closed.and_then(|()| self.save_mark(mark)) {
+            throttled!(error, dir = %self.shared.dir.display(), %error, "cannot write beside the log");
+        }
+    }
+
+    /// Overwrites the mark in place without a sync: an old or lost mark only makes the next start slower.
+    fn save_mark(&mut self, mark: Option<LogId>) -> io::Result<()> {
+        if let Some(LogId { leader_id, index }) = mark.filter(|_| mark != self.mark) {
+            let bytes = small::encode(&[leader_id.term, leader_id.node_id, index].map(u64::to_le_bytes));
+            let path = self.shared.dir.join("committed");
+            OpenOptions::new().write(true).create(true).truncate(false).open(path)?.write_all_at(&bytes, 0)?;
+            self.mark = mark;
+        }
+        Ok(())
+    }
+}

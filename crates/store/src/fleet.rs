@@ -1,0 +1,310 @@
+//! The fleet's state: the roster, the ledger and manual triggers.
+//!
+//! [`Fleet`] is replicated, and changes only by [`Fleet::sync`] and [`Fleet::trigger`]. [`Dispatcher`] lives on the
+//! leader alone, and may be lost at any time.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use backtrail_api::FleetHost;
+use backtrail_model::{
+    Class, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RosterEntry, Text, TraceId, Trigger, TriggerId,
+};
+use backtrail_wire::store::{ManualOutcome, Sync, Synced};
+use serde::{Deserialize, Serialize};
+
+/// A host that is silent for this long has departed, and its pending triggers count as `origin_lost`.
+pub const EXPIRE_MS: u64 = 5 * 60_000;
+/// After this long it leaves the roster too.
+const FORGET_MS: u64 = 7 * 24 * 3_600_000;
+/// A full roster forgets its expired hosts at once, and lists no new host until there is room.
+const MAX_HOSTS: usize = 100_000;
+/// Further manual triggers are not accepted.
+const MAX_PENDING: usize = 10_000;
+const KEPT_EPOCHS: usize = 8;
+const KEPT_OUTCOMES: usize = 4096;
+/// The most that one sync adds to the fleet's clock, so that hosts do not expire while no coordinator could hear them.
+const LONGEST_STEP_MS: u64 = 2000;
+const HANDOVER_MS: u64 = 700;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fleet {
+    /// The time for which coordinators have been syncing.
+    clock_ms: u64,
+    synced_unix_ms: u64,
+    roster_changes: u64,
+    hosts: BTreeMap<HostId, Host>,
+    forgotten: Ledger,
+    api: Ledger,
+    pending: BTreeMap<u64, (TraceId, Trigger)>,
+    /// The last manual triggers to get an outcome, so that one proposed twice fires once.
+    settled: VecDeque<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Host {
+    info: HostInfo,
+    status: HostStatus,
+    /// Lost epochs, oldest first. A report of one can still arrive through another coordinator.
+    lost: Vec<(Epoch, HostStatus)>,
+    /// The counts of epochs lost before those.
+    retired: Ledger,
+    deregistered: bool,
+    expired: bool,
+    heard_clock_ms: u64,
+    reported_unix_ms: Option<u64>,
+}
+
+impl Host {
+    fn entry(&self) -> RosterEntry {
+        let lost_epochs = self.lost.iter().map(|(epoch, _)| *epoch).collect();
+        RosterEntry { info: self.info.clone(), lost_epochs, departed: self.deregistered || self.expired }
+    }
+
+    fn lost_counts(&self) -> Ledger {
+        self.lost.iter().fold(self.retired, |sum, (_, status)| add(sum, close(status.ledger)))
+    }
+}
+
+impl Fleet {
+    pub fn sync(&mut self, sync: &Sync, unix_ms: u64) {
+        let second = self.clock_ms / 1000;
+        self.clock_ms += unix_ms.saturating_sub(self.synced_unix_ms).min(LONGEST_STEP_MS);
+        self.synced_unix_ms = unix_ms;
+        sync.registered.iter().for_each(|info| self.register(info));
+        sync.statuses.iter().for_each(|(host, epoch, status)| self.report(*host, *epoch, status));
+        for id in &sync.departed {
+            if let Some(host) = self.hosts.get_mut(id) {
+                self.roster_changes += u64::from(!std::mem::replace(&mut host.deregistered, true));
+            }
+        }
+        sync.manual_outcomes.iter().for_each(|(id, outcome)| self.settle(id.sequence, *outcome));
+        if self.clock_ms / 1000 != second {
+            self.expire();
+        }
+    }
+
+    /// Whether [`Fleet::sync`] would do more than move the clock by under a second.
+    pub fn is_news(&self, sync: &Sync, unix_ms: u64) -> bool {
+        let items = sync.registered.len() + sync.departed.len() + sync.statuses.len() + sync.manual_outcomes.len();
+        items > 0 || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
+    }
+
+    fn register(&mut self, info: &HostInfo) {
+        let id = HostId::of(&info.name);
+        if self.hosts.len() >= MAX_HOSTS && !self.hosts.contains_key(&id) {
+            return;
+        }
+        let before = self.hosts.get(&id).map(Host::entry);
+        let host = self.hosts.entry(id).or_insert_with(|| Host { info: info.clone(), ..Host::default() });
+        if host.lost.iter().any(|(epoch, _)| *epoch == info.epoch) {
+            return;
+        }
+        if host.info.epoch != info.epoch {
+            host.lost.push((host.info.epoch, std::mem::take(&mut host.status)));
+            host.reported_unix_ms = None;
+        }
+        if host.lost.len() > KEPT_EPOCHS {
+            host.retired = add(host.retired, close(host.lost.remove(0).1.ledger));
+        }
+        (host.info, host.deregistered, host.expired, host.heard_clock_ms) = (info.clone(), false, false, self.clock_ms);
+        self.roster_changes += u64::from(before != Some(host.entry()));
+    }
+
+    fn report(&mut self, id: HostId, epoch: Epoch, status: &HostStatus) {
+        let Some(host) = self.hosts.get_mut(&id) else { return };
+        if let Some((_, last)) = host.lost.iter_mut().find(|(lost, _)| *lost == epoch) {
+            if status.sequence > last.sequence {
+                *last = status.clone();
+            }
+        } else if host.info.epoch == epoch
+            && (status.sequence > host.status.sequence || host.reported_unix_ms.is_none())
+        {
+            host.status = status.clone();
+            (host.heard_clock_ms, host.reported_unix_ms) = (self.clock_ms, Some(self.synced_unix_ms));
+            self.roster_changes += u64::from(std::mem::take(&mut host.expired));
+        }
+    }
+
+    fn expire(&mut self) {
+        let forget_ms = if self.hosts.len() >= MAX_HOSTS { EXPIRE_MS } else { FORGET_MS };
+        self.hosts.retain(|_, host| {
+            let silent_ms = self.clock_ms - host.heard_clock_ms;
+            if silent_ms >= EXPIRE_MS && !host.expired {
+                host.expired = true;
+                self.roster_changes += 1;
+            }
+            if silent_ms >= forget_ms {
+                self.forgotten = add(self.forgotten, add(host.lost_counts(), close(host.status.ledger)));
+                self.roster_changes += 1;
+            }
+            silent_ms < forget_ms
+        });
+    }
+
+    pub fn has_room_for_trigger(&self) -> bool {
+        self.pending.len() < MAX_PENDING
+    }
+
+    /// Fires a manual trigger. `sequence` is drawn at random by the node that took the request.
+    pub fn trigger(&mut self, trace: TraceId, sequence: u64, unix_us: u64) {
+        if !self.pending.contains_key(&sequence) && !self.settled.contains(&sequence) {
+            let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence };
+            self.pending.insert(sequence, (trace, Trigger { id, class: Class::Manual, kind: 0, unix_us }));
+            self.api[Class::Manual as usize].fired += 1;
+        }
+    }
+
+    fn settle(&mut self, sequence: u64, outcome: ManualOutcome) {
+        if self.pending.remove(&sequence).is_none() {
+            return;
+        }
+        let counts = &mut self.api[Class::Manual as usize];
+        match outcome {
+            ManualOutcome::Stored => counts.stored += 1,
+            ManualOutcome::Merged => counts.merged += 1,
+            ManualOutcome::Refused(reason) => counts.refused[reason as usize] += 1,
+        }
+        if self.settled.len() == KEPT_OUTCOMES {
+            self.settled.pop_front();
+        }
+        self.settled.push_back(sequence);
+    }
+
+    /// Whether a manual trigger for the trace has no outcome yet.
+    pub fn is_pending(&self, trace: TraceId) -> bool {
+        self.pending.values().any(|(pending, _)| *pending == trace)
+    }
+
+    /// The fleet as the API shows it, without thresholds.
+    pub fn view(&self, unix_ms: u64) -> backtrail_api::Fleet {
+        let hosts = self.hosts.values().map(|host| {
+            let ledger = if host.expired { close(host.status.ledger) } else { host.status.ledger };
+            FleetHost {
+                entry: host.entry(),
+                status: HostStatus { ledger, ..host.status.clone() },
+                lost: host.lost_counts(),
+                report_age_ms: host.reported_unix_ms.map(|reported| unix_ms.saturating_sub(reported)),
+            }
+        });
+        backtrail_api::Fleet {
+            hosts: hosts.collect(),
+            forgotten: self.forgotten,
+            api: self.api,
+            thresholds: Vec::new(),
+        }
+    }
+}
+
+/// The counts of an origin that is gone: what was pending is refused.
+fn close(ledger: Ledger) -> Ledger {
+    ledger.map(|mut counts| {
+        counts.refused[RefusalReason::OriginLost as usize] += counts.pending();
+        counts
+    })
+}
+
+fn add(mut sum: Ledger, more: Ledger) -> Ledger {
+    for (sum, more) in sum.iter_mut().zip(more) {
+        let sums = [&mut sum.fired, &mut sum.merged, &mut sum.stored].into_iter().chain(&mut sum.refused);
+        let more = [more.fired, more.merged, more.stored].into_iter().chain(more.refused);
+        sums.zip(more).for_each(|(sum, more)| *sum = sum.saturating_add(more));
+    }
+    sum
+}
+
+/// Gives each pending manual trigger to one coordinator.
+#[derive(Clone, Debug, Default)]
+pub struct Dispatcher {
+    synced_ms: BTreeMap<Text, u64>,
+    owners: BTreeMap<u64, Text>,
+}
+
+impl Dispatcher {
+    /// Answers a sync that `fleet` has applied. `now_ms` is on any steady clock.
+    pub fn answer(&mut self, fleet: &Fleet, sync: &Sync, now_ms: u64) -> Synced {
+        self.synced_ms.insert(sync.coordinator.clone(), now_ms);
+        self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < HANDOVER_MS);
+        self.owners
+            .retain(|sequence, owner| fleet.pending.contains_key(sequence) && self.synced_ms.contains_key(owner));
+        let mut is_its =
+            |sequence| *self.owners.entry(sequence).or_insert(sync.coordinator.clone()) == sync.coordinator;
+        let version = fleet.roster_changes + 1;
+        Synced {
+            roster: (sync.roster_version != version)
+                .then(|| (version, fleet.hosts.values().map(Host::entry).collect())),
+            manual: fleet.pending.values().filter(|(_, trigger)| is_its(trigger.id.sequence)).copied().collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn register(epoch: u64) -> Sync {
+        let info = HostInfo { name: "host".into(), epoch: Epoch(epoch), ..Default::default() };
+        Sync { registered: vec![info], ..Default::default() }
+    }
+
+    fn report(epoch: u64, sequence: u64, fired: u64, stored: u64) -> Sync {
+        let mut status = HostStatus { sequence, ..Default::default() };
+        (status.ledger[0].fired, status.ledger[0].stored) = (fired, stored);
+        Sync { statuses: vec![(HostId::of("host"), Epoch(epoch), status)], ..Default::default() }
+    }
+
+    /// Fired, stored, origin lost and pending.
+    fn counts(fleet: &Fleet) -> [u64; 4] {
+        let host = &fleet.view(0).hosts[0];
+        let sum = add(host.lost, host.status.ledger)[0];
+        [sum.fired, sum.stored, sum.refused[RefusalReason::OriginLost as usize], sum.pending()]
+    }
+
+    #[test]
+    fn a_lost_epoch_refuses_its_pending_triggers_and_never_returns() {
+        let mut fleet = Fleet::default();
+        for sync in [register(1), report(1, 2, 10, 6), report(1, 1, 3, 3), register(2), register(1), report(2, 1, 5, 4)]
+        {
+            fleet.sync(&sync, 0);
+            fleet.sync(&sync, 0);
+        }
+        assert_eq!(counts(&fleet), [15, 10, 4, 1]);
+        fleet.sync(&report(1, 3, 11, 9), 0);
+        assert_eq!(counts(&fleet), [16, 13, 2, 1]);
+        (3..20).for_each(|epoch| fleet.sync(&register(epoch), 0));
+        assert_eq!(counts(&fleet), [16, 13, 3, 0]);
+    }
+
+    #[test]
+    fn a_host_expires_only_while_coordinators_could_have_heard_it() {
+        let mut fleet = Fleet::default();
+        fleet.sync(&register(1), 0);
+        fleet.sync(&report(1, 1, 2, 1), 0);
+        fleet.sync(&Sync::default(), 10 * EXPIRE_MS);
+        assert!(!fleet.view(0).hosts[0].entry.departed);
+        (0..EXPIRE_MS).step_by(1000).for_each(|ms| fleet.sync(&Sync::default(), 10 * EXPIRE_MS + ms));
+        assert!(fleet.view(0).hosts[0].entry.departed);
+        assert_eq!(counts(&fleet), [2, 1, 1, 0]);
+        fleet.sync(&report(1, 2, 2, 2), 0);
+        assert!(!fleet.view(0).hosts[0].entry.departed);
+        assert_eq!(counts(&fleet), [2, 2, 0, 0]);
+    }
+
+    #[test]
+    fn a_manual_trigger_has_one_owner_at_a_time_and_one_outcome() {
+        let (mut fleet, mut dispatcher) = (Fleet::default(), Dispatcher::default());
+        fleet.trigger(1.into(), 7, 0);
+        let mut given = |name: &str, now_ms| {
+            dispatcher.answer(&fleet, &Sync { coordinator: name.into(), ..Default::default() }, now_ms).manual.len()
+        };
+        assert_eq!(
+            [given("a", 0), given("b", 600), given("a", 650), given("b", 1400), given("a", 1500)],
+            [1, 0, 1, 1, 0]
+        );
+        let id = fleet.pending[&7].1.id;
+        let manual_outcomes = vec![(id, ManualOutcome::Stored), (id, ManualOutcome::Merged)];
+        fleet.sync(&Sync { manual_outcomes, ..Default::default() }, 0);
+        fleet.trigger(1.into(), 7, 0);
+        let counts = fleet.api[Class::Manual as usize];
+        assert_eq!([counts.fired, counts.stored, counts.merged], [1, 1, 0]);
+    }
+}

@@ -1,0 +1,121 @@
+//! How a replica that has just started rejoins its group.
+//!
+//! A replica cannot tell that its disk is old or empty, so it may have forgotten votes that it cast and entries that it
+//! acknowledged. Every quorum that it was part of had another voter in it. So before it takes any part in Raft it hears
+//! from every other voter, adopts their highest vote, and from then on backs no candidate whose log is behind theirs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{LogId, Membership, Vote};
+
+/// What a replica's disk says.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Testimony {
+    pub vote: Option<Vote>,
+    pub last: Option<LogId>,
+    /// The newest that the replica knows of, committed or not.
+    pub membership: Membership,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Finding {
+    /// The addresses of the voters still to be heard. None are named while no replica knows of the group.
+    Waiting(Vec<String>),
+    /// Start with this vote. Stand or vote only for a log that reaches `floor`.
+    Join { vote: Option<Vote>, floor: Option<LogId> },
+    /// Abandoned nodes took the quorum with them, and this replica has the best log that is left: it founds the group
+    /// anew in this term.
+    Refound { term: u64 },
+}
+
+/// `heard` has this replica's testimony, and what others gave after it started. `abandoned` are the nodes that an
+/// operator has declared gone for good.
+pub fn judge(me: u64, heard: &BTreeMap<u64, Testimony>, abandoned: &BTreeSet<u64>) -> Finding {
+    let newest = heard.values().map(|one| &one.membership).max_by_key(|membership| *membership.log_id());
+    let Some(membership) = newest.filter(|membership| membership.log_id().is_some()) else {
+        return Finding::Waiting(Vec::new());
+    };
+    let is_left = |id: &u64| heard.contains_key(id) || !abandoned.contains(id);
+    let has_quorum = |voters: &BTreeSet<u64>| 2 * voters.iter().filter(|id| is_left(id)).count() > voters.len();
+    let is_viable = membership.get_joint_config().iter().all(has_quorum);
+    let is_awaited = |id: &u64| !is_viable || membership.voter_ids().any(|voter| voter == *id);
+    let unheard = membership.nodes().filter(|(id, _)| is_awaited(id) && is_left(id) && !heard.contains_key(id));
+    let unheard: Vec<_> = unheard.map(|(_, node)| node.addr.clone()).collect();
+    if !unheard.is_empty() {
+        return Finding::Waiting(unheard);
+    }
+    let votes = heard.values().filter_map(|one| one.vote);
+    let vote = votes.max_by_key(|vote| (vote.leader_id, vote.committed));
+    if !is_viable {
+        let (best, testimony) = heard.iter().max_by_key(|(_, one)| one.last).expect("someone knew the membership");
+        let term = vote.map_or(0, |vote| vote.leader_id.term).max(testimony.last.map_or(0, |id| id.leader_id.term));
+        return if *best == me { Finding::Refound { term: term + 1 } } else { Finding::Waiting(Vec::new()) };
+    }
+    // Only a voter's log can elect a leader, and every committed entry is in one of those.
+    let floor = heard.iter().filter(|(id, _)| is_awaited(id)).filter_map(|(_, one)| one.last).max();
+    // It may have forgotten entries that it proposed, so it never leads again in a term that it led before.
+    let vote = vote.map(|vote| Vote { committed: vote.committed && vote.leader_id.node_id != me, ..vote });
+    Finding::Join { vote, floor }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+
+    use super::*;
+    use crate::raft::{founding_entry, log_id, node_id};
+
+    /// A replica that follows `leader` in `term`, with `voters` as of index `since` and entries up to `last`.
+    fn disk(term: u64, leader: &str, voters: &str, since: u64, last: u64) -> Testimony {
+        let id = |index| log_id(term, node_id(leader), index);
+        let entry = founding_entry(id(since), &voters.chars().map(String::from).collect::<Vec<_>>());
+        let EntryPayload::Membership(membership) = entry.payload else { unreachable!() };
+        let vote = Some(Vote::new_committed(term, node_id(leader)));
+        Testimony { vote, last: Some(id(last)), membership: Membership::new(Some(id(since)), membership) }
+    }
+
+    fn a_finds(heard: &[(&str, Testimony)], abandoned: &str) -> Finding {
+        let heard = heard.iter().map(|(name, testimony)| (node_id(name), testimony.clone())).collect();
+        judge(node_id("a"), &heard, &abandoned.chars().map(|name| node_id(&name.to_string())).collect())
+    }
+
+    #[test]
+    fn an_old_or_empty_disk_waits_for_both_others_and_takes_their_best() {
+        let (b, c) = (disk(1, "b", "abc", 0, 9), disk(2, "c", "abc", 0, 7));
+        for a in [Testimony::default(), disk(1, "b", "abc", 0, 3)] {
+            assert_eq!(a_finds(&[("a", a.clone()), ("b", b.clone())], ""), Finding::Waiting(vec!["c".into()]));
+            let found = a_finds(&[("a", a), ("b", b.clone()), ("c", c.clone())], "");
+            assert_eq!(found, Finding::Join { vote: c.vote, floor: c.last });
+        }
+    }
+
+    #[test]
+    fn empty_disks_alone_never_found_a_group() {
+        let empty = ["a", "b", "c"].map(|name| (name, Testimony::default()));
+        assert_eq!(a_finds(&empty, ""), Finding::Waiting(vec![]));
+    }
+
+    #[test]
+    fn a_voter_that_was_demoted_or_abandoned_is_not_awaited() {
+        let a = disk(1, "b", "abc", 0, 3);
+        for (b, abandoned) in [(disk(1, "b", "ab", 5, 9), ""), (disk(1, "b", "abc", 0, 9), "c")] {
+            let found = a_finds(&[("a", a.clone()), ("b", b.clone())], abandoned);
+            assert_eq!(found, Finding::Join { vote: b.vote, floor: b.last });
+        }
+    }
+
+    #[test]
+    fn a_former_leader_does_not_resume_its_term() {
+        let all = ["a", "b", "c"].map(|name| (name, disk(4, "a", "abc", 0, 9)));
+        assert_eq!(a_finds(&all, ""), Finding::Join { vote: Some(Vote::new(4, node_id("a"))), floor: all[0].1.last });
+    }
+
+    #[test]
+    fn only_the_best_log_refounds_a_group_without_a_quorum() {
+        let (ahead, behind) = (disk(3, "b", "abcd", 5, 9), disk(3, "b", "abcd", 5, 6));
+        assert_eq!(a_finds(&[("a", ahead.clone()), ("b", behind.clone())], "cd"), Finding::Refound { term: 4 });
+        assert_eq!(a_finds(&[("a", behind), ("b", ahead)], "cd"), Finding::Waiting(vec![]));
+    }
+}

@@ -1,0 +1,50 @@
+//! The replicated, write-once trace store, and the client through which coordinators write to it.
+//!
+//! Each shard is a Raft group whose log *is* the store: a pack is written once a replica, as one log entry, and stays
+//! there until it expires. The leader decides which of a pack's seals win before it proposes the entry, so the index
+//! is only a cache of the log. One more group keeps the fleet's state and the placement of every group.
+//!
+//! [`shard`], [`fleet`], `layout`, `hearing` and `steering` hold the decisions, and do no I/O.
+
+pub mod admin;
+mod client;
+mod config;
+mod disk;
+pub mod fleet;
+mod hearing;
+mod layout;
+mod node;
+mod protocol;
+mod raft;
+mod replica;
+mod rpc;
+pub mod shard;
+mod steering;
+mod view;
+
+pub use client::StoreClient;
+pub use config::{Config, DEFAULT_SHARDS};
+pub use node::{bootstrap, run};
+
+use backtrail_api::Unavailable;
+
+fn unix_us() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64)
+}
+
+fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+fn unavailable(reason: impl ToString) -> Unavailable {
+    Unavailable(reason.to_string())
+}
+
+/// Runs work that may wait for the disk.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_runtime_is_stopping)) => std::future::pending().await,
+    }
+}

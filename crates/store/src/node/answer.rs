@@ -1,0 +1,158 @@
+//! A node's answers to coordinators, other nodes and operators.
+
+use std::sync::Arc;
+
+use backtrail_api::{Store, Unavailable};
+use backtrail_model::TraceId;
+use backtrail_pack::{Content, Evidence};
+use backtrail_wire::store::{Prior, Sync, Synced};
+use bytes::Bytes;
+
+use super::Context;
+use crate::layout::{REPLICAS, Standing};
+use crate::protocol::{Inner, Request};
+use crate::raft::{Note, node_id};
+use crate::rpc::Message;
+use crate::shard::History;
+use crate::{blocking, unavailable, unix_us};
+
+fn plain(value: impl serde::Serialize) -> Result<Message, Unavailable> {
+    Ok(Message::answer(value, []))
+}
+
+fn only(mut packs: Vec<Bytes>) -> Result<Bytes, Unavailable> {
+    packs.pop().ok_or_else(|| unavailable("a message lacks its second part"))
+}
+
+impl Context {
+    pub(super) async fn answer(self: Arc<Self>, message: Message, is_store: bool) -> Result<Message, Unavailable> {
+        let (request, packs) = message.open()?;
+        match request {
+            Request::Status { from, layout_version } => {
+                from.iter().filter(|_| is_store).for_each(|address| self.view.meet(address));
+                plain(self.status(layout_version))
+            }
+            Request::Write(shard) => plain(self.replica(shard)?.write(only(packs)?).await?),
+            Request::Prior(trace) => plain(self.prior(trace).await?),
+            Request::Sync(sync) => plain(self.sync(sync).await?),
+            Request::Notes { refusals, thresholds } => {
+                self.notes.add_refusals(&refusals);
+                thresholds.into_iter().for_each(|thresholds| *self.notes.thresholds.lock() = thresholds);
+                plain(())
+            }
+            Request::AwaitQueries { client, name } => plain(self.notes.await_queries(client, name).await),
+            Request::Answers(answers) => {
+                self.notes.take_answers(answers);
+                plain(())
+            }
+            Request::Inner(request) if is_store => self.answer_inner(request, packs).await,
+            Request::Inner(_) => Err(unavailable("only a store node's certificate may ask that")),
+        }
+    }
+
+    async fn answer_inner(self: Arc<Self>, request: Inner, packs: Vec<Bytes>) -> Result<Message, Unavailable> {
+        match request {
+            Inner::Raft(group, request) => self.replica(group)?.receive(*request, packs).await,
+            Inner::Histories { shard, traces, current } => {
+                let replica = self.replica(shard)?;
+                if current {
+                    replica.barrier().await?;
+                }
+                plain(replica.histories(traces).await?)
+            }
+            Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),
+            Inner::Extent { shard, position, extent } => {
+                Ok(Message::answer((), [self.replica(shard)?.extent(position, extent).await?]))
+            }
+            Inner::Entry(group, id) => {
+                let entries = self.replica(group)?.own_entries(id.index..id.index.saturating_add(1)).await;
+                let entry = entries.into_iter().flatten().find(|entry| entry.log_id == id);
+                plain(entry.ok_or_else(|| unavailable("this replica has no intact copy"))?)
+            }
+            Inner::Ask(shard) => Ok(Message::answer((), [self.ask_here(shard, only(packs)?).await?])),
+            Inner::Forwarded { shard, position } => {
+                plain(self.replica(shard)?.propose(&Note::Forwarded(position)).await?)
+            }
+            Inner::Trigger { trace, sequence } => {
+                let replica = self.fleet_replica()?;
+                if !replica.fleet.lock().fleet.has_room_for_trigger() {
+                    return Err(unavailable("too many manual triggers are pending"));
+                }
+                plain(replica.propose(&Note::Trigger { trace, sequence }).await?)
+            }
+            Inner::IsTriggered(trace) => {
+                let replica = self.fleet_replica()?;
+                replica.leadership()?;
+                plain(replica.fleet.lock().fleet.is_pending(trace))
+            }
+            Inner::Fleet => {
+                let replica = self.fleet_replica()?;
+                replica.barrier().await?;
+                plain(replica.fleet.lock().fleet.view(unix_us() / 1000))
+            }
+            Inner::Bootstrap { founders, shards } => plain(self.bootstrap(founders, shards).await?),
+            Inner::Remove(address) => plain(self.remove(address).await?),
+            Inner::Abandon(address) => {
+                if self.view.peer(&address).fresh().is_some() {
+                    return Err(unavailable(format!("{address} still answers {}", self.name)));
+                }
+                tracing::warn!(node = address, "an operator has abandoned a store node");
+                self.abandoned.lock().insert(node_id(&address));
+                plain(())
+            }
+        }
+    }
+
+    async fn prior(&self, trace: TraceId) -> Result<Option<Prior>, Unavailable> {
+        let shard = trace.shard(self.layout()?.shards());
+        let replica = self.replica(shard)?;
+        replica.barrier().await?;
+        let Some(History::Revisions(revisions)) = replica.histories(vec![trace]).await?.pop() else { return Ok(None) };
+        let Some(latest) = revisions.last() else { return Ok(None) };
+        let location = latest.seal.location;
+        let block = self.read(shard, latest.seal.position, location.block).await?;
+        let content = blocking(move || Content::read(&block, location.slot)).await.map_err(unavailable)?;
+        let Evidence { gaps, triggers, headline, skeleton } = content.evidence.unwrap_or_default();
+        let age_ms = unix_us().saturating_sub(latest.committed_unix_us) / 1000;
+        Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, gaps, headline, skeleton }))
+    }
+
+    async fn sync(&self, sync: Box<Sync>) -> Result<Synced, Unavailable> {
+        let replica = self.fleet_replica()?;
+        replica.leadership()?;
+        if replica.fleet.lock().fleet.is_news(&sync, unix_us() / 1000) {
+            replica.propose(&Note::Sync(sync.clone())).await?;
+        }
+        let now_ms = self.started.elapsed().as_millis() as u64;
+        Ok(self.dispatcher.lock().answer(&replica.fleet.lock().fleet, &sync, now_ms))
+    }
+
+    async fn bootstrap(self: Arc<Self>, founders: Vec<String>, shards: u32) -> Result<(), Unavailable> {
+        let _changing = self.changing_layout.lock().await;
+        if self.view.layout().is_some() {
+            return Err(unavailable(format!("{} is already in a cluster", self.name)));
+        }
+        let this = self.clone();
+        let layout =
+            blocking(move || super::found(&this.data_dir, this.lock.clone(), &this.address, &founders, shards));
+        self.view.offer(&layout.await.map_err(|error| unavailable(format!("{error:#}")))?);
+        Ok(())
+    }
+
+    /// The inner error is a refusal, which asking again would not change.
+    async fn remove(&self, address: String) -> Result<Result<(), String>, Unavailable> {
+        let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
+        replica.leadership()?;
+        let layout = self.layout()?;
+        let mut members = layout.members.clone();
+        if members.insert(address.clone(), Standing::Leaving).is_none() {
+            return Ok(Err(format!("{address} is not a member")));
+        }
+        let is_up = |address: &str| self.view.peer(address).fresh().is_some();
+        let left = members.iter().filter(|(other, standing)| **standing == Standing::Active && is_up(other)).count();
+        if is_up(&address) && left < REPLICAS {
+            return Ok(Err(format!("that would leave fewer than {REPLICAS} live nodes: start its replacement first")));
+        }
+        replica.propose(&Note::Layout(layout.with_members(members))).await.map(Ok)
+    }
+}

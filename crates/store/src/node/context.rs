@@ -1,0 +1,139 @@
+//! What all of a store node's tasks share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backtrail_api::{Api, Unavailable};
+use backtrail_model::ClusterKey;
+use backtrail_node::Node;
+use parking_lot::{Mutex, RwLock};
+use tokio_util::sync::CancellationToken;
+
+use super::metrics::Metrics;
+use super::notes::Notes;
+use crate::fleet::Dispatcher;
+use crate::layout::Layout;
+use crate::protocol::{Disk, Status};
+use crate::raft::{Group, node_id};
+use crate::replica::Replica;
+use crate::rpc::Dialer;
+use crate::view::View;
+use crate::{Config, unavailable};
+
+const INDEX_CACHE_BYTES: u64 = 256 << 20;
+/// Left free on the file system, for votes, index merges and writes that are under way.
+const RESERVE_BYTES: u64 = 64 << 20;
+
+pub struct Context {
+    pub name: String,
+    pub address: String,
+    pub id: u64,
+    pub key: ClusterKey,
+    pub data_dir: PathBuf,
+    pub lock: Arc<File>,
+    pub retention: Duration,
+    pub rebuild_after: Duration,
+    max_disk: u64,
+    pub started: Instant,
+    pub stopping: CancellationToken,
+    pub view: Arc<View>,
+    pub metrics: Metrics,
+    pub index_cache: Arc<lsm_tree::Cache>,
+    replicas: RwLock<BTreeMap<Group, Arc<Replica>>>,
+    /// The bytes in the data folder beside the logs, as last measured.
+    pub other_bytes: Mutex<u64>,
+    /// The nodes that an operator has declared gone, until they answer again.
+    pub abandoned: Mutex<BTreeSet<u64>>,
+    /// Held while the layout is founded or changed.
+    pub changing_layout: tokio::sync::Mutex<()>,
+    pub dispatcher: Mutex<Dispatcher>,
+    pub notes: Notes,
+    pub api: Mutex<Option<Api>>,
+}
+
+impl Context {
+    pub fn new(config: &Config, node: &Node, address: String, lock: Arc<File>) -> Arc<Self> {
+        let dialer = Dialer { security: node.security.clone(), key: node.cluster_key };
+        Arc::new(Self {
+            name: node.name.clone(),
+            id: node_id(&address),
+            view: View::start(dialer, Some(address.clone()), &config.peers),
+            address,
+            key: node.cluster_key,
+            data_dir: config.data_dir.clone(),
+            lock,
+            retention: config.retention.min(Duration::from_micros(u64::MAX / 4)),
+            rebuild_after: config.rebuild_after,
+            max_disk: config.max_disk.unwrap_or(u64::MAX),
+            started: Instant::now(),
+            stopping: CancellationToken::new(),
+            metrics: Metrics::new(&node.metrics),
+            index_cache: lsm_tree::Cache::with_capacity_bytes(INDEX_CACHE_BYTES).into(),
+            replicas: <_>::default(),
+            other_bytes: <_>::default(),
+            abandoned: <_>::default(),
+            changing_layout: <_>::default(),
+            dispatcher: <_>::default(),
+            notes: <_>::default(),
+            api: <_>::default(),
+        })
+    }
+
+    pub fn group_dir(&self, group: Group) -> PathBuf {
+        super::group_dir(&self.data_dir, group)
+    }
+
+    pub fn layout(&self) -> Result<Arc<Layout>, Unavailable> {
+        self.view.layout().ok_or_else(|| unavailable(format!("{} has not joined a cluster yet", self.name)))
+    }
+
+    /// The nodes that should hold the group.
+    pub fn places(&self, group: Group) -> Vec<String> {
+        self.view.layout().and_then(|layout| layout.places.get(group as usize).cloned()).unwrap_or_default()
+    }
+
+    pub fn replica(&self, group: Group) -> Result<Arc<Replica>, Unavailable> {
+        let replica = self.replicas.read().get(&group).cloned();
+        replica.ok_or_else(|| unavailable(format!("{} on {} is not open", self.view.name(group), self.name)))
+    }
+
+    pub fn fleet_replica(&self) -> Result<Arc<Replica>, Unavailable> {
+        self.replica(self.layout()?.fleet_group())
+    }
+
+    pub fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.replicas.read().values().cloned().collect()
+    }
+
+    pub fn set_replica(&self, group: Group, replica: Option<Arc<Replica>>) {
+        match replica {
+            Some(replica) => self.replicas.write().insert(group, replica),
+            None => self.replicas.write().remove(&group),
+        };
+    }
+
+    pub fn disk(&self) -> Disk {
+        let logs = self.replicas().iter().map(|replica| replica.log.disk_bytes()).sum::<u64>();
+        let used = logs + *self.other_bytes.lock();
+        let free = rustix::fs::fstatvfs(&*self.lock).map_or(0, |stat| stat.f_bavail.saturating_mul(stat.f_frsize));
+        Disk { used, capacity: used.saturating_add(free).saturating_sub(RESERVE_BYTES).min(self.max_disk) }
+    }
+
+    pub fn status(&self, known_version: u64) -> Status {
+        let layout = self.view.layout();
+        let groups = 0..layout.as_ref().map_or(0, |layout| layout.places.len() as Group);
+        Status {
+            name: self.name.clone(),
+            address: self.address.clone(),
+            uptime_ms: self.started.elapsed().as_millis() as u64,
+            is_stopping: self.stopping.is_cancelled(),
+            disk: self.disk(),
+            layout_version: layout.as_ref().map_or(0, |layout| layout.version),
+            layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
+            replicas: groups.map(|group| Some(self.replica(group).ok()?.status())).collect(),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What a node knows from coordinators without consensus: refused traces, thresholds, and what is being collected.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backtrail_model::{Class, HostId, Refusal, RefusalReason, Text, Threshold, TraceId};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout;
+
+/// Refusals are kept in two generations of this many. When the newer is full, the older is forgotten.
+const GENERATION: usize = 1_800_000;
+/// A coordinator's call for queries is answered after this long, even with none.
+const LONGEST_POLL: Duration = Duration::from_secs(1);
+/// A coordinator that has not called for this long is no longer asked.
+const GONE: Duration = Duration::from_secs(2);
+const ANSWER_PATIENCE: Duration = Duration::from_millis(300);
+/// A coordinator with this many queries waiting is not asked more.
+const MAX_QUERIES: usize = 65_536;
+
+type Refusals = HashMap<TraceId, (Class, RefusalReason, HostId)>;
+
+#[derive(Default)]
+pub struct Notes {
+    /// The newer generation first.
+    refusals: Mutex<[Refusals; 2]>,
+    pub thresholds: Mutex<Vec<Threshold>>,
+    coordinators: Mutex<HashMap<u64, Coordinator>>,
+    waiting: Mutex<HashMap<u64, mpsc::UnboundedSender<bool>>>,
+}
+
+struct Coordinator {
+    name: Text,
+    called: Instant,
+    queries: Vec<(u64, TraceId)>,
+    wake: Arc<Notify>,
+}
+
+/// Forgets a query when its asker stops waiting.
+struct Query<'a>(&'a Notes, u64);
+
+impl Drop for Query<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
+}
+
+impl Notes {
+    pub fn add_refusals(&self, refusals: &[Refusal]) {
+        let [newer, older] = &mut *self.refusals.lock();
+        for &Refusal { trace, class, reason, host } in refusals {
+            if newer.len() >= GENERATION {
+                std::mem::swap(newer, older);
+                newer.clear();
+            }
+            newer.insert(trace, (class, reason, host));
+        }
+    }
+
+    pub fn refusal(&self, trace: TraceId) -> Option<Refusal> {
+        let (class, reason, host) = *self.refusals.lock().iter().find_map(|generation| generation.get(&trace))?;
+        Some(Refusal { trace, class, reason, host })
+    }
+
+    /// The names of the coordinators that are in touch.
+    pub fn coordinators(&self) -> Vec<Text> {
+        let mut coordinators = self.coordinators.lock();
+        coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
+        let mut names: Vec<_> = coordinators.values().map(|coordinator| coordinator.name.clone()).collect();
+        names.sort();
+        names
+    }
+
+    pub async fn await_queries(&self, client: u64, name: Text) -> Vec<(u64, TraceId)> {
+        let wake = {
+            let (mut coordinators, called) = (self.coordinators.lock(), Instant::now());
+            coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
+            let new = || Coordinator { name, called, queries: Vec::new(), wake: Arc::default() };
+            coordinators.entry(client).and_modify(|known| known.called = called).or_insert_with(new).wake.clone()
+        };
+        timeout(LONGEST_POLL, wake.notified()).await.ok();
+        self.coordinators.lock().get_mut(&client).map(|known| std::mem::take(&mut known.queries)).unwrap_or_default()
+    }
+
+    pub fn take_answers(&self, answers: Vec<(u64, bool)>) {
+        let waiting = self.waiting.lock();
+        for (query, pending) in answers {
+            waiting.get(&query).map(|asker| asker.send(pending));
+        }
+    }
+
+    /// Whether a coordinator that answers in time is collecting the trace.
+    pub async fn is_collected(&self, trace: TraceId) -> bool {
+        let ((sender, mut answers), query) = (mpsc::unbounded_channel(), Query(self, rand::random()));
+        self.waiting.lock().insert(query.1, sender);
+        let mut asked = 0;
+        for coordinator in self.coordinators.lock().values_mut() {
+            if coordinator.called.elapsed() < GONE && coordinator.queries.len() < MAX_QUERIES {
+                coordinator.queries.push((query.1, trace));
+                coordinator.wake.notify_one();
+                asked += 1;
+            }
+        }
+        let any = async {
+            for _ in 0..asked {
+                if answers.recv().await == Some(true) {
+                    return true;
+                }
+            }
+            false
+        };
+        timeout(ANSWER_PATIENCE, any).await.unwrap_or(false)
+    }
+}

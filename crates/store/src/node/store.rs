@@ -1,0 +1,232 @@
+//! A node as the HTTP API sees it: any shard can be read through any node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use backtrail_api::{Absence, Commit, Fleet, Replica, Revision, Store, Unavailable};
+use backtrail_model::{Class, TraceId};
+use backtrail_pack::Extent;
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::Context;
+use crate::protocol::{Inner, Request};
+use crate::raft::Group;
+use crate::rpc::Message;
+use crate::shard::History;
+use crate::unavailable;
+use crate::view::Peer;
+
+/// Long enough for an election.
+const PATIENCE: Duration = Duration::from_millis(2500);
+/// How long a replica is waited for when there is another way to answer.
+const SHORT_PATIENCE: Duration = Duration::from_millis(400);
+const ASK_PATIENCE: Duration = Duration::from_secs(10);
+
+impl Context {
+    async fn at_leader<T: DeserializeOwned>(&self, group: Group, request: Inner) -> Result<T, Unavailable> {
+        self.view.call_leader(group, &request.into(), None, PATIENCE).await
+    }
+
+    /// The other live nodes that hold some of the group, the furthest ahead first.
+    fn others(&self, group: Group) -> Vec<Arc<Peer>> {
+        let others = self.view.live().into_iter().filter(|(_, status)| status.address != self.address);
+        let mut others: Vec<_> = others.filter_map(|(peer, one)| Some((one.replica(group)?.applied?, peer))).collect();
+        let leader = self.view.leader(group).map(|leader| leader.address.clone());
+        others.sort_by_key(|(applied, peer)| std::cmp::Reverse((leader.as_ref() == Some(&peer.address), *applied)));
+        others.into_iter().map(|(_, peer)| peer).collect()
+    }
+
+    async fn current(&self, shard: Group, traces: &[TraceId], patience: Duration) -> Result<Vec<History>, Unavailable> {
+        let request = Inner::Histories { shard, traces: traces.into(), current: true };
+        self.view.call_leader(shard, &request.into(), None, patience).await
+    }
+
+    /// For each trace, the most revisions that any replica has applied.
+    async fn committed(&self, shard: Group, traces: &[TraceId]) -> Vec<Vec<Revision>> {
+        let request = Inner::Histories { shard, traces: traces.into(), current: false };
+        let (request, live) = (Message::new(&Request::from(request), []), self.view.live());
+        let calls = live.iter().map(|(peer, _)| peer.control.call::<Vec<History>>(request.clone(), SHORT_PATIENCE));
+        let mut most = vec![Vec::new(); traces.len()];
+        for (histories, _) in futures::future::join_all(calls).await.into_iter().flatten() {
+            for (most, history) in most.iter_mut().zip(histories) {
+                match history {
+                    History::Revisions(revisions) if revisions.len() > most.len() => *most = revisions,
+                    _ => {}
+                }
+            }
+        }
+        most
+    }
+
+    /// The answer to a call that has one part beside it, from the first other replica that gives it.
+    async fn elsewhere(
+        &self,
+        shard: Group,
+        request: Message,
+        patience: Duration,
+        mut problem: Unavailable,
+    ) -> Result<Bytes, Unavailable> {
+        for peer in self.others(shard) {
+            match peer.bulk(shard).call::<()>(request.clone(), patience).await {
+                Ok(((), mut parts)) => return Ok(parts.pop().unwrap_or_default()),
+                Err(error) => problem = error,
+            }
+        }
+        Err(problem)
+    }
+
+    pub(super) async fn ask_here(&self, shard: Group, question: Bytes) -> Result<Bytes, Unavailable> {
+        let replica = self.replica(shard)?;
+        let api = self.api.lock().clone().filter(|_| replica.is_member());
+        let api = api.ok_or_else(|| unavailable(format!("shard {shard} has no replica that answers")))?;
+        let position = self.at_leader(shard, Inner::Barrier(shard)).await?;
+        let caught_up = timeout(SHORT_PATIENCE, replica.wait_until_applied(position)).await;
+        caught_up.map_err(|_| unavailable(format!("shard {shard} on {} is behind", self.name)))?;
+        api.answer(shard, question).await
+    }
+}
+
+fn revisions(history: History) -> Vec<Revision> {
+    if let History::Revisions(revisions) = history { revisions } else { Vec::new() }
+}
+
+#[async_trait]
+impl Store for Context {
+    fn shards(&self) -> u32 {
+        self.view.layout().map_or(1, |layout| layout.shards())
+    }
+
+    async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
+        let all_known = |histories: Vec<History>| histories.into_iter().map(revisions).map(Ok).collect();
+        if self.view.leader(shard).is_some()
+            && let Ok(histories) = self.current(shard, traces, SHORT_PATIENCE).await
+        {
+            return all_known(histories);
+        }
+        let committed = self.committed(shard, traces).await;
+        if committed.iter().all(|revisions| !revisions.is_empty()) {
+            return committed.into_iter().map(Ok).collect();
+        }
+        match self.current(shard, traces, PATIENCE).await {
+            Ok(histories) => all_known(histories),
+            Err(problem) => {
+                let known = |revisions: Vec<_>| if revisions.is_empty() { Err(problem.clone()) } else { Ok(revisions) };
+                committed.into_iter().map(known).collect()
+            }
+        }
+    }
+
+    async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable> {
+        let layout = self.layout()?;
+        let triggered = Request::from(Inner::IsTriggered(trace));
+        let triggered = self.view.call_leader(layout.fleet_group(), &triggered, None, SHORT_PATIENCE);
+        if let (true, _) | (_, Ok(true)) = tokio::join!(self.notes.is_collected(trace), triggered) {
+            return Ok(Absence::Pending);
+        }
+        // It may have been stored since the caller looked, which is why it is no longer being collected.
+        let history = self.current(trace.shard(layout.shards()), &[trace], PATIENCE).await?.pop();
+        Ok(match history {
+            Some(History::Expired) => Absence::Expired,
+            Some(History::Revisions(revisions)) if !revisions.is_empty() => Absence::Pending,
+            _ => self.notes.refusal(trace).map_or(Absence::Unknown, Absence::Refused),
+        })
+    }
+
+    async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
+        let problem = match async { self.replica(shard)?.extent(position, extent).await }.await {
+            Ok(part) => return Ok(part),
+            Err(problem) => problem,
+        };
+        let request = Message::new(&Request::from(Inner::Extent { shard, position, extent }), []);
+        self.elsewhere(shard, request, PATIENCE, problem).await
+    }
+
+    fn replicas(&self) -> Vec<Replica> {
+        let held = Context::replicas(self).into_iter().filter(|one| one.group < self.shards() && one.is_member());
+        let describe = |replica: Arc<crate::replica::Replica>| Replica {
+            shard: replica.group,
+            leads: replica.leadership().is_ok(),
+            oldest_position: replica.log.purged().next_index(),
+            forwarded: replica.forwarded.load(std::sync::atomic::Ordering::Relaxed),
+        };
+        held.map(describe).collect()
+    }
+
+    async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {
+        self.replica(shard)?.commits(after, limit).await
+    }
+
+    async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
+        match self.ask_here(shard, question.clone()).await {
+            Err(problem) if self.view.leader(shard).is_some() => {
+                let request = Message::new(&Request::from(Inner::Ask(shard)), [question]);
+                self.elsewhere(shard, request, ASK_PATIENCE, problem).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn set_forwarded(&self, shard: u32, position: u64) -> Result<(), Unavailable> {
+        self.at_leader(shard, Inner::Forwarded { shard, position }).await
+    }
+
+    async fn trigger(&self, trace: TraceId) -> Result<(), Unavailable> {
+        self.at_leader(self.layout()?.fleet_group(), Inner::Trigger { trace, sequence: rand::random() }).await
+    }
+
+    async fn fleet(&self) -> Result<Fleet, Unavailable> {
+        let fleet = self.at_leader(self.layout()?.fleet_group(), Inner::Fleet).await?;
+        Ok(Fleet { thresholds: self.notes.thresholds.lock().clone(), ..fleet })
+    }
+
+    async fn cluster(&self) -> serde_json::Value {
+        let Ok(layout) = self.layout() else { return json!({}) };
+        let stores = layout.members.iter().map(|(address, standing)| {
+            let seen = self.view.peer(address).seen();
+            let (fresh, places) = (seen.fresh(), layout.places.iter().filter(|nodes| nodes.contains(address)));
+            let replicas = fresh.iter().flat_map(|status| status.replicas.iter().flatten());
+            json!({
+                "name": seen.status.as_ref().map(|status| &status.name),
+                "address": address,
+                "up": fresh.is_some(),
+                "standing": standing,
+                "replicas": places.count(),
+                "leads": replicas.clone().filter(|replica| replica.lead.is_some()).count(),
+                "waiting": replicas.filter(|replica| !replica.is_running).count(),
+                "disk_used_bytes": fresh.map(|status| status.disk.used),
+                "disk_capacity_bytes": fresh.map(|status| status.disk.capacity),
+                "admits": fresh.and_then(|status| status.disk.admits()).map(Class::name),
+            })
+        });
+        let voters = |group| {
+            let status = self.view.leader(group)?.fresh()?;
+            let membership = &status.replica(group)?.testimony.membership;
+            let addresses = membership.voter_ids().filter_map(|id| Some(membership.get_node(&id)?.addr.clone()));
+            Some(addresses.collect::<Vec<_>>())
+        };
+        let groups = layout.places.iter().zip(0..).map(|(nodes, group)| {
+            json!({
+                "shard": (group < layout.shards()).then_some(group),
+                "nodes": nodes,
+                "voters": voters(group),
+                "leader": self.view.leader(group).map(|leader| leader.address.clone()),
+                "current": self.view.lead(group).map_or(0, |lead| lead.current),
+                "settled": self.view.lead(group).is_some_and(|lead| lead.is_settled),
+            })
+        });
+        let coordinators = self.notes.coordinators().into_iter().map(|name| json!({ "name": name }));
+        json!({
+            "stores": stores.collect::<Vec<_>>(),
+            "groups": groups.collect::<Vec<_>>(),
+            "coordinators": coordinators.collect::<Vec<_>>(),
+            "missing_replicas": self.missing_replicas(&layout),
+            "leaderless_groups": self.leaderless_groups(&layout),
+            "retention_seconds": self.retention.as_secs(),
+        })
+    }
+}

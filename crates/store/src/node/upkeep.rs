@@ -1,0 +1,173 @@
+//! A node's chores: the layout, readiness, gauges, and reading the disk through to find damage early.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use backtrail_model::Class;
+use backtrail_node::{Node, throttled};
+use openraft::LogIdOptionExt;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::{CLUSTER_FILE, Cluster, Context};
+use crate::disk::{self, small};
+use crate::layout::{Layout, Standing};
+use crate::raft::{Group, Note, entry_len, node_id};
+use crate::{blocking, unavailable};
+
+const TICK: Duration = Duration::from_millis(250);
+const MEASURE_EVERY: Duration = Duration::from_secs(2);
+/// Each node reads all of its logs at this pace, first after the short pause and then after each long one.
+const SCRUB_BYTES_PER_S: f64 = 16e6;
+const FIRST_SCRUB: Duration = Duration::from_secs(60);
+const BETWEEN_SCRUBS: Duration = Duration::from_secs(6 * 3600);
+
+pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken) {
+    let chores = async {
+        tokio::join!(context.tend_layout(), context.measure(), context.scrub(), async {
+            context.catch_up().await;
+            tracing::info!("the store node is ready");
+            node.set_ready(true);
+        })
+    };
+    shutdown.run_until_cancelled(chores).await;
+    node.set_ready(false);
+}
+
+impl Context {
+    /// Returns once this node votes in each of its groups and has caught up, so that another may be stopped.
+    async fn catch_up(&self) {
+        let mut goals = Vec::new();
+        loop {
+            let layout = self.view.wait_for_layout().await;
+            let reached = |(group, goal): (Group, &Option<u64>)| {
+                let is_level = |replica: Arc<crate::replica::Replica>| {
+                    let membership = replica.log.membership_at(replica.applied().index().unwrap_or(0));
+                    let votes = membership.get_joint_config().iter().all(|voters| voters.contains(&self.id));
+                    replica.status().is_running && votes && replica.applied().index() >= *goal
+                };
+                let is_placed = layout.places[group as usize].contains(&self.address);
+                goal.is_some() && (!is_placed || self.replica(group).is_ok_and(is_level))
+            };
+            if !goals.is_empty() && layout.members.contains_key(&self.address) && (0..).zip(&goals).all(reached) {
+                return;
+            }
+            let goal = |group| self.view.leader(group)?.fresh()?.replica(group)?.applied;
+            goals = (0..=layout.fleet_group()).map(goal).collect();
+            if self.started.elapsed() < Duration::from_secs(3) {
+                self.view.hurry();
+            }
+            sleep(TICK / 4).await;
+        }
+    }
+
+    async fn tend_layout(&self) {
+        let mut saved = 0;
+        loop {
+            let layout = self.view.wait_for_layout().await;
+            if layout.version != saved {
+                let cluster = Cluster { address: self.address.clone(), layout: Layout::clone(&layout) };
+                let path = self.data_dir.join(CLUSTER_FILE);
+                match blocking(move || small::save(&path, &cluster)).await {
+                    Ok(()) => saved = layout.version,
+                    Err(error) => throttled!(error, %error, "cannot save the layout"),
+                }
+            }
+            self.view.live().iter().for_each(|(_, status)| _ = self.abandoned.lock().remove(&node_id(&status.address)));
+            tokio::time::timeout(Duration::from_secs(2), self.follow_members()).await.ok();
+            self.set_gauges(&layout);
+            sleep(TICK).await;
+        }
+    }
+
+    /// As the leader of the fleet's group: takes in new nodes, and moves the replicas of lost ones.
+    async fn follow_members(&self) -> Result<(), backtrail_api::Unavailable> {
+        let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
+        replica.leadership()?;
+        let layout = self.layout()?;
+        let mut members = layout.members.clone();
+        for (_, status) in self.view.live() {
+            members.entry(status.address.clone()).or_insert(Standing::Active);
+        }
+        members.retain(|address, standing| {
+            let seen = self.view.peer(address).seen();
+            let is_lost = seen.fresh().is_none() && seen.asked.elapsed() > self.rebuild_after;
+            match standing {
+                Standing::Active if is_lost => *standing = Standing::Lost,
+                Standing::Lost if seen.fresh().is_some() => *standing = Standing::Active,
+                _ => {}
+            }
+            !(is_lost && *standing == Standing::Leaving)
+        });
+        if members.get(&self.address) == Some(&Standing::Lost) {
+            return Err(unavailable("this node does not reach its own address"));
+        }
+        if members != layout.members {
+            tracing::info!(?members, "the store nodes have changed");
+            replica.propose(&Note::Layout(layout.with_members(members))).await?;
+        }
+        Ok(())
+    }
+
+    /// A group without a leader counts each of its nodes that does not take part.
+    pub(super) fn missing_replicas(&self, layout: &Layout) -> usize {
+        let missing = layout.places.iter().zip(0..).map(|(nodes, group)| {
+            let runs = |node: &&String| {
+                self.view.peer(node).fresh().is_some_and(|one| one.replica(group).is_some_and(|one| one.is_running))
+            };
+            let current = self.view.lead(group).map_or_else(|| nodes.iter().filter(runs).count(), |lead| lead.current);
+            nodes.len().saturating_sub(current)
+        });
+        missing.sum()
+    }
+
+    pub(super) fn leaderless_groups(&self, layout: &Layout) -> usize {
+        (0..=layout.fleet_group()).filter(|&group| self.view.leader(group).is_none()).count()
+    }
+
+    fn set_gauges(&self, layout: &Layout) {
+        let (metrics, disk) = (&self.metrics, self.disk());
+        let down = layout.members.keys().filter(|address| self.view.peer(address).fresh().is_none());
+        metrics.missing_replicas.set(self.missing_replicas(layout) as i64);
+        metrics.leaderless_groups.set(self.leaderless_groups(layout) as i64);
+        metrics.led_groups.set(self.replicas().iter().filter(|replica| replica.leadership().is_ok()).count() as i64);
+        metrics.nodes_down.set(down.count() as i64);
+        metrics.disk_used.set(disk.used as i64);
+        metrics.disk_capacity.set(disk.capacity as i64);
+        for class in Class::ALL {
+            let admits = disk.admits().is_some_and(|lowest| class >= lowest);
+            metrics.admits.with_label_values(&[class.name()]).set(admits.into());
+        }
+        if disk.admits() != Some(Class::Slow) {
+            let lowest_admitted = disk.admits().map_or("none", Class::name);
+            throttled!(warn, disk.used, disk.capacity, lowest_admitted, "the disk is filling, so traces are refused");
+        }
+    }
+
+    async fn measure(&self) {
+        loop {
+            let dir = self.data_dir.clone();
+            let bytes = blocking(move || disk::bytes_beside_logs(&dir)).await;
+            *self.other_bytes.lock() = bytes;
+            sleep(MEASURE_EVERY).await;
+        }
+    }
+
+    async fn scrub(&self) {
+        sleep(FIRST_SCRUB).await;
+        loop {
+            for group in 0..=self.view.wait_for_layout().await.fleet_group() {
+                let (mut next, end) = (0, self.replica(group).map_or(0, |replica| replica.applied().next_index()));
+                while let Some(replica) = self.replica(group).ok().filter(|_| next < end) {
+                    next = next.max(replica.log.purged().next_index());
+                    let entries = replica.entries(next..end.max(next + 1)).await.unwrap_or_default();
+                    let bytes: usize = entries.iter().map(|entry| entry_len(entry).max(4096)).sum();
+                    next += entries.len().max(1) as u64;
+                    drop((replica, entries));
+                    sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S)).await;
+                }
+            }
+            sleep(BETWEEN_SCRUBS).await;
+        }
+    }
+}

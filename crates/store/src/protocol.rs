@@ -1,0 +1,176 @@
+//! What store nodes are asked, by coordinators and by each other. Each request's comment names its answer.
+
+use backtrail_model::{Class, Refusal, Text, Threshold, TraceId};
+use backtrail_pack::Extent;
+use backtrail_wire::store::Sync;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::log::Base;
+use crate::hearing::Testimony;
+use crate::layout::Layout;
+use crate::raft::{Group, LogId, Types, Vote};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// [`Status`]. A store node gives its own address, which is how a new one joins.
+    Status { from: Option<String>, layout_version: u64 },
+    /// With a pack: a `SealResult` for each of its entries.
+    Write(Group),
+    /// `Option<Prior>`.
+    Prior(TraceId),
+    /// `Synced`.
+    Sync(Box<Sync>),
+    /// Nothing. It goes to every node, which keeps it in memory.
+    Notes { refusals: Vec<Refusal>, thresholds: Option<Vec<Threshold>> },
+    /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
+    AwaitQueries { client: u64, name: Text },
+    /// Nothing. Each is (query, whether the trace is being collected).
+    Answers(Vec<(u64, bool)>),
+    /// Only a store node's certificate may ask these.
+    Inner(Inner),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Inner {
+    Raft(Group, Box<RaftRequest>),
+    /// A `History` for each trace. Unless `current`, from whatever the replica has applied.
+    Histories {
+        shard: Group,
+        traces: Vec<TraceId>,
+        current: bool,
+    },
+    /// The position that a replica must have applied to be current.
+    Barrier(Group),
+    /// A part of a committed pack.
+    Extent {
+        shard: Group,
+        position: u64,
+        extent: Extent,
+    },
+    /// The entry, for a replica whose own copy is damaged.
+    Entry(Group, LogId),
+    /// With a question for the API: its answer.
+    Ask(Group),
+    Forwarded {
+        shard: Group,
+        position: u64,
+    },
+    Trigger {
+        trace: TraceId,
+        sequence: u64,
+    },
+    /// Whether a manual trigger for the trace is pending.
+    IsTriggered(TraceId),
+    /// `backtrail_api::Fleet`.
+    Fleet,
+    Bootstrap {
+        founders: Vec<String>,
+        shards: u32,
+    },
+    Remove(String),
+    Abandon(String),
+}
+
+impl From<Inner> for Request {
+    fn from(inner: Inner) -> Self {
+        Self::Inner(inner)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RaftRequest {
+    /// With each command's pack, which the entry itself then lacks: [`Appended`].
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Snapshot(Vote, Base),
+    Transfer(TransferLeaderRequest<Types>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Appended {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(matched) => Self::Matched(matched),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict(log_id, hint.map(|hint| hint.log_ids)),
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Matched(matched) => Ok(matched),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub address: String,
+    pub uptime_ms: u64,
+    pub is_stopping: bool,
+    pub disk: Disk,
+    /// Zero until the node is part of a cluster.
+    pub layout_version: u64,
+    /// Given if the caller's is older.
+    pub layout: Option<Layout>,
+    /// For each group; `None` while its log is being opened.
+    pub replicas: Vec<Option<ReplicaStatus>>,
+}
+
+impl Status {
+    pub fn replica(&self, group: Group) -> Option<&ReplicaStatus> {
+        self.replicas.get(group as usize)?.as_ref()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub testimony: Testimony,
+    pub applied: Option<u64>,
+    /// It has heard from the other voters, and takes part in Raft.
+    pub is_running: bool,
+    /// Given by the leader alone.
+    pub lead: Option<Lead>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lead {
+    /// The number of members that have what was committed a moment ago.
+    pub current: usize,
+    /// The lowest class for which every replica's disk has room.
+    pub admits: Option<Class>,
+    /// The membership in the testimony is committed, and is the one that the layout asks for.
+    pub is_settled: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Disk {
+    pub used: u64,
+    /// What the node uses and what it still may.
+    pub capacity: u64,
+}
+
+impl Disk {
+    /// The lowest class that there is room for.
+    pub fn admits(self) -> Option<Class> {
+        let fits = |percent| u128::from(self.used) * 100 < u128::from(self.capacity) * percent;
+        Class::ALL.into_iter().zip([80, 95, 98]).find(|&(_, percent)| fits(percent)).map(|(class, _)| class)
+    }
+}

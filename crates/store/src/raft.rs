@@ -1,0 +1,84 @@
+//! The types with which the Raft library is used.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use backtrail_model::TraceId;
+use backtrail_wire::store::Sync;
+use bytes::Bytes;
+use openraft::{BasicNode, EntryPayload, alias};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::Layout;
+
+openraft::declare_raft_types!(pub Types: D = Command, R = ());
+
+pub type Entry = alias::EntryOf<Types>;
+pub type Leader = alias::CommittedLeaderIdOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Membership = alias::StoredMembershipOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+
+/// A shard's number, or the number of shards for the group that keeps the fleet's state.
+pub type Group = u32;
+
+/// A node's Raft ID, which follows from its advertised address.
+pub fn node_id(address: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(address.as_bytes())
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Command {
+    /// On the leader's clock.
+    pub unix_us: u64,
+    /// An encoded [`Note`].
+    pub note: Bytes,
+    pub pack: Bytes,
+}
+
+impl Command {
+    pub fn new(note: &Note, pack: Bytes) -> Self {
+        Self { unix_us: crate::unix_us(), note: crate::encode(note).into(), pack }
+    }
+
+    pub fn of(entry: &Entry) -> Option<&Self> {
+        if let EntryPayload::Normal(command) = &entry.payload { Some(command) } else { None }
+    }
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} + {} bytes", self.note.len(), self.pack.len())
+    }
+}
+
+/// What a command does. The first two go to a shard, and the rest to the fleet's group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note {
+    /// The places of the pack's entries that are written. The others lost, were refused or are repeats.
+    Written(Vec<u32>),
+    Forwarded(u64),
+    Sync(Box<Sync>),
+    Trigger {
+        trace: TraceId,
+        sequence: u64,
+    },
+    Layout(Layout),
+}
+
+/// About the memory that an entry takes.
+pub fn entry_len(entry: &Entry) -> usize {
+    256 + Command::of(entry).map_or(0, |command| command.note.len() + command.pack.len())
+}
+
+/// An entry that makes these nodes the whole group, and its voters.
+pub fn founding_entry(log_id: LogId, addresses: &[String]) -> Entry {
+    let nodes: BTreeMap<_, _> = addresses.iter().map(|address| (node_id(address), BasicNode::new(address))).collect();
+    let voters: BTreeSet<u64> = nodes.keys().copied().collect();
+    let membership = openraft::Membership::new(vec![voters], nodes).expect("every voter is a node");
+    Entry { log_id, payload: EntryPayload::Membership(membership) }
+}
+
+pub fn log_id(term: u64, node_id: u64, index: u64) -> LogId {
+    LogId::new(Leader { term, node_id }, index)
+}

@@ -1,0 +1,175 @@
+//! What only a group's leader does: proposing, proving that it is current, and steering the membership.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use backtrail_api::Unavailable;
+use backtrail_model::Class;
+use bytes::Bytes;
+use openraft::impls::ProgressResponder;
+use openraft::{BasicNode, ChangeMembers, Instant as _, LogIdOptionExt, ReadPolicy};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::Replica;
+use crate::protocol::Lead;
+use crate::raft::{Command, Leader, LogId, Note, node_id};
+use crate::steering::{Health, Role, Seat, Step, next_step};
+
+/// A leader that no quorum has answered for this long takes no more work.
+const QUORUM_SILENCE: Duration = Duration::from_secs(2);
+/// A replica is current if it has applied what its leader had this long ago.
+const LAG: Duration = Duration::from_secs(1);
+/// A node is gone once its address has refused connections for the first of these, or been silent for the second.
+/// Silence gets longer because a node that was only cut off could still be part of a quorum when it is back.
+const GONE_REFUSED: Duration = Duration::from_secs(2);
+const GONE_SILENT: Duration = Duration::from_secs(30);
+const STEADY_UPTIME_MS: u64 = 10_000;
+const STEP_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Leading {
+    /// The last barrier, and when it began.
+    barrier: tokio::sync::Mutex<Option<(Instant, LogId)>>,
+    /// What was applied at each recent tick.
+    applied: Mutex<VecDeque<(Instant, Option<u64>)>>,
+}
+
+impl Replica {
+    /// This replica's term as leader, if it has applied every entry from earlier terms and has a quorum.
+    pub fn leadership(&self) -> Result<Leader, Unavailable> {
+        let leader = self.raft()?.as_leader().map_err(|_| self.problem("is not the leader"))?;
+        let is_heard = leader.last_quorum_acked().is_some_and(|acked| acked.elapsed() < QUORUM_SILENCE);
+        let id = leader.to_committed_leader_id();
+        let is_ready = is_heard && self.applied().is_some_and(|applied| applied.leader_id == id);
+        is_ready.then_some(id).ok_or_else(|| self.problem("has no quorum"))
+    }
+
+    /// Returns once the note is applied here.
+    pub async fn propose(&self, note: &Note) -> Result<(), Unavailable> {
+        self.propose_as(self.leadership()?, Command::new(note, Bytes::new())).await
+    }
+
+    pub(super) async fn propose_as(&self, leader: Leader, command: Command) -> Result<(), Unavailable> {
+        let (responder, applied) = ProgressResponder::complete_only();
+        self.raft()?
+            .write(command)
+            .with_leader(leader)
+            .responder(responder)
+            .await
+            .map_err(|error| self.problem(error))?;
+        applied.await.ok().and_then(Result::ok).map(drop).ok_or_else(|| self.problem("is no longer the leader"))
+    }
+
+    /// Returns once this replica has applied everything committed before the call. A quorum confirms that it still
+    /// leads, so no clock is trusted, and callers that arrive together share one confirmation.
+    pub async fn barrier(&self) -> Result<LogId, Unavailable> {
+        let arrived = Instant::now();
+        let mut last = self.leading.barrier.lock().await;
+        if let Some((_, id)) = last.filter(|(began, _)| *began > arrived) {
+            return Ok(id);
+        }
+        self.leadership()?;
+        let began = Instant::now();
+        let confirmed = timeout(QUORUM_SILENCE, self.raft()?.ensure_linearizable(ReadPolicy::ReadIndex)).await;
+        let id = *confirmed.ok().and_then(Result::ok).ok_or_else(|| self.problem("has no quorum"))?.log_id();
+        *last = Some((began, id));
+        Ok(id)
+    }
+
+    /// The lowest class for which this node, and each other member that answers, has room.
+    pub(super) fn admits(&self) -> Option<Class> {
+        let (context, membership) = (&self.context, self.log.membership_at(u64::MAX));
+        let others = membership.nodes().filter(|(id, _)| **id != context.id);
+        let disks = others.filter_map(|(_, node)| Some(context.view.peer(&node.addr).fresh()?.disk));
+        disks.chain([context.disk()]).try_fold(Class::Slow, |lowest, disk| Some(lowest.max(disk.admits()?)))
+    }
+
+    pub(super) fn lead(&self) -> Option<Lead> {
+        self.leadership().ok()?;
+        let seats = self.seats();
+        let is_current = |seat: &&Seat| seat.role.is_some() && seat.health >= Health::Current;
+        let is_placed = |seat: &Seat| seat.rank.is_some() && seat.role == Some(Role::Voter) && is_current(&seat);
+        let is_committed = *self.log.membership_at(u64::MAX).log_id() <= self.applied();
+        let is_settled = is_committed && seats.values().all(is_placed);
+        Some(Lead { current: seats.values().filter(is_current).count(), admits: self.admits(), is_settled })
+    }
+
+    /// By address.
+    fn seats(&self) -> BTreeMap<String, Seat> {
+        let membership = self.log.membership_at(u64::MAX);
+        let places = self.context.places(self.group);
+        let lately = self.leading.applied.lock().front().map_or(self.applied().index(), |(_, applied)| *applied);
+        let seat = |address: &String| {
+            let (id, rank) = (node_id(address), places.iter().position(|place| place == address));
+            let role = if membership.voter_ids().any(|voter| voter == id) { Role::Voter } else { Role::Learner };
+            let health = if id == self.context.id { Health::Steady } else { self.health(address, lately) };
+            (address.clone(), Seat { id, rank, role: membership.get_node(&id).map(|_| role), health })
+        };
+        membership.nodes().map(|(_, node)| &node.addr).chain(&places).map(seat).collect()
+    }
+
+    fn health(&self, address: &str, lately: Option<u64>) -> Health {
+        let seen = self.context.view.peer(address).seen();
+        if seen.refused.is_some_and(|since| since.elapsed() > GONE_REFUSED) || seen.asked.elapsed() > GONE_SILENT {
+            return Health::Gone;
+        }
+        let status = seen.fresh().filter(|status| !status.is_stopping);
+        match status.and_then(|status| Some((status.uptime_ms, status.replica(self.group)?))) {
+            Some((_, replica)) if !replica.is_running => Health::Silent,
+            Some((_, replica)) if replica.applied < lately => Health::Behind,
+            Some((uptime_ms, _)) if uptime_ms < STEADY_UPTIME_MS => Health::Current,
+            Some(_) => Health::Steady,
+            None => Health::Silent,
+        }
+    }
+
+    pub(super) fn sample_applied(&self) {
+        let mut applied = self.leading.applied.lock();
+        applied.retain(|(at, _)| at.elapsed() < LAG);
+        applied.push_back((Instant::now(), self.applied().index()));
+    }
+
+    /// Takes one step toward the layout, if this replica leads and there is one to take.
+    pub(super) async fn steer(&self) -> Option<()> {
+        self.leadership().ok()?;
+        let (raft, seats, membership) = (self.raft().ok()?, self.seats(), self.log.membership_at(u64::MAX));
+        let step = match &membership.get_joint_config()[..] {
+            [_, interrupted] => Step::SetVoters(interrupted.clone()),
+            _ => next_step(self.context.id, &seats.values().copied().collect::<Vec<_>>())?,
+        };
+        let named = |ids: &BTreeSet<u64>| -> Vec<&String> {
+            seats.iter().filter(|(_, seat)| ids.contains(&seat.id)).map(|(address, _)| address).collect()
+        };
+        let (what, nodes, change) = match step {
+            Step::HandOver(heir) => {
+                raft.trigger().transfer_leader(heir).await.ok()?;
+                tokio::time::sleep(STEP_PATIENCE).await;
+                return Some(());
+            }
+            Step::AddLearner(id) => {
+                let nodes = named(&[id].into());
+                let change = ChangeMembers::AddNodes([(id, BasicNode::new(nodes.first()?))].into());
+                ("added a replica", nodes, change)
+            }
+            Step::RemoveLearner(id) => {
+                ("dropped a replica", named(&[id].into()), ChangeMembers::RemoveNodes([id].into()))
+            }
+            Step::SetVoters(ids) => ("changed the voters", named(&ids), ChangeMembers::ReplaceAllVoters(ids)),
+        };
+        timeout(STEP_PATIENCE, raft.change_membership(change, true)).await.ok()?.ok()?;
+        tracing::info!(group = self.group, ?nodes, "{what}");
+        Some(())
+    }
+
+    /// Gives the lead to another current voter, if there is one, and waits until it has gone.
+    pub async fn resign(&self) -> Option<()> {
+        self.leadership().ok()?;
+        let heirs = self.seats().into_values().filter(|seat| seat.id != self.context.id);
+        let heirs = heirs.filter(|seat| seat.role == Some(Role::Voter) && seat.health >= Health::Current);
+        let (heir, raft) =
+            (heirs.min_by_key(|seat| seat.id.wrapping_mul(u64::from(self.group) + 1))?, self.raft().ok()?);
+        raft.trigger().transfer_leader(heir.id).await.ok()?;
+        raft.wait(Some(STEP_PATIENCE)).current_leader(heir.id, "handing over").await.ok().map(drop)
+    }
+}

@@ -1,0 +1,336 @@
+//! A replica's life: open, replay, hear the others, run, close, and open again if it must.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::Context as _;
+use backtrail_node::throttled;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{LogIdOptionExt, RaftLogReader, SnapshotPolicy};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::network::Network;
+use super::storage::Storage;
+use super::{Raft, Replica};
+use crate::disk::index::{Index, Progress};
+use crate::disk::log::{Limits, Log};
+use crate::hearing::{Finding, judge};
+use crate::node::Context;
+use crate::raft::{Group, LogId, Membership, Vote, founding_entry, log_id, node_id};
+use crate::{blocking, disk, unix_us};
+
+const TICK: Duration = Duration::from_millis(250);
+const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
+const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
+/// The index is saved when it holds this much in memory, when a restart would read this much of the log, or when it
+/// has had changes for this long.
+const SAVE_INDEX_BYTES: u64 = 8 << 20;
+const SAVE_LOG_BYTES: u64 = 256 << 20;
+const SAVE_TIME: Duration = Duration::from_secs(30);
+/// An expired trace is called `expired` for as long again as it was kept, and at least this long.
+const REMEMBER_EXPIRED: Duration = Duration::from_secs(3600);
+/// Expired packs stay on disk for this long, for reads that are under way.
+const READ_GRACE: Duration = Duration::from_secs(2);
+/// A replica is erased once the group has done without it for this long.
+const ERASE_AFTER: Duration = Duration::from_secs(3);
+
+/// Why a replica closes.
+enum End {
+    Stop,
+    Reopen,
+    Reindex,
+    Erase(Membership),
+}
+
+/// Keeps this node's replica of the group going until `stop`. Every node has one of every group, empty where the node
+/// is not a member.
+pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) -> anyhow::Result<()> {
+    loop {
+        let opening = context.clone();
+        let replica = blocking(move || Replica::open(opening, group)).await;
+        let replica = replica.with_context(|| format!("cannot open {}", context.group_dir(group).display()))?;
+        context.set_replica(group, Some(replica.clone()));
+        let disk_work = TaskTracker::new();
+        let end = tokio::select! {
+            end = replica.live() => end.unwrap_or_else(|error| {
+                throttled!(error, group, error = format!("{error:#}"), "a replica failed, and starts again");
+                End::Reopen
+            }),
+            () = replica.tidy(&disk_work) => End::Reindex,
+            () = replica.index_damaged.cancelled() => End::Reindex,
+            () = stop.cancelled() => End::Stop,
+        };
+        context.set_replica(group, None);
+        replica.closing.cancel();
+        if let Some(raft) = replica.raft.get() {
+            raft.shutdown().await.ok();
+        }
+        replica.log.close().await;
+        disk_work.close();
+        disk_work.wait().await;
+        blocking(move || replica.finish(&end)).await.with_context(|| format!("cannot close group {group}"))?;
+        if stop.run_until_cancelled(sleep(TICK)).await.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+impl Replica {
+    fn open(context: Arc<Context>, group: Group) -> io::Result<Arc<Self>> {
+        let is_shard = context.view.layout().is_some_and(|layout| group < layout.shards());
+        let limits = Limits {
+            bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
+            age: (context.retention / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
+        };
+        let log = Log::open(&context.group_dir(group), limits, context.lock.clone())?;
+        let (index, progress) = is_shard.then(|| open_index(&context, group)).transpose()?.unzip();
+        let (progress, base): (Progress, _) = (progress.unwrap_or_default(), log.base());
+        let indexed = progress.next.min(log.committed().next_index()).checked_sub(1).and_then(|last| log.log_id(last));
+        let replica = Self {
+            group,
+            log,
+            context,
+            index,
+            fleet: <_>::default(),
+            forwarded: progress.forwarded.into(),
+            unsaved_bytes: <_>::default(),
+            applied: <_>::default(),
+            raft: <_>::default(),
+            floor: <_>::default(),
+            leading: <_>::default(),
+            claims: <_>::default(),
+            index_damaged: <_>::default(),
+            closing: <_>::default(),
+        };
+        replica.restore(base.last.max(indexed), &base.state)?;
+        Ok(replica.into())
+    }
+
+    fn finish(&self, end: &End) -> io::Result<()> {
+        let index_dir = index_dir(&self.context, self.group);
+        match end {
+            End::Stop | End::Reopen => self.save_index().or_else(|_| disk::remove(&index_dir)),
+            End::Reindex => {
+                tracing::warn!(group = self.group, "the index is damaged; rebuilding it from the log");
+                self.context.metrics.index_rebuilds.inc();
+                disk::remove(&index_dir)
+            }
+            End::Erase(membership) => {
+                tracing::info!(group = self.group, "erasing a replica that has moved to another node");
+                disk::remove(&index_dir)?;
+                Log::erase(&self.context.group_dir(self.group), membership)
+            }
+        }
+    }
+
+    async fn live(self: &Arc<Self>) -> anyhow::Result<End> {
+        let opened = Instant::now();
+        self.replay().await?;
+        self.hear(opened).await?;
+        let raft = self.start_raft().await?;
+        let steering = async {
+            loop {
+                if self.steer().await.is_none() {
+                    sleep(TICK).await;
+                }
+            }
+        };
+        tokio::select! {
+            end = self.tend(raft, opened) => end,
+            end = steering => end,
+        }
+    }
+
+    /// Applies what is known to be committed, so that it can be read even if no quorum ever forms.
+    async fn replay(self: &Arc<Self>) -> io::Result<()> {
+        let end = self.log.committed().next_index();
+        loop {
+            let entries = Storage(self.clone()).limited_get_log_entries(self.applied().next_index(), end).await?;
+            if entries.is_empty() {
+                return Ok(());
+            }
+            entries.iter().try_for_each(|entry| self.apply(entry))?;
+        }
+    }
+
+    /// By the statuses asked for since `opened`.
+    fn finding(&self, opened: Instant) -> Finding {
+        let mut heard = BTreeMap::new();
+        for seen in self.context.view.peers().iter().map(|peer| peer.seen()) {
+            let Some(status) = seen.fresh() else {
+                if seen.was_tried { continue } else { return Finding::Waiting(Vec::new()) }
+            };
+            if seen.asked < opened {
+                return Finding::Waiting(Vec::new());
+            }
+            heard.extend(
+                status.replica(self.group).map(|replica| (node_id(&status.address), replica.testimony.clone())),
+            );
+        }
+        heard.insert(self.context.id, self.log.testimony());
+        judge(self.context.id, &heard, &self.context.abandoned.lock())
+    }
+
+    async fn hear(&self, opened: Instant) -> io::Result<()> {
+        let (context, began) = (&self.context, Instant::now());
+        loop {
+            match self.finding(opened) {
+                Finding::Join { vote, floor } => {
+                    *self.floor.lock() = floor;
+                    return match vote.filter(|vote| self.log.vote() != Some(*vote)) {
+                        Some(vote) => self.log.save_vote(vote).await,
+                        None => Ok(()),
+                    };
+                }
+                Finding::Refound { term } => {
+                    tracing::warn!(group = self.group, "the quorum was abandoned; the group goes on from this replica");
+                    self.log.save_vote(Vote::new(term, context.id)).await?;
+                    let id = log_id(term, context.id, self.log.last().next_index());
+                    self.log.append(vec![founding_entry(id, std::slice::from_ref(&context.address))], || {});
+                    return self.log.flush().await;
+                }
+                Finding::Waiting(_) if began.elapsed() < Duration::from_secs(3) => {
+                    context.view.hurry();
+                    sleep(TICK / 8).await;
+                }
+                Finding::Waiting(nodes) => {
+                    if !nodes.is_empty() {
+                        let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`";
+                        throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
+                    }
+                    sleep(TICK).await;
+                }
+            }
+        }
+    }
+
+    async fn start_raft(self: &Arc<Self>) -> anyhow::Result<&Raft> {
+        // A follower calls an election after the leader's lease, which is the longest timeout, and then a timeout.
+        let config = openraft::Config {
+            heartbeat_interval: 125,
+            election_timeout_min: 400,
+            election_timeout_max: 700,
+            enable_elect: self.log.last() >= *self.floor.lock(),
+            enable_pre_vote: Some(true),
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            backoff: Some("50ms 100ms 200ms 200ms 200ms".into()),
+            install_snapshot_timeout: 30_000,
+            max_payload_entries: 1024,
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: 0,
+            purge_batch_size: 1,
+            api_channel_size: Some(4096),
+            notification_channel_size: Some(4096),
+            ..Default::default()
+        };
+        let (context, storage) = (&self.context, Storage(self.clone()));
+        let network = Network(context.view.clone(), self.group);
+        let raft = Raft::new(context.id, config.validate()?.into(), network, storage.clone(), storage).await?;
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    async fn tend(&self, raft: &Raft, opened: Instant) -> anyhow::Result<End> {
+        let (context, mut needed) = (&self.context, Instant::now());
+        for tick in 0.. {
+            raft.metrics().borrow_watched().running_state.clone()?;
+            self.sample_applied();
+            if context.view.leader(self.group).is_none() {
+                match self.finding(opened) {
+                    // Each full hearing is enough alone, and a later one may ask for less.
+                    Finding::Join { floor, .. } => {
+                        let mut held = self.floor.lock();
+                        *held = floor.min(*held);
+                    }
+                    Finding::Refound { .. } => return Ok(End::Reopen),
+                    Finding::Waiting(_) => {}
+                }
+            }
+            let may_stand = self.log.last() >= *self.floor.lock();
+            raft.runtime_config().elect(may_stand);
+            let is_first = context.places(self.group).first() == Some(&context.address);
+            if tick < 2 && may_stand && is_first && raft.current_leader().await.is_none() {
+                raft.trigger().elect(true).await?;
+            }
+            if self.spent() > self.log.base().last {
+                raft.trigger().snapshot().await?;
+            }
+            match self.membership_without_me() {
+                Some(membership) if needed.elapsed() > ERASE_AFTER => return Ok(End::Erase(membership)),
+                Some(_) => {}
+                None => needed = Instant::now(),
+            }
+            sleep(TICK).await;
+        }
+        Ok(End::Reopen)
+    }
+
+    /// The last entry of the segments that can go: a shard's expired ones, or the fleet's closed ones.
+    pub(super) fn spent(&self) -> Option<LogId> {
+        let expired_us = self.horizon().unix_us.saturating_sub(READ_GRACE.as_micros() as u64);
+        self.log.last_before(if self.index.is_some() { expired_us } else { u64::MAX })
+    }
+
+    /// The group's membership, if this replica has entries and the group is whole without it.
+    fn membership_without_me(&self) -> Option<Membership> {
+        let context = &self.context;
+        self.log.last().filter(|_| !context.places(self.group).contains(&context.address))?;
+        let status = context.view.leader(self.group)?.fresh()?;
+        let leader = status.replica(self.group).filter(|one| one.lead.as_ref().is_some_and(|lead| lead.is_settled))?;
+        Some(leader.testimony.membership.clone()).filter(|membership| membership.get_node(&context.id).is_none())
+    }
+
+    /// Deletes purged segments and saves the index. It returns if the index fails.
+    async fn tidy(self: &Arc<Self>, disk_work: &TaskTracker) {
+        let mut saved = Instant::now();
+        loop {
+            sleep(TICK).await;
+            let unsaved = self.index.as_ref().map_or(0, Index::unsaved_bytes);
+            let is_much = unsaved > SAVE_INDEX_BYTES || self.unsaved_bytes.load(Relaxed) > SAVE_LOG_BYTES;
+            let is_due = is_much || (unsaved > 0 && saved.elapsed() > SAVE_TIME);
+            if !is_due && !self.log.has_purged_segments() {
+                continue;
+            }
+            let replica = self.clone();
+            let work = disk_work.spawn_blocking(move || {
+                replica.log.remove_purged_segments().and_then(|()| if is_due { replica.save_index() } else { Ok(()) })
+            });
+            match work.await {
+                Ok(Ok(())) if is_due => saved = Instant::now(),
+                Ok(Ok(())) => {}
+                Ok(Err(error)) if error.kind() != io::ErrorKind::InvalidData => {
+                    throttled!(error, group = self.group, %error, "cannot tidy a replica's files");
+                }
+                _ => return,
+            }
+        }
+    }
+
+    fn save_index(&self) -> io::Result<()> {
+        let Some(index) = self.index.as_ref().filter(|index| index.unsaved_bytes() > 0) else { return Ok(()) };
+        self.unsaved_bytes.store(0, Relaxed);
+        let progress = Progress { next: self.applied().next_index(), forwarded: self.forwarded.load(Relaxed) };
+        let remembered = self.context.retention.saturating_add(self.context.retention.max(REMEMBER_EXPIRED));
+        index.save(progress, unix_us().saturating_sub(remembered.as_micros() as u64))
+    }
+}
+
+fn index_dir(context: &Context, group: Group) -> PathBuf {
+    context.group_dir(group).join("index")
+}
+
+fn open_index(context: &Context, group: Group) -> io::Result<(Index, Progress)> {
+    let dir = index_dir(context, group);
+    Index::open(&dir, context.index_cache.clone()).or_else(|error| {
+        tracing::warn!(group, %error, "the index is damaged; rebuilding it from the log");
+        context.metrics.index_rebuilds.inc();
+        disk::remove(&dir)?;
+        Index::open(&dir, context.index_cache.clone())
+    })
+}

@@ -1,0 +1,242 @@
+//! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
+
+mod ingest;
+mod lead;
+mod life;
+mod network;
+mod storage;
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use backtrail_api::{Commit, Unavailable};
+use backtrail_model::TraceId;
+use backtrail_node::throttled;
+use backtrail_pack::{Directory, Extent, Part, is_intact};
+use bytes::Bytes;
+pub use life::keep;
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::disk::index::Index;
+use crate::disk::log::{Log, ReadError};
+use crate::fleet::Fleet;
+use crate::layout::Layout;
+use crate::node::Context;
+use crate::protocol::{Inner, ReplicaStatus, Request};
+use crate::raft::{Command, Entry, Group, LogId, Note, Types};
+use crate::rpc::Message;
+use crate::shard::{self, History, Horizon, Key, Placed};
+use crate::{blocking, unavailable, unix_us};
+
+type Raft = openraft::Raft<Types, storage::Storage>;
+
+pub struct Replica {
+    pub group: Group,
+    pub log: Log,
+    context: Arc<Context>,
+    /// A shard has an index, and the fleet's group has `fleet`.
+    index: Option<Index>,
+    pub fleet: Mutex<FleetState>,
+    pub forwarded: AtomicU64,
+    /// The bytes applied since the index was last saved, which a restart would read again.
+    unsaved_bytes: AtomicU64,
+    applied: watch::Sender<Option<LogId>>,
+    raft: OnceLock<Raft>,
+    /// This replica backs no candidate whose log ends before this.
+    floor: Mutex<Option<LogId>>,
+    leading: lead::Leading,
+    claims: ingest::Claims,
+    index_damaged: CancellationToken,
+    closing: CancellationToken,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct FleetState {
+    pub fleet: Fleet,
+    layout: Option<Layout>,
+}
+
+impl Replica {
+    pub fn applied(&self) -> Option<LogId> {
+        *self.applied.borrow()
+    }
+
+    pub async fn wait_until_applied(&self, position: u64) {
+        self.applied.subscribe().wait_for(|applied| applied.index() >= Some(position)).await.ok();
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let (lead, is_running) = (self.lead(), self.raft.get().is_some());
+        ReplicaStatus { testimony: self.log.testimony(), applied: self.applied().index(), is_running, lead }
+    }
+
+    /// Whether this node is in the group, by the newest membership in its log.
+    pub fn is_member(&self) -> bool {
+        self.log.membership_at(u64::MAX).get_node(&self.context.id).is_some()
+    }
+
+    fn raft(&self) -> Result<&Raft, Unavailable> {
+        self.raft.get().ok_or_else(|| self.problem("has not heard from the other replicas since it started"))
+    }
+
+    fn problem(&self, what: impl std::fmt::Display) -> Unavailable {
+        unavailable(format!("{} on {} {what}", self.context.view.name(self.group), self.context.name))
+    }
+
+    fn apply(&self, entry: &Entry) -> io::Result<()> {
+        if let Some(command) = Command::of(entry) {
+            self.apply_command(command, entry.log_id.index)?;
+        }
+        self.log.set_committed(Some(entry.log_id));
+        self.applied.send_replace(Some(entry.log_id));
+        Ok(())
+    }
+
+    fn apply_command(&self, command: &Command, position: u64) -> io::Result<()> {
+        match postcard::from_bytes(&command.note).map_err(io::Error::other)? {
+            Note::Written(places) => {
+                let index = self.index.as_ref().ok_or_else(|| io::Error::other("a pack is in the fleet's log"))?;
+                let directory = Directory::parse(&command.pack).map_err(io::Error::other)?;
+                for entry in places.iter().filter_map(|&place| directory.entries.get(place as usize)) {
+                    index.insert(Key::of(entry), &Placed::of(entry, position, command.unix_us));
+                }
+                self.unsaved_bytes.fetch_add(command.pack.len() as u64, Relaxed);
+            }
+            Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
+            Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
+            Note::Trigger { trace, sequence } => self.fleet.lock().fleet.trigger(trace, sequence, command.unix_us),
+            Note::Layout(layout) => {
+                self.context.view.offer(&layout);
+                self.fleet.lock().layout = Some(layout);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the state that a base stands for.
+    fn restore(&self, last: Option<LogId>, state: &[u8]) -> io::Result<()> {
+        if !state.is_empty() {
+            let state: FleetState = postcard::from_bytes(state).map_err(io::Error::other)?;
+            state.layout.iter().for_each(|layout| self.context.view.offer(layout));
+            *self.fleet.lock() = state;
+        }
+        self.log.set_committed(last);
+        self.applied.send_replace(last);
+        Ok(())
+    }
+
+    fn horizon(&self) -> Horizon {
+        let unix_us = unix_us().saturating_sub(self.context.retention.as_micros() as u64);
+        Horizon { unix_us, position: self.log.purged().index().unwrap_or(0) }
+    }
+
+    /// Reads the index off the runtime's threads. Any failure has the index rebuilt.
+    async fn with_index<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Index, Horizon) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let replica = self.clone();
+        let result = blocking(move || Some(read(replica.index.as_ref()?, replica.horizon()))).await;
+        result.ok_or_else(|| self.problem("holds no traces"))?.map_err(|error| {
+            self.index_damaged.cancel();
+            self.problem(format!("has a damaged index, and is rebuilding it: {error}"))
+        })
+    }
+
+    /// By what this replica has applied, which may not be all that is committed.
+    pub async fn histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
+        self.with_index(|index, horizon| {
+            traces.into_iter().map(|trace| shard::history(index, trace, horizon)).collect()
+        })
+        .await
+    }
+
+    /// At least one entry from the start of the range. A damaged one is repaired from another replica.
+    pub async fn entries(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Entry>, ReadError> {
+        match self.own_entries(range).await {
+            Err(ReadError::Damaged(id)) => Ok(vec![self.repair(id).await.ok_or(ReadError::Damaged(id))?]),
+            result => result,
+        }
+    }
+
+    pub async fn own_entries(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Entry>, ReadError> {
+        if let Some(entries) = self.log.read_recent(range.clone()) {
+            return Ok(entries);
+        }
+        let replica = self.clone();
+        blocking(move || replica.log.read(range)).await
+    }
+
+    async fn repair(self: &Arc<Self>, id: LogId) -> Option<Entry> {
+        let (context, position) = (&self.context, id.index);
+        let request = Message::new(&Request::from(Inner::Entry(self.group, id)), []);
+        for (peer, _) in context.view.live().into_iter().filter(|(_, status)| status.address != context.address) {
+            let Ok((entry, _)) = peer.bulk(self.group).call::<Entry>(request.clone(), Duration::from_secs(3)).await
+            else {
+                continue;
+            };
+            let (replica, copy) = (self.clone(), entry.clone());
+            match blocking(move || replica.log.repair(&copy)).await {
+                Ok(()) => throttled!(warn, group = self.group, position, from = peer.address, "repaired a log entry"),
+                Err(error) => throttled!(error, group = self.group, position, %error, "cannot rewrite a log entry"),
+            }
+            context.metrics.repairs.inc();
+            return Some(entry);
+        }
+        context.metrics.failed_repairs.inc();
+        throttled!(error, group = self.group, position, "a log entry is damaged, and no replica that answers has it");
+        // With no other replica, its traces are lost, and the rest of the log must stay usable.
+        let is_alone = self.log.membership_at(u64::MAX).nodes().count() == 1 && self.index.is_some();
+        is_alone.then_some(Entry { log_id: id, payload: EntryPayload::Blank })
+    }
+
+    /// A checked part of a committed pack.
+    pub async fn extent(self: &Arc<Self>, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
+        if self.applied().index() < Some(position) {
+            return Err(self.problem("is behind"));
+        }
+        let replica = self.clone();
+        let part = match self.log.read_recent_part(position, extent.range()) {
+            None => blocking(move || replica.log.read_part(position, extent.range())).await,
+            recent => recent,
+        };
+        if let Some(part) = part.filter(|part| is_intact(part)) {
+            return Ok(part);
+        }
+        let entries = self.entries(position..position + 1).await.unwrap_or_default();
+        let part = entries.first().and_then(Command::of).and_then(|command| extent.of(&command.pack).ok());
+        let part = part.filter(|part| is_intact(part)).map(Bytes::copy_from_slice);
+        part.ok_or_else(|| self.problem(format!("has no intact copy of the pack at position {position}")))
+    }
+
+    pub async fn commits(self: &Arc<Self>, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {
+        let (mut next, end, mut commits) = (after.saturating_add(1), self.applied().next_index(), Vec::new());
+        loop {
+            next = next.max(self.log.purged().next_index());
+            if next >= end || commits.len() >= limit {
+                return Ok(commits);
+            }
+            let entries = self.entries(next..end.min(next.saturating_add((limit - commits.len()) as u64))).await;
+            let entries = entries.map_err(|_| self.problem(format!("cannot read position {next}")))?;
+            next += entries.len() as u64;
+            commits.extend(entries.iter().filter_map(commit));
+        }
+    }
+}
+
+fn commit(entry: &Entry) -> Option<Commit> {
+    let command = Command::of(entry)?;
+    let Ok(Note::Written(mut sealed)) = postcard::from_bytes(&command.note) else { return None };
+    let directory = Directory::parse(&command.pack).ok()?;
+    sealed.retain(|&place| matches!(directory.entries[place as usize].part, Part::Seal { .. }));
+    // A copy, so that the rest of the pack can be freed.
+    let head = Bytes::copy_from_slice(command.pack.get(..directory.head_len())?);
+    Some(Commit { position: entry.log_id.index, committed_unix_us: command.unix_us, head, sealed })
+}

@@ -1,0 +1,133 @@
+//! Raft's messages, sent and received.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use backtrail_api::Unavailable;
+use bytes::Bytes;
+use openraft::alias::SnapshotOf;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::{BasicNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+
+use super::{Replica, storage};
+use crate::protocol::{Appended, Inner, RaftRequest, Request};
+use crate::raft::{Entry, Group, Types, Vote};
+use crate::rpc::Message;
+use crate::view::{Peer, View};
+
+const SMALL_PATIENCE: Duration = Duration::from_secs(1);
+/// A node that stops answering has its connections reset long before this.
+const BULK_PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Network(pub Arc<View>, pub Group);
+
+pub struct Client(Arc<Peer>, Group);
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, _: u64, node: &BasicNode) -> Client {
+        Client(self.0.peer(&node.addr), self.1)
+    }
+}
+
+/// The places for the entries' packs, which travel beside them.
+fn packs(entries: &mut [Entry]) -> impl Iterator<Item = &mut Bytes> {
+    entries.iter_mut().filter_map(|entry| match &mut entry.payload {
+        EntryPayload::Normal(command) => Some(&mut command.pack),
+        _ => None,
+    })
+}
+
+impl Client {
+    async fn call<T: DeserializeOwned>(
+        &self,
+        request: RaftRequest,
+        packs: Vec<Bytes>,
+    ) -> Result<T, Unreachable<Types>> {
+        let Self(peer, group) = self;
+        let is_bulk = !packs.is_empty() || matches!(request, RaftRequest::Snapshot(..));
+        let (link, patience) =
+            if is_bulk { (peer.bulk(*group), BULK_PATIENCE) } else { (&peer.control, SMALL_PATIENCE) };
+        let message = Message::new(&Request::from(Inner::Raft(*group, request.into())), packs);
+        Ok(link.call(message, patience).await.map_err(|error| Unreachable::new(&error))?.0)
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        mut request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let packs = packs(&mut request.entries).map(std::mem::take).collect();
+        Ok(self.call::<Appended>(RaftRequest::Append(request), packs).await?.into())
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(RaftRequest::Vote(request), Vec::new()).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(RaftRequest::PreVote(request), Vec::new()).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Bytes>,
+        _cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        Ok(self.call(RaftRequest::Snapshot(vote, storage::base(&snapshot.meta, snapshot.snapshot)), Vec::new()).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(RaftRequest::Transfer(request), Vec::new()).await?)
+    }
+}
+
+impl Replica {
+    pub async fn receive(&self, request: RaftRequest, beside: Vec<Bytes>) -> Result<Message, Unavailable> {
+        let raft = self.raft()?;
+        match request {
+            RaftRequest::Append(mut request) => {
+                packs(&mut request.entries).zip(beside).for_each(|(place, pack)| *place = pack);
+                self.reply(raft.append_entries(request).await.map(Appended::from))
+            }
+            RaftRequest::Vote(request) | RaftRequest::PreVote(request) if request.last_log_id < *self.floor.lock() => {
+                Err(self.problem("may have acknowledged entries that the candidate lacks"))
+            }
+            RaftRequest::Vote(request) => self.reply(raft.vote(request).await),
+            RaftRequest::PreVote(request) => self.reply(raft.pre_vote(request).await),
+            RaftRequest::Snapshot(vote, base) => {
+                self.reply(raft.install_full_snapshot(vote, storage::snapshot(base)).await)
+            }
+            RaftRequest::Transfer(request) => self.reply(raft.handle_transfer_leader(request).await),
+        }
+    }
+
+    fn reply(&self, result: Result<impl serde::Serialize, impl std::fmt::Display>) -> Result<Message, Unavailable> {
+        result.map(|answer| Message::answer(answer, [])).map_err(|error| self.problem(error))
+    }
+}

@@ -1,0 +1,173 @@
+//! A replica as the Raft library's log and state machine.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMachine};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
+
+use super::Replica;
+use crate::blocking;
+use crate::disk::log::{Base, ReadError};
+use crate::raft::{Entry, LogId, Membership, Types, Vote};
+
+#[derive(Clone)]
+pub struct Storage(pub Arc<Replica>);
+
+impl RaftLogReader<Types> for Storage {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Debug>(&mut self, range: R) -> io::Result<Vec<Entry>> {
+        let mut next = match range.start_bound() {
+            Bound::Included(&start) => start,
+            Bound::Excluded(&before) => before + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&last) => last + 1,
+            Bound::Excluded(&end) => end,
+            Bound::Unbounded => u64::MAX,
+        };
+        next = next.max(self.0.log.purged().next_index());
+        let mut entries = Vec::new();
+        loop {
+            let more = self.limited_get_log_entries(next, end).await?;
+            if more.is_empty() {
+                return Ok(entries);
+            }
+            next += more.len() as u64;
+            entries.extend(more);
+        }
+    }
+
+    /// Waits for as long as a damaged entry cannot be repaired: an error would stop the whole replica.
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        if start >= end {
+            return Ok(Vec::new());
+        }
+        loop {
+            match self.0.entries(start..end).await {
+                Ok(entries) => return Ok(entries),
+                Err(ReadError::Absent) => return Ok(Vec::new()),
+                Err(ReadError::Damaged(id)) if self.0.closing.is_cancelled() => {
+                    return Err(io::Error::other(format!("entry {id} is damaged")));
+                }
+                Err(ReadError::Damaged(_)) => tokio::time::sleep(Duration::from_millis(250)).await,
+            }
+        }
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.0.log.vote())
+    }
+
+    async fn get_key_log_ids(&mut self, range: std::ops::RangeInclusive<LogId>) -> io::Result<Vec<LogId>> {
+        let mut ids = vec![*range.start()];
+        ids.extend(self.0.log.leaders().into_iter().filter(|id| range.contains(id)));
+        ids.dedup_by_key(|id| id.leader_id);
+        ids.push(*range.end());
+        ids.dedup();
+        Ok(ids)
+    }
+}
+
+impl RaftLogStorage<Types> for Storage {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(LogState { last_purged_log_id: self.0.log.purged(), last_log_id: self.0.log.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.0.log.save_vote(*vote).await
+    }
+
+    async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()> {
+        self.0.log.append(entries.into_iter().collect(), || flushed.io_completed(Ok(())));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.0.log.truncate(last.next_index()).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.0.log.purge(last);
+        Ok(())
+    }
+}
+
+impl RaftStateMachine<Types> for Storage {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = NextBase;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        let applied = self.0.applied();
+        Ok((applied, applied.map(|id| self.0.log.membership_at(id.index)).unwrap_or_default()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.0.apply(&entry)?;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    /// A shard's snapshot stands for its expired entries only, so a new replica gets every other one from the log.
+    async fn get_snapshot_builder(&mut self) -> NextBase {
+        let replica = self.0.clone();
+        let (last, state) = match replica.index {
+            Some(_) => (replica.spent().min(replica.applied()), Bytes::new()),
+            None => (replica.applied(), crate::encode(&*replica.fleet.lock()).into()),
+        };
+        let membership = last.map(|id| replica.log.membership_at(id.index)).unwrap_or_default();
+        NextBase { replica, base: Base { last, membership, state } }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, state: Bytes) -> io::Result<()> {
+        let (replica, base) = (self.0.clone(), base(meta, state.clone()));
+        blocking(move || replica.log.save_base(base)).await?;
+        self.0.restore(meta.last_log_id, &state)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Bytes>>> {
+        Ok(Some(self.0.log.base()).filter(|base| base.last.is_some()).map(snapshot))
+    }
+}
+
+pub struct NextBase {
+    replica: Arc<Replica>,
+    base: Base,
+}
+
+impl RaftSnapshotBuilder<Types> for NextBase {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
+        let (replica, base) = (self.replica.clone(), self.base.clone());
+        blocking(move || replica.log.save_base(base)).await?;
+        Ok(snapshot(self.replica.log.base()))
+    }
+}
+
+pub fn base(meta: &SnapshotMetaOf<Types>, state: Bytes) -> Base {
+    Base { last: meta.last_log_id, membership: meta.last_membership.clone(), state }
+}
+
+pub fn snapshot(base: Base) -> SnapshotOf<Types, Bytes> {
+    Snapshot { meta: SnapshotMeta { last_log_id: base.last, last_membership: base.membership }, snapshot: base.state }
+}

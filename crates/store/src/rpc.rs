@@ -1,0 +1,288 @@
+//! Calls between nodes: many at a time on one connection, with packs passed beside the message and never copied.
+//!
+//! ```text
+//! greeting  "BTS", version: u8, the cluster key's check: u64 LE        from each side
+//! frame     call: u64 LE, parts: u32 LE, each part's length: u32 LE, the parts
+//! ```
+//!
+//! The first part is postcard: a request, or the result that answers it.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use backtrail_api::Unavailable;
+use backtrail_model::ClusterKey;
+use backtrail_node::{Role, Security, Stream};
+use bytes::{BufMut, Bytes};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::unavailable;
+
+const VERSION: u8 = 1;
+pub const MAX_FRAME: usize = 256 << 20;
+const MAX_PARTS: usize = 4096;
+/// A connection is not read while this many of its calls are being answered, and a caller waits while this many of
+/// its frames are unsent.
+const MAX_CALLS: usize = 1024;
+const BUFFER: usize = 32 << 10;
+
+/// A request or its result, and then any packs that go with it.
+#[derive(Clone, Debug)]
+pub struct Message(Vec<Bytes>);
+
+impl Message {
+    pub fn new<T: Serialize>(value: &T, packs: impl IntoIterator<Item = Bytes>) -> Self {
+        Self([crate::encode(value).into()].into_iter().chain(packs).collect())
+    }
+
+    pub fn answer<T: Serialize>(value: T, packs: impl IntoIterator<Item = Bytes>) -> Self {
+        Self::new(&Ok::<T, Unavailable>(value), packs)
+    }
+
+    pub fn open<T: DeserializeOwned>(mut self) -> Result<(T, Vec<Bytes>), Unavailable> {
+        let value = postcard::from_bytes(&self.0.remove(0)).map_err(|_| unavailable("a message is corrupt"))?;
+        Ok((value, self.0))
+    }
+}
+
+async fn read_frame(input: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Message)> {
+    let too_large = || io::Error::new(ErrorKind::InvalidData, "a frame is over the limit");
+    let (call, count) = (input.read_u64_le().await?, input.read_u32_le().await? as usize);
+    let mut lens = (1..=MAX_PARTS).contains(&count).then(|| vec![0; count]).ok_or_else(too_large)?;
+    for len in &mut lens {
+        *len = input.read_u32_le().await? as usize;
+    }
+    if lens.iter().sum::<usize>() > MAX_FRAME {
+        return Err(too_large());
+    }
+    let mut parts = Vec::with_capacity(count);
+    for len in lens {
+        let mut part = Vec::with_capacity(len).limit(len);
+        while part.has_remaining_mut() {
+            if input.read_buf(&mut part).await? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+        }
+        parts.push(part.into_inner().into());
+    }
+    Ok((call, Message(parts)))
+}
+
+/// Writes the frames that are still wanted when their turn comes.
+async fn write_frames(
+    output: impl AsyncWrite + Unpin,
+    mut frames: mpsc::Receiver<(u64, Message)>,
+    is_wanted: impl Fn(u64) -> bool,
+) -> io::Result<()> {
+    let mut output = BufWriter::with_capacity(BUFFER, output);
+    while let Some((call, Message(parts))) = frames.recv().await {
+        if is_wanted(call) {
+            output.write_u64_le(call).await?;
+            for len in [parts.len()].into_iter().chain(parts.iter().map(Bytes::len)) {
+                output.write_u32_le(len as u32).await?;
+            }
+            for part in &parts {
+                output.write_all(part).await?;
+            }
+        }
+        if frames.is_empty() {
+            output.flush().await?;
+        }
+    }
+    Ok(())
+}
+
+async fn greet(stream: &mut Stream, key: ClusterKey) -> io::Result<()> {
+    let ours = [&b"BTS"[..], &[VERSION], &key.check().to_le_bytes()].concat();
+    stream.write_all(&ours).await?;
+    stream.flush().await?;
+    let mut theirs = [0; 12];
+    timeout(Duration::from_secs(10), stream.read_exact(&mut theirs)).await??;
+    let problem = match theirs {
+        _ if theirs[..] == ours => return Ok(()),
+        [b'B', b'T', b'S', VERSION, ..] => "the peer has another --cluster-key".into(),
+        [b'B', b'T', b'S', other, ..] => format!("the peer speaks store protocol {other}, and this node {VERSION}"),
+        _ => "the peer does not speak the store's protocol".into(),
+    };
+    Err(io::Error::new(ErrorKind::InvalidData, problem))
+}
+
+/// Answers a connection's calls, each in its own task, which runs to its end even if the connection breaks.
+pub async fn serve<F>(mut stream: Stream, key: ClusterKey, answer: impl Fn(Message) -> F) -> io::Result<()>
+where
+    F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
+{
+    greet(&mut stream, key).await?;
+    let (input, output) = tokio::io::split(stream);
+    let (answers, frames) = mpsc::channel(MAX_CALLS);
+    let read = async {
+        let (mut input, places) = (BufReader::with_capacity(BUFFER, input), Arc::new(Semaphore::new(MAX_CALLS)));
+        loop {
+            let place = places.clone().acquire_owned().await;
+            let (call, request) = read_frame(&mut input).await?;
+            let (answering, answers) = (answer(request), answers.clone());
+            tokio::spawn(async move {
+                let message = answering.await.unwrap_or_else(|error| Message::new(&Err::<(), _>(error), []));
+                answers.send((call, message)).await.ok();
+                drop(place);
+            });
+        }
+    };
+    tokio::select! {
+        result = read => result,
+        result = write_frames(output, frames, |_| true) => result,
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Dialer {
+    pub security: Security,
+    pub key: ClusterKey,
+}
+
+/// A connection to a store node that is dialled when it is needed.
+pub struct Link {
+    address: String,
+    dialer: Dialer,
+    dialling: tokio::sync::Mutex<()>,
+    connection: Mutex<Option<Arc<Connection>>>,
+}
+
+struct Connection {
+    frames: mpsc::Sender<(u64, Message)>,
+    calls: Mutex<(u64, HashMap<u64, oneshot::Sender<Message>>)>,
+    closed: CancellationToken,
+}
+
+/// Forgets a call when its caller stops waiting.
+struct Call<'a>(&'a Connection, u64);
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.0.calls.lock().1.remove(&self.1);
+    }
+}
+
+impl Link {
+    pub fn new(address: &str, dialer: &Dialer) -> Self {
+        Self { address: address.into(), dialer: dialer.clone(), dialling: <_>::default(), connection: <_>::default() }
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        request: Message,
+        patience: Duration,
+    ) -> Result<(T, Vec<Bytes>), Unavailable> {
+        let answer = self.exchange(request, patience).await;
+        let answer = answer.map_err(|error| unavailable(format!("store node {}: {error}", self.address)))?;
+        let (result, packs) = answer.open::<Result<T, Unavailable>>()?;
+        Ok((result?, packs))
+    }
+
+    pub async fn exchange(&self, request: Message, patience: Duration) -> io::Result<Message> {
+        let exchange = async {
+            let connection = self.connection().await?;
+            let (answer, answered) = oneshot::channel();
+            let call = {
+                let (last, waiting) = &mut *connection.calls.lock();
+                *last += 1;
+                waiting.insert(*last, answer);
+                Call(&connection, *last)
+            };
+            let answered = async {
+                connection.frames.send((call.1, request)).await.ok()?;
+                answered.await.ok()
+            };
+            connection.closed.run_until_cancelled(answered).await.flatten().ok_or(ErrorKind::ConnectionReset.into())
+        };
+        timeout(patience, exchange).await?
+    }
+
+    /// Fails the calls under way. The next one dials again.
+    pub fn reset(&self) {
+        if let Some(connection) = self.connection.lock().take() {
+            connection.closed.cancel();
+        }
+    }
+
+    async fn connection(&self) -> io::Result<Arc<Connection>> {
+        let open = || self.connection.lock().clone().filter(|connection| !connection.closed.is_cancelled());
+        if let Some(connection) = open() {
+            return Ok(connection);
+        }
+        let _dialling = self.dialling.lock().await;
+        if let Some(connection) = open() {
+            return Ok(connection);
+        }
+        let mut stream = self.dialer.security.connect(&self.address, Role::Store).await?;
+        greet(&mut stream, self.dialer.key).await?;
+        let (frames, queue) = mpsc::channel(MAX_CALLS);
+        let connection = Arc::new(Connection { frames, calls: Mutex::default(), closed: CancellationToken::new() });
+        tokio::spawn(connection.clone().run(stream, queue));
+        Ok(self.connection.lock().insert(connection).clone())
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.reset();
+    }
+}
+
+impl Connection {
+    async fn run(self: Arc<Self>, stream: Stream, queue: mpsc::Receiver<(u64, Message)>) {
+        let (input, output) = tokio::io::split(stream);
+        let read = async {
+            let mut input = BufReader::with_capacity(BUFFER, input);
+            while let Ok((call, message)) = read_frame(&mut input).await {
+                if let Some(caller) = self.calls.lock().1.remove(&call) {
+                    caller.send(message).ok();
+                }
+            }
+        };
+        tokio::select! {
+            () = read => {}
+            _ = write_frames(output, queue, |call| self.calls.lock().1.contains_key(&call)) => {}
+            () = self.closed.cancelled() => {}
+        }
+        self.closed.cancel();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::protocol::Request;
+
+    #[tokio::test]
+    async fn a_frame_survives_and_no_mutation_of_it_panics() {
+        let (frames, queue) = mpsc::channel(1);
+        let sent = Message::new(&Request::Prior(7.into()), [Bytes::new(), "pack".into()]);
+        frames.send((9, sent.clone())).await.unwrap();
+        drop(frames);
+        let mut stream = Vec::new();
+        write_frames(&mut stream, queue, |_| true).await.unwrap();
+        let (call, got) = read_frame(&mut &stream[..]).await.unwrap();
+        assert_eq!((call, got.0), (9, sent.0));
+
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let mut bytes = stream.clone();
+            (0..3).for_each(|_| bytes[random.random_range(0..stream.len())] = random.random_range(0..24));
+            if let Ok((_, message)) = read_frame(&mut &bytes[..]).await {
+                message.open::<Request>().ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! A shard's decisions: which seals and chunks of a pack are written, and what a trace's revisions are.
+//!
+//! Only the leader calls [`decide`]. Its choice goes into the log beside the pack, and every replica then records the
+//! chosen entries under [`Key::of`] without looking anything up.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use backtrail_api::{Revision, Stored};
+use backtrail_model::{Attempt, Class, RefusalReason, TraceId};
+use backtrail_pack::{Entry, Part};
+use backtrail_wire::store::SealResult;
+use serde::{Deserialize, Serialize};
+
+/// A seal past this many revisions of one trace is refused as too large.
+pub const MAX_REVISIONS: u32 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    Revision(TraceId, u32),
+    Chunk(TraceId, Attempt, u32),
+}
+
+impl Key {
+    pub fn of(entry: &Entry) -> Self {
+        match entry.part {
+            Part::Seal { base, .. } => Self::Revision(entry.trace, base.saturating_add(1)),
+            Part::Chunk { index } => Self::Chunk(entry.trace, entry.attempt, index),
+        }
+    }
+}
+
+/// A written seal or chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placed {
+    pub unix_us: u64,
+    pub stored: Stored,
+    pub attempt: Attempt,
+    /// For a seal, the number of its attempt's chunks that belong to it.
+    pub chunks: u32,
+    pub complete: bool,
+}
+
+impl Placed {
+    pub fn of(entry: &Entry, position: u64, unix_us: u64) -> Self {
+        let chunks = if let Part::Seal { chunks, .. } = entry.part { chunks } else { 0 };
+        let stored = Stored { position, location: entry.location };
+        Self { unix_us, stored, attempt: entry.attempt, chunks, complete: entry.complete }
+    }
+}
+
+/// What a shard has written.
+pub trait Catalog {
+    type Error;
+
+    fn get(&self, key: Key) -> Result<Option<Placed>, Self::Error>;
+}
+
+pub type MemoryCatalog = BTreeMap<Key, Placed>;
+
+impl Catalog for MemoryCatalog {
+    type Error = Infallible;
+
+    fn get(&self, key: Key) -> Result<Option<Placed>, Infallible> {
+        Ok(BTreeMap::get(self, &key).copied())
+    }
+}
+
+/// What has expired: whatever was written before this time, or at this position or a lower one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Horizon {
+    pub unix_us: u64,
+    pub position: u64,
+}
+
+impl Horizon {
+    fn keeps(self, placed: &Placed) -> bool {
+        placed.unix_us >= self.unix_us && placed.stored.position > self.position
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum History {
+    /// From the first; empty if the trace was never stored.
+    Revisions(Vec<Revision>),
+    /// A trace expires whole, with its oldest part.
+    Expired,
+}
+
+pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Result<History, C::Error> {
+    let mut revisions = Vec::<Revision>::new();
+    while let Some(seal) = catalog.get(Key::Revision(trace, revisions.len() as u32 + 1))? {
+        // An ID that is stored again after it expired may still have later revisions from its former life.
+        if revisions.last().is_some_and(|last| last.seal.position > seal.stored.position) {
+            break;
+        }
+        match chunks(catalog, trace, seal.attempt, seal.chunks, horizon)? {
+            Some(chunks) if horizon.keeps(&seal) => {
+                revisions.push(Revision {
+                    committed_unix_us: seal.unix_us,
+                    complete: seal.complete,
+                    chunks,
+                    seal: seal.stored,
+                });
+            }
+            _ => return Ok(History::Expired),
+        }
+    }
+    Ok(History::Revisions(revisions))
+}
+
+/// `None` unless the shard still has them all.
+fn chunks<C: Catalog>(
+    catalog: &C,
+    trace: TraceId,
+    attempt: Attempt,
+    count: u32,
+    horizon: Horizon,
+) -> Result<Option<Vec<Stored>>, C::Error> {
+    let chunk = |index| {
+        let placed = catalog.get(Key::Chunk(trace, attempt, index))?;
+        Ok(placed.filter(|placed| horizon.keeps(placed)).map(|placed| placed.stored))
+    };
+    (0..count).map(chunk).collect()
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Decision {
+    /// For each entry, its answer once the written ones have committed. A chunk never conflicts.
+    pub results: Vec<SealResult>,
+    /// The places of the entries to write.
+    pub written: Vec<u32>,
+}
+
+/// Decides a pack's entries in order. `admits` is the lowest class for which the disks have room.
+///
+/// No other pack with a seal of the same trace may be decided until this one is in the catalog or abandoned.
+pub fn decide<C: Catalog>(
+    catalog: &C,
+    entries: &[Entry],
+    horizon: Horizon,
+    admits: Option<Class>,
+) -> Result<Decision, C::Error> {
+    let mut ahead = Ahead { catalog, written: MemoryCatalog::new() };
+    let mut decision = Decision::default();
+    for (entry, place) in entries.iter().zip(0..) {
+        decision.results.push(match settled(&ahead, entry, horizon)? {
+            Some(result) => result,
+            None if admits.is_none_or(|lowest| entry.class < lowest) => SealResult::Refused(RefusalReason::StoreFull),
+            None => {
+                ahead.written.insert(Key::of(entry), Placed::of(entry, u64::MAX, u64::MAX));
+                decision.written.push(place);
+                SealResult::Committed
+            }
+        });
+    }
+    Ok(decision)
+}
+
+/// The entry's answer, unless it is to be written.
+fn settled<C: Catalog>(catalog: &C, entry: &Entry, horizon: Horizon) -> Result<Option<SealResult>, C::Error> {
+    let Part::Seal { base, chunks: count } = entry.part else {
+        return Ok(catalog.get(Key::of(entry))?.filter(|chunk| horizon.keeps(chunk)).map(|_| SealResult::Committed));
+    };
+    let latest = match history(catalog, entry.trace, horizon)? {
+        History::Revisions(revisions) => revisions.len() as u32,
+        History::Expired => 0,
+    };
+    if base != latest {
+        let is_repeat = base < latest && catalog.get(Key::of(entry))?.is_some_and(|won| won.attempt == entry.attempt);
+        return Ok(Some(if is_repeat { SealResult::Committed } else { SealResult::Conflict }));
+    }
+    // Chunks are acknowledged before their seal is sent, so they are missing only if it took longer than retention.
+    let fits = base < MAX_REVISIONS && chunks(catalog, entry.trace, entry.attempt, count, horizon)?.is_some();
+    Ok((!fits).then_some(SealResult::Refused(RefusalReason::TooLarge)))
+}
+
+/// A catalog as it will be once the entries decided so far are written.
+struct Ahead<'a, C> {
+    catalog: &'a C,
+    written: MemoryCatalog,
+}
+
+impl<C: Catalog> Catalog for Ahead<'_, C> {
+    type Error = C::Error;
+
+    fn get(&self, key: Key) -> Result<Option<Placed>, C::Error> {
+        BTreeMap::get(&self.written, &key).map_or_else(|| self.catalog.get(key), |placed| Ok(Some(*placed)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use SealResult::{Committed, Conflict, Refused};
+
+    use super::*;
+
+    const TRACE: TraceId = TraceId([1; 16]);
+
+    fn entry(sealer: u64, part: Part) -> Entry {
+        let attempt = Attempt { sealer, ..Default::default() };
+        Entry { trace: TRACE, attempt, class: Class::Error, part, complete: true, location: Default::default() }
+    }
+
+    fn seal(sealer: u64, base: u32, chunks: u32) -> Entry {
+        entry(sealer, Part::Seal { base, chunks })
+    }
+
+    /// A shard whose clock and position both count packs.
+    #[derive(Default)]
+    struct Shard {
+        catalog: MemoryCatalog,
+        now: u64,
+        horizon: Horizon,
+    }
+
+    impl Shard {
+        fn write(&mut self, entries: &[Entry], admits: Option<Class>) -> Vec<SealResult> {
+            let Ok(decision) = decide(&self.catalog, entries, self.horizon, admits);
+            self.now += 1;
+            for entry in decision.written.iter().map(|&place| &entries[place as usize]) {
+                self.catalog.insert(Key::of(entry), Placed::of(entry, self.now, self.now));
+            }
+            decision.results
+        }
+
+        /// The positions of each revision's chunks and seal, or `None` if the trace has expired.
+        fn read(&self) -> Option<Vec<Vec<u64>>> {
+            let Ok(History::Revisions(revisions)) = history(&self.catalog, TRACE, self.horizon) else { return None };
+            let parts = |one: &Revision| one.chunks.iter().chain([&one.seal]).map(|part| part.position).collect();
+            Some(revisions.iter().map(parts).collect())
+        }
+    }
+
+    const ALL: Option<Class> = Some(Class::Slow);
+
+    #[test]
+    fn the_first_seal_wins_and_its_repeats_write_nothing() {
+        let mut shard = Shard::default();
+        assert_eq!(shard.write(&[seal(1, 0, 0), seal(2, 0, 0), seal(1, 0, 0)], ALL), [Committed, Conflict, Committed]);
+        assert_eq!(shard.write(&[seal(2, 2, 0), seal(2, 1, 0), seal(1, 0, 0)], ALL), [Conflict, Committed, Committed]);
+        assert_eq!(shard.read().unwrap(), [[1], [2]]);
+    }
+
+    #[test]
+    fn chunks_show_only_with_a_seal_of_their_attempt_and_outlive_a_conflict() {
+        let mut shard = Shard::default();
+        assert_eq!(shard.write(&[entry(2, Part::Chunk { index: 0 })], ALL), [Committed]);
+        assert_eq!(shard.read(), Some(vec![]));
+        assert_eq!(shard.write(&[seal(1, 0, 1)], ALL), [Refused(RefusalReason::TooLarge)]);
+        assert_eq!(shard.write(&[seal(1, 0, 0), seal(2, 0, 1)], ALL), [Committed, Conflict]);
+        assert_eq!(shard.write(&[seal(2, 1, 1)], ALL), [Committed]);
+        assert_eq!(shard.read().unwrap(), [vec![3], vec![1, 4]]);
+    }
+
+    #[test]
+    fn a_full_disk_refuses_by_class_but_still_confirms_a_repeat() {
+        let mut shard = Shard::default();
+        assert_eq!(shard.write(&[seal(1, 0, 0)], Some(Class::Manual)), [Refused(RefusalReason::StoreFull)]);
+        assert_eq!(shard.write(&[seal(1, 0, 0)], Some(Class::Error)), [Committed]);
+        assert_eq!(shard.write(&[seal(1, 0, 0), seal(1, 1, 0)], None), [Committed, Refused(RefusalReason::StoreFull)]);
+    }
+
+    #[test]
+    fn a_trace_expires_whole_and_its_id_starts_afresh() {
+        let mut shard = Shard::default();
+        shard.write(&[seal(1, 0, 0)], ALL);
+        shard.write(&[seal(2, 1, 0)], ALL);
+        shard.horizon.unix_us = 2;
+        assert_eq!(shard.read(), None);
+        assert_eq!(shard.write(&[seal(3, 2, 0), seal(3, 0, 0)], ALL), [Conflict, Committed]);
+        assert_eq!(shard.read().unwrap(), [[3]]);
+    }
+}

@@ -1,0 +1,265 @@
+//! The store nodes as one process sees them. Each is asked for its status a few times a second, and that alone gives
+//! the layout, the leaders and who is alive.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use backtrail_api::Unavailable;
+use backtrail_node::throttled;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::layout::Layout;
+use crate::protocol::{Lead, Request, Status};
+use crate::raft::Group;
+use crate::rpc::{Dialer, Link, Message};
+use crate::unavailable;
+
+const POLL: Duration = Duration::from_millis(250);
+/// The shortest time between two polls of a node, and between two tries of a call.
+const HURRIED_POLL: Duration = Duration::from_millis(25);
+/// A status counts for this long.
+const FRESH: Duration = Duration::from_millis(1500);
+/// After this long without a status, every connection to the node is dialled afresh.
+const POLL_PATIENCE: Duration = Duration::from_secs(2);
+/// A node that neither the settings nor the layout name is dropped after this long without an answer.
+const FORGET: Duration = Duration::from_secs(60);
+const MAX_PEERS: usize = 1024;
+const BULK_LINKS: usize = 4;
+
+pub struct Peer {
+    pub address: String,
+    /// For small calls, which never wait behind a pack.
+    pub control: Link,
+    bulk: [Link; BULK_LINKS],
+    seen: Mutex<Seen>,
+}
+
+#[derive(Clone)]
+pub struct Seen {
+    pub status: Option<Arc<Status>>,
+    /// When that status was asked for, or else when this process learned of the node.
+    pub asked: Instant,
+    /// Since when nothing has listened at the address.
+    pub refused: Option<Instant>,
+    /// At least one poll has ended.
+    pub was_tried: bool,
+}
+
+impl Seen {
+    pub fn fresh(&self) -> Option<&Arc<Status>> {
+        self.status.as_ref().filter(|_| self.refused.is_none() && self.asked.elapsed() < FRESH)
+    }
+}
+
+impl Peer {
+    pub fn bulk(&self, group: Group) -> &Link {
+        &self.bulk[group as usize % BULK_LINKS]
+    }
+
+    pub fn seen(&self) -> Seen {
+        self.seen.lock().clone()
+    }
+
+    pub fn fresh(&self) -> Option<Arc<Status>> {
+        self.seen.lock().fresh().cloned()
+    }
+}
+
+pub struct View {
+    dialer: Dialer,
+    /// This process's advertised address, if it is a store node.
+    own: Option<String>,
+    seeds: Vec<String>,
+    peers: Mutex<BTreeMap<String, Arc<Peer>>>,
+    layout: watch::Sender<Option<Arc<Layout>>>,
+    leaders: watch::Sender<Vec<Option<String>>>,
+    hurry: Arc<Notify>,
+    this: Weak<Self>,
+}
+
+impl View {
+    /// Polls until the view is dropped.
+    pub fn start(dialer: Dialer, own: Option<String>, seeds: &[String]) -> Arc<Self> {
+        let view = Arc::new_cyclic(|this| Self {
+            dialer,
+            seeds: seeds.iter().chain(&own).cloned().collect(),
+            own,
+            peers: Mutex::default(),
+            layout: watch::Sender::default(),
+            leaders: watch::Sender::default(),
+            hurry: Arc::default(),
+            this: this.clone(),
+        });
+        view.seeds.iter().for_each(|seed| view.meet(seed));
+        view
+    }
+
+    /// Starts polling a node, unless there are too many.
+    pub fn meet(&self, address: &str) {
+        if self.peers.lock().len() < MAX_PEERS {
+            self.peer(address);
+        }
+    }
+
+    pub fn peer(&self, address: &str) -> Arc<Peer> {
+        let mut peers = self.peers.lock();
+        if let Some(peer) = peers.get(address) {
+            return peer.clone();
+        }
+        let link = || Link::new(address, &self.dialer);
+        let seen = Seen { status: None, asked: Instant::now(), refused: None, was_tried: false }.into();
+        let peer = Arc::new(Peer { address: address.into(), control: link(), bulk: [(); _].map(|()| link()), seen });
+        tokio::spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
+        peers.insert(address.into(), peer.clone());
+        peer
+    }
+
+    pub fn peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.lock().values().cloned().collect()
+    }
+
+    /// The nodes that answer, each once however many addresses it is known by.
+    pub fn live(&self) -> Vec<(Arc<Peer>, Arc<Status>)> {
+        let live = self.peers().into_iter().filter_map(|peer| Some((peer.fresh()?, peer)));
+        let by_node: BTreeMap<_, _> = live.map(|(status, peer)| (status.address.clone(), (peer, status))).collect();
+        by_node.into_values().collect()
+    }
+
+    pub fn layout(&self) -> Option<Arc<Layout>> {
+        self.layout.borrow().clone()
+    }
+
+    pub async fn wait_for_layout(&self) -> Arc<Layout> {
+        self.layout.subscribe().wait_for(Option::is_some).await.ok();
+        self.layout().expect("a layout is never taken back")
+    }
+
+    /// Takes the layout if it is the newest so far.
+    pub fn offer(&self, layout: &Layout) {
+        let is_taken = self.layout.send_if_modified(|known| {
+            let is_newer = |known: &Arc<Layout>| known.version < layout.version && known.shards() == layout.shards();
+            let is_taken = !layout.places.is_empty() && known.as_ref().is_none_or(is_newer);
+            if is_taken {
+                *known = Some(layout.clone().into());
+            }
+            is_taken
+        });
+        if is_taken {
+            layout.members.keys().for_each(|address| self.meet(address));
+        }
+    }
+
+    /// Polls every node now.
+    pub fn hurry(&self) {
+        self.hurry.notify_waiters();
+    }
+
+    pub fn leader(&self, group: Group) -> Option<Arc<Peer>> {
+        let address = self.leaders.borrow().get(group as usize)?.clone()?;
+        Some(self.peer(&address))
+    }
+
+    pub fn lead(&self, group: Group) -> Option<Lead> {
+        self.leader(group)?.fresh()?.replica(group)?.lead.clone()
+    }
+
+    fn find_leaders(&self) {
+        let live = self.live();
+        let leaders = (0..self.layout().map_or(0, |layout| layout.places.len() as Group)).map(|group| {
+            let claims = live.iter().filter_map(|(peer, status)| {
+                let replica = status.replica(group).filter(|replica| replica.lead.is_some())?;
+                Some((replica.testimony.vote?.leader_id, &peer.address))
+            });
+            claims.max().map(|(_, address)| address.clone())
+        });
+        let leaders: Vec<_> = leaders.collect();
+        self.leaders.send_if_modified(|known| std::mem::replace(known, leaders) != *known);
+    }
+
+    /// Calls the group's leader, again and again as it fails or changes, until it answers or `patience` runs out.
+    pub async fn call_leader<T: DeserializeOwned>(
+        &self,
+        group: Group,
+        request: &Request,
+        pack: Option<Bytes>,
+        patience: Duration,
+    ) -> Result<T, Unavailable> {
+        let (is_bulk, request) = (pack.is_some(), Message::new(request, pack));
+        let mut problem = None;
+        let calling = async {
+            loop {
+                if let Some(peer) = self.leader(group) {
+                    let link = if is_bulk { peer.bulk(group) } else { &peer.control };
+                    let mut leaders = self.leaders.subscribe();
+                    let is_replaced = |leaders: &Vec<Option<String>>| {
+                        leaders[group as usize].as_ref().is_some_and(|leader| *leader != peer.address)
+                    };
+                    tokio::select! {
+                        result = link.call(request.clone(), patience) => match result {
+                            Ok((answer, _)) => return answer,
+                            Err(error) => problem = Some(error),
+                        },
+                        _ = leaders.wait_for(is_replaced) => continue,
+                    }
+                }
+                self.hurry();
+                sleep(HURRIED_POLL).await;
+            }
+        };
+        let answer = timeout(patience, calling).await;
+        answer.map_err(|_| problem.unwrap_or_else(|| unavailable(format!("{} has no quorum", self.name(group)))))
+    }
+
+    pub fn name(&self, group: Group) -> String {
+        let is_fleet = self.layout().is_some_and(|layout| layout.fleet_group() == group);
+        if is_fleet { "the fleet's group".into() } else { format!("shard {group}") }
+    }
+
+    /// Asks for one status, and says whether to go on.
+    async fn poll_once(&self, peer: &Peer) -> bool {
+        let layout_version = self.layout().map_or(0, |layout| layout.version);
+        let request = Message::new(&Request::Status { from: self.own.clone(), layout_version }, []);
+        let asked = Instant::now();
+        let answer = peer.control.exchange(request, POLL_PATIENCE).await;
+        match answer.map(Message::open::<Result<Status, Unavailable>>) {
+            Ok(Ok((Ok(status), _))) => {
+                status.layout.iter().for_each(|layout| self.offer(layout));
+                *peer.seen.lock() = Seen { status: Some(status.into()), asked, refused: None, was_tried: true };
+            }
+            failure => {
+                let error = failure.err();
+                let kind = error.as_ref().map(std::io::Error::kind);
+                if let (Some(error), Some(ErrorKind::InvalidData | ErrorKind::PermissionDenied)) = (&error, kind) {
+                    throttled!(warn, store = peer.address, %error, "cannot talk to a store node");
+                }
+                peer.bulk.iter().chain([&peer.control]).for_each(Link::reset);
+                let mut seen = peer.seen.lock();
+                seen.refused = (kind == Some(ErrorKind::ConnectionRefused)).then(|| seen.refused.unwrap_or(asked));
+                seen.was_tried = true;
+            }
+        }
+        let is_member = self.layout().is_some_and(|layout| layout.members.contains_key(&peer.address));
+        let is_kept = is_member || self.seeds.contains(&peer.address) || peer.seen().asked.elapsed() < FORGET;
+        if !is_kept {
+            self.peers.lock().remove(&peer.address);
+        }
+        self.find_leaders();
+        is_kept
+    }
+}
+
+async fn poll(view: Weak<View>, peer: Arc<Peer>, hurry: Arc<Notify>) {
+    while let Some(view) = view.upgrade() {
+        if !view.poll_once(&peer).await {
+            return;
+        }
+        drop(view);
+        tokio::join!(sleep(HURRIED_POLL), async { timeout(POLL, hurry.notified()).await.ok() });
+    }
+}

@@ -1,0 +1,208 @@
+//! Crashes, cuts, old and empty disks, and flipped bits.
+
+use std::path::Path;
+use std::time::Duration;
+
+use backtrail_store::admin::Action;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, copy, files, until};
+
+fn flip(file: &Path, random: &mut StdRng) {
+    let mut bytes = std::fs::read(file).unwrap();
+    // Zeros pad a log's pages, and a flip there would show nothing.
+    let used: Vec<_> = (0..bytes.len()).filter(|&place| bytes[place] != 0).collect();
+    if !used.is_empty() {
+        bytes[used[random.random_range(0..used.len())]] ^= 1 << random.random_range(0..8);
+        std::fs::write(file, bytes).unwrap();
+    }
+}
+
+async fn voters_without(cluster: &Cluster, dead: usize) {
+    let live = cluster.up()[0];
+    until("the dead node no longer votes", async || {
+        let groups = cluster.get(live, "/api/v1/cluster").await.1["groups"].clone();
+        let is_out = |group: &serde_json::Value| {
+            group["voters"]
+                .as_array()
+                .is_some_and(|voters| voters.len() == 2 && !voters.contains(&cluster.address(dead).into()))
+        };
+        groups.as_array().is_some_and(|groups| groups.iter().all(is_out))
+    })
+    .await;
+}
+
+/// The case that plain Raft gets wrong: of the two replicas that acknowledged, one is down and one has forgotten.
+#[tokio::test]
+async fn an_old_disk_and_a_stale_replica_never_outvote_the_one_that_has_the_trace() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let (mut writer, old) = (cluster.writer(), cluster.dir.path().join("old"));
+    writer.store(5).await;
+    let early = writer.stored.clone();
+    cluster.settle().await;
+    cluster.stop(1).await;
+    copy(&cluster.data(1), &old);
+    cluster.run(1);
+    cluster.settle().await;
+    cluster.cut(2, true);
+    writer.store(6).await;
+    cluster.crash(0).await;
+    cluster.crash(1).await;
+    copy(&old, &cluster.data(1));
+    cluster.run(1);
+    cluster.cut(2, false);
+    sleep(Duration::from_secs(3)).await;
+
+    cluster.check(&[1, 2], &early).await;
+    let late = writer.stored.iter().filter(|(trace, _)| !early.contains_key(trace));
+    let reads = late.map(async |(&trace, name)| match cluster.read(1, trace, "1").await {
+        Ok(names) => assert_eq!(names, std::slice::from_ref(name)),
+        Err((status, _)) => assert_eq!(status, 503),
+    });
+    futures::future::join_all(reads).await;
+    assert_eq!(cluster.read(2, 1.into(), "1").await.unwrap_err().0, 503);
+    cluster.run(0);
+    writer.store(5).await;
+    cluster.settle().await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn with_one_node_dead_another_can_restart_even_without_its_disk() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    cluster.crash(0).await;
+    writer.store(10).await;
+    voters_without(&cluster, 0).await;
+    assert_eq!(cluster.metric(1, "missing_replicas").await, 4);
+    cluster.crash(1).await;
+    std::fs::remove_dir_all(cluster.data(1)).unwrap();
+    cluster.run(1);
+    writer.store(10).await;
+    cluster.check(&[1, 2], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn an_operator_ends_a_stall_by_abandoning_the_nodes_that_are_gone() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    assert!(cluster.admin(Action::Abandon { address: cluster.address(0) }).await.is_err());
+    cluster.crash(0).await;
+    cluster.crash(1).await;
+    cluster.run(1);
+    let sent = writer.send(10);
+    for gone in [0, 1] {
+        let address = cluster.address(gone);
+        until("it is abandoned", async || cluster.admin(Action::Abandon { address: address.clone() }).await.is_ok())
+            .await;
+        if gone == 0 {
+            writer.collect(sent.clone()).await;
+            voters_without(&cluster, 0).await;
+            cluster.crash(1).await;
+        }
+    }
+    writer.store(10).await;
+    cluster.check(&[2], &writer.stored).await;
+    for gone in [0, 1] {
+        std::fs::remove_dir_all(cluster.data(gone)).unwrap();
+        cluster.run(gone);
+    }
+    cluster.settle().await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_bit_flipped_in_every_file_of_a_node_is_repaired_for_good() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let (mut writer, mut random) = (cluster.writer(), StdRng::seed_from_u64(1));
+    for _ in 0..2 {
+        writer.store(20).await;
+        cluster.settle().await;
+        cluster.stop(0).await;
+        let store_files =
+            files(&cluster.data(0)).into_iter().filter(|file| !file.starts_with(cluster.data(0).join("search")));
+        store_files.for_each(|file| flip(&file, &mut random));
+        cluster.run(0);
+        cluster.settle().await;
+        cluster.check(&[0], &writer.stored).await;
+        assert!(cluster.metric(0, "index_rebuilds_total").await > 0);
+        assert!(cluster.metric(0, "repairs_total").await > 0);
+    }
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    cluster.run(0);
+    let (&first, _) = writer.stored.first_key_value().unwrap();
+    until("the node answers", async || cluster.read(0, first, "1").await.is_ok()).await;
+    cluster.check(&[0], &writer.stored).await;
+}
+
+/// Each round sends rival seals and, while they are under way, does one thing to one node, or crashes all three.
+async fn history(seed: u64) {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let (mut writer, mut random) = (cluster.writer(), StdRng::seed_from_u64(seed));
+    let old = |cluster: &Cluster, node: usize| cluster.dir.path().join(format!("old-{node}"));
+    for round in 0..5 {
+        let (node, fault) = (random.random_range(0..3), random.random_range(0..6));
+        println!("seed {seed}, round {round}: fault {fault} on node {node}");
+        let mut sent = writer.send(4);
+        sleep(Duration::from_micros(random.random_range(0..8000))).await;
+        match fault {
+            0 => cluster.cut(node, true),
+            1 => cluster.stop(node).await,
+            _ => cluster.crash(node).await,
+        }
+        let data = cluster.data(node);
+        match fault {
+            2 => std::fs::remove_dir_all(&data).unwrap(),
+            3 if old(&cluster, node).exists() => copy(&old(&cluster, node), &data),
+            4 => {
+                let groups: Vec<_> =
+                    files(&data).into_iter().filter(|file| !file.starts_with(data.join("search"))).collect();
+                flip(&groups[random.random_range(0..groups.len())], &mut random);
+            }
+            5 => {
+                for other in cluster.up() {
+                    cluster.crash(other).await;
+                    copy(&cluster.data(other), &old(&cluster, other));
+                }
+                (0..3).filter(|&other| other != node).for_each(|other| cluster.run(other));
+            }
+            1 | 3 => copy(&data, &old(&cluster, node)),
+            _ => {}
+        }
+        sent.extend(writer.send(4));
+        if fault != 5 && random.random() {
+            writer.collect(std::mem::take(&mut sent)).await;
+        }
+        if fault == 0 {
+            cluster.cut(node, false)
+        } else {
+            cluster.run(node)
+        }
+        writer.collect(sent).await;
+        for (&trace, name) in writer.stored.iter().rev().take(12) {
+            match cluster.read(node, trace, "1").await {
+                Ok(names) => assert_eq!(names, std::slice::from_ref(name), "seed {seed}"),
+                Err((status, _)) => assert!(matches!(status, 0 | 503), "seed {seed}: {trace} got {status}"),
+            }
+        }
+        cluster.settle().await;
+    }
+    cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+/// `BACKTRAIL_SEEDS=10..50` runs other seeds.
+#[tokio::test]
+async fn seeded_faults_lose_and_change_nothing() {
+    let seeds = std::env::var("BACKTRAIL_SEEDS").unwrap_or("0..3".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let seeds: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap()).collect();
+    for some in seeds.chunks(3) {
+        futures::future::join_all(some.iter().copied().map(history)).await;
+    }
+}

@@ -1,0 +1,357 @@
+//! Store nodes in this process, each with its own runtime, sockets and folder, and a client that records every answer.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
+use backtrail_node::{Node, NodeConfig, Role};
+use backtrail_store::{Config, StoreClient, admin};
+use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use serde_json::Value;
+use tokio::runtime::Runtime;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+pub const SHARDS: u32 = 3;
+/// Only a hang reaches this.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Store {
+    pub config: Config,
+    running: Option<Running>,
+    /// While it is set, nothing passes on connections that others opened to this node.
+    cut: watch::Sender<bool>,
+}
+
+struct Running {
+    runtime: Runtime,
+    shutdown: CancellationToken,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+pub struct Cluster {
+    pub stores: Vec<Store>,
+    pub dir: tempfile::TempDir,
+    ip: Ipv4Addr,
+    settings: fn(&mut Config),
+    http: reqwest::Client,
+}
+
+impl Cluster {
+    /// Nodes that are neither bootstrapped nor started.
+    pub fn plan(count: usize, settings: fn(&mut Config)) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        tracing_subscriber::fmt().with_env_filter(filter).try_init().ok();
+        // An address of its own keeps the cluster's ports free while a node is down.
+        let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        let http = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap();
+        let mut cluster = Self { stores: Vec::new(), dir: tempfile::tempdir().unwrap(), ip, settings, http };
+        (0..count).for_each(|_| _ = cluster.add());
+        let peers = cluster.addresses();
+        cluster.stores.iter_mut().for_each(|store| store.config.peers = peers.clone());
+        cluster
+    }
+
+    pub async fn start(count: usize, settings: fn(&mut Config)) -> Self {
+        let mut cluster = Self::plan(count, settings);
+        for node in 0..count {
+            backtrail_store::bootstrap(&cluster.data(node), &cluster.address(node), &cluster.addresses(), SHARDS)
+                .unwrap();
+            cluster.run(node);
+        }
+        cluster.settle().await;
+        cluster
+    }
+
+    pub fn add(&mut self) -> usize {
+        let (node, taken) = (self.stores.len(), self.stores.iter().flat_map(|store| ports(&store.config)));
+        let taken: Vec<_> = taken.collect();
+        let sockets = std::iter::repeat_with(|| TcpListener::bind((self.ip, 0)).unwrap());
+        let sockets: Vec<_> = sockets.filter(|socket| !taken.contains(&socket.local_addr().unwrap())).take(3).collect();
+        let [listen, advertise, http] = [0, 1, 2].map(|place| sockets[place].local_addr().unwrap());
+        let mut config = Config {
+            node: NodeConfig { name: Some(format!("store-{node}")), http: Some(http), ..Default::default() },
+            listen,
+            advertise: Some(advertise.to_string()),
+            data_dir: self.dir.path().join(format!("store-{node}")),
+            peers: self.addresses(),
+            retention: Duration::from_secs(3600),
+            max_disk: None,
+            rebuild_after: Duration::from_secs(600),
+            api: Default::default(),
+        };
+        (self.settings)(&mut config);
+        self.stores.push(Store { config, running: None, cut: watch::Sender::new(false) });
+        node
+    }
+
+    pub fn address(&self, node: usize) -> String {
+        self.stores[node].config.advertise.clone().unwrap()
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        (0..self.stores.len()).map(|node| self.address(node)).collect()
+    }
+
+    pub fn data(&self, node: usize) -> PathBuf {
+        self.stores[node].config.data_dir.clone()
+    }
+
+    pub fn up(&self) -> Vec<usize> {
+        (0..self.stores.len()).filter(|&node| self.stores[node].running.is_some()).collect()
+    }
+
+    pub fn run(&mut self, node: usize) {
+        let store = &mut self.stores[node];
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let ([listen, advertise, _], shutdown) = (ports(&store.config), CancellationToken::new());
+        runtime.spawn(relay(advertise, listen, store.cut.subscribe()));
+        let task = runtime.spawn(backtrail_store::run(store.config.clone(), shutdown.clone()));
+        store.running = Some(Running { runtime, shutdown, task });
+    }
+
+    /// Ends the node's tasks where they stand.
+    pub async fn crash(&mut self, node: usize) {
+        let running = self.stores[node].running.take().unwrap();
+        tokio::task::spawn_blocking(|| drop(running.runtime)).await.unwrap();
+        let folder = std::fs::File::open(self.data(node)).unwrap();
+        until("the crashed node's files are closed", async || folder.try_lock().is_ok()).await;
+    }
+
+    pub async fn stop(&mut self, node: usize) {
+        let running = self.stores[node].running.as_mut().unwrap();
+        running.shutdown.cancel();
+        timeout(PATIENCE, &mut running.task).await.unwrap().unwrap().unwrap();
+        self.crash(node).await;
+    }
+
+    pub fn cut(&self, node: usize, is_cut: bool) {
+        self.stores[node].cut.send_replace(is_cut);
+    }
+
+    pub async fn admin(&self, action: admin::Action) -> anyhow::Result<()> {
+        let stores = self.up().into_iter().map(|node| self.address(node)).collect();
+        let command = admin::Command { stores, cluster_key: Default::default(), tls_dir: None, action };
+        timeout(PATIENCE, admin::run(command)).await.expect("the command ends")
+    }
+
+    pub fn url(&self, node: usize, path: &str) -> String {
+        format!("http://{}{path}", self.stores[node].config.node.http.unwrap())
+    }
+
+    /// The status, which is zero if the node does not answer, and the body.
+    pub async fn get(&self, node: usize, path: &str) -> (u16, Value) {
+        let Ok(response) = self.http.get(self.url(node, path)).send().await else { return (0, Value::Null) };
+        (response.status().as_u16(), response.json().await.unwrap_or_default())
+    }
+
+    pub async fn metric(&self, node: usize, name: &str) -> u64 {
+        let text = self.http.get(self.url(node, "/metrics")).send().await.unwrap().text().await.unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix(&format!("backtrail_store_{name} ")));
+        value.unwrap().parse().unwrap()
+    }
+
+    /// The names of a trace's spans, or the status and state that came instead.
+    pub async fn read(&self, node: usize, trace: TraceId, revision: &str) -> Result<Vec<String>, (u16, String)> {
+        let (status, body) = self.get(node, &format!("/api/v1/traces/{trace}?revision={revision}")).await;
+        if status != 200 {
+            return Err((status, body["state"].as_str().unwrap_or_default().into()));
+        }
+        let each = |value: &Value, field: &str| value[field].as_array().unwrap().clone();
+        let scopes = each(&body, "resourceSpans").into_iter().flat_map(|resource| each(&resource, "scopeSpans"));
+        let spans = scopes.flat_map(|scope| each(&scope, "spans"));
+        let mut names: Vec<_> =
+            spans.map(|span| span["name"].as_str().unwrap().split(' ').next().unwrap().into()).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    /// Waits until every running node is ready and every group is whole.
+    pub async fn settle(&self) {
+        for node in self.up() {
+            until("the node is ready", async || self.get(node, "/ready").await.0 == 200).await;
+            until("every group is settled", async || {
+                let cluster = self.get(node, "/api/v1/cluster").await.1;
+                cluster["groups"].as_array().is_some_and(|groups| groups.iter().all(|group| group["settled"] == true))
+            })
+            .await;
+        }
+    }
+
+    /// Every acknowledged trace reads the same from each of these nodes.
+    pub async fn check(&self, nodes: &[usize], stored: &BTreeMap<TraceId, String>) {
+        for &node in nodes {
+            for (&trace, name) in stored {
+                assert_eq!(self.read(node, trace, "1").await, Ok(vec![name.clone()]), "{trace} from node {node}");
+            }
+        }
+    }
+
+    pub fn writer(&self) -> Writer {
+        let node = Node::new(&NodeConfig::default(), Role::Coordinator).unwrap();
+        let (client, replies) = StoreClient::start(&self.addresses(), &node);
+        Writer { client, replies, unread: Vec::new(), next: 1, stored: BTreeMap::new() }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let runtimes = self.stores.iter_mut().filter_map(|store| store.running.take()).map(|running| running.runtime);
+        let runtimes: Vec<_> = runtimes.collect();
+        std::thread::spawn(|| drop(runtimes)).join().unwrap();
+    }
+}
+
+fn ports(config: &Config) -> [SocketAddr; 3] {
+    [config.listen, config.advertise.as_ref().unwrap().parse().unwrap(), config.node.http.unwrap()]
+}
+
+async fn relay(from: SocketAddr, to: SocketAddr, cut: watch::Receiver<bool>) {
+    let listener = tokio::net::TcpListener::bind(from).await.unwrap();
+    loop {
+        let (mut near, mut cut) = (listener.accept().await.unwrap().0, cut.clone());
+        tokio::spawn(async move {
+            let mut far = tokio::net::TcpStream::connect(to).await.ok()?;
+            near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
+            let mut copying = std::pin::pin!(tokio::io::copy_bidirectional(&mut near, &mut far));
+            loop {
+                cut.wait_for(|is_cut| !is_cut).await.ok()?;
+                tokio::select! {
+                    _ = &mut copying => return Some(()),
+                    _ = cut.changed() => {}
+                }
+            }
+        });
+    }
+}
+
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let started = Instant::now();
+    while !holds().await {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub fn files(dir: &Path) -> Vec<PathBuf> {
+    let children = std::fs::read_dir(dir).unwrap().map(|child| child.unwrap().path());
+    let mut files: Vec<_> = children.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+pub fn copy(from: &Path, to: &Path) {
+    std::fs::remove_dir_all(to).ok();
+    for file in files(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        std::fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        std::fs::copy(file, copy).unwrap();
+    }
+}
+
+/// One span whose name starts with `name` and goes on with random hex.
+pub fn spans(name: &str, random_bytes: usize) -> Vec<SpanGroup> {
+    let mut random = StdRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
+    let id = random.next_u64() | 1;
+    let noise: String = (0..random_bytes / 8).map(|_| format!("{:016x}", random.next_u64())).collect();
+    // A length-delimited protobuf field is a tag and then what postcard writes for a slice.
+    let field = |number: u8, bytes: &[u8]| postcard::to_stdvec(&(number << 3 | 2, bytes)).unwrap();
+    let span = [field(2, &id.to_be_bytes()), field(5, format!("{name} {noise}").as_bytes())].concat();
+    let source = Arc::new(Source { host: "host".into(), service: "service".into(), ..Default::default() });
+    vec![SpanGroup { source, count: 1, bytes: field(2, &span).into() }]
+}
+
+pub struct Writer {
+    pub client: StoreClient,
+    replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
+    unread: Vec<StoreReply>,
+    next: u64,
+    /// Each acknowledged trace, and the name of the span that won.
+    pub stored: BTreeMap<TraceId, String>,
+}
+
+impl Writer {
+    /// A first seal of a new trace, with one span named after its ticket.
+    pub fn seal(&mut self) -> Seal {
+        self.next += 1;
+        Seal {
+            trace: u128::from(self.next).into(),
+            attempt: Attempt { sealer: 1, ticket: Ticket(self.next) },
+            base: 0,
+            class: Class::Error,
+            chunks: 0,
+            spans: spans(&self.next.to_string(), 500),
+            gaps: Vec::new(),
+            triggers: Vec::new(),
+            headline: Headline { spans: 1, ..Default::default() },
+            skeleton: self.next.to_le_bytes().into(),
+        }
+    }
+
+    pub async fn reply(&mut self) -> StoreReply {
+        loop {
+            match self.unread.pop() {
+                Some(StoreReply::IsPending { .. }) => {}
+                Some(reply) => return reply,
+                None => self.unread = timeout(PATIENCE, self.replies.recv()).await.expect("the store answers").unwrap(),
+            }
+        }
+    }
+
+    pub async fn ask(&mut self, request: StoreRequest) -> StoreReply {
+        self.client.send(request);
+        self.reply().await
+    }
+
+    pub async fn commit(&mut self, seal: Seal) -> SealResult {
+        let StoreReply::Seal { result, .. } = self.ask(StoreRequest::Seal(seal.into())).await else { panic!() };
+        result
+    }
+
+    /// Sends two rival seals for each of `count` new traces.
+    pub fn send(&mut self, count: usize) -> BTreeMap<Ticket, TraceId> {
+        let mut sent = BTreeMap::new();
+        for _ in 0..count {
+            let first = self.seal();
+            for seal in [Seal { trace: first.trace, ..self.seal() }, first] {
+                sent.insert(seal.attempt.ticket, seal.trace);
+                self.client.send(StoreRequest::Seal(seal.into()));
+            }
+        }
+        sent
+    }
+
+    /// Takes the answers to what was sent: exactly one seal of each trace must have won.
+    pub async fn collect(&mut self, sent: BTreeMap<Ticket, TraceId>) {
+        for _ in 0..sent.len() {
+            match self.reply().await {
+                StoreReply::Seal { attempt: Attempt { ticket, .. }, result: SealResult::Committed } => {
+                    assert_eq!(self.stored.insert(sent[&ticket], ticket.0.to_string()), None, "two seals won");
+                }
+                StoreReply::Seal { result: SealResult::Conflict, .. } => {}
+                other => panic!("{other:?}"),
+            }
+        }
+        assert!(sent.values().all(|trace| self.stored.contains_key(trace)), "both seals lost");
+    }
+
+    pub async fn store(&mut self, count: usize) {
+        let sent = self.send(count);
+        self.collect(sent).await;
+    }
+
+    /// Answers the next question about a pending trace.
+    pub async fn answer_query(&mut self, pending: bool) {
+        for reply in timeout(PATIENCE, self.replies.recv()).await.unwrap().unwrap() {
+            let StoreReply::IsPending { query, .. } = reply else { panic!("{reply:?}") };
+            self.client.send(StoreRequest::Pending { query, pending });
+        }
+    }
+}

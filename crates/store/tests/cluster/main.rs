@@ -1,0 +1,6 @@
+//! Whole store clusters, written to as a coordinator would and read over HTTP.
+
+mod faults;
+mod harness;
+mod membership;
+mod service;

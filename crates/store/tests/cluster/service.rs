@@ -1,0 +1,149 @@
+//! What a healthy cluster does.
+
+use std::time::Duration;
+
+use backtrail_model::{Chunk, Class, HostId, HostInfo, Refusal, RefusalReason, Seal, Ticket};
+use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
+
+use crate::harness::{Cluster, files, spans, until};
+
+#[tokio::test]
+async fn clusters_of_any_size_serve_every_trace_from_every_node_and_across_a_restart() {
+    let sizes = [1, 2, 5].map(async |count| {
+        let mut cluster = Cluster::start(count, |_| {}).await;
+        let mut writer = cluster.writer();
+        writer.store(20).await;
+        cluster.check(&cluster.up(), &writer.stored).await;
+        for node in 0..count {
+            cluster.stop(node).await;
+        }
+        (0..count).for_each(|node| cluster.run(node));
+        writer.store(5).await;
+        cluster.settle().await;
+        cluster.check(&cluster.up(), &writer.stored).await;
+    });
+    futures::future::join_all(sizes).await;
+}
+
+#[tokio::test]
+async fn a_loser_learns_the_prior_and_its_chunks_appear_only_in_the_next_revision() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    let winner = Seal { spans: spans("first", 0), ..writer.seal() };
+    let loser = Seal { trace: winner.trace, chunks: 1, spans: spans("last", 0), ..writer.seal() };
+    let (trace, attempt, ticket) = (winner.trace, loser.attempt, Ticket(9));
+    let chunk = Chunk { trace, attempt, class: Class::Error, index: 0, spans: spans("chunk", 300_000) };
+    assert_eq!(writer.ask(StoreRequest::Chunk(chunk)).await, StoreReply::Chunk { attempt, index: 0, result: Ok(()) });
+    assert_eq!(cluster.read(0, trace, "1").await, Err((404, "unknown".into())));
+    assert_eq!(writer.ask(StoreRequest::Prior { trace, ticket }).await, StoreReply::Prior { ticket, prior: None });
+
+    assert_eq!(writer.commit(winner.clone()).await, SealResult::Committed);
+    assert_eq!(writer.commit(loser.clone()).await, SealResult::Conflict);
+    let StoreReply::Prior { prior, .. } = writer.ask(StoreRequest::Prior { trace, ticket }).await else { panic!() };
+    assert_eq!(prior.map(|prior| (prior.revision, prior.skeleton)), Some((1, winner.skeleton.clone())));
+    assert_eq!(writer.commit(Seal { base: 1, ..loser }).await, SealResult::Committed);
+    assert_eq!(writer.commit(winner).await, SealResult::Committed);
+    for node in 0..3 {
+        assert_eq!(cluster.read(node, trace, "1").await.unwrap(), ["first"]);
+        assert_eq!(cluster.read(node, trace, "latest").await.unwrap(), ["chunk", "first", "last"]);
+    }
+}
+
+#[tokio::test]
+async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_explained() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    let (manual, refused) = (1.into(), 2.into());
+    let body = serde_json::json!({ "trace_id": "1" });
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    assert_eq!(http.post(cluster.url(1, "/api/v1/triggers")).json(&body).send().await.unwrap().status(), 202);
+    // Enough to close the group's first segment, so that the state is read back from a snapshot.
+    for host in 0..600 {
+        let registered = vec![HostInfo { name: format!("host-{host}").into(), ..Default::default() }];
+        writer.ask(StoreRequest::Sync(Sync { registered, ..Default::default() }.into())).await;
+    }
+    let base = cluster.data(0).join("group-3/base");
+    until("the snapshot is saved", async || base.exists()).await;
+    for node in 0..3 {
+        cluster.crash(node).await;
+    }
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    assert_eq!(cluster.read(2, manual, "1").await, Err((404, "pending".into())));
+
+    let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
+    assert_eq!((synced.roster.unwrap().1.len(), synced.manual.len(), synced.manual[0].0), (600, 1, manual));
+    let refusals =
+        vec![Refusal { trace: refused, class: Class::Slow, reason: RefusalReason::Overload, host: HostId(1) }];
+    let manual_outcomes = vec![(synced.manual[0].1.id, ManualOutcome::Merged)];
+    let sync = Sync { refusals, manual_outcomes, ..Default::default() };
+    for node in 0..3 {
+        until("the refusal is known", async || {
+            writer.ask(StoreRequest::Sync(sync.clone().into())).await;
+            cluster.read(node, refused, "1").await == Err((404, "refused".into()))
+        })
+        .await;
+    }
+    assert_eq!(cluster.get(2, "/api/v1/ledger").await.1["manual"]["merged"], 1);
+    let collecting = async {
+        loop {
+            writer.answer_query(true).await;
+        }
+    };
+    tokio::select! {
+        () = until("it is pending", async || cluster.read(0, 3.into(), "1").await == Err((404, "pending".into()))) => {}
+        () = collecting => {}
+    }
+}
+
+#[tokio::test]
+async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expired() {
+    let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(2)).await;
+    let mut writer = cluster.writer();
+    let seal = Seal { spans: spans("old", 1 << 20), ..writer.seal() };
+    assert_eq!(writer.commit(seal.clone()).await, SealResult::Committed);
+    let is_large = |file: &std::path::PathBuf| file.metadata().is_ok_and(|metadata| metadata.len() > 1 << 20);
+    let shard = format!("group-{}", seal.trace.shard(crate::harness::SHARDS));
+    for node in 0..3 {
+        let dir = cluster.data(node).join(&shard);
+        until("the pack is written", async || files(&dir).iter().any(is_large)).await;
+    }
+    for node in 0..3 {
+        let dir = cluster.data(node).join(&shard);
+        until("the pack is deleted", async || !files(&dir).iter().any(is_large)).await;
+        assert_eq!(cluster.read(node, seal.trace, "1").await, Err((404, "expired".into())));
+    }
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.stores[node].config.retention = Duration::from_secs(3600);
+    }
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    (0..3).for_each(|node| cluster.run(node));
+    writer.store(10).await;
+    cluster.settle().await;
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    cluster.check(&[0], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_filling_disk_refuses_slow_traces_first_and_deletes_nothing() {
+    let cluster = Cluster::start(3, |config| config.max_disk = Some(8 << 20)).await;
+    let (mut writer, mut kept) = (cluster.writer(), Vec::new());
+    for class in [Class::Slow, Class::Error] {
+        let before = kept.len();
+        loop {
+            let seal = Seal { class, spans: spans("kept", 150_000), ..writer.seal() };
+            match writer.commit(seal.clone()).await {
+                SealResult::Committed => kept.push(seal.trace),
+                result => break assert_eq!(result, SealResult::Refused(RefusalReason::StoreFull)),
+            }
+        }
+        assert!(kept.len() >= before + 3, "{class:?} had room for {}", kept.len() - before);
+    }
+    assert!(files(&cluster.data(0)).iter().flat_map(|file| file.metadata()).map(|it| it.len()).sum::<u64>() < 8 << 20);
+    for trace in kept {
+        assert_eq!(cluster.read(1, trace, "1").await.unwrap(), ["kept"]);
+    }
+}
