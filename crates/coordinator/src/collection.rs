@@ -1,6 +1,8 @@
 //! One trace being collected: what arrives for it. [`crate::decide`] chooses what happens next.
 
-use backtrail_model::{Attempt, Cause, Class, Crumb, Gap, HostId, Text, TraceId, Trigger, TriggerId, TriggerNote};
+use backtrail_model::{
+    Attempt, Cause, Class, Crumb, Gap, GapReason, HostId, Text, TraceId, Trigger, TriggerId, TriggerNote,
+};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{Prior, StoreRequest};
 use smallvec::SmallVec;
@@ -86,6 +88,8 @@ pub(crate) struct Collection {
     whole: Vec<VisitId>,
     pub base: Option<Box<Base>>,
     pub has_read_store: bool,
+    /// When the store was last asked. The age in its answer was true at some later moment.
+    read_at: Time,
     /// Judge the trace again even if nothing new has arrived.
     pub is_recheck: bool,
     pub is_over_limit: bool,
@@ -119,6 +123,7 @@ impl Collection {
             whole: Vec::new(),
             base: None,
             has_read_store: false,
+            read_at: start,
             is_recheck: false,
             is_over_limit: false,
             export_lag: None,
@@ -132,7 +137,7 @@ impl Collection {
     }
 
     pub(crate) fn read_store(&mut self, shared: &mut Shared) {
-        self.phase = Phase::Reading;
+        (self.phase, self.read_at) = (Phase::Reading, shared.now);
         shared.to_store.push(StoreRequest::Prior { trace: self.trace, ticket: self.attempt.ticket });
     }
 
@@ -211,7 +216,10 @@ impl Collection {
         if self.is_over_limit {
             return;
         }
-        if asked.is_unanswered() && digest.piece.age_ms > 0 && !asked.is_stored {
+        // A revision's own account of its doubt leaves out the time that its seal took to commit.
+        let is_in_doubt = |base: &Base| base.gaps.iter().any(|gap| gap.reason != GapReason::Running);
+        let is_settled = asked.is_stored && !self.base.as_deref().is_some_and(is_in_doubt);
+        if asked.is_unanswered() && digest.piece.age_ms > 0 && !is_settled {
             self.born = self.born.min(asked.first_asked_at - millis(digest.piece.age_ms) - AGE_MARGIN);
         }
         asked.count_piece(&digest.piece, digest.record_bytes);
@@ -264,7 +272,7 @@ impl Collection {
         self.class = skeleton.class;
         ours.into_iter().for_each(|note| self.add_note(note));
         Title::keep_better(&mut self.title, skeleton.title.clone());
-        self.born = self.born.min(shared.now - millis(prior.age_ms) - millis(skeleton.doubt_ms));
+        self.born = self.born.min(self.read_at - millis(prior.age_ms) - millis(skeleton.doubt_ms));
 
         let whole: Vec<VisitId> = stored.best_visits().filter(|visit| visit.is_whole()).map(|visit| visit.id).collect();
         self.spool.drop_stored(|visit| whole.binary_search(&visit).is_ok(), shared);

@@ -5,11 +5,11 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use crate::collection::{Collection, Phase, Rolled, Sealed};
-use crate::proof::{Case, Openings, Verdict};
+use crate::proof::{Case, Finding, Openings, Verdict};
 use crate::roll::{Audience, RoundState};
 use crate::shared::{Shared, Strategy};
 use crate::skeleton::{Skeleton, Suspect};
-use crate::time::{ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, ROLL_AGAIN, SILENCE, Time, WALK_LIMIT, millis};
+use crate::time::{ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, ROLL_AGAIN, SILENCE, Time, WALK_LIMIT, millis};
 
 /// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
 const IDLE_CHECK: Time = millis(1000);
@@ -147,6 +147,13 @@ impl Collection {
             Strategy::OpenEdges => {}
         }
         let (now, last_call) = (shared.now, self.start + LAST_CALL);
+        // Without the roster no roll call proves anything, but it still pins the trace on the hosts that are here.
+        if shared.fleet.roster_version == 0 {
+            if self.rolled.as_ref().is_none_or(|rolled| now - rolled.at >= IDLE_CHECK) {
+                self.call_roll(Audience::Fleet, true, None, shared);
+            }
+            return Some(Next::Wait(now + SILENCE));
+        }
         let exported_at = self.exported_at(verdict);
         let Openings { audience, signature, is_settled, expects_more, .. } = &verdict.openings;
         let is_running = verdict.findings.iter().any(|finding| finding.reason == GapReason::Running);
@@ -219,10 +226,9 @@ impl Collection {
 
     /// Makes sure that each gap is still true. Returns whether there is anything to wait for.
     fn ask_once_more(&mut self, verdict: &Verdict, shared: &mut Shared) -> bool {
-        let in_doubt = verdict
-            .findings
-            .iter()
-            .filter(|finding| !matches!(finding.reason, GapReason::Unverified | GapReason::Crashed));
+        let in_doubt = verdict.findings.iter().filter(|finding| {
+            finding.hope_until == NEVER || !matches!(finding.reason, GapReason::Unverified | GapReason::Crashed)
+        });
         let mut hosts: Vec<_> = in_doubt.filter_map(|finding| finding.host).collect();
         hosts.extend(self.walk.iter().filter(|asked| asked.has_more).map(|asked| asked.host));
         hosts.retain(|&host| !shared.fleet[host].is_silent(shared.now));
@@ -298,10 +304,13 @@ impl Collection {
         let mut hosts: Vec<_> = named.filter_map(|finding| self.walk.get(finding.host?)).collect();
         hosts.sort_unstable_by_key(|asked| asked.host);
         hosts.dedup_by_key(|asked| asked.host);
+        // What is lost for good stays lost, even once the host has forgotten losing it.
+        let is_lost = |finding: &&Finding| finding.reason == GapReason::Evicted && finding.hope_until == LONG_AGO;
+        let lost_records = |host| verdict.findings.iter().filter(is_lost).any(|finding| finding.host == Some(host));
         let suspect = |asked: &crate::walk::Asked| Suspect {
             host: shared.fleet[asked.host].id,
             epoch_tags: asked.epoch_tags.clone(),
-            evicted: asked.evicted,
+            evicted: asked.evicted || lost_records(asked.host),
         };
         Skeleton {
             first: self.first.expect("hosts are asked only once the trace is known to be flagged"),

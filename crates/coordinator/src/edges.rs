@@ -17,6 +17,8 @@ pub(crate) struct Edge<'a> {
     pub is_closed: bool,
     /// The call reached a visit of the service that it named, with no other hop between.
     pub reached_service: bool,
+    /// Its receiver's parent is a span that the caller did not make, so an SDK without trails lies between.
+    pub passed_stranger: bool,
     /// The caller is done with it, so no retry of it can still begin.
     pub is_settled: bool,
 }
@@ -51,6 +53,7 @@ impl<'a> Shape<'a> {
                 missing_replier: call.reply.and_then(|reply| reply.replier),
                 is_closed: false,
                 reached_service: false,
+                passed_stranger: false,
                 is_settled: sent.message || call.reply.is_some() || has_ended(call),
             })
         }));
@@ -95,6 +98,7 @@ impl<'a> Shape<'a> {
             edge.missing_replier.take_if(|_| is_replier);
             edge.reached_service |=
                 !edge.is_closed && is_adjacent && ServiceId::of(edge.sent.service.as_bytes()) == begin.service;
+            edge.passed_stranger |= !is_adjacent;
             self.has_blind_hop |= !is_adjacent;
         }
         bare_parents

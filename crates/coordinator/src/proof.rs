@@ -117,6 +117,12 @@ impl Case<'_> {
         let mut verdict = Verdict { openings: self.openings(&shape), ..Verdict::default() };
         verdict.has_outside_parent = shape.has_outside_parent;
         shape.visits.iter().filter(|visit| !visit.is_whole()).for_each(|visit| self.judge_visit(visit, &mut verdict));
+        // The records that a visit lacks may be calls, whose receivers nothing else names.
+        if verdict.findings.iter().any(|finding| finding.reason != GapReason::Running) {
+            (verdict.openings.audience, verdict.openings.suspects) = (Audience::Fleet, Audience::Fleet);
+            verdict.openings.expects_more = true;
+            verdict.openings.signature ^= 2;
+        }
         if verdict.findings.is_empty() && verdict.openings.audience.is_empty() {
             self.judge_cut_streams(&mut verdict);
             return verdict;
@@ -151,7 +157,7 @@ impl Case<'_> {
             verdict.add(Some(host), GapReason::Unverified, detail).hope_until = self.patience(host, PATIENCE_UNNAMED);
         }
         for host in self.fleet.lossy_since(self.born).filter(|&host| is_suspect(host) && !self.fleet[host].departed) {
-            let detail = "lost records while this request ran; nothing shows that it served it";
+            let detail = "lost records while this request ran; nothing shows that they were part of it";
             verdict.add(Some(host), GapReason::Unverified, detail);
         }
     }
@@ -172,6 +178,7 @@ impl Case<'_> {
             let state = edge.sent.span ^ u64::from(edge.call.number) << 1 ^ u64::from(edge.is_settled);
             openings.signature = openings.signature.wrapping_add(xxhash_rust::xxh3::xxh3_64(&state.to_le_bytes()));
             awaits_stranger |= !edge.is_matched && edge.call.reply.is_some_and(|reply| reply.replier.is_none());
+            awaits_stranger |= edge.passed_stranger;
             any_open = true;
         }
         if is_blind || !shape.has_root {
@@ -202,7 +209,8 @@ impl Case<'_> {
 
     /// Whether the host's last word on this trace is missing or may be out of date.
     fn is_unreachable(&self, host: HostIndex) -> bool {
-        self.fleet[host].link.is_none() || self.asked(host).is_some_and(|asked| !asked.is_current(&self.fleet[host]))
+        self.fleet[host].is_silent(self.now)
+            || self.asked(host).is_some_and(|asked| !asked.is_current(&self.fleet[host]))
     }
 
     fn patience(&self, host: HostIndex, patience: Time) -> Time {

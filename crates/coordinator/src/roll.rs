@@ -176,7 +176,7 @@ impl Rolls {
             self.first += 1;
         }
         let waited = now - self.last_sent_at;
-        if !self.filling.members.is_empty() && fleet.roster_version != 0 && waited >= Self::interval(fleet) {
+        if !self.filling.members.is_empty() && waited >= Self::interval(fleet) {
             let mut round = std::mem::take(&mut self.filling);
             (round.sent_at, self.last_sent_at) = (now, now);
             round.watch_all =
