@@ -58,7 +58,7 @@ pub fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
         let byte = *bytes.split_off_first()?;
         value |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return Some(value);
+            return (shift < 63 || byte <= 1).then_some(value);
         }
     }
     None
