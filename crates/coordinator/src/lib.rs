@@ -20,6 +20,7 @@ mod returns;
 mod roll;
 mod shared;
 
+mod shell;
 mod skeleton;
 mod spool;
 mod table;
@@ -31,3 +32,4 @@ pub use fleet::LinkId;
 pub use intake::{Inbound, Intake, IntakeError};
 pub use links::LinkAction;
 pub use shared::{Settings, Stats, Strategy};
+pub use shell::{Config, run};

@@ -1,0 +1,138 @@
+//! The thread that runs the core.
+
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use backtrail_node::Node;
+use backtrail_store::StoreClient;
+use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::StoreReply;
+use foldhash::HashMap;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use super::metrics::CoreMetrics;
+use crate::{Coordinator, Inbound, LinkAction, LinkId, MAX_TICK_INTERVAL};
+
+/// While there is work, input gathers for this long between ticks, so that no message costs a thread's wake-up.
+const BUSY_TICK: Duration = Duration::from_millis(1);
+/// A stopping coordinator abandons what is left after this long. Agents offer it to another.
+const DRAIN_LIMIT: Duration = Duration::from_secs(9);
+
+pub(super) enum Event {
+    /// Dropping the sender closes the link.
+    Opened(LinkId, mpsc::Sender<Vec<ToAgent>>),
+    Messages(LinkId, Vec<Inbound>),
+    Closed(LinkId),
+    Store(Vec<StoreReply>),
+}
+
+/// The core's input. Credit bounds the span bytes in it.
+#[derive(Default)]
+pub(super) struct Inbox {
+    /// The events, and whether the core is asleep until the next.
+    state: Mutex<(Vec<Event>, bool)>,
+    arrival: Condvar,
+}
+
+impl Inbox {
+    pub(super) fn push(&self, event: Event) {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        state.0.push(event);
+        if std::mem::take(&mut state.1) {
+            self.arrival.notify_one();
+        }
+    }
+
+    fn swap(&self, events: &mut Vec<Event>, wait: bool) {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        if wait && state.0.is_empty() {
+            state.1 = true;
+            state = self.arrival.wait_timeout(state, MAX_TICK_INTERVAL / 2).unwrap_or_else(PoisonError::into_inner).0;
+            state.1 = false;
+        }
+        std::mem::swap(&mut state.0, events);
+    }
+}
+
+pub(super) struct Driver {
+    core: Coordinator,
+    inbox: Arc<Inbox>,
+    store: StoreClient,
+    node: Node,
+    shutdown: CancellationToken,
+    links: HashMap<LinkId, mpsc::Sender<Vec<ToAgent>>>,
+}
+
+impl Driver {
+    pub(super) fn new(
+        core: Coordinator,
+        inbox: Arc<Inbox>,
+        store: StoreClient,
+        node: Node,
+        shutdown: CancellationToken,
+    ) -> Self {
+        Self { core, inbox, store, node, shutdown, links: HashMap::default() }
+    }
+
+    pub(super) fn run(mut self) {
+        let metrics = CoreMetrics::new(&self.node.metrics);
+        let (began, mut events) = (Instant::now(), Vec::new());
+        let mut stop_by = None;
+        loop {
+            self.inbox.swap(&mut events, self.core.is_idle());
+            let woke = Instant::now();
+            events.drain(..).for_each(|event| self.handle(woke - began, event));
+            self.core.tick(began.elapsed());
+            self.send(began.elapsed());
+            let busy = woke.elapsed();
+            metrics.update(self.core.stats(), busy);
+            self.node.set_ready(self.core.is_ready());
+            match stop_by {
+                None if self.shutdown.is_cancelled() => {
+                    self.core.drain();
+                    stop_by = Some(woke + DRAIN_LIMIT);
+                }
+                Some(limit) if self.core.is_idle() || woke >= limit => break,
+                _ => {}
+            }
+            std::thread::sleep(BUSY_TICK.saturating_sub(busy));
+        }
+        // Lets the link tasks write the last releases.
+        std::thread::sleep(MAX_TICK_INTERVAL);
+    }
+
+    fn handle(&mut self, now: Duration, event: Event) {
+        match event {
+            Event::Opened(link, sender) => drop(self.links.insert(link, sender)),
+            // A link that the core has closed may still have messages on their way.
+            Event::Messages(link, messages) if self.links.contains_key(&link) => {
+                self.core.handle_agent(now, link, messages)
+            }
+            Event::Messages(..) => {}
+            Event::Closed(link) => {
+                self.links.remove(&link);
+                self.core.handle_link_closed(now, link);
+            }
+            Event::Store(replies) => replies.into_iter().for_each(|reply| self.core.handle_store(now, reply)),
+        }
+    }
+
+    fn send(&mut self, now: Duration) {
+        self.core.poll_store().for_each(|request| self.store.send(request));
+        let mut closed = Vec::new();
+        for (link, action) in self.core.poll_links() {
+            let is_open = match action {
+                LinkAction::Send(messages) => {
+                    self.links.get(&link).is_some_and(|sender| sender.try_send(messages).is_ok())
+                }
+                LinkAction::Close => false,
+            };
+            if !is_open {
+                self.links.remove(&link);
+                closed.push(link);
+            }
+        }
+        closed.into_iter().for_each(|link| self.core.handle_link_closed(now, link));
+    }
+}

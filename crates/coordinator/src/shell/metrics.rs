@@ -1,0 +1,69 @@
+//! The core's counts, as Prometheus metrics.
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use backtrail_model::Class;
+use backtrail_node::{Metrics, throttled};
+
+use crate::Stats;
+
+type Reading = fn(&Stats) -> u64;
+
+const COUNTERS: [(&str, &str, Reading); 8] = [
+    ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
+    ("pieces_total", "Pieces received.", |stats| stats.pieces),
+    ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
+    ("roll_calls_total", "Times that a trace was put on a roll call.", |stats| stats.rolled),
+    ("fleet_roll_calls_total", "Times that a trace was put to every host.", |stats| stats.rolled_fleet),
+    ("later_revisions_total", "Revisions committed after a trace's first.", |stats| stats.later_revisions),
+    ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
+    ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
+];
+const GAUGES: [(&str, &str, Reading); 5] = [
+    ("traces", "Traces being collected.", |stats| stats.traces),
+    ("backlog", "Traces that wait for pieces or for the store.", |stats| stats.backlog),
+    ("held_bytes", "Span bytes that the store has not acknowledged.", |stats| stats.held_bytes),
+    ("agents", "Agents with a link.", |stats| stats.links),
+    ("shedding", "1 while new traces are being refused for overload.", |stats| stats.is_shedding.into()),
+];
+
+/// The latest counts, and the time that the core's thread has been busy.
+pub(super) struct CoreMetrics(Arc<Mutex<(Stats, Duration)>>);
+
+impl CoreMetrics {
+    pub(super) fn new(metrics: &Metrics) -> Self {
+        let latest = Arc::new(Mutex::new((Stats::default(), Duration::ZERO)));
+        let counters = COUNTERS.map(|(name, help, read)| (metrics.counter(name, help), read));
+        let gauges = GAUGES.map(|(name, help, read)| (metrics.gauge(name, help), read));
+        let sealed = metrics.counter_vec("revisions_total", "Revisions committed.", &["verdict"]);
+        let refused =
+            metrics.counter_vec("refused_total", "Offers and traces that this coordinator refused.", &["class"]);
+        let busy = metrics.counter("core_busy_milliseconds_total", "Time that the deciding thread has been busy.");
+        let source = Arc::clone(&latest);
+        metrics.on_scrape(move || {
+            let (stats, busy_for) = *source.lock().unwrap_or_else(PoisonError::into_inner);
+            counters.iter().for_each(|(counter, read)| Metrics::advance(counter, read(&stats)));
+            gauges.iter().for_each(|(gauge, read)| gauge.set(read(&stats) as i64));
+            for (verdict, total) in
+                [("complete", stats.complete), ("unverified", stats.unverified), ("partial", stats.partial)]
+            {
+                Metrics::advance(&sealed.with_label_values(&[verdict]), total);
+            }
+            for class in Class::ALL {
+                Metrics::advance(&refused.with_label_values(&[class.name()]), stats.refused[class as usize]);
+            }
+            Metrics::advance(&busy, busy_for.as_millis() as u64);
+        });
+        Self(latest)
+    }
+
+    pub(super) fn update(&self, stats: Stats, busy: Duration) {
+        let mut latest = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if stats.refused != latest.0.refused {
+            let [slow, error, manual] = stats.refused;
+            throttled!(warn, slow, error, manual, backlog = stats.backlog, "refusing traces; totals so far");
+        }
+        *latest = (stats, latest.1 + busy);
+    }
+}
