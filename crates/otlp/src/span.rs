@@ -1,16 +1,17 @@
 //! One OTLP span to its record. This is the hot path: a span that is already canonical is checked and copied.
 
 use backtrail_model::TraceId;
-use backtrail_model::proto::{Fields, Value, read_varint};
+use backtrail_model::proto::{Fields, Value};
 use backtrail_model::record::{self, HEADER_LEN, Header, LOOSE_VISIT, flag, kind};
 
-use crate::canonical::{self, finished, text_attribute};
+use crate::canonical::{self, text_attribute};
 use crate::failure::Failure;
 use crate::schema::SPAN;
 use crate::stamp;
 
 /// The messages above a span: the request, `ResourceSpans` and `ScopeSpans`.
 const SPAN_DEPTH: usize = 3;
+const ATTRIBUTES: u32 = 9;
 const KIND_SERVER: u64 = 2;
 const KIND_CONSUMER: u64 = 5;
 const STATUS_ERROR: u64 = 2;
@@ -77,95 +78,107 @@ pub fn append(span: &[u8], out: &mut Vec<u8>) -> Result<Appended, Failure> {
 /// Appends the canonical span without its trace ID and stamp, unless its fields turn out not to be in order.
 #[inline]
 fn copy<'a>(span: &'a [u8], out: &mut Vec<u8>) -> Result<Option<Facts<'a>>, Failure> {
-    let mut facts = Facts::default();
-    let (mut fields, mut previous) = (Fields::new(span), 0);
-    // Fields that need no change are copied in runs. This is where the present run began.
-    let mut run = span;
-    loop {
-        let here = fields.rest();
-        let Some((number, value)) = fields.next() else { break };
+    let (mut facts, mut previous) = (Facts::default(), 0);
+    // Fields that need no change are copied in runs. `run` is where the present one began.
+    let (mut run, mut rest) = (span, span);
+    while !rest.is_empty() {
+        if let Some(after) = skip_plain_attribute(rest).filter(|_| previous <= ATTRIBUTES) {
+            (rest, previous) = (after, ATTRIBUTES);
+            continue;
+        }
+        let mut fields = Fields::new(rest);
+        let (number, value) = fields.next().ok_or(Failure::Malformed)?;
         if number < previous {
             return Ok(None);
         }
         let overrides = std::mem::replace(&mut previous, number) == number;
-        let (unchanged, stripped) = match (number, value) {
-            (9, Value::Bytes(attribute)) => match plain_key(attribute) {
-                Some(key) if key != stamp::KEY => continue,
-                _ => {
-                    let stamp = text_attribute(attribute).filter(|(key, _)| *key == stamp::KEY);
-                    facts.stamp = stamp.map(|(_, text)| text).or(facts.stamp);
-                    (false, stamp.is_some())
-                }
-            },
-            (1, Value::Bytes(id)) => {
-                facts.trace = id;
-                (false, true)
-            }
-            _ => (facts.note(number, value), false),
-        };
-        if unchanged {
+        let before = &run[..run.len() - rest.len()];
+        rest = fields.rest();
+        let change = facts.note(number, value);
+        if change == Change::None {
             continue;
         }
-        out.extend_from_slice(&run[..run.len() - here.len()]);
-        run = fields.rest();
-        if let Some(field) = SPAN.field(number).filter(|_| !stripped) {
+        out.extend_from_slice(before);
+        run = rest;
+        if let Some(field) = SPAN.field(number).filter(|_| change == Change::Rewrite) {
             canonical::field(field, value, overrides, SPAN_DEPTH, out)?;
         }
     }
-    finished(&fields)?;
     out.extend_from_slice(run);
     Ok(Some(facts))
 }
 
+/// What a field needs on its way into the record.
+#[derive(Clone, Copy, PartialEq)]
+enum Change {
+    None,
+    Remove,
+    Rewrite,
+}
+
 impl<'a> Facts<'a> {
-    /// Returns whether the field is known to be canonical as it is.
-    #[inline]
-    fn note(&mut self, number: u32, value: Value<'a>) -> bool {
+    #[inline(always)]
+    fn note(&mut self, number: u32, value: Value<'a>) -> Change {
         match (number, value) {
+            (1, Value::Bytes(id)) => {
+                self.trace = id;
+                return Change::Remove;
+            }
             (2, Value::Bytes(id)) => self.id = id,
             (4, Value::Bytes(id)) => self.parent = id,
             (3 | 5, Value::Bytes(_)) | (7 | 8, Value::Fixed64(_)) => {}
             (6, Value::Varint(kind)) => self.serves |= kind == KIND_SERVER || kind == KIND_CONSUMER,
-            (16, Value::Fixed32(flags)) => self.serves |= flags & REMOTE_PARENT == REMOTE_PARENT,
+            (ATTRIBUTES, Value::Bytes(attribute)) => {
+                let Some((stamp::KEY, text)) = text_attribute(attribute) else { return Change::Rewrite };
+                self.stamp = Some(text);
+                return Change::Remove;
+            }
             (13, Value::Bytes(link)) => {
                 self.bad_link |= Fields::new(link).any(|field| match field {
                     (1, Value::Bytes(id)) => !matches!(id.len(), 0 | 16),
                     (2, Value::Bytes(id)) => !matches!(id.len(), 0 | 8),
                     _ => false,
                 });
-                return false;
+                return Change::Rewrite;
             }
             (15, Value::Bytes(status)) => {
                 self.failed |= Fields::new(status).any(|field| field == (3, Value::Varint(STATUS_ERROR)));
-                return matches!(status, [] | [0x18, 1..0x80]);
+                return if matches!(status, [] | [0x18, 1..0x80]) { Change::None } else { Change::Rewrite };
             }
-            _ => return false,
+            (16, Value::Fixed32(flags)) => self.serves |= flags & REMOTE_PARENT == REMOTE_PARENT,
+            _ => return Change::Rewrite,
         }
-        !matches!(value, Value::Bytes([]) | Value::Varint(0) | Value::Fixed64(0) | Value::Fixed32(0))
+        match value {
+            Value::Bytes([]) | Value::Varint(0) | Value::Fixed64(0) | Value::Fixed32(0) => Change::Rewrite,
+            _ => Change::None,
+        }
     }
 }
 
-/// The key of a canonical `KeyValue` that holds a string, a number or a boolean.
-#[inline]
-fn plain_key(attribute: &[u8]) -> Option<&[u8]> {
-    let [0x0a, key_len @ 1..0x80, rest @ ..] = attribute else { return None };
-    let (key, [0x12, value @ ..]) = rest.split_at_checked(usize::from(*key_len))? else { return None };
-    let is_plain = match whole(value)? {
-        [0x0a, text @ ..] => whole(text).is_some(),
-        [0x10 | 0x18, number @ ..] => {
-            let mut rest = number;
-            read_varint(&mut rest).is_some() && rest.is_empty()
-        }
+/// What follows the first field, if that is a canonical attribute with a string, a number or a boolean, and no stamp.
+#[inline(always)]
+fn skip_plain_attribute(fields: &[u8]) -> Option<&[u8]> {
+    let (attribute, after) = short_field(0x4a, fields)?;
+    let (key, value) = short_field(0x0a, attribute)?;
+    let (value, []) = short_field(0x12, value)? else { return None };
+    let is_plain = match value {
+        [0x10 | 0x18, more @ .., 0..0x80] => more.len() < 10 && more.iter().all(|&byte| byte >= 0x80),
         [0x21, double @ ..] => double.len() == 8,
-        _ => false,
+        _ => matches!(short_field(0x0a, value), Some((_, []))),
     };
-    is_plain.then_some(key)
+    (is_plain && !key.is_empty() && key != stamp::KEY).then_some(after)
 }
 
-/// What follows a length, if the length covers exactly that.
-#[inline]
-fn whole(mut bytes: &[u8]) -> Option<&[u8]> {
-    (read_varint(&mut bytes)? == bytes.len() as u64).then_some(bytes)
+/// The content of the first field and what follows it, if it has this tag and is shorter than 16 KiB.
+#[inline(always)]
+fn short_field(tag: u8, fields: &[u8]) -> Option<(&[u8], &[u8])> {
+    match *fields {
+        [found, len @ 0..0x80, ref rest @ ..] if found == tag => rest.split_at_checked(len.into()),
+        [found, low, high @ 1..0x80, ref rest @ ..] if found == tag => {
+            rest.split_at_checked(usize::from(low & 0x7f) | usize::from(high) << 7)
+        }
+        _ => None,
+    }
 }
 
 /// Completes the record that begins at `start`, or takes it back.
