@@ -97,16 +97,23 @@ pub struct Site {
     children: Vec<Child>,
     pub dir: PathBuf,
     pub logs: PathBuf,
-
-    keep_logs: Option<PathBuf>,
 }
 
 impl Site {
-    /// `dir` is made, and is removed at the end. The logs are first copied to `keep_logs`.
-    pub fn new(dir: PathBuf, keep_logs: Option<PathBuf>) -> Result<Self> {
-        let logs = dir.join("logs");
-        std::fs::create_dir_all(&logs).with_context(|| format!("cannot make {}", logs.display()))?;
-        Ok(Self { up: None, children: Vec::new(), dir, logs, keep_logs })
+    /// `dir` is made, and is removed at the end. Logs go there too, unless they have a folder of their own.
+    pub fn new(dir: PathBuf, logs: Option<PathBuf>) -> Result<Self> {
+        let make = |dir: &Path| std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()));
+        make(&dir)?;
+        let site = Self { up: None, children: Vec::new(), logs: dir.join("logs"), dir };
+        match logs {
+            Some(logs) => {
+                make(&logs)?;
+                std::fs::remove_file(&site.logs).ok();
+                std::os::unix::fs::symlink(logs.canonicalize()?, &site.logs)?
+            }
+            None => make(&site.logs)?,
+        }
+        Ok(site)
     }
 
     fn spawn(&self, name: &str, command: &[String]) -> Result<Child> {
@@ -159,11 +166,6 @@ impl Drop for Site {
         if let Some(mut up) = self.up.take() {
             kill_process(Pid::from_child(&up), Signal::TERM).ok();
             up.wait().ok();
-        }
-        if let Some(kept) = self.keep_logs.as_ref().filter(|kept| std::fs::create_dir_all(kept).is_ok()) {
-            for log in std::fs::read_dir(&self.logs).into_iter().flatten().flatten() {
-                std::fs::copy(log.path(), kept.join(log.file_name())).ok();
-            }
         }
         std::fs::remove_dir_all(&self.dir).ok();
     }

@@ -6,6 +6,7 @@ mod cluster;
 pub mod content;
 mod link;
 pub mod load;
+pub mod machines;
 mod part;
 mod player;
 pub mod random;

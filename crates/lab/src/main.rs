@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use backtrail_lab::{replay, run};
+use backtrail_lab::{machines, replay, run};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,6 +20,10 @@ enum Command {
     Replay(replay::Args),
     /// Start a cluster, load it, inject a scenario's faults and check every promise
     Run(run::Args),
+    /// Do one machine's share of a run across many; give each the same flags but --index
+    Machine(Box<machines::Args>),
+    /// Write the certificates and the token for a run across machines
+    Credentials { dir: PathBuf },
     /// Play the applications that `run` is going to kill
     #[command(hide = true)]
     Play { part: PathBuf },
@@ -33,6 +37,8 @@ async fn execute(command: Command) -> Result<bool> {
         match command {
             Command::Replay(args) => replay::run(args).await.map(|()| true),
             Command::Run(args) => run::run(args).await,
+            Command::Machine(args) => machines::run(*args).await,
+            Command::Credentials { dir } => machines::credentials::write(&dir).map(|()| true),
             Command::Play { part } => run::play(&part).await.map(|()| true),
         }
     };

@@ -116,7 +116,11 @@ impl Part {
             if self.is_mortal {
                 tokio::time::timeout(BULLETIN_INTERVAL, facts.recv_many(&mut bulletin.facts, 1)).await.ok();
             } else {
-                tokio::time::sleep(BULLETIN_INTERVAL).await;
+                // The checker takes at most ten thousand bulletins a second.
+                tokio::time::sleep(
+                    BULLETIN_INTERVAL.max(Duration::from_micros(100) * self.script.addresses.len() as u32),
+                )
+                .await;
             }
             (bulletin.sent_ms, bulletin.is_last) = (clock.ms(), facts.is_closed());
             bulletin.facts.extend(std::iter::from_fn(|| facts.try_recv().ok()));

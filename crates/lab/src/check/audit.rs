@@ -111,7 +111,9 @@ impl Audit {
             }
         }
         audited.outcomes.sort_unstable_by_key(|outcome| outcome.key);
-        self.untracked(&mut audited).await.context("looking for unflagged requests")?;
+        if let Err(error) = self.untracked(&mut audited).await {
+            audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}"));
+        }
         Ok(audited)
     }
 

@@ -130,7 +130,10 @@ impl<'a> Case<'a> {
         let crashed = |gap: &Gap| gap.reason == "crashed";
         let problem = if let Some(place) = self.places().find(is_owed) {
             Some(("spans of a live host never stored", self.describe(revision, place)))
-        } else if undisturbed && self.ended_ms() != NEVER && !revision.head.complete {
+        } else if undisturbed
+            && self.facts.iter().all(|fact| fact.is_some_and(|fact| fact.ended_ms != NEVER))
+            && !revision.head.complete
+        {
             Some(("never complete", String::new()))
         } else if self.must_fire_by_crash() && !revision.head.gaps.iter().any(crashed) {
             Some(("crash not declared", String::new()))

@@ -66,7 +66,7 @@ pub struct Args {
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
 
-    /// Copy the nodes' logs here at the end
+    /// Write the nodes' logs here, where they are kept
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
 

@@ -1,0 +1,163 @@
+//! The machine that founds the store, gathers every other machine's records, and writes the report.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use backtrail_node::Role;
+use futures::future::join_all;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use super::Machine;
+use super::layout::HTTP_PORT;
+use super::presence::Presence;
+use crate::check::Circumstances;
+use crate::cluster::{eventually, product};
+use crate::link::{self, Bulletin, Packet};
+use crate::report::Setting;
+use crate::scenario::STORM_SHARE;
+use crate::truth::{Facts, NEVER};
+use crate::usage::Usage;
+use crate::verdict::{self, Trial};
+use crate::watch::{Stores, Subject, Watcher};
+
+const SKEW_MS: u32 = 100;
+/// After the load, how long a silent machine is waited for. TCP can take this long to notice a healed partition.
+const LAST_WORD_MS: u32 = 30_000;
+
+pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
+    let Machine { args, layout, credentials, clock, part } = machine;
+    let (sender, bulletins) = unbounded_channel();
+    let heard_at = *clock;
+    link::listen(listener, part.script.digest(*clock), move |packet| {
+        if let Packet::Bulletin(bulletin) = packet {
+            sender.send((bulletin, heard_at.ms())).ok();
+        }
+    });
+    let store_url = |machine: u32| layout.addresses[machine as usize].url(HTTP_PORT);
+    let subject = Arc::new(Subject {
+        schedule: part.script.schedule(),
+        clock: *clock,
+        store_api: credentials.api(Role::Store)?,
+        stores: Stores::new(layout.machines(Role::Store).map(store_url)),
+        agent_api: credentials.api(Role::Agent)?,
+        agents: (0..args.hosts).map(|host| layout.agent(host)).map(|(address, port)| address.url(port)).collect(),
+    });
+    for stream in part.script.streams.iter().filter(|stream| stream.flagged) {
+        println!("From {} s to {} s: {}, {} flagged/s.", stream.from_s, stream.until_s, stream.name, stream.per_s);
+    }
+    found_store(machine, &subject).await?;
+
+    let (facts, received) = unbounded_channel();
+    let watcher = Watcher::start(subject.clone(), received);
+    let (presences, usage) = gather(machine, bulletins, facts).await;
+    let watched = verdict::watch_out(watcher, &subject, !args.untimed).await?;
+    println!("The load is over after {} s. Reading it back.", clock.ms() / 1000);
+    for store in layout.machines(Role::Store).filter(|&store| !presences[store as usize].is_done()) {
+        subject.stores.set_member(&store_url(store), false);
+    }
+    let is_overload = args.storm > STORM_SHARE;
+    let (mut circumstances, faults) = circumstances(machine, &presences);
+    circumstances.refuses |= is_overload;
+    let setting = Setting {
+        scenario: "machines".into(),
+        seed: part.script.seed,
+        seconds: args.seconds(),
+        hosts: args.hosts,
+        coordinators: args.coordinators as usize,
+        stores: args.stores as usize,
+        machines: layout.addresses.len(),
+        cores_of_checker: crate::cores(),
+        pool_size: args.pool_size,
+        store_medium: format!("{} of each store machine", args.dir.display()),
+        tls: true,
+        timed: !args.untimed,
+        faults,
+    };
+    let (timeline, check_one_in) = (usage.into_iter().collect(), args.check_one_in.into());
+    let (expects, troubles) = Default::default();
+    let trial = Trial {
+        subject,
+        watched,
+        circumstances,
+        setting,
+        timeline,
+        expects,
+        delays: is_overload,
+        check_one_in,
+        troubles,
+    };
+    verdict::publish(&trial.judge().await?, args.report.as_deref())
+}
+
+/// Bootstraps the store as an operator would, and waits for it until the load begins.
+async fn found_store(machine: &Machine, subject: &Subject) -> Result<()> {
+    let mut command = tokio::process::Command::new(product()?);
+    command.args(["stores", "bootstrap", "--peers", &machine.layout.peers(Role::Store)]).kill_on_drop(true);
+    command.args(["--tls-dir", &machine.credentials.tls_dir(Role::Store)]);
+    loop {
+        let output = command.output().await?;
+        if output.status.success() {
+            break;
+        }
+        let why = String::from_utf8_lossy(&output.stderr);
+        ensure!(machine.clock.signed_us() < 0, "the store could not be founded before --start: {why}");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    let stores = subject.stores.all();
+    let is_ready = |store| eventually(machine.clock.until(0), move || subject.store_api.is_ready(store));
+    let ready = join_all(stores.iter().map(String::as_str).map(is_ready)).await.into_iter().filter(|&is| is).count();
+    println!(
+        "{ready} of {} store nodes are ready, {} s before the load.",
+        stores.len(),
+        machine.clock.until(0).as_secs()
+    );
+    Ok(())
+}
+
+/// Takes bulletins until every machine has finished or has long been silent.
+async fn gather(
+    machine: &Machine,
+    mut bulletins: UnboundedReceiver<(Bulletin, u32)>,
+    facts: UnboundedSender<Facts>,
+) -> (Vec<Presence>, Vec<Usage>) {
+    let (mut presences, mut usage) = (vec![Presence::default(); machine.layout.addresses.len()], Vec::new());
+    let stop_ms = (machine.part.script.stop_s * 1e3) as u32;
+    let mut ticks = tokio::time::interval(Duration::from_millis(200));
+    loop {
+        tokio::select! {
+            Some((bulletin, heard_ms)) = bulletins.recv() => {
+                presences[bulletin.machine as usize].hear(&bulletin, heard_ms);
+                bulletin.facts.into_iter().for_each(|batch| _ = facts.send(batch));
+                usage.extend(bulletin.usage);
+            }
+            _ = ticks.tick() => {
+                let now_ms = machine.clock.ms();
+                if now_ms > stop_ms && !presences[1..].iter().any(|presence| presence.has_more(now_ms, LAST_WORD_MS)) {
+                    return (presences, usage);
+                }
+            }
+        }
+    }
+}
+
+fn circumstances(machine: &Machine, presences: &[Presence]) -> (Circumstances, Vec<String>) {
+    let (mut circumstances, mut faults) = (Circumstances { skew_ms: SKEW_MS, ..Circumstances::default() }, Vec::new());
+    for (index, presence) in (0..).zip(presences) {
+        let Some(role) = machine.layout.role(index) else { continue };
+        for harm in presence.harms() {
+            circumstances.collection_harmed |= role != Role::Agent;
+            // A host that is cut off for long runs out of room for its pins.
+            circumstances.refuses |= role == Role::Agent && !harm.application_died;
+            for host in machine.part.script.hosts_of(index) {
+                circumstances.strike(host, harm.from_ms.saturating_sub(SKEW_MS), harm);
+                circumstances.mend(host, harm.until_ms);
+            }
+            let what = if harm.application_died { "died" } else { "was silent" };
+            let until = if harm.until_ms == NEVER { "for good".into() } else { format!("until {} ms", harm.until_ms) };
+            faults.push(format!("{} ms: machine {index} ({role}) {what} {until}", harm.from_ms));
+        }
+    }
+    (circumstances, faults)
+}

@@ -1,0 +1,110 @@
+//! Which machine does what, and on which ports.
+
+use std::net::IpAddr;
+use std::ops::Range;
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use backtrail_node::Role;
+
+use crate::random::mix;
+
+const USUAL_PORT: u16 = 7400;
+/// Counted from a machine's own port, on which the lab listens. Its agents serve HTTP from `HTTP_PORT` up.
+pub const NODE_PORT: u16 = 1;
+pub const HTTP_PORT: u16 = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Address {
+    host: String,
+    port: u16,
+}
+
+impl FromStr for Address {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (host, port) =
+            text.trim().split_once(':').map_or((text.trim(), Ok(USUAL_PORT)), |(host, port)| (host, port.parse()));
+        let address =
+            port.ok().filter(|&port| port > 0 && !host.is_empty()).map(|port| Self { host: host.into(), port });
+        address.ok_or("give a name or an IPv4 address, with or without a port")
+    }
+}
+
+impl Address {
+    fn is_loopback(&self) -> bool {
+        self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    }
+
+    pub fn dialled(&self, offset: u16) -> String {
+        format!("{}:{}", self.host, self.port + offset)
+    }
+
+    /// A loopback IP address listens only there, and any other address on every interface.
+    pub fn bound(&self, offset: u16) -> String {
+        if self.is_loopback() { self.dialled(offset) } else { format!("0.0.0.0:{}", self.port + offset) }
+    }
+
+    pub fn url(&self, offset: u16) -> String {
+        format!("{}://{}", if self.is_loopback() { "http" } else { "https" }, self.dialled(offset))
+    }
+}
+
+pub struct Layout {
+    pub addresses: Vec<Address>,
+    /// For each host, its machine.
+    pub placement: Vec<u32>,
+    /// For each host, its place among its machine's.
+    seats: Vec<u16>,
+    /// Indexed by role.
+    machines: [Range<u32>; 3],
+}
+
+impl Layout {
+    pub fn new(addresses: Vec<Address>, stores: u32, coordinators: u32, hosts: u32) -> Result<Self> {
+        let players = 1 + stores + coordinators..addresses.len() as u32;
+        ensure!(
+            !players.is_empty(),
+            "give more than {} addresses: a checker, the store nodes and the coordinators come first",
+            players.start
+        );
+        let count = players.len() as u32;
+        ensure!(count <= hosts, "there are {count} machines for {hosts} hosts: give more hosts or fewer addresses");
+        let last_port = u32::from(HTTP_PORT) + hosts.div_ceil(count);
+        ensure!(
+            addresses.iter().all(|at| u32::from(at.port) + last_port <= 65_535),
+            "a port is too high for its agents"
+        );
+        // Shuffled, so that a service's hosts do not share a machine.
+        let mut order: Vec<u32> = (0..hosts).collect();
+        order.sort_by_key(|&host| mix(host.into(), 0));
+        let (mut placement, mut seats) = (vec![0; order.len()], vec![0; order.len()]);
+        for (turn, host) in (0..).zip(order) {
+            (placement[host as usize], seats[host as usize]) = (players.start + turn % count, (turn / count) as u16);
+        }
+        Ok(Self { addresses, placement, seats, machines: [players.clone(), 1 + stores..players.start, 1..1 + stores] })
+    }
+
+    pub fn machines(&self, role: Role) -> Range<u32> {
+        self.machines[role as usize].clone()
+    }
+
+    /// `None` for the checker.
+    pub fn role(&self, machine: u32) -> Option<Role> {
+        Role::ALL.into_iter().find(|&role| self.machines(role).contains(&machine))
+    }
+
+    /// The addresses of a role's nodes, as a flag takes them.
+    pub fn peers(&self, role: Role) -> String {
+        self.machines(role)
+            .map(|machine| self.addresses[machine as usize].dialled(NODE_PORT))
+            .collect::<Vec<_>>()
+            .join(",")
+    }
+
+    /// The host's machine, and its agent's HTTP port there.
+    pub fn agent(&self, host: u32) -> (&Address, u16) {
+        (&self.addresses[self.placement[host as usize] as usize], HTTP_PORT + self.seats[host as usize])
+    }
+}
