@@ -2,6 +2,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: a young pool, a mistyped trigger, a short restart and one cut-off store node raise nothing
+    interval: 1m
     input_series:
       - {series: 'backtrail_agent_triggers_refused_total{class="manual", reason="not_found"}', values: 0+1x30}
       - {series: 'backtrail_agent_triggers_refused_total{class="error", reason="overload"}', values: 7+0x30}
@@ -19,6 +20,7 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: []}
 
   - name: each kind of trouble raises its alert
+    interval: 1m
     input_series:
       - {series: 'backtrail_agent_triggers_refused_total{class="error", reason="overload"}', values: 0+1x30}
       - {series: 'backtrail_agent_triggers_refused_total{class="slow", reason="overload"}', values: 0+1x30}
@@ -55,6 +57,7 @@ tests:
           - {labels: '{alertname="BacktrailNodeDown"}', value: 1}
 
   - name: pending triggers page when no coordinator is left to report anything
+    interval: 1m
     input_series:
       - {series: 'backtrail_agent_triggers_pending', values: 3+0x10}
     alert_rule_test:
