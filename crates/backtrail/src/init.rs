@@ -1,0 +1,219 @@
+//! `backtrail init`: the certificates, secrets and settings of a real cluster.
+//!
+//! It writes one folder for each node, to be copied to that node. Running it again on the same folder keeps the
+//! authority and the secrets, so that nodes can be added later.
+
+use std::collections::HashSet;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use backtrail_node::certificates::{Authority, CA_FILE, write_private};
+use backtrail_node::{Role, Token, parse};
+use toml::{Table, Value};
+
+pub const API_TOKEN: &str = "api.token";
+/// Guards an agent's or a coordinator's own HTTP port. Each folder has a different one.
+const NODE_TOKEN: &str = "node.token";
+const METRICS_TOKEN: &str = "metrics.token";
+const COORDINATOR_PORT: u16 = 7420;
+const STORE_PORT: u16 = 7430;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The store nodes, as other nodes dial them; three or more survive the loss of one
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT],...")]
+    #[arg(value_parser = |text: &str| Place::parse(text, STORE_PORT))]
+    stores: Vec<Place>,
+
+    /// The coordinators, as agents dial them
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT],...")]
+    #[arg(value_parser = |text: &str| Place::parse(text, COORDINATOR_PORT))]
+    coordinators: Vec<Place>,
+
+    /// Hosts that get a certificate of their own, which holds for that name only. Others share the one in agent/
+    #[arg(long, value_delimiter = ',', value_name = "NAME,...", value_parser = parse::name)]
+    agents: Vec<String>,
+
+    /// Further names by which browsers reach the store nodes, such as a load balancer's
+    #[arg(long, value_delimiter = ',', value_name = "NAME,...", value_parser = parse::name)]
+    web_names: Vec<String>,
+
+    /// Where to write
+    #[arg(long, default_value = "backtrail-cluster")]
+    dir: PathBuf,
+}
+
+/// Where a node is dialled. Its HTTP port is the next one up.
+#[derive(Clone)]
+struct Place {
+    host: String,
+    port: u16,
+}
+
+impl Place {
+    fn parse(text: &str, usual_port: u16) -> Result<Self, String> {
+        let text = text.trim();
+        let place = match (text.parse::<IpAddr>(), text.parse::<SocketAddr>(), text.split_once(':')) {
+            (Ok(ip), ..) => Some((ip.to_string(), usual_port)),
+            (_, Ok(address), _) => Some((address.ip().to_string(), address.port())),
+            (.., Some((host, port))) => parse::name(host).ok().zip(port.parse().ok()),
+            (.., None) => parse::name(text).ok().zip(Some(usual_port)),
+        };
+        let (host, port) = place.filter(|(_, port)| (1..u16::MAX).contains(port)).ok_or("give a host, or host:port")?;
+        Ok(Self { host, port })
+    }
+
+    fn with_port(&self, port: u16) -> String {
+        if self.host.contains(':') { format!("[{}]:{port}", self.host) } else { format!("{}:{port}", self.host) }
+    }
+
+    fn dialled(&self) -> String {
+        self.with_port(self.port)
+    }
+
+    /// A node that is dialled on loopback stays there. Any other listens on every interface, since the address that
+    /// peers dial may belong to a gateway.
+    fn bound(&self, port: u16) -> String {
+        match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => self.with_port(port),
+            Ok(IpAddr::V6(_)) => format!("[::]:{port}"),
+            _ if self.host == "localhost" => format!("127.0.0.1:{port}"),
+            _ => format!("0.0.0.0:{port}"),
+        }
+    }
+
+    fn url(&self) -> String {
+        let scheme =
+            if self.bound(0).parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback()) { "http" } else { "https" };
+        format!("{scheme}://{}", self.with_port(self.port + 1))
+    }
+}
+
+struct Cluster<'a> {
+    dir: &'a Path,
+    authority: Authority,
+    key: String,
+    api_token: String,
+    metrics_token: String,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let mut used = HashSet::new();
+    for place in args.stores.iter().chain(&args.coordinators) {
+        for address in [place.dialled(), place.with_port(place.port + 1)] {
+            ensure!(used.insert(address.clone()), "two nodes would use {address}: each takes its port and the next");
+        }
+    }
+    let cluster = Cluster::open(&args.dir)?;
+    let dialled = |places: &[Place]| Value::from(places.iter().map(Place::dialled).collect::<Vec<_>>());
+    for (role, places) in [(Role::Store, &args.stores), (Role::Coordinator, &args.coordinators)] {
+        for (index, place) in places.iter().enumerate() {
+            let name = format!("{role}-{index}");
+            let mut hosts = vec![place.host.clone()];
+            let mut settings =
+                vec![("listen", place.bound(place.port).into()), ("http", place.bound(place.port + 1).into())];
+            if role == Role::Store {
+                hosts.extend_from_slice(&args.web_names);
+                settings.extend([("advertise", place.dialled().into()), ("peers", dialled(&args.stores))]);
+                settings.push(("data-dir", "/var/lib/backtrail/store".into()));
+            } else {
+                settings.push(("stores", dialled(&args.stores)));
+            }
+            cluster.write_node(role, &name, Some(&name), &hosts, settings)?;
+        }
+    }
+    let agent = vec![("coordinators", dialled(&args.coordinators))];
+    cluster.write_node(Role::Agent, "agent", None, &[], agent.clone())?;
+    for name in &args.agents {
+        cluster.write_node(
+            Role::Agent,
+            &format!("agents/{name}"),
+            Some(name),
+            std::slice::from_ref(name),
+            agent.clone(),
+        )?;
+    }
+    cluster.write_for_people()?;
+    println!("{}", next_steps(args));
+    Ok(())
+}
+
+impl<'a> Cluster<'a> {
+    fn open(dir: &'a Path) -> anyhow::Result<Self> {
+        let secret = |file: &str, fresh: &str| {
+            let path = dir.join("authority").join(file);
+            if !path.exists() {
+                write_private(&path, &format!("{fresh}\n"))?;
+            }
+            Token::read(&path).map(|secret| secret.reveal().to_owned())
+        };
+        Ok(Self {
+            dir,
+            authority: Authority::open_or_create(&dir.join("authority"))?,
+            key: secret("cluster.key", &format!("{:016x}", rand::random::<u64>()))?,
+            api_token: secret(API_TOKEN, Token::generate().reveal())?,
+            metrics_token: secret(METRICS_TOKEN, Token::generate().reveal())?,
+        })
+    }
+
+    /// Only store nodes get the token that reads traces. Settings that an operator added to the file are kept.
+    fn write_node(
+        &self,
+        role: Role,
+        folder: &str,
+        name: Option<&str>,
+        hosts: &[String],
+        mut settings: Vec<(&str, Value)>,
+    ) -> anyhow::Result<()> {
+        let dir = self.dir.join(folder);
+        self.authority.issue(role, name, hosts, &dir)?;
+        write_private(&dir.join(METRICS_TOKEN), &self.metrics_token)?;
+        settings.extend(name.map(|name| ("name", name.into())));
+        settings.extend([("cluster-key", self.key.as_str().into()), ("tls-dir", ".".into())]);
+        let token_file = if role == Role::Store { API_TOKEN } else { NODE_TOKEN };
+        if role == Role::Store {
+            write_private(&dir.join(API_TOKEN), &self.api_token)?;
+        } else if !dir.join(NODE_TOKEN).exists() {
+            write_private(&dir.join(NODE_TOKEN), Token::generate().reveal())?;
+        }
+        settings.extend([("token-file", token_file.into()), ("metrics-token-file", METRICS_TOKEN.into())]);
+        let path = dir.join(format!("{role}.toml"));
+        let earlier = if path.exists() { std::fs::read_to_string(&path)? } else { String::new() };
+        let mut table: Table = earlier.parse().with_context(|| format!("cannot read {}", path.display()))?;
+        for (key, value) in settings {
+            let is_topology = value.is_array() || key == "advertise";
+            if is_topology || !(table.contains_key(key) || table.contains_key(&key.replace('-', "_"))) {
+                table.insert(key.into(), value);
+            }
+        }
+        write_private(&path, &format!("# `backtrail {role} --help` explains every setting.\n{table}"))
+    }
+
+    fn write_for_people(&self) -> anyhow::Result<()> {
+        let authority = std::fs::read_to_string(self.dir.join("authority").join(CA_FILE))?;
+        let tokens = [("oncall", API_TOKEN, &self.api_token), ("prometheus", METRICS_TOKEN, &self.metrics_token)];
+        for (folder, file, token) in tokens {
+            write_private(&self.dir.join(folder).join(CA_FILE), &authority)?;
+            write_private(&self.dir.join(folder).join(file), token)?;
+        }
+        Ok(())
+    }
+}
+
+fn next_steps(args: &Args) -> String {
+    let dir = args.dir.display();
+    let urls = args.stores.iter().map(Place::url).collect::<Vec<_>>().join(",");
+    format!(
+        "Wrote {dir}. Keep {dir}/authority off the nodes: it signs certificates.
+
+1. Copy each node's folder to its machine, and start it there:
+     backtrail store --config store-0/store.toml
+     backtrail coordinator --config coordinator-0/coordinator.toml
+     backtrail agent --config agent/agent.toml
+2. For a new cluster, once every store node is running:
+     backtrail stores bootstrap --config {dir}/store-0/store.toml
+3. Give on-call the folder {dir}/oncall:
+     backtrail status --url {urls} --credentials {dir}/oncall"
+    )
+}

@@ -1,0 +1,135 @@
+//! The `backtrail` program: every node, a local cluster, and on-call's commands.
+
+mod demo;
+mod init;
+mod oncall;
+mod process;
+mod settings;
+mod up;
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use backtrail_store::admin;
+use clap::{CommandFactory, Parser, Subcommand};
+use tokio::runtime::Builder;
+
+use crate::settings::NodeArgs;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Records every request on the hosts where it ran, and collects the whole trace of each that fails or is slow.
+#[derive(Parser)]
+#[command(name = "backtrail", version, args_override_self = true, max_term_width = 120)]
+#[command(after_help = "To try it: backtrail up --demo")]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole cluster on this machine, each node as its own process
+    Up(up::Args),
+    /// Show one trace as a waterfall, with its gaps
+    Trace(oncall::trace::Args),
+    /// List stored traces, or their kinds of failure
+    Search(oncall::search::Args),
+    /// Collect a trace that nothing flagged, while its hosts still hold it
+    Trigger(oncall::trigger::Args),
+    /// Show the nodes, the hosts and what became of every trigger
+    Status(oncall::status::Args),
+    /// Write the configuration and certificates for a real cluster
+    Init(init::Args),
+    /// Run a host's agent, which keeps the host's recent spans in memory
+    Agent(NodeArgs<backtrail_agent::Config>),
+    /// Run a coordinator, which collects flagged traces from the agents
+    Coordinator(NodeArgs<backtrail_coordinator::Config>),
+    /// Run a store node, which keeps traces and serves the API and the web page
+    Store(NodeArgs<backtrail_store::Config>),
+    /// Change which store nodes make up the cluster
+    Stores {
+        /// A store node's settings, to take its peers, cluster key and certificate from
+        #[arg(long = "config", value_name = "FILE", global = true)]
+        settings: Option<PathBuf>,
+        #[command(flatten)]
+        command: admin::Command,
+    },
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+    /// Run one of the services of `up --demo`
+    #[command(name = demo::COMMAND, hide = true)]
+    Demo(demo::Args),
+}
+
+fn main() -> ExitCode {
+    match run(parse(std::env::args_os().collect())) {
+        Ok(()) => ExitCode::SUCCESS,
+        // The reader, such as `head`, has had enough.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Ends the process on a bad setting, as clap does on a bad flag.
+fn parse(arguments: Vec<OsString>) -> Command {
+    let arguments = settings::expand(Cli::command(), arguments).unwrap_or_else(|problems| {
+        problems.iter().for_each(|problem| eprintln!("error: {problem}"));
+        std::process::exit(2)
+    });
+    Cli::parse_from(arguments).command
+}
+
+fn act_as_store(command: &mut admin::Command, file: PathBuf) {
+    let Command::Store(NodeArgs { role: store, .. }) =
+        parse(vec!["backtrail".into(), "store".into(), "--config".into(), file.into()])
+    else {
+        unreachable!("the subcommand is `store`")
+    };
+    (command.cluster_key, command.tls_dir) = (store.node.cluster_key, store.node.tls_dir);
+    if !store.peers.is_empty() {
+        command.stores = store.peers;
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    let (one_thread, all_cores) = (Builder::new_current_thread, Builder::new_multi_thread);
+    match command {
+        Command::Up(args) => process::block_on(one_thread(), up::run(args)),
+        Command::Trace(args) => process::block_on(one_thread(), oncall::trace::run(args)),
+        Command::Search(args) => process::block_on(one_thread(), oncall::search::run(args)),
+        Command::Trigger(args) => process::block_on(one_thread(), oncall::trigger::run(args)),
+        Command::Status(args) => process::block_on(one_thread(), oncall::status::run(args)),
+        Command::Demo(args) => process::block_on(one_thread(), demo::serve(args)),
+        Command::Init(args) => init::run(&args),
+        Command::Agent(args) => process::run_node(args, one_thread(), backtrail_agent::run),
+        Command::Coordinator(args) => {
+            let mut runtime = all_cores();
+            runtime.worker_threads(args.role.worker_threads());
+            process::run_node(args, runtime, backtrail_coordinator::run)
+        }
+        Command::Store(args) => process::run_node(args, all_cores(), backtrail_store::run),
+        Command::Stores { settings, mut command } => {
+            if let Some(file) = settings {
+                act_as_store(&mut command, file);
+            }
+            process::block_on(one_thread(), admin::run(command))
+        }
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "backtrail", &mut script);
+            Ok(io::stdout().write_all(&script)?)
+        }
+    }
+}
+
+#[test]
+fn the_flags_of_every_command_are_consistent() {
+    Cli::command().debug_assert();
+}

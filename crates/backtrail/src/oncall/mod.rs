@@ -1,0 +1,9 @@
+//! On-call's commands, which are clients of the HTTP API.
+
+mod client;
+pub mod search;
+pub mod status;
+mod text;
+pub mod trace;
+pub mod trigger;
+mod waterfall;

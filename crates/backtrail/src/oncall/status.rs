@@ -1,0 +1,170 @@
+//! `backtrail status`: the nodes and the ledger.
+
+use std::io::Write;
+
+use backtrail_model::Class;
+use bytesize::ByteSize;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::client::{Client, ClientArgs};
+use super::text::{self, JsonEscaper, count, harmless, table};
+
+/// A fleet of thousands gets its totals and this many lines.
+const MOST_LINES: usize = 12;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// List every host and refusal, and not only the worst
+    #[arg(long)]
+    all: bool,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Cluster {
+    stores: Vec<Store>,
+    coordinators: Vec<Coordinator>,
+    missing_replicas: u64,
+    leaderless_groups: u64,
+}
+
+#[derive(Deserialize)]
+struct Coordinator {
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct Store {
+    name: Option<String>,
+    address: String,
+    up: bool,
+    replicas: u32,
+    leads: u32,
+    waiting: u32,
+    disk_used_bytes: Option<u64>,
+    disk_capacity_bytes: Option<u64>,
+    /// The lowest class that its disk has room for.
+    admits: Option<String>,
+}
+
+impl Store {
+    fn state(&self) -> &'static str {
+        match self.admits.as_deref() {
+            _ if !self.up => "DOWN",
+            _ if self.waiting > 0 => "catching up",
+            Some("slow") => "up",
+            Some("error") => "refusing slow traces",
+            _ => "FULL",
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Host {
+    name: String,
+    state: String,
+    services: Vec<String>,
+    history_ms: u64,
+    evicting: bool,
+    pins: u64,
+    dropped_records: u64,
+}
+
+#[derive(Deserialize)]
+struct Refusal {
+    class: String,
+    reason: String,
+    host: Option<String>,
+    count: u64,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let client = Client::new(&args.client)?;
+    let read = |path| client.read::<Value>(path, &[]);
+    let (cluster, fleet, ledger) = tokio::join!(read("cluster"), read("fleet"), read("ledger"));
+    let (cluster, mut out) = (cluster?, std::io::stdout());
+    if args.client.json {
+        let all = json!({"cluster": cluster, "hosts": fleet?["hosts"], "ledger": ledger?});
+        return Ok(out.write_all(&JsonEscaper::default().pass(format!("{all}\n").as_bytes()))?);
+    }
+    // The nodes come first, since they explain why the rest may be unavailable.
+    writeln!(out, "{}", nodes(&Cluster::deserialize(&cluster)?))?;
+    let most = if args.all { usize::MAX } else { MOST_LINES };
+    writeln!(out, "{}", hosts(Vec::deserialize(&fleet?["hosts"])?, most))?;
+    Ok(write!(out, "{}", triggers(&ledger?, most)?)?)
+}
+
+fn nodes(cluster: &Cluster) -> String {
+    if cluster.stores.is_empty() {
+        return "This store node is in no cluster yet. For a new one, run `backtrail stores bootstrap`.\n".into();
+    }
+    let store = |store: &Store| {
+        let disk = store.disk_used_bytes.zip(store.disk_capacity_bytes);
+        [
+            store.name.clone().unwrap_or_default(),
+            store.address.clone(),
+            store.state().into(),
+            store.replicas.to_string(),
+            store.leads.to_string(),
+            disk.map(|(used, capacity)| format!("{} of {}", ByteSize(used), ByteSize(capacity))).unwrap_or_default(),
+        ]
+    };
+    let mut lines = table(["STORE", "ADDRESS", "STATE", "REPLICAS", "LEADS", "DISK"], cluster.stores.iter().map(store));
+    if cluster.missing_replicas + cluster.leaderless_groups > 0 {
+        let (replicas, groups) =
+            (count(cluster.missing_replicas, "replica"), count(cluster.leaderless_groups, "group"));
+        lines += &format!("WARNING: {replicas} missing, {groups} unable to store\n");
+    }
+    let coordinators: Vec<_> = cluster.coordinators.iter().map(|coordinator| harmless(&coordinator.name)).collect();
+    let names = if coordinators.is_empty() { "NONE, so nothing is collected".into() } else { coordinators.join(", ") };
+    format!("{lines}\nCoordinators: {names}\n")
+}
+
+fn hosts(mut hosts: Vec<Host>, most: usize) -> String {
+    hosts.retain(|host| host.state != "departed");
+    let silent = hosts.iter().filter(|host| host.state == "silent").count();
+    let history = |host: &Host| if host.evicting { host.history_ms } else { u64::MAX };
+    hosts.sort_by_key(|host| (host.state != "silent", host.dropped_records == 0, history(host), host.name.len()));
+    let row = |host: &Host| {
+        let history =
+            text::duration(host.history_ms.saturating_mul(1_000_000)) + if host.evicting { "" } else { " and filling" };
+        let (pins, dropped) = (host.pins.to_string(), host.dropped_records.to_string());
+        [host.name.clone(), host.state.clone(), history, pins, dropped, host.services.join(", ")]
+    };
+    let lines = table(["HOST", "STATE", "HISTORY", "PINS", "DROPPED", "SERVICES"], hosts.iter().take(most).map(row));
+    format!("{}, {silent} silent\n{lines}{}", count(hosts.len() as u64, "host"), left_out(hosts.len(), most))
+}
+
+fn triggers(ledger: &Value, most: usize) -> anyhow::Result<String> {
+    let row = |class: &Class| {
+        let figure = |outcome: &str| ledger[class.name()][outcome].to_string();
+        [class.name().into(), figure("fired"), figure("merged"), figure("stored"), figure("refused"), figure("pending")]
+    };
+    let mut lines =
+        table(["TRIGGERS", "FIRED", "MERGED", "STORED", "REFUSED", "PENDING"], Class::ALL.iter().rev().map(row));
+    let mut refusals = Vec::<Refusal>::deserialize(&ledger["refusals"])?;
+    refusals.sort_by_key(|refusal| std::cmp::Reverse(refusal.count));
+    if !refusals.is_empty() {
+        let row = |refusal: &Refusal| {
+            let host = refusal.host.clone().unwrap_or("hosts that left".into());
+            [refusal.count.to_string(), refusal.class.clone(), refusal.reason.clone(), host]
+        };
+        let refused = table(["REFUSED", "CLASS", "REASON", "HOST"], refusals.iter().take(most).map(row));
+        lines += &format!("\n{refused}{}", left_out(refusals.len(), most));
+    }
+    if let lost @ 1.. = ledger["unknown"].as_array().map_or(0, Vec::len) {
+        lines += &format!(
+            "\n{} lost a pool. Triggers fired just before that are in no count.\n",
+            count(lost as u64, "host")
+        );
+    }
+    Ok(lines)
+}
+
+fn left_out(total: usize, most: usize) -> String {
+    if total > most { format!("and {} more: --all lists them\n", total - most) } else { String::new() }
+}

@@ -1,0 +1,172 @@
+//! `backtrail trace`: one trace, as a waterfall.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use backtrail_model::TraceId;
+use backtrail_node::parse;
+use reqwest::{Response, StatusCode};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::client::{Client, ClientArgs, decode, print_json};
+use super::search::{Cause, Summary};
+use super::text::{self, count, harmless};
+use super::waterfall::Waterfall;
+
+/// How long to wait for a trace that is being collected.
+pub const COLLECTION_TIME: Duration = Duration::from_secs(15);
+const FAILURES_SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The trace's ID, or a whole traceparent
+    id: TraceId,
+
+    /// A revision's number, or `latest`. Revision 1 never changes; later ones add work that came late
+    #[arg(long, default_value = "1")]
+    revision: String,
+
+    /// Wait this long for the trace to be stored. One that is being collected is always waited for
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse::duration)]
+    wait: Duration,
+
+    /// The most spans to draw. JSON has them all
+    #[arg(long, value_name = "N", default_value_t = 2000)]
+    limit: u64,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Deserialize)]
+struct Heading {
+    #[serde(flatten)]
+    summary: Summary,
+    latest_revision: u32,
+    triggers: Vec<Trigger>,
+}
+
+#[derive(Deserialize)]
+struct Trigger {
+    host: String,
+    class: String,
+    #[serde(flatten)]
+    cause: Cause,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let client = Client::new(&args.client)?;
+    let mut query = vec![("revision", args.revision.clone())];
+    if args.client.json {
+        return print_json(fetch(&client, args.id, "", &query, args.wait, true).await?).await;
+    }
+    query.push(("limit", args.limit.to_string()));
+    let outline = fetch(&client, args.id, "/outline", &query, args.wait, false).await?.bytes().await?;
+    let (heading, waterfall): (Heading, Waterfall) =
+        (serde_json::from_slice(&outline)?, serde_json::from_slice(&outline)?);
+
+    let mut out = std::io::stdout();
+    writeln!(out, "{}\n{}", introduce(&heading, waterfall.gaps.len()), waterfall.draw().trim_end())?;
+    if let left @ 1.. = heading.summary.span_count.saturating_sub(waterfall.spans.len() as u64) {
+        writeln!(out, "  and {} more: raise --limit, or open the web page", count(left, "span"))?;
+    }
+    let failed: Vec<_> = waterfall.spans.iter().enumerate().filter(|(_, span)| span.failed != 0).collect();
+    if !failed.is_empty() {
+        writeln!(out, "\nFailed spans:")?;
+    }
+    for (place, span) in failed.iter().take(FAILURES_SHOWN) {
+        let query =
+            [("revision", heading.summary.revision.to_string()), ("offset", place.to_string()), ("limit", "1".into())];
+        let whole: Value = client.read(&format!("traces/{}", args.id), &query).await?;
+        let message = whole["resourceSpans"][0]["scopeSpans"][0]["spans"][0]["status"]["message"].as_str();
+        writeln!(
+            out,
+            "  {} on {}: {}",
+            waterfall.title(span),
+            waterfall.host(span),
+            harmless(message.unwrap_or("no message"))
+        )?;
+    }
+    if failed.len() > FAILURES_SHOWN {
+        writeln!(out, "  and {} more", failed.len() - FAILURES_SHOWN)?;
+    }
+    if !waterfall.gaps.is_empty() {
+        writeln!(out, "\nGaps:")?;
+    }
+    Ok(waterfall.gaps.iter().try_for_each(|gap| writeln!(out, "  {}", gap.describe()))?)
+}
+
+/// Gives a stored trace, or fails with the reason why there is none.
+pub async fn fetch(
+    client: &Client,
+    id: TraceId,
+    view: &str,
+    query: &[(&str, String)],
+    wait: Duration,
+    json: bool,
+) -> anyhow::Result<Response> {
+    let start = Instant::now();
+    loop {
+        let answer = client.get(&format!("traces/{id}{view}"), query).await?;
+        if answer.status() != StatusCode::NOT_FOUND {
+            return Ok(answer);
+        }
+        let absence: Value = decode(answer).await?;
+        let patience = match absence["state"].as_str() {
+            Some("pending") => wait.max(COLLECTION_TIME),
+            Some("unknown" | "no_such_revision") => wait,
+            _ => Duration::ZERO,
+        };
+        if start.elapsed() >= patience {
+            if json {
+                writeln!(std::io::stdout(), "{absence}")?;
+            }
+            bail!("trace {id} {}", explain(id, &absence));
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+fn explain(id: TraceId, absence: &Value) -> String {
+    let field = |name: &str| harmless(absence[name].as_str().unwrap_or("unknown"));
+    match &*field("state") {
+        "pending" => "is still being collected".into(),
+        "refused" if field("reason") == "not_found" => "was triggered, but no host holds any of it".into(),
+        "refused" => {
+            format!("was flagged as {} on {}, and refused: {}", field("class"), field("host"), field("reason"))
+        }
+        "expired" => "was stored, and has passed the retention period".into(),
+        "no_such_revision" => format!("has no such revision: its latest is {}", absence["latest_revision"]),
+        _ => format!("is not stored. If it ran moments ago, its hosts still hold it: backtrail trigger {id}"),
+    }
+}
+
+fn introduce(Heading { summary, latest_revision, triggers }: &Heading, gaps: usize) -> String {
+    let verdict = match &*summary.verdict {
+        "complete" => "complete".into(),
+        "unverified" => "nothing known to be missing".into(),
+        _ => format!("PARTIAL, with {}", count(gaps as u64, "gap")),
+    };
+    let mut lines = vec![
+        format!("Trace {}, revision {}: {verdict}", summary.trace_id, summary.revision),
+        format!(
+            "{} {} took {} at {} UTC: {} on {}",
+            summary.service,
+            summary.operation,
+            text::duration(summary.duration_ns),
+            text::time(&summary.start),
+            count(summary.span_count, "span"),
+            count(summary.host_count, "host"),
+        ),
+    ];
+    if let Some((first, others)) = triggers.split_first() {
+        let others = if others.is_empty() { String::new() } else { format!(", and {} more", others.len()) };
+        lines.push(format!("Kept by {} trigger on {}{}{others}", first.class, first.host, first.cause.in_brackets()));
+    }
+    if *latest_revision > summary.revision {
+        lines.push(format!("Revision {latest_revision} has more: add --revision latest"));
+    }
+    lines.iter().map(|line| harmless(line) + "\n").collect()
+}

@@ -1,0 +1,39 @@
+//! `backtrail trigger`: collects a trace that nothing flagged.
+
+use std::io::Write;
+
+use backtrail_model::TraceId;
+
+use super::client::{Client, ClientArgs, decode, print_json};
+use super::search::Summary;
+use super::text::count;
+use super::trace::{COLLECTION_TIME, fetch};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The trace's ID, or a whole traceparent
+    id: TraceId,
+
+    /// Wait until the trace is stored, and fail if it is refused
+    #[arg(long)]
+    wait: bool,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub async fn run(Args { id, wait, client: args }: Args) -> anyhow::Result<()> {
+    let client = Client::new(&args)?;
+    let mut answer = client.post("triggers", &serde_json::json!({"trace_id": id.to_string()})).await?;
+    if wait {
+        answer = fetch(&client, id, "", &[("limit", "0".into())], COLLECTION_TIME, args.json).await?;
+    }
+    if args.json {
+        return print_json(answer).await;
+    }
+    let outcome = match wait {
+        true => format!("Stored {}", count(decode::<Summary>(answer).await?.span_count, "span")),
+        false => "Triggered".into(),
+    };
+    Ok(writeln!(std::io::stdout(), "{outcome}. To read it: backtrail trace {id}")?)
+}

@@ -1,0 +1,167 @@
+//! Draws a trace's spans as a tree of bars, with each gap where its work is missing.
+
+use std::collections::HashMap;
+
+use serde::Deserialize;
+
+use super::text::{self, fit, harmless};
+
+const NAME_WIDTH: usize = 46;
+const HOST_WIDTH: usize = 14;
+const BAR_WIDTH: usize = 36;
+/// Deeper spans are drawn at this depth, so that their names stay readable.
+const DEEPEST: usize = 12;
+
+/// A row of the API's outline, which sends it as an array in this order.
+#[derive(Deserialize)]
+pub struct Span {
+    pub id: String,
+    parent: String,
+    source: usize,
+    pub name: String,
+    _kind: i64,
+    start_ns: Option<i128>,
+    duration_ns: Option<u64>,
+    pub failed: u8,
+}
+
+#[derive(Deserialize)]
+pub struct Source {
+    service: String,
+    host: String,
+}
+
+#[derive(Deserialize)]
+pub struct Gap {
+    host: Option<String>,
+    reason: String,
+    detail: String,
+    parent_span_id: Option<String>,
+}
+
+impl Gap {
+    fn headline(&self) -> String {
+        harmless(&format!("{}: {}", self.host.as_deref().unwrap_or("unknown host"), self.reason))
+    }
+
+    pub fn describe(&self) -> String {
+        format!("{} ({})", self.headline(), harmless(&self.detail))
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Waterfall {
+    pub spans: Vec<Span>,
+    sources: Vec<Source>,
+    pub gaps: Vec<Gap>,
+}
+
+impl Waterfall {
+    pub fn title(&self, span: &Span) -> String {
+        harmless(&format!("{} {}", self.sources.get(span.source).map_or("", |source| &source.service), span.name))
+    }
+
+    pub fn host(&self, span: &Span) -> String {
+        harmless(self.sources.get(span.source).map_or("", |source| &source.host))
+    }
+
+    pub fn draw(&self) -> String {
+        let starts = || self.spans.iter().filter_map(|span| span.start_ns);
+        let ends =
+            self.spans.iter().filter_map(|span| Some(span.start_ns? + i128::from(span.duration_ns.unwrap_or(0))));
+        let first = starts().min().unwrap_or(0);
+        let length = (ends.max().unwrap_or(0) - first).max(1);
+        let mut gaps = HashMap::<_, Vec<_>>::new();
+        for gap in &self.gaps {
+            gaps.entry(gap.parent_span_id.as_deref()).or_default().push(gap);
+        }
+
+        let mut drawing = String::new();
+        for (place, depth) in self.in_tree_order() {
+            let (span, indent) = (&self.spans[place], "  ".repeat(depth.min(DEEPEST)));
+            let took = span.duration_ns.map_or("?".into(), text::duration);
+            let line = format!(
+                "{} {} {} {took:>9}  {}",
+                if span.failed == 0 { ' ' } else { '✗' },
+                fit(&format!("{indent}{}", self.title(span)), NAME_WIDTH),
+                fit(&self.host(span), HOST_WIDTH),
+                span.start_ns.map_or(String::new(), |start| bar(start - first, span.duration_ns.unwrap_or(0), length)),
+            );
+            drawing += &format!("{}\n", line.trim_end());
+            for gap in gaps.remove(&Some(&*span.id)).unwrap_or_default() {
+                drawing += &format!("! {indent}  [gap] {}\n", gap.headline());
+            }
+        }
+        drawing
+    }
+
+    /// Each span's place and depth, once, parents first and siblings by their start. A span whose parent is absent is
+    /// a root, and so is the earliest of any that name each other as parents.
+    fn in_tree_order(&self) -> Vec<(usize, usize)> {
+        let mut by_start: Vec<_> = (0..self.spans.len()).collect();
+        by_start.sort_by_key(|&place| self.spans[place].start_ns.unwrap_or(i128::MAX));
+        let places: HashMap<_, _> = by_start.iter().rev().map(|&place| (&self.spans[place].id, place)).collect();
+        let (mut roots, mut children) = (Vec::new(), vec![Vec::new(); self.spans.len()]);
+        for &place in &by_start {
+            places.get(&self.spans[place].parent).map_or(&mut roots, |&parent| &mut children[parent]).push(place);
+        }
+        let (mut order, mut seen) = (Vec::new(), vec![false; self.spans.len()]);
+        for root in roots.into_iter().chain(by_start) {
+            let mut stack = vec![(root, 0)];
+            while let Some((place, depth)) = stack.pop() {
+                if !std::mem::replace(&mut seen[place], true) {
+                    order.push((place, depth));
+                    stack.extend(children[place].iter().rev().map(|&child| (child, depth + 1)));
+                }
+            }
+        }
+        order
+    }
+}
+
+fn bar(start: i128, duration: u64, length: i128) -> String {
+    let column = |ns: i128| (ns * BAR_WIDTH as i128 / length) as usize;
+    let from = column(start).min(BAR_WIDTH - 1);
+    let columns = column(start + i128::from(duration)).saturating_sub(from);
+    " ".repeat(from) + &if columns == 0 { "▏".into() } else { "█".repeat(columns) }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn draw(spans: Value, gaps: Value) -> String {
+        let sources = json!([{"service": "gateway", "host": "host-0"}, {"service": "ra\u{1b}tes", "host": "host-1"}]);
+        serde_json::from_value::<Waterfall>(json!({"spans": spans, "gaps": gaps, "sources": sources})).unwrap().draw()
+    }
+
+    #[test]
+    fn gaps_hang_under_their_span_and_escapes_are_text() {
+        let spans = json!([
+            ["c", "a", 0, "call", 3, 18000, 18000, 1],
+            ["b", "a", 1, "look\nup", 2, 1000, 9000, 0],
+            ["a", "", 0, "quote", 2, 0, 36000, 1],
+        ]);
+        let gaps = json!([{"host": "host-7", "reason": "crashed", "detail": "", "parent_span_id": "c"}]);
+        let expected = r"
+✗ gateway quote                                  host-0           36.0 µs  ████████████████████████████████████
+    ra\u{1b}tes look\nup                         host-1           9.00 µs   █████████
+✗   gateway call                                 host-0           18.0 µs                    ██████████████████
+!     [gap] host-7: crashed
+";
+        assert_eq!(draw(spans, gaps), expected[1..]);
+    }
+
+    #[test]
+    fn cycles_twins_orphans_and_broken_times_each_get_one_line() {
+        let spans = json!([
+            ["a", "b", 0, "", 0, 5, 1, 0],
+            ["b", "a", 0, "", 0, null, null, 0],
+            ["c", "c", 9, "", 0, -7, u64::MAX, 0],
+            ["c", "gone", 0, "", 0, u64::MAX, null, 0],
+        ]);
+        assert_eq!(draw(spans, json!([])).lines().count(), 4);
+    }
+}

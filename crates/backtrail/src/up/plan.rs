@@ -1,0 +1,199 @@
+//! Gives each node of a local cluster its addresses, folders and command.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use backtrail_model::HostId;
+use backtrail_node::Role;
+use backtrail_node::certificates::Authority;
+use serde::{Deserialize, Serialize};
+
+use super::Args;
+use super::manifest::{Entry, Manifest, read_json, write_json};
+use super::ports::Ports;
+use crate::demo::{self, Service};
+
+const IDENTITY_FILE: &str = "identity.json";
+const IDENTITY_VERSION: u32 = 1;
+const DEFAULT_STORES: u16 = 3;
+
+/// What must stay the same for a folder's stored traces to be served again.
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    version: u32,
+    cluster_key: String,
+    stores: Vec<SocketAddr>,
+}
+
+pub struct Planner<'a> {
+    args: &'a Args,
+    dir: &'a Path,
+    program: String,
+    identity: Identity,
+    /// Holds the ports for as long as the cluster runs.
+    ports: Ports,
+}
+
+impl<'a> Planner<'a> {
+    /// Reads the cluster's identity from `dir`, or founds a new cluster there.
+    pub fn new(args: &'a Args, dir: &'a Path) -> anyhow::Result<Self> {
+        let program = std::env::current_exe()?.to_str().context("this program's path is not UTF-8")?.into();
+        let mut ports = Ports::new(HostId::of(dir.to_str().context("the folder's path is not UTF-8")?).0)?;
+        let identity = match dir.join(IDENTITY_FILE).exists() {
+            true => resume(dir, args.stores, &mut ports)?,
+            false => found(dir, args.stores.unwrap_or(DEFAULT_STORES), &mut ports)?,
+        };
+        if args.tls {
+            let authority = Authority::open_or_create(&dir.join("tls"))?;
+            for role in Role::ALL {
+                authority.issue(role, None, &[], &dir.join("tls").join(role.name()))?;
+            }
+        }
+        Ok(Self { args, dir, program, identity, ports })
+    }
+
+    pub fn plan(&mut self, memory: &Path) -> anyhow::Result<Manifest> {
+        let stores: Vec<_> =
+            (0..self.identity.stores.len()).map(|index| self.store(index)).collect::<Result<_, _>>()?;
+        let coordinators: Vec<_> =
+            (0..self.args.coordinators).map(|index| self.coordinator(index)).collect::<Result<_, _>>()?;
+        let addresses = list(coordinators.iter().flat_map(|coordinator| &coordinator.listen));
+        let agents: Vec<_> =
+            (0..self.args.hosts).map(|index| self.agent(index, memory, &addresses)).collect::<Result<_, _>>()?;
+        let demo = if self.args.demo { self.demo(&agents, &stores[0].http)? } else { Vec::new() };
+        Ok(Manifest { pid: std::process::id(), nodes: [agents, coordinators, stores].concat(), demo })
+    }
+
+    /// The services take the hosts in turn.
+    fn demo(&mut self, agents: &[Entry], page: &str) -> anyhow::Result<Vec<Entry>> {
+        let addresses = Service::ALL.map(|service| self.port(demo::GATEWAY_PORT, service == Service::Gateway));
+        let addresses: Vec<_> = addresses.into_iter().collect::<Result<_, _>>()?;
+        let plan = |(service, agent): (Service, &Entry)| {
+            let data_dir = agent.data_dir.as_ref().expect("an agent has a folder").display();
+            let flags: [(_, &dyn Display); _] = [
+                ("--service", &service.name()),
+                ("--data-dir", &data_dir),
+                ("--services", &list(&addresses)),
+                ("--page", &page),
+            ];
+            let process = self.process(demo::COMMAND, service.name(), addresses[service as usize], &flags);
+            Entry { host: Some(agent.name.clone()), ..process }
+        };
+        Ok(Service::ALL.into_iter().zip(agents.iter().cycle()).map(plan).collect())
+    }
+
+    /// The default cluster's first nodes get the ports that the documents name.
+    fn port(&mut self, usual: u16, is_first: bool) -> anyhow::Result<SocketAddr> {
+        self.ports.usual(usual, is_first && self.args.dir.is_none())
+    }
+
+    fn store(&mut self, index: usize) -> anyhow::Result<Entry> {
+        let (listen, data_dir) = (self.identity.stores[index], self.dir.join(store_name(index)));
+        let http = self.port(Role::Store.default_http_port(), index == 0)?;
+        let flags: [(_, &dyn Display); _] = [
+            ("--listen", &listen),
+            ("--advertise", &listen),
+            ("--data-dir", &data_dir.display()),
+            ("--peers", &list(&self.identity.stores)),
+        ];
+        let node = self.node(Role::Store, store_name(index), http, &flags);
+        Ok(Entry { listen: Some(listen.to_string()), data_dir: Some(data_dir), ..node })
+    }
+
+    fn coordinator(&mut self, index: u16) -> anyhow::Result<Entry> {
+        let (listen, http) = (self.ports.next()?, self.ports.next()?);
+        let flags: [(_, &dyn Display); _] = [("--listen", &listen), ("--stores", &list(&self.identity.stores))];
+        let node = self.node(Role::Coordinator, format!("coordinator-{index}"), http, &flags);
+        Ok(Entry { listen: Some(listen.to_string()), ..node })
+    }
+
+    fn agent(&mut self, index: u16, memory: &Path, coordinators: &str) -> anyhow::Result<Entry> {
+        let (name, http) = (format!("host-{index}"), self.ports.next()?);
+        let (grpc, otlp_http) = (self.port(4317, index == 0)?, self.port(4318, index == 0)?);
+        let data_dir = memory.join(&name);
+        let flags: [(_, &dyn Display); _] = [
+            ("--data-dir", &data_dir.display()),
+            ("--pool-size", &self.args.pool_size),
+            ("--coordinators", &coordinators),
+            ("--otlp-grpc", &grpc),
+            ("--otlp-http", &otlp_http),
+        ];
+        let mut node = self.node(Role::Agent, name, http, &flags);
+        if let Some(rules) = &self.args.rules {
+            node.command.extend(["--rules".into(), std::path::absolute(rules)?.display().to_string()]);
+        }
+        Ok(Entry { data_dir: Some(data_dir), otlp_grpc: Some(url(grpc)), otlp_http: Some(url(otlp_http)), ..node })
+    }
+
+    fn node(&self, role: Role, name: String, http: SocketAddr, flags: &[(&str, &dyn Display)]) -> Entry {
+        let tls_dir = self.dir.join("tls").join(role.name()).display().to_string();
+        let mut all: Vec<(&str, &dyn Display)> = vec![("--name", &name), ("--cluster-key", &self.identity.cluster_key)];
+        all.extend(self.args.tls.then_some(("--tls-dir", &tls_dir as _)));
+        let mut node = self.process(role.name(), &name, http, &[&all, flags].concat());
+        let extra = [&self.args.agent_flags, &self.args.coordinator_flags, &self.args.store_flags][role as usize];
+        node.command.extend(extra.iter().flat_map(|words| &words.0).cloned());
+        node
+    }
+
+    fn process(&self, role: &str, name: &str, http: SocketAddr, flags: &[(&str, &dyn Display)]) -> Entry {
+        let mut command = vec![self.program.clone(), role.into(), "--http".into(), http.to_string()];
+        command.extend(flags.iter().flat_map(|(flag, value)| [flag.to_string(), value.to_string()]));
+        let log = self.dir.join("logs").join(format!("{name}.log"));
+        Entry { role: role.into(), name: name.into(), command, http: url(http), log, ..Entry::default() }
+    }
+}
+
+/// Only a new cluster's stores are bootstrapped. A store whose folder is removed later has lost its disk, and must
+/// not vote as if it had never been asked to keep anything.
+fn found(dir: &Path, stores: u16, ports: &mut Ports) -> anyhow::Result<Identity> {
+    let stores: Vec<_> = (0..stores).map(|_| ports.next_lasting()).collect::<Result<_, _>>()?;
+    let addresses: Vec<_> = stores.iter().map(ToString::to_string).collect();
+    for (index, address) in addresses.iter().enumerate() {
+        let data_dir = dir.join(store_name(index));
+        ensure!(
+            !data_dir.exists(),
+            "{} is there without {IDENTITY_FILE}: remove it or choose another --dir",
+            data_dir.display()
+        );
+        backtrail_store::bootstrap(&data_dir, address, &addresses, backtrail_store::DEFAULT_SHARDS)?;
+    }
+    let identity =
+        Identity { version: IDENTITY_VERSION, cluster_key: format!("{:016x}", rand::random::<u64>()), stores };
+    write_json(&dir.join(IDENTITY_FILE), &identity)?;
+    Ok(identity)
+}
+
+fn resume(dir: &Path, stores: Option<u16>, ports: &mut Ports) -> anyhow::Result<Identity> {
+    let identity: Identity = read_json(&dir.join(IDENTITY_FILE))?;
+    let (shown, count) = (dir.display(), identity.stores.len());
+    ensure!(identity.version == IDENTITY_VERSION, "{shown} was made by another release: choose another --dir");
+    ensure!(
+        stores.is_none_or(|stores| usize::from(stores) == count),
+        "{shown} holds a cluster of {count} store nodes: leave --stores out, or choose another --dir"
+    );
+    if !(0..count).any(|index| dir.join(store_name(index)).exists()) {
+        return found(dir, count as u16, ports);
+    }
+    for address in &identity.stores {
+        ports.take(address.port()).with_context(|| {
+            format!(
+                "a store node in {shown} needs {address}, which is in use: stop what uses it, or choose another --dir"
+            )
+        })?;
+    }
+    Ok(identity)
+}
+
+fn store_name(index: usize) -> String {
+    format!("store-{index}")
+}
+
+fn url(address: SocketAddr) -> String {
+    format!("http://{address}")
+}
+
+fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,125 @@
+//! `backtrail init`, and what operators do to a running cluster.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use backtrail_sdk::{Inbound, Recorder, TraceId};
+use rustix::process::Signal;
+
+use crate::support::*;
+
+#[test]
+fn a_rolling_restart_of_every_node_over_tls_loses_nothing() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--demo", "--tls", "--hosts", "3"]);
+    let (ids, _restarted) = std::thread::scope(|scope| {
+        let restarts = scope.spawn(|| {
+            let restart = |node| (end(node, Signal::TERM), Process::restart(node)).1;
+            up.processes().filter(|node| node["role"] != "demo-service").map(restart).collect::<Vec<_>>()
+        });
+        let mut ids = Vec::new();
+        while !restarts.is_finished() {
+            ids.push(up.failing_request());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        (ids, restarts.join().unwrap())
+    });
+    for id in &ids {
+        assert_eq!(up.complete_trace(id)["host_count"], 3);
+    }
+    eventually(|| {
+        let ledger = &json(&up.ask(&["status", "--json"])?)["ledger"];
+        assert_eq!(ledger["refusals"].as_array().unwrap().len(), 0, "{ledger}");
+        holds(ledger["error"]["stored"].as_u64() >= Some(ids.len() as u64), ledger)
+    });
+}
+
+/// A port that is free, as is the next.
+fn free_pair(held: &mut Vec<TcpListener>) -> u16 {
+    loop {
+        let first = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = first.local_addr().unwrap().port();
+        if let Ok(second) = TcpListener::bind(("127.0.0.1", port + 1)) {
+            held.extend([first, second]);
+            return port;
+        }
+    }
+}
+
+#[test]
+fn a_cluster_from_init_stores_a_trace_that_nothing_on_an_agents_host_can_read() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let mut held = Vec::new();
+    let [store_port, coordinator_port] = [(); 2].map(|()| free_pair(&mut held));
+    let (store, coordinator) = (format!("127.0.0.1:{store_port}"), format!("127.0.0.1:{coordinator_port}"));
+    let command = |line: &str| {
+        let mut command = backtrail(&line.split(' ').collect::<Vec<_>>());
+        command.current_dir(&dir).env("BACKTRAIL_LOG", "error");
+        command
+    };
+    let init = format!("init --dir . --stores {store} --coordinators {coordinator}");
+    output(&mut command(&init)).unwrap();
+    drop(held);
+    let _store = Process::start(command("store --config store-0/store.toml").env("BACKTRAIL_DATA_DIR", "data"));
+    let _coordinator = Process::start(&mut command("coordinator --config coordinator-0/coordinator.toml"));
+    eventually(|| output(&mut command("stores bootstrap --config store-0/store.toml")));
+
+    // A host that is added later gets a certificate that the running nodes trust.
+    output(&mut command(&format!("{init} --agents till-7"))).unwrap();
+    let ports = "--http 127.0.0.1:0 --otlp-grpc 127.0.0.1:0 --otlp-http 127.0.0.1:0";
+    let agent = format!("agent --config agents/till-7/agent.toml --data-dir pool --pool-size 16MiB {ports}");
+    let _agent = Process::start(&mut command(&agent));
+    let recorder = Recorder::builder("till").data_dir(dir.path().join("pool")).build().unwrap();
+    eventually(|| holds(recorder.is_attached(), "no agent"));
+    let id = TraceId::from(7);
+    recorder.visit("pay", Inbound::root(id)).fail("declined");
+
+    let url = format!("http://127.0.0.1:{}", store_port + 1);
+    let shown = eventually(|| output(&mut command(&format!("trace {id} --url {url} --credentials oncall"))));
+    assert!(shown.contains("till pay on till-7: declined"), "{shown}");
+    assert!(output(&mut command(&format!("trace {id} --url {url}"))).unwrap_err().contains("needs its token"));
+
+    let read = |path: &str| std::fs::read_to_string(dir.path().join(path)).unwrap();
+    for file in dir.path().join("agents/till-7").read_dir().unwrap() {
+        assert!(!std::fs::read_to_string(file.unwrap().path()).unwrap().contains(&read("oncall/api.token")));
+    }
+    let status = |path: &str| {
+        http().get(format!("{url}{path}")).bearer_auth(read("agents/till-7/metrics.token")).send().unwrap().status()
+    };
+    assert_eq!(["/metrics", "/", &format!("/api/v1/traces/{id}")].map(status), [200, 401, 401]);
+    let refusal = output(&mut command(&format!("stores remove {store} --stores {store} --tls-dir agents/till-7")));
+    assert!(refusal.unwrap_err().contains("is for the role agent"));
+}
+
+#[test]
+fn settings_come_from_flags_then_the_environment_then_the_file() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("store.toml"), "data-dir = 'data'\nhttp = '0.0.0.0:1'").unwrap();
+    let complaint = |environment: &[(&str, &str)], flags: &[&str]| {
+        let mut store = backtrail(&["store"]);
+        store.env("BACKTRAIL_CONFIG", dir.path().join("store.toml")).envs(environment.iter().copied());
+        output(store.args(flags)).unwrap_err()
+    };
+    let environment = [("BACKTRAIL_HTTP", "0.0.0.0:2")];
+    assert!(complaint(&[], &[]).contains("--http 0.0.0.0:1 is not a loopback address"));
+    assert!(complaint(&environment, &[]).contains("--http 0.0.0.0:2 is not"));
+    assert!(complaint(&environment, &["--http", "0.0.0.0:3"]).contains("--http 0.0.0.0:3 is not"));
+    assert!(
+        complaint(&[("BACKTRAIL_RETENTION", "3")], &[]).starts_with(r#"error: BACKTRAIL_RETENTION: "3" is not valid"#)
+    );
+}
+
+#[test]
+fn every_metric_in_the_alert_rules_is_served_before_anything_goes_wrong() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "1", "--coordinators", "1", "--stores", "1"]);
+    let served: String =
+        up.processes().map(|node| get(&format!("{}/metrics", text(&node["http"])), 200).unwrap()).collect();
+    let rules = std::fs::read_to_string("../../deploy/prometheus/alerts.yml").unwrap();
+    let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
+    let used: Vec<_> = words.filter(|word| word.starts_with("backtrail_")).collect();
+    assert!(used.len() > 10);
+    for metric in used {
+        assert!(served.contains(&format!("# TYPE {metric} ")), "{metric}");
+    }
+}

@@ -1,0 +1,6 @@
+//! The program as its users run it: real processes, sockets and disks.
+
+mod deploying;
+mod local;
+mod oncall;
+mod support;
