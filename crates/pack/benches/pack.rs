@@ -40,7 +40,9 @@ fn main() {
     });
     println!("finding and hashing terms: {hashing:.1} µs a trace");
 
-    println!("effort  traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one");
+    println!(
+        "effort  traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one"
+    );
     for (effort, per_pack) in [Effort::Fast, Effort::Small].into_iter().flat_map(|e| [1, 4, 25, 100].map(|n| (e, n))) {
         let (mut packer, mut packs) = (Packer::default(), Vec::new());
         let [median, least, greatest] = time(|| {
@@ -48,7 +50,8 @@ fn main() {
             packs.extend(items.chunks(per_pack).map(|items| packer.pack(items, effort)));
         });
         let directories: Vec<Directory> = packs.iter().map(|pack| Directory::verify(pack).unwrap()).collect();
-        let entries = || packs.iter().zip(&directories).flat_map(|(pack, all)| all.entries.iter().map(move |e| (pack, e)));
+        let entries =
+            || packs.iter().zip(&directories).flat_map(|(pack, all)| all.entries.iter().map(move |e| (pack, e)));
         let [read, ..] = time(|| {
             for ((pack, entry), seal) in entries().zip(&seals) {
                 let content = Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap();

@@ -1,0 +1,60 @@
+//! The ledger, the fleet and manual triggers.
+
+use backtrail_api::{Config, Fleet, FleetHost};
+use backtrail_model::{Class, Counts, Epoch, Ledger, RefusalReason, TraceId};
+use serde_json::json;
+
+use crate::support::*;
+
+fn errors(fired: u64, stored: u64, reason: RefusalReason, refused: u64) -> Ledger {
+    let mut ledger = Ledger::default();
+    ledger[Class::Error as usize] = Counts { fired, stored, ..Counts::default() };
+    ledger[Class::Error as usize].refused[reason as usize] = refused;
+    ledger
+}
+
+#[tokio::test]
+async fn the_ledger_adds_up_every_origin_and_epoch() {
+    let node = Node::start().await;
+    let mut host = FleetHost {
+        lost: errors(5, 3, RefusalReason::OriginLost, 2),
+        report_age_ms: Some(60_000),
+        ..Default::default()
+    };
+    (host.entry.info.name, host.entry.lost_epochs) = ("host-0".into(), vec![Epoch(1)]);
+    host.status.ledger = errors(10, 6, RefusalReason::Overload, 1);
+    node.store.state().fleet =
+        Fleet { hosts: vec![host], forgotten: errors(4, 0, RefusalReason::Overload, 4), ..Fleet::default() };
+
+    let ledger = node.ok("/api/v1/ledger").await;
+    assert_eq!(ledger["error"], json!({"fired": 19, "merged": 0, "stored": 9, "refused": 7, "pending": 3}));
+    let refusal = |reason: &str, host: Option<&str>, count: u64| json!({"class": "error", "reason": reason, "host": host, "count": count});
+    let refusals = [
+        refusal("overload", Some("host-0"), 1),
+        refusal("origin_lost", Some("host-0"), 2),
+        refusal("overload", None, 4),
+    ];
+    assert_eq!((&ledger["refusals"], &ledger["manual"]["fired"]), (&json!(refusals), &json!(0)));
+    assert_eq!(ledger["unknown"], json!([{"host": "host-0", "lost_pools": 1}]));
+    let host = &node.ok("/api/v1/fleet").await["hosts"][0];
+    assert_eq!((&host["state"], &host["fired"], &host["pending"]), (&json!("silent"), &json!(15), &json!(3)));
+
+    let node = node.restart(Config::default()).await;
+    let by_reason = json!({"overload": 5, "origin_lost": 2});
+    until(async || node.ok("/api/v1/ledger/history").await["samples"][0]["refusals"] == by_reason).await;
+}
+
+#[tokio::test]
+async fn a_trigger_is_accepted_only_once_it_is_committed() {
+    let node = Node::start().await;
+    let post = async |body: &'static str| {
+        node.client.post(format!("{}/api/v1/triggers", node.url)).body(body).send().await.unwrap().status()
+    };
+    assert_eq!(post(r#"{"trace_id": "AB"}"#).await, 202);
+    for bad in ["", "{}", r#"{"trace_id": "0"}"#, r#"{"trace_id": 5}"#] {
+        assert_eq!(post(bad).await, 400, "{bad}");
+    }
+    node.store.state().down.insert(0);
+    assert_eq!(post(r#"{"trace_id": "cd"}"#).await, 503);
+    assert_eq!(node.store.state().triggered, [TraceId::from(0xab)]);
+}

@@ -1,0 +1,10 @@
+//! The API over HTTP, on a store held in memory.
+
+mod compat;
+mod fleet;
+mod forward;
+mod memory;
+mod output;
+mod read;
+mod search;
+mod support;

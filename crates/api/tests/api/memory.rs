@@ -1,0 +1,153 @@
+//! A store of real packs in memory, with faults that a test can switch on.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Mutex, MutexGuard};
+
+use async_trait::async_trait;
+use backtrail_api::{Absence, Api, Commit, Fleet, Replica, Revision, Store, Stored, Unavailable};
+use backtrail_model::{Attempt, TraceId};
+use backtrail_pack::{Directory, Effort, Extent, Item, Packer, Part};
+use bytes::Bytes;
+
+pub const SHARDS: u32 = 3;
+
+#[derive(Default)]
+pub struct State {
+    pub api: Option<Api>,
+    pub absences: HashMap<TraceId, Absence>,
+    pub fleet: Fleet,
+    pub triggered: Vec<TraceId>,
+    pub down: BTreeSet<u32>,
+    /// The positions of packs that cannot be read.
+    pub lost: BTreeSet<u64>,
+    pub is_follower: bool,
+    pub forwarded: [u64; SHARDS as usize],
+    pub commits_read: usize,
+    position: u64,
+    oldest_position: u64,
+    packs: BTreeMap<(u32, u64), Commit>,
+    revisions: HashMap<TraceId, Vec<Revision>>,
+    chunks: HashMap<Attempt, Vec<Stored>>,
+}
+
+#[derive(Default)]
+pub struct Memory(Mutex<State>);
+
+impl Memory {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    /// Commits one pack for each shard that has any of the items, and returns the last position.
+    pub fn commit(&self, items: &[Item<'_>]) -> u64 {
+        let state = &mut *self.state();
+        let trace = |item: &Item<'_>| match item {
+            Item::Seal(seal) => seal.trace,
+            Item::Chunk(chunk) => chunk.trace,
+        };
+        for shard in 0..SHARDS {
+            let own: Vec<_> = items.iter().copied().filter(|item| trace(item).shard(SHARDS) == shard).collect();
+            if !own.is_empty() {
+                let effort = if state.position.is_multiple_of(2) { Effort::Fast } else { Effort::Small };
+                state.apply(shard, Packer::default().pack(&own, effort).into());
+            }
+        }
+        state.position
+    }
+
+    pub fn expire_through(&self, position: u64) {
+        let mut state = self.state();
+        state.oldest_position = position + 1;
+        state.packs.retain(|&(_, kept), _| kept > position);
+        state.revisions.retain(|_, revisions| revisions[0].seal.position > position);
+    }
+
+    fn reach(&self, shard: u32) -> Result<MutexGuard<'_, State>, Unavailable> {
+        let state = self.state();
+        if state.down.contains(&shard) { Err(Unavailable(format!("shard {shard} is down"))) } else { Ok(state) }
+    }
+}
+
+impl State {
+    fn apply(&mut self, shard: u32, pack: Bytes) {
+        self.position += 1;
+        let (position, committed_unix_us, mut sealed) =
+            (self.position, 1_800_000_000_000_000 + self.position, Vec::new());
+        for (place, entry) in (0..).zip(Directory::verify(&pack).unwrap().entries) {
+            let seal = Stored { position, location: entry.location };
+            let revisions = self.revisions.get(&entry.trace).map_or(0, Vec::len);
+            match entry.part {
+                Part::Chunk { .. } => self.chunks.entry(entry.attempt).or_default().push(seal),
+                Part::Seal { base, .. } if base as usize == revisions => {
+                    let chunks = self.chunks.remove(&entry.attempt).unwrap_or_default();
+                    let revision = Revision { committed_unix_us, complete: entry.complete, chunks, seal };
+                    self.revisions.entry(entry.trace).or_default().push(revision);
+                    sealed.push(place);
+                }
+                Part::Seal { .. } => {}
+            }
+        }
+        self.packs.insert((shard, position), Commit { position, committed_unix_us, head: pack, sealed });
+    }
+}
+
+#[async_trait]
+impl Store for Memory {
+    fn shards(&self) -> u32 {
+        SHARDS
+    }
+
+    async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
+        traces.iter().map(|trace| Ok(self.reach(shard)?.revisions.get(trace).cloned().unwrap_or_default())).collect()
+    }
+
+    async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable> {
+        Ok(self.state().absences.get(&trace).cloned().unwrap_or(Absence::Unknown))
+    }
+
+    async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
+        let state = self.reach(shard)?;
+        let pack = state.packs.get(&(shard, position)).filter(|_| !state.lost.contains(&position));
+        Ok(pack.ok_or_else(|| Unavailable("the pack is lost".into()))?.head.slice(extent.range()))
+    }
+
+    fn replicas(&self) -> Vec<Replica> {
+        let state = self.state();
+        let (leads, oldest_position) = (!state.is_follower, state.oldest_position);
+        (0..)
+            .zip(state.forwarded)
+            .map(|(shard, forwarded)| Replica { shard, leads, oldest_position, forwarded })
+            .collect()
+    }
+
+    async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {
+        let mut state = self.reach(shard)?;
+        let commits: Vec<_> =
+            state.packs.range((shard, after + 1)..(shard + 1, 0)).take(limit).map(|(_, c)| c.clone()).collect();
+        state.commits_read += commits.len();
+        Ok(commits)
+    }
+
+    async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
+        let api = self.reach(shard)?.api.clone().unwrap();
+        api.answer(shard, question).await
+    }
+
+    async fn set_forwarded(&self, shard: u32, position: u64) -> Result<(), Unavailable> {
+        self.reach(shard)?.forwarded[shard as usize] = position;
+        Ok(())
+    }
+
+    async fn trigger(&self, trace: TraceId) -> Result<(), Unavailable> {
+        self.reach(0)?.triggered.push(trace);
+        Ok(())
+    }
+
+    async fn fleet(&self) -> Result<Fleet, Unavailable> {
+        Ok(self.reach(0)?.fleet.clone())
+    }
+
+    async fn cluster(&self) -> serde_json::Value {
+        serde_json::json!({})
+    }
+}
