@@ -17,7 +17,7 @@ use crate::{Absence, Revision, Store, Stored, Unavailable};
 /// Work on more bytes than this leaves the threads that the store's replication shares.
 const INLINE_BYTES: usize = 128 << 10;
 /// Blocks up to this size hold several traces, and so are worth keeping for the rest of a request.
-const SHARED_BLOCK_BYTES: u32 = 64 << 10;
+const SHARED_BLOCK_BYTES: u32 = 128 << 10;
 /// The cache of one request starts again when it holds this many decompressed bytes.
 const CACHE_BYTES: usize = 32 << 20;
 const ENTRIES_AHEAD: usize = 3;

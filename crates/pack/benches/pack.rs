@@ -38,7 +38,7 @@ fn main() {
         let groups = seals.iter().flat_map(|seal| &seal.spans);
         groups.for_each(|group| term::of_group(group, &mut |term| _ = black_box(term.hash())));
     });
-    println!("finding and hashing terms: {hashing:.1} µs a trace");
+    println!("finding and hashing terms in a pass of their own: {hashing:.1} µs a trace");
 
     println!(
         "effort  traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one"

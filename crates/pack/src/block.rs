@@ -1,10 +1,15 @@
 //! Blocks: a few entries, compressed together.
 //!
 //! ```text
-//! block  codec: u8, length before compression: u32 LE, compressed body
-//! body   sources, then for each entry its evidence and its groups (source, count, bytes), all in postcard
+//! block  codec: u8, shape, text, noise
+//! shape  length: u32 LE, length before compression: u32 LE, compressed bytes; and text likewise
 //! ```
+//!
+//! The [streams](crate::streams) make up the entries' spans, end to end. The text begins with the block's sources and
+//! each entry's evidence and groups (source, count, length), in postcard.
 
+use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
@@ -13,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use crate::section::{self, PackError};
+use crate::streams::{self, Slots, Splitter, Streams};
 use crate::{Extent, Item};
 
 const LZ4: u8 = 1;
@@ -69,106 +75,138 @@ impl Content {
 /// A block, checked and decompressed.
 #[derive(Clone, Debug)]
 pub struct Block {
-    sources: Vec<Arc<Source>>,
-    entries: bytes::Bytes,
+    entries: Vec<Content>,
+    size: usize,
 }
 
 impl Block {
     pub fn open(block: &[u8]) -> Result<Self, PackError> {
-        let body = bytes::Bytes::from(decompress(section::open(block)?)?);
-        let (sources, entries) = postcard::take_from_bytes(&body)?;
-        Ok(Self { sources, entries: body.slice_ref(entries) })
+        type Listed = (Vec<Arc<Source>>, Vec<(Option<Evidence>, Vec<(u32, u32, u32)>)>);
+        let (&codec, mut rest) = section::open(block)?.split_first().ok_or(PackError::Corrupt)?;
+        let shape = decompress(codec, &mut rest).ok_or(PackError::Corrupt)?;
+        let text = decompress(codec, &mut rest).ok_or(PackError::Corrupt)?;
+        let ((sources, listed), text) = postcard::take_from_bytes::<Listed>(&text)?;
+        let size = listed.iter().flat_map(|(_, groups)| groups).map(|&(_, _, len)| len as usize).sum();
+        let mut spans = bytes::Bytes::from(streams::join(&shape, text, rest, size).ok_or(PackError::Corrupt)?);
+        let mut group = |(source, count, len): (u32, u32, u32)| {
+            Some(SpanGroup {
+                source: sources.get(source as usize)?.clone(),
+                count,
+                bytes: spans.split_to(len as usize),
+            })
+        };
+        let entry = |(evidence, groups): (_, Vec<_>)| {
+            Some(Content { evidence, spans: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
+        };
+        Ok(Self { entries: listed.into_iter().map(entry).collect::<Option<_>>().ok_or(PackError::Corrupt)?, size })
     }
 
+    /// The bytes of its spans.
     pub fn size(&self) -> usize {
-        self.entries.len()
+        self.size
     }
 
     /// The entry's spans share the block's memory.
     pub fn entry(&self, slot: u32) -> Result<Content, PackError> {
-        type Stored<'a> = (Option<Evidence>, Vec<(u32, u32, &'a [u8])>);
-        let mut rest = &self.entries[..];
-        for _ in 0..slot {
-            rest = postcard::take_from_bytes::<Stored<'_>>(rest)?.1;
-        }
-        let (evidence, groups) = postcard::from_bytes::<Stored<'_>>(rest)?;
-        let spans = groups.into_iter().map(|(source, count, bytes)| {
-            let source = self.sources.get(source as usize).ok_or(PackError::Corrupt)?.clone();
-            Ok(SpanGroup { source, count, bytes: self.entries.slice_ref(bytes) })
-        });
-        Ok(Content { evidence, spans: spans.collect::<Result<_, PackError>>()? })
+        self.entries.get(slot as usize).cloned().ok_or(PackError::Corrupt)
     }
 }
 
-fn decompress(content: &[u8]) -> Result<Vec<u8>, PackError> {
-    let (&[codec, a, b, c, d], compressed) = content.split_first_chunk().ok_or(PackError::Corrupt)?;
-    let len = u32::from_le_bytes([a, b, c, d]) as usize;
-    let body = match codec {
-        LZ4 if len / LZ4_MAX_RATIO <= compressed.len() => lz4_flex::block::decompress(compressed, len).ok(),
-        ZSTD => zstd::bulk::decompress(compressed, len).ok(),
-        _ => None,
+/// Takes one compressed stream off the front of `rest`.
+fn decompress(codec: u8, rest: &mut &[u8]) -> Option<Vec<u8>> {
+    let mut length = || Some(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?) as usize);
+    let (compressed_len, len) = (length()?, length()?);
+    let compressed = rest.split_off(..compressed_len)?;
+    let stream = match codec {
+        LZ4 if len / LZ4_MAX_RATIO <= compressed.len() => lz4_flex::block::decompress(compressed, len).ok()?,
+        ZSTD => DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).ok()?,
+        _ => return None,
     };
-    body.filter(|body| body.len() == len).ok_or(PackError::Corrupt)
+    (stream.len() == len).then_some(stream)
+}
+
+thread_local! {
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
 }
 
 /// Writes blocks, reusing its buffers.
+#[derive(Default)]
 pub(crate) struct BlockWriter {
-    body: Vec<u8>,
-    compressed: Vec<u8>,
-    zstd: zstd::bulk::Compressor<'static>,
-}
-
-impl Default for BlockWriter {
-    fn default() -> Self {
-        let zstd = zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid");
-        Self { body: Vec::new(), compressed: Vec::new(), zstd }
-    }
+    streams: Streams,
+    slots: Slots,
+    terms: Vec<u64>,
+    /// Where each entry's hashes are in `terms`.
+    entry_terms: Vec<Range<usize>>,
+    compressor: Compressor,
 }
 
 impl BlockWriter {
     pub fn write(&mut self, items: &[Item<'_>], effort: Effort, out: &mut Vec<u8>) -> Extent {
-        self.encode(items);
-        let (codec, len) = self.compress(effort);
+        let Streams { shape, text, noise } = &mut self.streams;
+        [shape, &mut *text, noise].into_iter().for_each(Vec::clear);
+        list(items, text);
+        self.terms.clear();
+        self.entry_terms.clear();
+        let size = items.iter().map(|item| item.size()).sum();
+        let mut splitter = Splitter::new(&mut self.streams, &mut self.slots, &mut self.terms, size);
+        self.entry_terms.extend(items.iter().map(|item| splitter.add(item.spans())));
         section::write(out, |out| {
-            out.push(codec);
-            out.extend_from_slice(&(self.body.len() as u32).to_le_bytes());
-            out.extend_from_slice(&self.compressed[..len]);
+            out.push(if effort == Effort::Fast { LZ4 } else { ZSTD });
+            self.compressor.append(&self.streams.shape, effort, out);
+            self.compressor.append(&self.streams.text, effort, out);
+            out.extend_from_slice(&self.streams.noise);
         })
     }
 
-    fn encode(&mut self, items: &[Item<'_>]) {
-        let (mut sources, mut numbers) = (Vec::new(), HashMap::<&Source, u32>::default());
-        let mut places = Vec::new();
-        for group in items.iter().flat_map(|item| item.spans()) {
-            places.push(*numbers.entry(&group.source).or_insert_with(|| {
+    /// The hashes of the terms in the spans of an entry of the last block.
+    pub fn terms(&self, slot: u32) -> &[u64] {
+        &self.terms[self.entry_terms[slot as usize].clone()]
+    }
+}
+
+/// Appends all of the items but their spans' bytes.
+fn list(items: &[Item<'_>], out: &mut Vec<u8>) {
+    let (mut sources, mut numbers) = (Vec::new(), HashMap::<&Source, u32>::default());
+    let mut entries = Vec::with_capacity(items.len());
+    for item in items {
+        let mut groups = Vec::with_capacity(item.spans().len());
+        for group in item.spans() {
+            let source = *numbers.entry(&group.source).or_insert_with(|| {
                 sources.push(&*group.source);
                 sources.len() as u32 - 1
-            }));
+            });
+            groups.push((source, group.count, group.bytes.len() as u32));
         }
-        self.body.clear();
-        section::append(&mut self.body, &sources);
-        let mut places = places.into_iter();
-        for item in items {
-            let evidence =
-                item.seal().map(|seal| (&seal.gaps, &seal.triggers, &seal.headline, Bytes::new(&seal.skeleton)));
-            section::append(&mut self.body, &(evidence, item.spans().len()));
-            for (group, source) in item.spans().iter().zip(&mut places) {
-                section::append(&mut self.body, &(source, group.count, Bytes::new(&group.bytes)));
-            }
-        }
+        let evidence = item.seal().map(|seal| (&seal.gaps, &seal.triggers, &seal.headline, Bytes::new(&seal.skeleton)));
+        entries.push((evidence, groups));
     }
+    section::append(out, &(sources, entries));
+}
 
-    fn compress(&mut self, effort: Effort) -> (u8, usize) {
-        let room = lz4_flex::block::get_maximum_output_size(self.body.len());
-        let room = room.max(zstd::zstd_safe::compress_bound(self.body.len()));
-        if self.compressed.len() < room {
-            self.compressed.resize(room, 0);
+struct Compressor {
+    zstd: zstd::bulk::Compressor<'static>,
+    buffer: Vec<u8>,
+}
+
+impl Default for Compressor {
+    fn default() -> Self {
+        Self { zstd: zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid"), buffer: Vec::new() }
+    }
+}
+
+impl Compressor {
+    fn append(&mut self, stream: &[u8], effort: Effort, out: &mut Vec<u8>) {
+        let room = lz4_flex::block::get_maximum_output_size(stream.len());
+        let room = room.max(zstd::zstd_safe::compress_bound(stream.len()));
+        if self.buffer.len() < room {
+            self.buffer.resize(room, 0);
         }
-        let out = &mut self.compressed[..];
-        let (codec, len) = match effort {
-            Effort::Fast => (LZ4, lz4_flex::block::compress_into(&self.body, out).ok()),
-            Effort::Small => (ZSTD, self.zstd.compress_to_buffer(&self.body, out).ok()),
+        let len = match effort {
+            Effort::Fast => lz4_flex::block::compress_into(stream, &mut self.buffer).ok(),
+            Effort::Small => self.zstd.compress_to_buffer(stream, &mut self.buffer[..]).ok(),
         };
-        (codec, len.expect("the buffer has room for the worst case"))
+        let len = len.expect("the buffer has room for the worst case");
+        out.extend([len, stream.len()].into_iter().flat_map(|len| (len as u32).to_le_bytes()));
+        out.extend_from_slice(&self.buffer[..len]);
     }
 }

@@ -18,6 +18,7 @@ mod note;
 mod packer;
 mod section;
 mod span_set;
+mod streams;
 pub mod term;
 
 pub use block::{Block, Content, Effort, Evidence};

@@ -106,12 +106,11 @@ pub(crate) struct NoteWriter {
 }
 
 impl NoteWriter {
-    pub fn write(&mut self, item: Item<'_>, out: &mut Vec<u8>) -> Extent {
+    pub fn write(&mut self, item: Item<'_>, span_terms: &[u64], out: &mut Vec<u8>) -> Extent {
         self.hashes.clear();
-        let mut add = |term: term::Term<'_>| self.hashes.push(term.hash());
-        item.spans().iter().for_each(|group| term::of_group(group, &mut add));
+        self.hashes.extend_from_slice(span_terms);
         if let Some(seal) = item.seal() {
-            term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut add);
+            term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut |term| self.hashes.push(term.hash()));
         }
         let blocks = filter_blocks(self.count_distinct());
         let mut filter = Filter::new(FILTER_BLOCK * 8, blocks);

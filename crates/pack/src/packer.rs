@@ -7,7 +7,7 @@ use crate::note::NoteWriter;
 use crate::{Effort, Entry, Location, Part, directory};
 
 /// A block is closed once it has this many span bytes.
-const BLOCK_BYTES: usize = 64 << 10;
+const BLOCK_BYTES: usize = 150 << 10;
 
 /// Something to pack.
 #[derive(Clone, Copy, Debug)]
@@ -69,7 +69,7 @@ impl Packer {
         while let Some(batch) = rest.split_off(..block_len(rest)).filter(|batch| !batch.is_empty()) {
             let block = self.block_writer.write(batch, effort, &mut self.blocks);
             for (&item, slot) in batch.iter().zip(0..) {
-                let note = self.note_writer.write(item, &mut self.notes);
+                let note = self.note_writer.write(item, self.block_writer.terms(slot), &mut self.notes);
                 entries.push(item.entry(Location { note, block, slot }));
             }
         }

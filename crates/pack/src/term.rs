@@ -2,8 +2,8 @@
 //!
 //! The same walk fills an entry's filter and later confirms a match, so the two cannot disagree.
 
-use backtrail_model::proto::{Fields, Value};
-use backtrail_model::{Gap, Headline, SpanGroup, TriggerNote};
+use backtrail_model::proto::{Fields, Value, read_varint};
+use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Values nested deeper in arrays and maps are stored and shown, but not searched.
@@ -62,16 +62,19 @@ pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each
 
 /// The terms of a group's source and spans, with repeats.
 pub fn of_group(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
-    let service = group.source.service.as_bytes();
-    each(Term::Host(group.source.host.as_bytes()));
-    each(Term::Service(service));
-    of_attributes(&group.source.resource, 1, each);
-    of_attributes(&group.source.scope, 3, each);
+    of_source(&group.source, each);
     for field in Fields::new(&group.bytes) {
         if let (2, Value::Bytes(span)) = field {
-            of_span(service, span, each);
+            Fields::new(span).for_each(|field| of_span_field(group.source.service.as_bytes(), field, each));
         }
     }
+}
+
+pub(crate) fn of_source(source: &Source, each: &mut impl FnMut(Term<'_>)) {
+    each(Term::Host(source.host.as_bytes()));
+    each(Term::Service(source.service.as_bytes()));
+    of_attributes(&source.resource, 1, each);
+    of_attributes(&source.scope, 3, each);
 }
 
 #[inline]
@@ -81,19 +84,17 @@ fn of_operation(service: &[u8], operation: &[u8], each: &mut impl FnMut(Term<'_>
 }
 
 #[inline]
-fn of_span(service: &[u8], span: &[u8], each: &mut impl FnMut(Term<'_>)) {
-    for field in Fields::new(span) {
-        match field {
-            (9, Value::Bytes(pair)) => of_pair(pair, each),
-            (5, Value::Bytes(name)) => of_operation(service, name, each),
-            (11, Value::Bytes(event)) => of_attributes(event, 3, each),
-            (13, Value::Bytes(link)) => of_attributes(link, 4, each),
-            // Jaeger and its users know a failed span by this tag.
-            (15, Value::Bytes(status)) if Fields::new(status).any(|field| field == (3, Value::Varint(2))) => {
-                each(Term::Attribute(b"error", b"true"));
-            }
-            _ => {}
+pub(crate) fn of_span_field(service: &[u8], field: (u32, Value<'_>), each: &mut impl FnMut(Term<'_>)) {
+    match field {
+        (9, Value::Bytes(pair)) => of_pair(pair, each),
+        (5, Value::Bytes(name)) => of_operation(service, name, each),
+        (11, Value::Bytes(event)) => of_attributes(event, 3, each),
+        (13, Value::Bytes(link)) => of_attributes(link, 4, each),
+        // Jaeger and its users know a failed span by this tag.
+        (15, Value::Bytes(status)) if Fields::new(status).any(|field| field == (3, Value::Varint(2))) => {
+            each(Term::Attribute(b"error", b"true"));
         }
+        _ => {}
     }
 }
 
@@ -107,19 +108,32 @@ fn of_attributes(message: &[u8], number: u32, each: &mut impl FnMut(Term<'_>)) {
 }
 
 #[inline]
-fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
-    // Nearly every attribute is a short key and then a short string, which needs no general parser.
-    if let [0x0a, key_len @ ..0x80, rest @ ..] = pair
-        && let Some((key, [0x12, value_len @ ..0x80, value @ ..])) = rest.split_at_checked(usize::from(*key_len))
-        && value.len() == usize::from(*value_len)
-    {
-        return match value {
-            [0x0a, len, text @ ..] if text.len() == usize::from(*len) => each(Term::Attribute(key, text)),
-            _ => of_value(key, value, 0, each),
-        };
+pub(crate) fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
+    match plain_pair(pair) {
+        Some((key, Value::Bytes(text))) => each(Term::Attribute(key, text)),
+        Some((key, Value::Varint(number))) => each(Term::Integer(key, number as i64)),
+        _ => {
+            let (key, value) = split_pair(pair);
+            of_value(key, value, 0, each);
+        }
     }
-    let (key, value) = split_pair(pair);
-    of_value(key, value, 0, each);
+}
+
+/// The key and value of a `KeyValue` in the form that nearly all have: a short key, and then a string or an integer
+/// that ends the message.
+#[inline]
+pub(crate) fn plain_pair(pair: &[u8]) -> Option<(&[u8], Value<'_>)> {
+    let [0x0a, key_len @ ..0x80, rest @ ..] = pair else { return None };
+    let (key, [0x12, rest @ ..]) = rest.split_at_checked(usize::from(*key_len))? else { return None };
+    let mut rest = rest;
+    if read_varint(&mut rest)? != rest.len() as u64 {
+        return None;
+    }
+    match (rest.split_off_first()?, read_varint(&mut rest)?) {
+        (0x0a, len) if len == rest.len() as u64 => Some((key, Value::Bytes(rest))),
+        (0x18, number) if rest.is_empty() => Some((key, Value::Varint(number))),
+        _ => None,
+    }
 }
 
 /// The key and the encoded `AnyValue` of a `KeyValue`.

@@ -1,0 +1,198 @@
+//! Packs give back exactly what they were given, find every term, and refuse damage.
+
+use backtrail_model::proto::{Value, write_field};
+use backtrail_model::{Attempt, Chunk, Class, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
+use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, PackError, Packer, Part, is_intact, term};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use sbbf_rs_safe::Filter;
+use xxhash_rust::xxh3::xxh3_64;
+
+fn field(number: u32, value: Value<'_>) -> Vec<u8> {
+    let mut out = Vec::new();
+    write_field(&mut out, number, value);
+    out
+}
+
+fn attribute(key: &[u8], any: &[u8]) -> Vec<u8> {
+    field(9, Value::Bytes(&[field(1, Value::Bytes(key)), field(2, Value::Bytes(any))].concat()))
+}
+
+/// Strings of every form that the codec treats apart, and near misses of them.
+fn text(random: &mut StdRng) -> Vec<u8> {
+    let len = *[0, 3, 11, 12, 13, 16, 24, 25, 36, 36, 127, 128, 300].choose(random).unwrap();
+    let alphabet = *[&b"0123456789abcdef"[..], b"0123456789abcdef", b"0", b"09afAF/:`g"].choose(random).unwrap();
+    let mut text: Vec<u8> = (0..len).map(|_| *alphabet.choose(random).unwrap()).collect();
+    if len == 36 {
+        [8, 13, 18, 23].into_iter().for_each(|place| text[place] = b'-');
+    }
+    if len > 0 && random.random_bool(0.3) {
+        text[random.random_range(0..len)] = *b"-1x".choose(random).unwrap();
+    }
+    text
+}
+
+fn span(random: &mut StdRng) -> Vec<u8> {
+    let mut span = Vec::new();
+    for _ in 0..random.random_range(0..12) {
+        let (text, number) = (text(random), random.random::<u64>() >> random.random_range(0..64));
+        let key = &b"kkkkk"[random.random_range(0..5)..];
+        span.extend(match random.random_range(0..8) {
+            0 => field(random.random_range(1..20), Value::Bytes(&text)),
+            1 => field(random.random_range(6..10), Value::Fixed64(number)),
+            2 => field(random.random_range(1..20), Value::Varint(number)),
+            3 => attribute(key, &field(3, Value::Varint(number))),
+            4 => attribute(&text, &field(4, Value::Fixed64(number))),
+            _ => attribute(key, &field(1, Value::Bytes(&text))),
+        });
+    }
+    span
+}
+
+fn mutate(bytes: &mut [u8], random: &mut StdRng) {
+    if !bytes.is_empty() {
+        bytes[random.random_range(0..bytes.len())] ^= 1 << random.random_range(0..8);
+    }
+}
+
+fn group(random: &mut StdRng, spans: u32) -> SpanGroup {
+    let mut bytes: Vec<u8> = (0..spans).flat_map(|_| field(2, Value::Bytes(&span(random)))).collect();
+    if random.random_bool(0.3) {
+        mutate(&mut bytes, random);
+    }
+    let source =
+        Source { host: "h".into(), service: format!("s{}", random.random_range(0..3)).into(), ..Source::default() };
+    SpanGroup { source: source.into(), count: spans, bytes: bytes.into() }
+}
+
+fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
+    let gap = Gap { host: None, reason: GapReason::Evicted, detail: "d".into(), parent_span: 1 };
+    Seal {
+        trace: u128::from(trace).into(),
+        attempt: Attempt { sealer: 7, ticket: Ticket(trace) },
+        base: 2,
+        class: Class::Error,
+        chunks: 3,
+        spans,
+        gaps: vec![gap; trace as usize % 2],
+        triggers: Vec::new(),
+        headline: Headline { spans: trace, ..Headline::default() },
+        skeleton: trace.to_le_bytes().into(),
+    }
+}
+
+fn seals(random: &mut StdRng, count: u64) -> Vec<Seal> {
+    let mut groups = || (0..random.random_range(0..5)).map(|spans| group(random, spans * 4)).collect();
+    (1..=count).map(|trace| seal(trace, groups())).collect()
+}
+
+fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
+    let pack = packer.pack(items, effort);
+    let directory = Directory::verify(&pack).unwrap();
+    assert_eq!(directory.entries.len(), items.len());
+    for (entry, item) in directory.entries.iter().zip(items) {
+        let content = Content::read(entry.location.block.of(&pack).unwrap(), entry.location.slot).unwrap();
+        assert!(content.spans == item.spans(), "{:?} changed", entry.trace);
+        let note = Note::parse(entry.location.note.of(&pack[..directory.head_len()]).unwrap()).unwrap();
+        let filter = Filter::from_bytes(note.filter).unwrap();
+        for group in item.spans() {
+            term::of_group(group, &mut |term| assert!(filter.contains_hash(term.hash()), "{term:?} is not indexed"));
+        }
+        match (item, content.evidence) {
+            (Item::Seal(seal), Some(evidence)) => {
+                assert_eq!(
+                    (entry.trace, entry.attempt, entry.complete),
+                    (seal.trace, seal.attempt, seal.gaps.is_empty())
+                );
+                assert_eq!(
+                    (entry.part, note.outline.unwrap().spans),
+                    (Part::Seal { base: 2, chunks: 3 }, seal.headline.spans)
+                );
+                assert_eq!((&evidence.gaps, &evidence.skeleton), (&seal.gaps, &seal.skeleton));
+            }
+            (Item::Chunk(chunk), None) => {
+                assert_eq!((entry.part, note.outline), (Part::Chunk { index: chunk.index }, None))
+            }
+            _ => panic!("a seal and a chunk were confused"),
+        }
+    }
+    pack.len()
+}
+
+#[test]
+fn any_bytes_come_back_and_every_term_is_in_its_filter() {
+    let mut packer = Packer::default();
+    for seed in 0..60 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (seals, spans) = (seals(random, seed * 2), vec![group(random, 20)]);
+        let chunk = Chunk { trace: 1.into(), attempt: Attempt::default(), class: Class::Slow, index: 5, spans };
+        let mut items: Vec<Item<'_>> = seals.iter().map(Item::Seal).collect();
+        items.insert(items.len() / 2, Item::Chunk(&chunk));
+        check(&mut packer, &items, [Effort::Fast, Effort::Small][seed as usize % 2]);
+    }
+    check(&mut packer, &[], Effort::Fast);
+}
+
+#[test]
+fn an_entry_may_have_more_pieces_and_stems_than_can_be_numbered() {
+    let span =
+        |number: u32| field(2, Value::Bytes(&attribute(&(number % 50_000).to_le_bytes(), &field(3, Value::Varint(1)))));
+    let bytes: Vec<u8> = (0..100_000).flat_map(span).collect();
+    let large = seal(1, vec![SpanGroup { source: Source::default().into(), count: 100_000, bytes: bytes.into() }]);
+    let small = seal(2, vec![group(&mut StdRng::seed_from_u64(1), 5)]);
+    let items = [&small, &large, &small].map(Item::Seal);
+    check(&mut Packer::default(), &items, Effort::Fast);
+    let directory = Directory::parse(&Packer::default().pack(&items, Effort::Fast)).unwrap();
+    assert!(directory.entries.iter().all(|entry| entry.location.slot == 0), "a small trace shares a large one's block");
+}
+
+#[test]
+fn random_ids_are_stored_at_two_digits_a_byte() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut span = |_| {
+        let [a, b]: [u128; 2] = random.random();
+        let (hex, digits) = (format!("{a:032x}"), format!("{b:032x}"));
+        let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-");
+        field(2, Value::Bytes(&[hex, uuid].map(|id| attribute(b"id", &field(1, Value::Bytes(id.as_bytes())))).concat()))
+    };
+    let bytes: Vec<u8> = (0..1000).flat_map(&mut span).collect();
+    let seal = seal(1, vec![SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into() }]);
+    // 16 bytes for each ID, and 2 for its place in the filter.
+    assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 19);
+}
+
+#[test]
+fn every_flipped_bit_and_every_cut_is_detected() {
+    let seals = seals(&mut StdRng::seed_from_u64(3), 3);
+    let pack = Packer::default().pack(&seals.iter().map(Item::Seal).collect::<Vec<_>>(), Effort::Small);
+    for place in 0..pack.len() {
+        let mut damaged = pack.clone();
+        damaged[place] ^= 1 << (place % 8);
+        assert!(Directory::verify(&damaged).is_err() && Directory::verify(&pack[..place]).is_err(), "{place}");
+    }
+    let newer = [&pack[..3], &[9], &pack[4..]].concat();
+    assert_eq!(Directory::parse(&newer), Err(PackError::Version(9)));
+}
+
+#[test]
+fn damage_behind_a_matching_checksum_never_panics() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let seals = seals(random, 4);
+    let mut refused = 0;
+    for effort in [Effort::Fast, Effort::Small] {
+        let pack = Packer::default().pack(&seals.iter().map(Item::Seal).collect::<Vec<_>>(), effort);
+        let first = Directory::parse(&pack).unwrap().entries[0].location;
+        for range in [8..first.note.range().start, first.note.range(), first.block.range()].iter().cycle().take(9000) {
+            let mut damaged = pack.clone();
+            let (checksum, content) = damaged[range.clone()].split_at_mut(8);
+            (0..random.random_range(1..4)).for_each(|_| mutate(&mut content[1..], random));
+            checksum.copy_from_slice(&xxh3_64(content).to_le_bytes());
+            let section = &damaged[range.clone()];
+            assert!(is_intact(section));
+            let _ = (Directory::verify(&damaged), Note::parse(section));
+            refused += usize::from(Block::open(section).and_then(|block| block.entry(0)).is_err());
+        }
+    }
+    assert!(refused > 12_000);
+}
