@@ -133,3 +133,23 @@ fn pins_of_one_class_that_overflow_do_not_cost_the_pool_its_newest_records() {
     assert!(rig.refused(Class::Slow, RefusalReason::PinSpace) > 0);
     assert!(rig.pull(0, 99) == (piece.concat(), false));
 }
+
+#[test]
+fn a_carried_block_can_still_be_read_after_the_traffic_and_its_dictionaries_have_changed_many_times() {
+    let mut rig = Rig::new(1 << 20);
+    let worded = |trace: u64, era: u64| {
+        let phrase = |word: u64| {
+            [b"\x2a\x1e".as_slice(), format!("{:030}", era * 1_000 + (trace + word) % 300).as_bytes()].concat()
+        };
+        record(trace, 1, 0, Body::Span(&(0..20).flat_map(phrase).collect::<Vec<_>>()))
+    };
+    for era in 1..=24 {
+        (0..3_000).for_each(|trace| rig.record(&[worded(era << 20 | trace, era)]));
+        rig.record(&[worded(era, era)]);
+        rig.fire(era, Class::Error);
+        if era == 12 {
+            rig = rig.restart();
+        }
+    }
+    (1..=24).for_each(|era| assert!(rig.pull(0, era) == (worded(era, era), false), "era {era}"));
+}

@@ -14,6 +14,8 @@ pub struct Head {
     /// Cold only: the length after compression, and before.
     pub stored_len: u32,
     pub raw_len: u32,
+    /// Cold only: the slot of the dictionary that it was compressed with.
+    pub dictionary: u8,
     /// The bytes that hold records, if `transaction` committed.
     pub valid_len: u32,
     /// The bytes that hold records if it did not.
@@ -26,7 +28,7 @@ pub struct Head {
 
 impl Head {
     pub fn to_bytes(self) -> [u8; HEADER_LEN] {
-        let lengths = u64::from(self.stored_len) | u64::from(self.raw_len) << 32;
+        let lengths = u64::from(self.stored_len) | u64::from(self.raw_len) << 32 | u64::from(self.dictionary) << 56;
         let words =
             [lengths, self.valid_len.into(), self.safe_len.into(), self.transaction, self.first_ms, self.last_ms];
         words.map(u64::to_ne_bytes).as_flattened().try_into().expect("six words make a header")
@@ -35,7 +37,8 @@ impl Head {
     pub fn from_words(word: impl Fn(usize) -> u64) -> Self {
         Self {
             stored_len: word(0) as u32,
-            raw_len: (word(0) >> 32) as u32,
+            raw_len: (word(0) >> 32) as u32 & 0xff_ffff,
+            dictionary: (word(0) >> 56) as u8,
             valid_len: word(VALID_WORD) as u32,
             safe_len: word(SAFE_WORD) as u32,
             transaction: word(TRANSACTION_WORD),

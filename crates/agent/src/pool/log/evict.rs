@@ -9,9 +9,9 @@ use backtrail_model::TraceId;
 use backtrail_model::record::records;
 
 use super::block::{HEADER_LEN, Head};
-use super::{Block, Log, Place, Surroundings, compress};
-use crate::pool::Memory;
+use super::{Block, Log, Place, Surroundings};
 use crate::pool::index::Extent;
+use crate::pool::{Memory, codec};
 
 /// The number of lately evicted traces that are not noted again.
 pub const NOTED: usize = 512;
@@ -38,7 +38,7 @@ impl Log {
     /// The most weight that may be kept. It leaves room for a new block, for a copy, and for overshooting by a block,
     /// and it keeps the copying to three times the intake.
     pub fn most_carried(&self) -> usize {
-        let longest = lz4_flex::block::get_maximum_output_size(self.longest_record()) + HEADER_LEN + 8;
+        let longest = self.longest_record() + codec::OVERHEAD + HEADER_LEN + 8;
         (self.capacity() / 4 * 3).min(self.capacity() - 3 * longest.max(2 * self.longest_ordinary()))
     }
 
@@ -112,7 +112,7 @@ impl Log {
     }
 
     /// A block of the kept records alone, and each kept extent's range in it.
-    fn sift(&mut self, memory: &Memory, number: u32, leaving: &[Leaving]) -> (Head, Vec<u8>, Vec<Range<usize>>) {
+    fn sift(&mut self, memory: &mut Memory, number: u32, leaving: &[Leaving]) -> (Head, Vec<u8>, Vec<Range<usize>>) {
         let mut head = self.block(number).head;
         let mut carried = std::mem::take(&mut self.carried);
         carried.clear();
@@ -138,9 +138,10 @@ impl Log {
             }
         }
         let mut packed = Vec::new();
-        let len = compress(&carried, &mut packed);
-        packed.truncate(len);
-        (head.stored_len, head.raw_len, head.valid_len) = (len as u32, carried.len() as u32, carried.len() as u32);
+        self.packer.pack(&carried, &mut packed);
+        head.dictionary = self.packer.save(memory);
+        (head.stored_len, head.raw_len, head.valid_len) =
+            (packed.len() as u32, carried.len() as u32, carried.len() as u32);
         self.carried = carried;
         (head, packed, ranges)
     }

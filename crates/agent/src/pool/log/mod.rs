@@ -3,6 +3,7 @@
 
 mod block;
 mod evict;
+mod packer;
 mod read;
 mod recover;
 
@@ -12,11 +13,12 @@ use std::ops::Range;
 use backtrail_model::record::{self, kind};
 use block::{Bounds, Cold, HEADER_LEN, Head, Hot, LAST_WORD, SAFE_WORD, TRANSACTION_WORD, VALID_WORD};
 pub use evict::Keeper;
+pub use packer::Packer;
 use read::Cache;
 
 use super::hashes::Hashes;
 use super::index::Index;
-use super::{Memory, Region};
+use super::{Memory, Region, codec};
 
 /// A block takes no records after this long, so that its times stand for theirs.
 const LONGEST_OPEN_MS: u64 = 1_000;
@@ -67,6 +69,7 @@ pub struct Log {
     transaction: u64,
     index: Index,
     noted: Box<[u64; evict::NOTED]>,
+    packer: Packer,
     cache: Cache,
     packed: Vec<u8>,
     carried: Vec<u8>,
@@ -80,7 +83,7 @@ pub struct Surroundings<'a, K> {
 }
 
 impl Log {
-    pub fn new(control: usize, hot: Region, cold: Region) -> Self {
+    pub fn new(control: usize, packer: Packer, hot: Region, cold: Region) -> Self {
         Self {
             control,
             hot: Hot::new(hot),
@@ -97,6 +100,7 @@ impl Log {
             transaction: 1,
             index: Index::default(),
             noted: Box::new([0; evict::NOTED]),
+            packer,
             cache: Cache::default(),
             packed: Vec::new(),
             carried: Vec::new(),
@@ -231,9 +235,11 @@ impl Log {
         if !self.hot_blocks.is_empty() {
             self.cool_oldest(around);
         }
-        let packed = lz4_flex::block::compress(&[&record[..4], source, &record[7..]].concat());
-        let len = record.len() as u32;
-        let head = Head { stored_len: packed.len() as u32, raw_len: len, valid_len: len, ..self.new_head(now_ms) };
+        let mut packed = Vec::new();
+        self.packer.pack(&[&record[..4], source, &record[7..]].concat(), &mut packed);
+        let (len, dictionary) = (record.len() as u32, self.packer.save(around.memory));
+        let head =
+            Head { stored_len: packed.len() as u32, raw_len: len, dictionary, valid_len: len, ..self.new_head(now_ms) };
         self.make_room(around, head.cold_len());
         let number = self.next_block();
         let extent = self.index.push(hash, number, 0..record.len(), record[3] != kind::SPAN);
@@ -245,14 +251,17 @@ impl Log {
 
     /// Compresses the oldest hot block into the cold ring.
     fn cool_oldest<K: Keeper>(&mut self, around: &mut Surroundings<'_, K>) {
+        let cold_blocks = self.blocks.iter().filter(|block| matches!(block.place, Place::Cold(_)));
+        self.packer.renew_if_stale(around.memory, cold_blocks.map(|block| block.head.dictionary));
         let number = self.hot_blocks.pop_front().expect("the caller saw a hot block");
         let Block { mut head, extents, .. } = self.block(number).clone();
         let raw = around.memory.read(self.hot.place(self.bounds.hot_first) + HEADER_LEN, head.valid_len as usize);
         let mut packed = std::mem::take(&mut self.packed);
-        let len = compress(raw, &mut packed);
-        (head.stored_len, head.raw_len) = (len as u32, head.valid_len);
+        self.packer.pack(raw, &mut packed);
+        (head.stored_len, head.raw_len) = (packed.len() as u32, head.valid_len);
+        head.dictionary = self.packer.save(around.memory);
         self.make_room(around, Block { head, place: Place::Gone, extents }.weight());
-        self.write_cold(around.memory, number, head, &packed[..len]);
+        self.write_cold(around.memory, number, head, &packed);
         self.bounds.hot_first += 1;
         self.bounds.store(around.memory, self.control);
         self.packed = packed;
@@ -277,12 +286,6 @@ impl Log {
     }
 
     fn longest_ordinary(&self) -> usize {
-        lz4_flex::block::get_maximum_output_size(self.hot.room()) + HEADER_LEN + 8
+        self.hot.room() + codec::OVERHEAD + HEADER_LEN + 8
     }
-}
-
-/// Compresses into the start of a buffer that is kept for reuse, and returns the length.
-fn compress(raw: &[u8], packed: &mut Vec<u8>) -> usize {
-    packed.resize(packed.len().max(lz4_flex::block::get_maximum_output_size(raw.len())), 0);
-    lz4_flex::block::compress_into(raw, packed).expect("the buffer has room for the worst case")
 }

@@ -6,10 +6,10 @@ use backtrail_model::record::{Record, records};
 use backtrail_model::{Fingerprint, TraceId};
 
 use super::block::{Cold, HEADER_LEN, Head};
-use super::{Block, Log, Place};
-use crate::pool::Memory;
+use super::{Block, Log, Packer, Place};
 use crate::pool::chains::fingerprint;
 use crate::pool::index::Extent;
+use crate::pool::{Memory, codec};
 
 /// Traces that are flagged together ran together, so a few decompressed blocks serve many of them.
 const CACHED_BYTES: usize = 2 << 20;
@@ -24,7 +24,14 @@ pub struct Cache {
 
 impl Cache {
     /// `None` if the block is corrupt.
-    pub(super) fn get(&mut self, memory: &Memory, cold: Cold, position: u64, head: Head) -> Option<&[u8]> {
+    pub(super) fn get(
+        &mut self,
+        memory: &Memory,
+        cold: Cold,
+        packer: &Packer,
+        position: u64,
+        head: Head,
+    ) -> Option<&[u8]> {
         let place = match self.blocks.iter().rposition(|&(cached, _)| cached == position) {
             Some(place) => place,
             None => {
@@ -34,11 +41,11 @@ impl Cache {
                 {
                     raw = self.blocks.pop_front()?.1;
                 }
-                raw.resize(head.raw_len as usize, 0);
+                raw.clear();
                 raw.shrink_to(64 << 10);
                 let packed =
                     cold.read(memory, position + HEADER_LEN as u64, head.stored_len as usize, &mut self.joined);
-                lz4_flex::block::decompress_into(packed, &mut raw).ok().filter(|&len| len == raw.len())?;
+                codec::decode(packed, packer.dictionary(memory, head.dictionary)?, head.raw_len as usize, &mut raw)?;
                 self.blocks.push_back((position, raw));
                 self.blocks.len() - 1
             }
@@ -96,7 +103,9 @@ impl Log {
         match place {
             Place::Hot(slot) => memory.read(slot + HEADER_LEN, head.valid_len as usize),
             // Blocks from before a restart were checked then, and later ones were written by this process.
-            Place::Cold(position) => self.cache.get(memory, self.cold, position, head).expect("the block is sound"),
+            Place::Cold(position) => {
+                self.cache.get(memory, self.cold, &self.packer, position, head).expect("the block is sound")
+            }
             Place::Gone => unreachable!("an evicted extent is never handed out"),
         }
     }

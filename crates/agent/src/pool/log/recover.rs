@@ -39,6 +39,7 @@ impl Log {
             within(bounds.cold_first, bounds.cold_end, self.capacity() as u64) && bounds.cold_first.is_multiple_of(8),
         )?;
         (self.bounds, self.transaction) = (bounds, committed + 1);
+        self.packer.recover(memory)?;
         let mut position = bounds.cold_first;
         while position < bounds.cold_end {
             let head = settle(memory, committed, |word| self.cold.place(position + 8 * word as u64));
@@ -68,7 +69,7 @@ impl Log {
         let (number, first) = (self.next_block(), self.index.end());
         let raw = match place {
             Place::Hot(slot) => Some(memory.read(slot + HEADER_LEN, head.valid_len as usize)),
-            Place::Cold(position) => self.cache.get(memory, self.cold, position, head),
+            Place::Cold(position) => self.cache.get(memory, self.cold, &self.packer, position, head),
             Place::Gone => None,
         };
         let mut at = 0;

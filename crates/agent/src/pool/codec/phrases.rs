@@ -1,0 +1,135 @@
+//! The encoder's memory: the dictionary, and the fields that it has seen lately.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+const RECENT: usize = 2_048;
+/// A field enters the dictionary in this many blocks' time, so that one request's IDs do not.
+const BLOCKS_TO_ADMIT: u8 = 3;
+const LONGEST_PHRASE: usize = 2_048;
+
+/// The phrase at a place in a dictionary.
+#[inline]
+pub fn phrase(dictionary: &[u8], place: u16) -> Option<&[u8]> {
+    let (len, rest) = dictionary.get(usize::from(place) * 8..)?.split_first_chunk()?;
+    rest.get(..usize::from(u16::from_le_bytes(*len)))
+}
+
+pub enum Found {
+    Phrase(u16),
+    /// The distance back to the same bytes in this block.
+    Earlier(u16),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Sighting {
+    tag: u32,
+    at: u16,
+    block: u8,
+    blocks: u8,
+}
+
+#[derive(Debug)]
+pub struct Phrases {
+    pub dictionary: Vec<u8>,
+    capacity: usize,
+    /// Open addressing, at most half full: a hash's tag, a set bit and a phrase's place.
+    known: Vec<u32>,
+    count: usize,
+    /// Fields that would have been admitted had there been room.
+    pub turned_away: usize,
+    recent: Box<[Sighting; RECENT]>,
+    pub block: u8,
+}
+
+impl Phrases {
+    pub fn new(capacity: usize) -> Self {
+        let (known, recent) = (vec![0; 64], Box::new([Sighting::default(); RECENT]));
+        Self { dictionary: Vec::new(), capacity, known, count: 0, turned_away: 0, recent, block: 0 }
+    }
+
+    /// Starts again from a dictionary that an encoder made.
+    pub fn load(&mut self, dictionary: Vec<u8>) {
+        (self.dictionary, self.turned_away) = (dictionary, 0);
+        self.index();
+    }
+
+    fn index(&mut self) {
+        let next = |&place: &u16| Some(place + (phrase(&self.dictionary, place)?.len() + 2).div_ceil(8) as u16);
+        let places = std::iter::successors(Some(0), next);
+        let phrases: Vec<_> =
+            places.filter_map(|place| Some((place, xxh3_64(phrase(&self.dictionary, place)?)))).collect();
+        (self.known, self.count) = (vec![0; (4 * phrases.len()).next_power_of_two().max(64)], 0);
+        phrases.into_iter().for_each(|(place, hash)| self.insert(hash, place));
+    }
+
+    fn insert(&mut self, hash: u64, place: u16) {
+        let mask = self.known.len() - 1;
+        let free = (hash as usize & mask..).map(|slot| slot & mask).find(|&slot| self.known[slot] == 0);
+        self.known[free.expect("the table is never full")] = Self::mark(hash) | u32::from(place);
+        self.count += 1;
+    }
+
+    #[inline]
+    fn mark(hash: u64) -> u32 {
+        (hash >> 32) as u32 & 0xffff_0000 | 0x8000
+    }
+
+    /// Looks for `block[at..end]` in the dictionary and in the block so far, and notes that it was seen.
+    #[inline]
+    pub fn find(&mut self, block: &[u8], at: usize, end: usize) -> Option<Found> {
+        let bytes = &block[at..end];
+        if bytes.len() > LONGEST_PHRASE {
+            return None;
+        }
+        let (hash, mask) = (xxh3_64(bytes), self.known.len() - 1);
+        let mut slot = hash as usize;
+        while let entry @ 1.. = self.known[slot & mask] {
+            let place = entry as u16 & 0x7fff;
+            if entry & !0x7fff == Self::mark(hash) && phrase(&self.dictionary, place) == Some(bytes) {
+                return Some(Found::Phrase(place));
+            }
+            slot = slot.wrapping_add(1);
+        }
+        let (earlier, blocks) = self.sight(hash, block, at, bytes);
+        if blocks >= BLOCKS_TO_ADMIT { self.admit(hash, bytes).map(Found::Phrase).or(earlier) } else { earlier }
+    }
+
+    /// The same for bytes that belong to one request, and so never enter the dictionary.
+    #[inline]
+    pub fn find_in_block<const N: usize>(&mut self, block: &[u8], at: usize, bytes: &[u8; N]) -> Option<Found> {
+        self.sight(xxh3_64(bytes), block, at, bytes).0
+    }
+
+    #[inline]
+    fn sight(&mut self, hash: u64, block: &[u8], at: usize, bytes: &[u8]) -> (Option<Found>, u8) {
+        let now = Sighting { tag: (hash >> 32) as u32, at: at as u16, block: self.block, blocks: 1 };
+        let sighting = &mut self.recent[hash as usize % RECENT];
+        let last = std::mem::replace(sighting, now);
+        if last.tag != now.tag {
+            return (None, 1);
+        }
+        sighting.blocks = last.blocks.saturating_add(u8::from(last.block != now.block));
+        let distance = now.at.wrapping_sub(last.at);
+        let earlier = at.checked_sub(distance.into()).filter(|&from| from + bytes.len() <= at);
+        let is_same = earlier.is_some_and(|from| block[from..][..bytes.len()] == *bytes);
+        (is_same.then_some(Found::Earlier(distance)), sighting.blocks)
+    }
+
+    #[cold]
+    fn admit(&mut self, hash: u64, bytes: &[u8]) -> Option<u16> {
+        let (start, end) = (self.dictionary.len(), self.dictionary.len() + (2 + bytes.len()).next_multiple_of(8));
+        if end > self.capacity {
+            self.turned_away += 1;
+            return None;
+        }
+        self.dictionary.extend_from_slice(&(bytes.len() as u16).to_le_bytes());
+        self.dictionary.extend_from_slice(bytes);
+        self.dictionary.resize(end, 0);
+        if 2 * (self.count + 1) > self.known.len() {
+            self.index()
+        } else {
+            self.insert(hash, (start / 8) as u16)
+        }
+        Some((start / 8) as u16)
+    }
+}
