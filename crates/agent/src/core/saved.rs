@@ -144,6 +144,11 @@ impl Agent {
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);
         }
+        // A Begin that was carried round the log can outlive its End.
+        let forgotten_ms = pool.evicted.forgotten_ms(&pool.memory);
+        self.visits.disarm(now.ms, |trace, visit| {
+            Some(visit.since_ms) <= forgotten_ms || pool.evicted.contains(&pool.memory, key.hash(trace))
+        });
         for (hash, (trace, asked, pending)) in pins {
             let mut pin = self.gather(trace, hash);
             (pin.asked, pin.pending) = (asked, pending.into());

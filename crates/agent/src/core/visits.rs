@@ -87,6 +87,15 @@ impl Visits {
         self.doubt(now_ms, |visit| visit.process == process);
     }
 
+    /// The chosen visits may have ended long ago: nothing fires for them, and they are soon forgotten.
+    pub fn disarm(&mut self, now_ms: u64, chosen: impl Fn(TraceId, &Visit) -> bool) {
+        for (&trace, visits) in &mut self.by_trace {
+            for visit in visits.iter_mut().filter(|visit| chosen(trace, visit)) {
+                (visit.flags, visit.doubted_ms) = (0, Some(now_ms));
+            }
+        }
+    }
+
     /// The trace's visits from before `time_ms` will not fire for being open too long.
     pub fn excuse(&mut self, trace: TraceId, time_ms: u64) {
         let visits = self.by_trace.get_mut(&trace).into_iter().flatten();

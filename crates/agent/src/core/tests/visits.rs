@@ -74,3 +74,18 @@ fn a_visit_whose_end_may_have_been_dropped_is_not_called_crashed_and_does_not_ho
         assert_eq!(rig.pull(0, 1).0, begin(1, 1, 0));
     }
 }
+
+#[test]
+fn a_begin_that_was_carried_past_its_end_does_not_fire_after_a_restart() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.ask(0, 2, Class::Error);
+    rig.record(&[begin(1, 1, AUTOMATIC_ENTRY), span(2, 0, 1_800)]);
+    rig.fill(8_000);
+    rig.record(&[end(1, 1)]);
+    rig.fill(1 << 20);
+    rig = rig.restart();
+    rig.wait(HORIZON_MS / 2 + 2_000);
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert_eq!(rig.agent.status().ledger, [Counts::default(); 3]);
+    assert_eq!(rig.pull(1, 1), (begin(1, 1, AUTOMATIC_ENTRY), true));
+}
