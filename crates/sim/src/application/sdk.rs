@@ -1,0 +1,78 @@
+//! What a process's SDK writes, and what it drops.
+
+use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag};
+use backtrail_model::{Class, HostId};
+use rand::Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Applications, EXPORT_DELAY, Event, Visit};
+use crate::agenda::{MS, Time};
+use crate::host_name;
+use crate::recording::{self, Mark};
+use crate::truth::{self, Truth};
+
+impl Applications {
+    pub(super) fn unix_ns(&self, host: usize, time: Time) -> u64 {
+        (self.hosts[host].unix_us + time) * 1000
+    }
+
+    pub(super) fn top_flags(&self, visit: usize) -> u8 {
+        let inbound = &self.visits[visit].inbound;
+        let is_entry = inbound.consumer || inbound.down.is_none();
+        (u8::from(self.workload.automatic) * flag::AUTOMATIC) | (u8::from(is_entry) * flag::ENTRY)
+    }
+
+    pub(super) fn own_mark(&self, host: usize) -> Mark {
+        self.hosts[host].staging.crumb.map(|crumb| (host, crumb))
+    }
+
+    pub(super) fn write(&mut self, number: usize, flags: u8, body: Body<'_>, now: Time, truth: &mut Truth) {
+        let visit = &mut self.visits[number];
+        visit.records += u32::from(!matches!(body, Body::Begin { .. } | Body::End { .. }));
+        let (trace, staging) = (&mut truth.traces[visit.trace], &mut self.hosts[visit.host].staging);
+        let is_lost = staging.is_full || visit.loose && (staging.agent_is_away || self.rng.random_bool(0.02));
+        let ring = staging.live().expect("a live process has a ring");
+        if is_lost {
+            ring.dropped_records += u64::from(!visit.loose);
+            trace.visits[visit.place].dropped = trace.visits[visit.place].dropped.min(now);
+            truth.hosts[visit.host].first_drop.get_or_insert(now);
+        } else {
+            if visit.loose {
+                truth.hosts[visit.host].first_loose.get_or_insert(now);
+            }
+            let (id, flags) = if visit.loose { (LOOSE_VISIT, flag::REPEATABLE) } else { (visit.top_span, flags) };
+            Record { header: Header { trace: trace.id, visit: id, source: 0, flags }, body }
+                .append_to(&mut ring.records);
+        }
+    }
+
+    pub(super) fn write_span(&mut self, visit: usize, id: u64, now: Time, truth: &mut Truth) {
+        let Visit { host, begun, top_span, loose, ref inbound, .. } = self.visits[visit];
+        let (parent, flags) =
+            if id == top_span { (inbound.parent_span, self.top_flags(visit) | flag::TOP) } else { (top_span, 0) };
+        let times = (self.unix_ns(host, begun), self.unix_ns(host, now));
+        let span = recording::span(id, parent, times, self.workload.span_noise, &mut self.rng);
+        self.fact(visit, truth).spans.push((id, xxh3_64_with_seed(&span, HostId::of(&host_name(host)).0)));
+        if !loose {
+            return self.write(visit, flags, Body::Span(&span), now, truth);
+        }
+        let export = (now + 1 + host as Time * MS).next_multiple_of(EXPORT_DELAY) - host as Time * MS;
+        if self.rng.random_bool(0.05) {
+            self.agenda.add(export + 100 * MS, Event::Export { visit, span: span.clone() });
+        }
+        self.agenda.add(export, Event::Export { visit, span });
+    }
+
+    pub(super) fn fire(&mut self, visit: usize, class: Class, now: Time, truth: &mut Truth) {
+        let Visit { host, trace, loose, .. } = self.visits[visit];
+        let (machine, trace) = (&mut self.hosts[host], &mut truth.traces[trace]);
+        let is_full = machine.staging.is_full && self.rng.random_bool(0.3);
+        let Some(ring) = machine.staging.live().filter(|_| !loose) else { return };
+        trace.add_trigger(truth::Trigger { at: now, class, origin: Some((host, machine.epoch)), dropped: is_full });
+        if is_full {
+            ring.dropped_triggers[class as usize] += 1;
+        } else {
+            ring.triggers.push((trace.id, class));
+        }
+    }
+}

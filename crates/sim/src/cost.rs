@@ -1,0 +1,195 @@
+//! Measures the traffic between agents and coordinators in a fleet of any size, with no faults. Nodes take no
+//! simulated time to compute, so the figures are counts, not capacities.
+
+use std::fmt;
+
+use backtrail_model::Fingerprint;
+use backtrail_wire::frame::Codec;
+use backtrail_wire::link::{ToAgent, ToCoordinator};
+
+use crate::agenda::{MS, SECOND, Time};
+use crate::scenario::{START, Scenario};
+use crate::workload::{Hop, Workload};
+use crate::world::World;
+use crate::{Check, Strategy};
+
+/// Long enough for the slowest queue and for a seal's deadline.
+const SETTLING: Time = 12 * SECOND;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Routes {
+    /// Every caller dials its callee and gets a reply.
+    Direct,
+    /// One call in eight times out, is hedged, queued, retried, mirrored or proxied.
+    Mixed,
+    /// Every call goes through a proxy, and names the callee's service.
+    Mesh,
+    /// Every call goes through a proxy, and names nothing.
+    BlindMesh,
+}
+
+/// Flagged requests of 12 visits each, on a fleet with five hosts to a service.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Load {
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
+    pub hosts: u32,
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
+    pub coordinators: u16,
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub traces_per_s: u32,
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    #[arg(long, default_value = "mixed")]
+    pub routes: Routes,
+    #[arg(long, default_value = "open-edges")]
+    pub strategy: Strategy,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// Counts what crosses the links from the first request on.
+#[derive(Default)]
+pub(crate) struct Meter {
+    codec: Codec,
+    frame: Vec<u8>,
+    /// Frames are batched by time, so they are counted only while the load is steady.
+    steady: std::ops::Range<Time>,
+    frames: u64,
+    messages: u64,
+    /// Encoded bytes in both directions, apart from records.
+    control_bytes: u64,
+    fingerprints: u64,
+}
+
+impl Meter {
+    fn add_frame(&mut self, messages: usize, record_bytes: usize, now: Time) {
+        self.frames += u64::from(self.steady.contains(&now));
+        self.messages += messages as u64;
+        self.control_bytes += (self.frame.len() - record_bytes) as u64;
+        self.frame.clear();
+    }
+
+    pub fn going_up(&mut self, messages: &[ToCoordinator], now: Time) {
+        let records =
+            |message: &ToCoordinator| if let ToCoordinator::Piece(piece) = message { piece.records.len() } else { 0 };
+        self.codec.encode(messages, false, &mut self.frame);
+        self.add_frame(messages.len(), messages.iter().map(records).sum(), now);
+    }
+
+    pub fn going_down(&mut self, messages: &[ToAgent], now: Time) {
+        for message in messages {
+            if let ToAgent::RollCall { fingerprints, .. } = message {
+                self.fingerprints += (fingerprints.len() / Fingerprint::BYTES) as u64;
+            }
+        }
+        self.codec.encode(messages, false, &mut self.frame);
+        self.add_frame(messages.len(), 0, now);
+    }
+}
+
+#[derive(Debug)]
+pub struct Cost {
+    load: Load,
+    pub frames_per_s: f64,
+    pub messages_per_s: f64,
+    pub control_bytes_per_s: f64,
+    pub fingerprints_per_s: f64,
+    /// Shares of the traces: some revision says `complete` wrongly; the last revision lacks a span.
+    pub falsely_complete: f64,
+    pub never_whole: f64,
+    /// From the trigger to the first revision.
+    pub median_ms: u64,
+    pub p99_ms: u64,
+    pub violations: usize,
+}
+
+impl Load {
+    fn scenario(&self) -> Scenario {
+        let rare = [Hop::Timeout, Hop::Hedge, Hop::Queue, Hop::Retried, Hop::Mirrored, Hop::Proxied];
+        let workload = Workload {
+            requests: self.traces_per_s as usize * self.seconds as usize,
+            period: Time::from(self.seconds) * SECOND,
+            services: (self.hosts as usize).div_ceil(5),
+            visits: (12, 12),
+            spans_per_visit: (1, 1),
+            hops: match self.routes {
+                Routes::Direct => vec![Hop::Direct],
+                Routes::Mixed => [Hop::Direct; 42].into_iter().chain(rare).collect(),
+                Routes::Mesh | Routes::BlindMesh => vec![Hop::Proxied],
+            },
+            named: if matches!(self.routes, Routes::BlindMesh) { 0.0 } else { 1.0 },
+            flagged: 1.0,
+            ..Workload::default()
+        };
+        Scenario {
+            seed: self.seed,
+            hosts: self.hosts as usize,
+            coordinators: self.coordinators.into(),
+            pool_bytes: 64 << 20,
+            overloaded: false,
+            link_delay: MS / 2,
+            store_delay: 20 * MS,
+            skew: 1,
+            workload,
+            faults: Vec::new(),
+            strategy: self.strategy,
+        }
+    }
+
+    pub fn measure(self) -> Cost {
+        let scenario = self.scenario();
+        let (mut world, period) = (World::new(&scenario, None, None), scenario.workload.period);
+        world.run_until(START);
+        world.meter = Some(Meter { steady: START + period / 2..START + period, ..Meter::default() });
+        world.run_until(START + period + SETTLING);
+
+        let (meter, seconds) = (world.meter.take().unwrap_or_default(), f64::from(self.seconds));
+        let (mut waits, mut never_whole) = (Vec::new(), 0);
+        for trace in &world.truth.traces {
+            let revisions = world.oracle.revisions.get(&trace.id).map_or(&[][..], Vec::as_slice);
+            let spans: usize = trace.visits.iter().map(|visit| visit.spans.len()).sum();
+            never_whole += usize::from(revisions.last().is_none_or(|last| last.spans.len() < spans));
+            waits.push(revisions.first().map_or(u64::MAX, |first| (first.committed - trace.flagged) / MS));
+        }
+        waits.sort_unstable();
+        let violations = &world.oracle.violations;
+        let wrong = violations.iter().filter(|violation| violation.check == Check::FalseComplete);
+        let wrong: std::collections::BTreeSet<_> = wrong.map(|violation| violation.trace).collect();
+        Cost {
+            load: self,
+            frames_per_s: meter.frames as f64 * 2.0 / seconds,
+            messages_per_s: meter.messages as f64 / seconds,
+            control_bytes_per_s: meter.control_bytes as f64 / seconds,
+            fingerprints_per_s: meter.fingerprints as f64 / seconds,
+            falsely_complete: wrong.len() as f64 / waits.len() as f64,
+            never_whole: never_whole as f64 / waits.len() as f64,
+            median_ms: waits[waits.len() / 2],
+            p99_ms: waits[waits.len() * 99 / 100],
+            violations: violations.len(),
+        }
+    }
+}
+
+impl fmt::Display for Cost {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "simulated: {:?}", self.load)?;
+        let (hosts, coordinators) = (self.load.hosts.into(), self.load.coordinators.into());
+        for (name, count) in [("a host", hosts), ("a coordinator", coordinators), ("the fleet", 1.0)] {
+            let [frames, messages, bytes, fingerprints] =
+                [self.frames_per_s, self.messages_per_s, self.control_bytes_per_s, self.fingerprints_per_s]
+                    .map(|all: f64| all / count);
+            let kilobytes = bytes / 1000.0;
+            writeln!(
+                f,
+                "{name}, each second: {frames:.0} frames, {messages:.0} messages, {kilobytes:.1} kB of control, {fingerprints:.0} fingerprints"
+            )?;
+        }
+        let (wrong, short) = (100.0 * self.falsely_complete, 100.0 * self.never_whole);
+        write!(
+            f,
+            "stored after {} ms, p99 {} ms; {wrong:.2}% falsely complete, {short:.2}% never whole; ",
+            self.median_ms, self.p99_ms
+        )?;
+        write!(f, "{} violations", self.violations)
+    }
+}

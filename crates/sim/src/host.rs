@@ -1,0 +1,107 @@
+//! One host's agent: the real core, fed as its shell would feed it.
+
+use backtrail_agent::{Agent, Batch, Feed, Fired, Memory, Now, Settings};
+use backtrail_model::{Cause, Source};
+use backtrail_rules::Rules;
+
+use crate::agenda::{MS, NEVER, Time};
+use crate::application::{EXPORT_DELAY, Machine};
+use crate::scenario::{HORIZON, Scenario};
+use crate::{KEY, coordinator_id, host_name, service_name};
+
+/// The oracle could not tell which requests the fleet's thresholds flag.
+const RULES: &str = "[[ignore]]\ntriggers = ['slow']";
+
+pub struct Host {
+    pub agent: Option<Agent>,
+    /// The pool of an agent that is down.
+    pub pool: Option<Memory>,
+    pub wake: Time,
+    pub paused_until: Time,
+    /// Its agent is not started again before this time.
+    pub down_until: Time,
+    /// The machine is off, so it does not even reset connections.
+    pub off_until: Time,
+    pub lossy_until: Time,
+    pub ring_full_until: Time,
+    /// Rings whose source the running agent has seen.
+    introduced: Vec<u64>,
+}
+
+pub fn clocks(machine: &Machine, now: Time) -> Now {
+    Now { ms: now / MS, unix_us: machine.unix_us + now }
+}
+
+impl Host {
+    pub fn new() -> Self {
+        Self {
+            agent: None,
+            pool: None,
+            wake: NEVER,
+            paused_until: 0,
+            down_until: 0,
+            off_until: 0,
+            lossy_until: 0,
+            ring_full_until: 0,
+            introduced: Vec::new(),
+        }
+    }
+
+    pub fn start(&mut self, place: usize, machine: &mut Machine, scenario: &Scenario, now: Time) {
+        let settings = Settings {
+            name: host_name(place).into(),
+            addresses: Vec::new(),
+            key: KEY,
+            coordinators: (0..scenario.coordinators).map(coordinator_id).collect(),
+            horizon_ms: HORIZON / MS,
+            fresh_epoch: machine.epoch,
+            boot: 0,
+        };
+        let fresh = || Memory::anonymous(scenario.pool_bytes).expect("there is address space for a pool");
+        let mut agent = Agent::open(settings, self.pool.take().unwrap_or_else(fresh), clocks(machine, now));
+        assert_eq!(agent.epoch(), machine.epoch, "an agent keeps the pool that it left");
+        agent.set_rules(Rules::parse(RULES).expect("the rules are valid"));
+        machine.staging.agent_is_away = false;
+        self.introduced.clear();
+        self.agent = Some(agent);
+    }
+
+    pub fn kill(&mut self, machine: &mut Machine) {
+        self.pool = self.agent.take().map(Agent::into_memory).or(self.pool.take());
+        machine.staging.agent_is_away = true;
+        self.wake = NEVER;
+    }
+
+    /// Hands the agent whatever the applications have written.
+    pub fn drain(&mut self, machine: &mut Machine, time: Time) {
+        let (Some(agent), now) = (&mut self.agent, clocks(machine, time)) else { return };
+        machine.staging.crumb = Some(agent.crumb());
+        for ring in &mut machine.staging.rings {
+            let is_new = !ring.loose && !self.introduced.contains(&ring.id);
+            let is_lossy = ring.dropped_records > 0 || ring.dropped_triggers != [0; 3];
+            if ring.records.is_empty()
+                && ring.triggers.is_empty()
+                && !is_lossy
+                && !is_new
+                && (ring.loose || !ring.closed)
+            {
+                continue;
+            }
+            self.introduced.extend(is_new.then_some(ring.id));
+            let fired = |(trace, class)| Fired { trace, class, unix_us: now.unix_us, cause: Cause::default() };
+            let delay_ms = (EXPORT_DELAY / MS) as u32 + 500;
+            let batch = Batch {
+                feed: if ring.loose { Feed::Exporter { delay_ms } } else { Feed::Process(ring.id) },
+                sources: &[Source { service: service_name(ring.service).into(), ..Source::default() }],
+                records: &std::mem::take(&mut ring.records),
+                triggers: &ring.triggers.drain(..).map(fired).collect::<Vec<_>>(),
+                dropped_records: std::mem::take(&mut ring.dropped_records),
+                dropped_triggers: std::mem::take(&mut ring.dropped_triggers),
+                corrupt: false,
+                closed: ring.closed,
+            };
+            agent.ingest(now, &batch);
+        }
+        machine.staging.rings.retain(|ring| !ring.closed);
+    }
+}

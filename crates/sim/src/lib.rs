@@ -1,0 +1,43 @@
+//! A deterministic simulation of a whole cluster. The agents, the coordinators and the store's decisions are the
+//! product's own state machines. Applications, rings, links, clocks and faults are models, and one seed fixes them all.
+
+mod agenda;
+mod application;
+mod bug;
+mod cost;
+mod host;
+mod network;
+mod oracle;
+mod recording;
+mod scenario;
+mod staging;
+mod store;
+mod truth;
+mod workload;
+mod world;
+
+pub use backtrail_coordinator::Strategy;
+use backtrail_model::{ClusterKey, HostId};
+pub use bug::Bug;
+pub use cost::{Cost, Load, Routes};
+pub use oracle::{Check, Violation};
+pub use scenario::Scenario;
+pub use world::{Outcome, run};
+
+const KEY: ClusterKey = ClusterKey(7);
+
+fn host_name(host: usize) -> String {
+    format!("host-{host}")
+}
+
+fn service_name(service: usize) -> String {
+    format!("service-{service}")
+}
+
+fn coordinator_name(coordinator: usize) -> String {
+    format!("coordinator-{coordinator}")
+}
+
+fn coordinator_id(coordinator: usize) -> HostId {
+    HostId::of(&coordinator_name(coordinator))
+}

@@ -1,0 +1,91 @@
+//! Runs many seeds, or tells the story of one.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use backtrail_sim::{Bug, Check, Load, Outcome, Scenario, Strategy, run};
+use clap::Parser;
+use rayon::prelude::*;
+
+/// Failing seeds that are printed for each check.
+const SHOWN: usize = 5;
+
+#[derive(Parser)]
+#[command(about = "Simulates a Backtrail cluster under faults, and checks its promises")]
+enum Command {
+    /// Runs a range of seeds on every core, or on RAYON_NUM_THREADS of them.
+    Seeds {
+        #[arg(default_value_t = 1000)]
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value = "open-edges")]
+        strategy: Strategy,
+        /// Plants a protocol bug.
+        #[arg(long)]
+        bug: Option<Bug>,
+    },
+    /// Prints one seed's scenario, and every message about the first trace that breaks a promise.
+    Explain {
+        seed: u64,
+        /// Follows this trace instead.
+        #[arg(long)]
+        trace: Option<backtrail_model::TraceId>,
+        #[arg(long)]
+        bug: Option<Bug>,
+    },
+    /// Counts the messages and bytes that a load of flagged requests costs.
+    Cost(Load),
+}
+
+fn main() -> ExitCode {
+    let is_clean = match Command::parse() {
+        Command::Seeds { count, first, strategy, bug } => seeds(first..first.saturating_add(count), strategy, bug),
+        Command::Cost(load) => {
+            let cost = load.measure();
+            println!("{cost}");
+            cost.violations == 0
+        }
+        Command::Explain { seed, trace, bug } => {
+            let scenario = Scenario::of_seed(seed);
+            println!("{scenario:?}");
+            let violations = run(&scenario, bug, None).violations;
+            run(&scenario, bug, trace.or(violations.iter().find_map(|violation| violation.trace)).or(Some(0.into())));
+            violations.iter().take(SHOWN).for_each(|violation| println!("{violation}"));
+            violations.is_empty()
+        }
+    };
+    if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn seeds(range: std::ops::Range<u64>, strategy: Strategy, bug: Option<Bug>) -> bool {
+    let outcomes: Vec<(u64, Outcome)> = range
+        .into_par_iter()
+        .map(|seed| (seed, run(&Scenario { strategy, ..Scenario::of_seed(seed) }, bug, None)))
+        .collect();
+    let mut failures = BTreeMap::<Check, Vec<_>>::new();
+    for (seed, outcome) in &outcomes {
+        if let Some(first) = outcome.violations.first() {
+            failures.entry(first.check).or_default().push((seed, first));
+        }
+    }
+    for (check, seeds) in &failures {
+        println!("{check:?} comes first in {} seeds", seeds.len());
+        seeds.iter().take(SHOWN).for_each(|(seed, violation)| println!("  seed {seed}: {violation}"));
+    }
+    let sum = |count: &dyn Fn(&Outcome) -> u64| outcomes.iter().map(|(_, outcome)| count(outcome)).sum::<u64>();
+    let [crashed, evicted, unreachable, running, unanswered, unverified] =
+        std::array::from_fn(|reason| sum(&|one| one.gaps[reason]));
+    println!(
+        "{} seeds, {} failed, {} events",
+        outcomes.len(),
+        failures.values().map(Vec::len).sum::<usize>(),
+        sum(&|one| one.events)
+    );
+    println!("{} flagged traces, {} refused", sum(&|one| one.flagged), sum(&|one| one.refused));
+    println!("{} revisions, {} complete", sum(&|one| one.revisions), sum(&|one| one.complete));
+    println!(
+        "gaps: {crashed} crashed, {evicted} evicted, {unreachable} unreachable, {running} running, {unanswered} unanswered, {unverified} unverified"
+    );
+    failures.is_empty()
+}

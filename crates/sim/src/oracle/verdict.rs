@@ -1,0 +1,192 @@
+//! Promises 1 and 3: a revision holds only the trace's own spans, and is complete or says truly what it lacks.
+
+use std::collections::BTreeSet;
+
+use backtrail_model::{Gap, GapReason};
+
+use super::{Check, Revision, Violation};
+use crate::agenda::{SECOND, Time};
+use crate::host_name;
+use crate::scenario::HORIZON;
+use crate::truth::{Trace, Truth, Visit};
+use crate::workload::Hop;
+
+pub struct Case<'a> {
+    pub truth: &'a Truth,
+    pub trace: &'a Trace,
+    /// Every revision so far. The last is on trial.
+    pub revisions: &'a [Revision],
+}
+
+impl Case<'_> {
+    fn revision(&self) -> &Revision {
+        self.revisions.last().expect("there is a revision on trial")
+    }
+
+    fn violation(&self, check: Check, what: String) -> Result<(), Violation> {
+        let (id, number, revision) = (self.trace.id, self.revisions.len(), self.revision());
+        let detail =
+            format!("revision {number}, sealed at {} us: {what}; its gaps: {:?}", revision.sealed, revision.gaps);
+        Err(Violation { check, trace: Some(id), detail })
+    }
+
+    fn held(&self, visit: &Visit) -> usize {
+        visit.spans.iter().filter(|span| self.revision().spans.contains(span)).count()
+    }
+
+    fn is_whole(&self, visit: &Visit) -> bool {
+        visit.ended <= self.revision().sealed && self.held(visit) == visit.spans.len()
+    }
+
+    /// Whether anything came between the host and a coordinator that sealed the trace.
+    fn was_troubled(&self, host: usize) -> bool {
+        let (from, to) = (self.trace.visits[0].begun, self.revision().sealed);
+        self.truth.hosts[host].troubled.touch(from, to)
+            || self.revisions.iter().any(|revision| self.truth.coordinators[revision.sealer].touch(from, to))
+    }
+
+    /// Whether the visit's stock SDK had never exported, so that nothing could know to wait for it.
+    fn is_stranger(&self, visit: &Visit) -> bool {
+        let history = &self.truth.hosts[visit.host];
+        let first = history.first_loose.filter(|&first| !history.lost_pool(first, self.revision().sealed));
+        visit.loose && first.is_none_or(|first| first + SECOND > self.trace.flagged)
+    }
+
+    /// Whether a record that the coordinator surely has shows that the visit took place, and where.
+    fn is_in_evidence(&self, place: usize) -> bool {
+        let (trace, missing) = (self.trace, &self.trace.visits[place]);
+        let is_only = !trace.visits.iter().any(|other| other.host == missing.host && self.held(other) > 0);
+        let call = |visit: &Visit| visit.call.map(|call| &trace.calls[call]);
+        self.held(missing) > 0
+            || trace.visits.iter().enumerate().any(|(other, visit)| {
+                let dialled_it = call(missing).is_some_and(|call| call.visit == other && call.hop == Hop::Direct);
+                let was_called = call(visit).is_some_and(|call| call.visit == place && call.is_signed);
+                let is_sure = self.is_whole(visit)
+                    && self.truth.is_intact(visit, self.revision().sealed)
+                    && !self.was_troubled(visit.host);
+                is_sure && visit.names.contains(&missing.host) && (is_only || dialled_it || was_called)
+            })
+    }
+
+    /// Judges a revision as it commits.
+    pub fn check(&self) -> Result<(), Violation> {
+        let (trace, revision) = (self.trace, self.revision());
+        let own: BTreeSet<_> = trace.visits.iter().flat_map(|visit| &visit.spans).collect();
+        if let Some(span) = revision.spans.iter().find(|span| !own.contains(span)) {
+            return self.violation(Check::ForeignSpan, format!("the trace never had span {}", span.0));
+        }
+        if trace.flagged > revision.sealed {
+            return self.violation(Check::UnflaggedStored, "nothing flagged the trace".into());
+        }
+        for (place, visit) in trace.visits.iter().enumerate() {
+            // A verdict covers the visits begun before the trigger, those that it shows, and their callers.
+            let caused = |callee: &Visit| callee.call.is_some_and(|call| trace.calls[call].visit == place);
+            let is_covered = visit.begun < trace.flagged && !self.is_stranger(visit)
+                || self.held(visit) > 0
+                || !self.is_stranger(visit)
+                    && trace.visits.iter().any(|callee| caused(callee) && self.held(callee) > 0);
+            if is_covered && !self.is_whole(visit) {
+                self.check_declared(place, visit)?;
+            }
+        }
+        if revision.gaps.is_empty() {
+            self.check_proof()?;
+        }
+        revision.gaps.iter().try_for_each(|gap| self.check_reason(gap))
+    }
+
+    fn check_declared(&self, place: usize, visit: &Visit) -> Result<(), Violation> {
+        let (revision, name) = (self.revision(), host_name(visit.host));
+        let named = |gap: &&Gap| gap.host.as_deref() == Some(&name);
+        let lacks = format!("it lacks some of visit {place} on {name}");
+        if revision.gaps.is_empty() {
+            self.violation(Check::FalseComplete, lacks)
+        } else if self.is_in_evidence(place) && !visit.loose {
+            if revision.gaps.iter().filter(named).any(|gap| gap.reason != GapReason::Unverified) {
+                return Ok(());
+            }
+            self.violation(Check::HostNotNamed, format!("{lacks}, which the evidence names"))
+        } else if !self.was_troubled(visit.host)
+            && self.truth.is_intact(visit, revision.sealed)
+ // Nothing names a stock SDK's host before it exports.
+ && (!visit.loose || visit.ended < self.trace.flagged)
+            && !revision.gaps.iter().any(|gap| named(&gap))
+        {
+            self.violation(Check::HostNotNamed, format!("{lacks}, which was there to be asked"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// What `complete` needs beyond the spans.
+    fn check_proof(&self) -> Result<(), Violation> {
+        let (trace, shown) = (self.trace, |visit: &Visit| self.held(visit) > 0);
+        if trace.visits.iter().any(|visit| visit.loose && shown(visit)) {
+            return self.violation(Check::FalseComplete, "it has spans that nothing counts".into());
+        }
+        for (place, call) in trace.calls.iter().enumerate().filter(|(_, call)| shown(&trace.visits[call.visit])) {
+            let mut callees = trace.visits.iter().filter(|visit| visit.call == Some(place)).peekable();
+            if callees.peek().is_some() && !callees.any(shown) {
+                return self
+                    .violation(Check::FalseComplete, format!("it has no visit for the call sent at {}", call.sent));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_reason(&self, gap: &Gap) -> Result<(), Violation> {
+        let (trace, sealed) = (self.trace, self.revision().sealed);
+        let place = |name: &str| name.strip_prefix("host-")?.parse().ok().filter(|&host| host < self.truth.hosts.len());
+        let Some(host): Option<usize> = gap.host.as_deref().and_then(place) else {
+            // Only a forged trail or a proxy's address can name what is not a host.
+            let is_vague = gap.host.is_none() || matches!(gap.reason, GapReason::Unanswered | GapReason::Unverified);
+            return if is_vague {
+                Ok(())
+            } else {
+                self.violation(Check::WrongReason, format!("{:?} is no host", gap.host))
+            };
+        };
+        let history = &self.truth.hosts[host];
+        let mut visits = trace.visits.iter().filter(|visit| visit.host == host);
+        let by_then = |time: Option<Time>| time.is_some_and(|time| time <= sealed);
+        let lost_records = by_then(history.first_drop) || by_then(history.first_eviction);
+        let is_true = match gap.reason {
+            GapReason::Crashed => history.lost_pool(0, sealed) || visits.any(|visit| visit.died <= sealed),
+            GapReason::Evicted => lost_records || history.lost_pool(trace.visits[0].begun, sealed),
+            GapReason::Unreachable => self.was_troubled(host),
+            GapReason::Running => visits.any(|visit| visit.ended >= trace.flagged || visit.dropped <= sealed),
+            GapReason::Unanswered => true,
+            GapReason::Unverified => {
+                lost_records || history.first_loose.is_some() || self.was_troubled(host) || history.lost_pool(0, sealed)
+            }
+        };
+        if is_true {
+            Ok(())
+        } else {
+            self.violation(Check::WrongReason, format!("{} was not {}", host_name(host), gap.reason.name()))
+        }
+    }
+
+    /// Judges the latest revision once all is quiet. Work that began after a verdict must be in a later one.
+    pub fn check_final(&self, now: Time, is_faultless: bool) -> Result<(), Violation> {
+        let (trace, revision) = (self.trace, self.revision());
+        let mut owed: Vec<bool> = Vec::new();
+        for (place, visit) in trace.visits.iter().enumerate() {
+            // A host's watch is lost with its pool, and work that only it could have led to is lost with that.
+            let is_watched = !self.truth.hosts[visit.host].lost_pool(trace.flagged, now)
+                && visit.call.is_none_or(|call| {
+                    owed[trace.calls[call].visit] || self.held(&trace.visits[trace.calls[call].visit]) > 0
+                });
+            let is_owed = is_watched
+                && visit.begun < trace.flagged + HORIZON / 2
+                && visit.ended < now
+                && self.truth.is_intact(visit, now);
+            owed.push(is_owed);
+            if is_owed && self.held(visit) < visit.spans.len() && (is_faultless || revision.gaps.is_empty()) {
+                let what = format!("no revision brought visit {place} on {}", host_name(visit.host));
+                return self.violation(Check::LateWorkLost, what);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! What one seed does: a fleet, a workload and faults. Each seed turns on only some features, since a bug that
+//! needs two of them together is hidden by the noise of the rest.
+
+use backtrail_coordinator::Strategy;
+use backtrail_model::Class;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::agenda::{MS, NEVER, SECOND, Time};
+use crate::workload::{Hop, Workload};
+
+/// The first request comes after the fleet has registered.
+pub const START: Time = 3 * SECOND;
+pub const HORIZON: Time = 60 * SECOND;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub hosts: usize,
+    pub coordinators: usize,
+    pub pool_bytes: usize,
+    /// Coordinators have far too little memory for the load.
+    pub overloaded: bool,
+    /// The longest one-way delay of a healthy link, and of a healthy store's answer.
+    pub link_delay: Time,
+    pub store_delay: Time,
+    /// Wall clocks differ by up to this much.
+    pub skew: Time,
+    pub workload: Workload,
+    pub faults: Vec<Fault>,
+    pub strategy: Strategy,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub at: Time,
+    /// [`NEVER`] for a host that does not come back.
+    pub lasts: Time,
+    pub kind: FaultKind,
+    /// Each kind uses those that it needs.
+    pub host: usize,
+    pub coordinator: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    KillAgent,
+    /// The agent is killed and its folder removed. The application runs on.
+    LosePool,
+    /// The application, the agent and the pool vanish, and no connection is closed.
+    LoseHost,
+    PauseAgent,
+    KillProcess,
+    /// The process is replaced by one of another service.
+    Redeploy,
+    FillRing,
+    StepClock,
+    CutOffHost,
+    /// One direction of one link delivers nothing for a while.
+    BlockUp,
+    BlockDown,
+    ResetLink,
+    /// Lost packets hold up the host's links for a retransmission timeout or two.
+    LoseSomePackets,
+    KillCoordinator,
+    /// As [`Self::LoseHost`].
+    LoseCoordinator,
+    PauseCoordinator,
+    DrainCoordinator,
+    StopStore,
+    CutOffStore,
+    /// Store requests are applied twice, late, and out of order.
+    FlakyStore,
+    FillStore(Class),
+    /// Someone asks the query API to trigger a recent trace.
+    ManualTrigger,
+}
+
+const FAULT_KINDS: [FaultKind; 23] = {
+    use FaultKind::*;
+    [
+        KillAgent,
+        LosePool,
+        LoseHost,
+        PauseAgent,
+        KillProcess,
+        Redeploy,
+        FillRing,
+        StepClock,
+        CutOffHost,
+        BlockUp,
+        BlockDown,
+        ResetLink,
+        LoseSomePackets,
+        KillCoordinator,
+        LoseCoordinator,
+        PauseCoordinator,
+        DrainCoordinator,
+        StopStore,
+        CutOffStore,
+        FlakyStore,
+        FillStore(Class::Slow),
+        FillStore(Class::Error),
+        ManualTrigger,
+    ]
+};
+
+impl Scenario {
+    pub fn of_seed(seed: u64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (hosts, coordinators) = (rng.random_range(2..=12), rng.random_range(1..=3));
+        let (evicts, overloaded) = (rng.random_bool(0.1), rng.random_bool(0.04));
+        let mut sometimes = |value: f64| if rng.random_bool(0.3) { value } else { 0.0 };
+        let [refired, late, long, endless, outside] = [0.5, 0.3, 0.05, 0.01, 0.3].map(&mut sometimes);
+        let services = rng.random_range(1..=hosts.min(5));
+        let workload = Workload {
+            requests: if evicts || overloaded { rng.random_range(100..300) } else { rng.random_range(5..40) },
+            period: *[200 * MS, 2 * SECOND, 8 * SECOND].choose(rng).expect("not empty"),
+            services,
+            loose_services: usize::from(services > 1 && rng.random_bool(0.15)),
+            is_warm: rng.random_bool(0.7),
+            visits: (1, rng.random_range(2..14)),
+            spans_per_visit: (1, if rng.random_bool(0.03) { 200 } else { 4 }),
+            span_noise: if evicts || overloaded { 400 } else { 8 },
+            hops: [Hop::Direct].into_iter().chain(Hop::ALL.into_iter().filter(|_| rng.random_bool(0.25))).collect(),
+            named: *[0.0, 0.7, 1.0].choose(rng).expect("not empty"),
+            flagged: if evicts && !overloaded { rng.random_range(0.02..0.6) } else { 0.7 },
+            refired,
+            late,
+            long,
+            endless,
+            outside,
+            automatic: rng.random(),
+            // A pool that evicts has a shorter horizon.
+            open_limit: if evicts { 400 * MS } else { HORIZON / 2 - SECOND },
+        };
+        let kinds: Vec<FaultKind> =
+            (0..rng.random_range(1..5)).filter_map(|_| FAULT_KINDS.choose(rng).copied()).collect();
+        let count = if rng.random_bool(0.15) { 0 } else { rng.random_range(1..9) };
+        let fault = |_| {
+            let kind = *kinds.choose(rng).expect("not empty");
+            let longest = *[100 * MS, SECOND, 5 * SECOND, 25 * SECOND].choose(rng).expect("not empty");
+            let is_final = kind == FaultKind::LoseHost && rng.random_bool(0.3);
+            let slack = if rng.random_bool(0.2) { 15 * SECOND } else { 500 * MS };
+            Fault {
+                at: START - 100 * MS + rng.random_range(0..workload.period + slack),
+                lasts: if is_final { NEVER } else { rng.random_range(MS..longest) },
+                kind,
+                host: rng.random_range(0..hosts),
+                coordinator: rng.random_range(0..coordinators),
+            }
+        };
+        let faults = (0..count).map(fault).collect();
+        Self {
+            seed,
+            hosts,
+            coordinators,
+            pool_bytes: if evicts { 128 << 10 } else { 64 << 20 },
+            overloaded,
+            link_delay: *[200, 2 * MS, 20 * MS].choose(rng).expect("not empty"),
+            store_delay: *[5 * MS, 100 * MS].choose(rng).expect("not empty"),
+            skew: if rng.random() { 300 * SECOND } else { 1 },
+            workload,
+            faults,
+            strategy: Strategy::default(),
+        }
+    }
+}

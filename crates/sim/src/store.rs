@@ -1,0 +1,99 @@
+//! The store as one replica that never loses a commit: its real decisions, without Raft or disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use backtrail_model::proto::{Fields, SpanHead, Value};
+use backtrail_model::{Attempt, Class, HostId, Seal, SpanGroup, TraceId};
+use backtrail_pack::{Entry, Part};
+use backtrail_store::fleet::{Dispatcher, Fleet};
+use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
+use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::agenda::{MS, Time};
+
+/// Each span's ID, and the hash of its host and bytes.
+pub type Spans = BTreeSet<(u64, u64)>;
+
+#[derive(Default)]
+pub struct Store {
+    pub fleet: Fleet,
+    pub dispatcher: Dispatcher,
+    pub down_until: Time,
+    pub flaky_until: Time,
+    /// Until this time the disks have no room for this class or a lower one.
+    pub full: Option<(Class, Time)>,
+    pub catalog: MemoryCatalog,
+    chunks: BTreeMap<(Attempt, u32), Spans>,
+    latest: BTreeMap<TraceId, (Time, Prior)>,
+}
+
+/// A seal that was written, with the spans that it adds to its base.
+pub struct Commit<'a> {
+    pub seal: &'a Seal,
+    pub spans: Spans,
+}
+
+fn spans_of(groups: &[SpanGroup]) -> Spans {
+    let mut spans = Spans::new();
+    for group in groups {
+        for field in Fields::new(&group.bytes) {
+            let (2, Value::Bytes(span)) = field else { panic!("a span group holds only spans") };
+            spans.insert((SpanHead::scan(span).id, xxh3_64_with_seed(span, HostId::of(&group.source.host).0)));
+        }
+    }
+    spans
+}
+
+impl Store {
+    /// Returns the entry's answer, and whether it was written now.
+    fn write(&mut self, trace: TraceId, attempt: Attempt, class: Class, part: Part, now: Time) -> (SealResult, bool) {
+        let entry = Entry { trace, attempt, class, part, complete: false, location: Default::default() };
+        let refused = self.full.filter(|&(_, until)| now < until).map(|(class, _)| class);
+        let admits = Class::ALL.into_iter().find(|&class| Some(class) > refused);
+        let Ok(decision) = shard::decide(&self.catalog, std::slice::from_ref(&entry), Horizon::default(), admits);
+        if !decision.written.is_empty() {
+            self.catalog.insert(Key::of(&entry), Placed::of(&entry, now, now));
+        }
+        (decision.results[0], !decision.written.is_empty())
+    }
+
+    pub fn apply<'a>(&mut self, request: &'a StoreRequest, now: Time) -> (Option<StoreReply>, Option<Commit<'a>>) {
+        let mut commit = None;
+        let reply = match request {
+            StoreRequest::Chunk(chunk) => {
+                let (attempt, index) = (chunk.attempt, chunk.index);
+                let (result, is_written) = self.write(chunk.trace, attempt, chunk.class, Part::Chunk { index }, now);
+                if is_written {
+                    self.chunks.insert((attempt, index), spans_of(&chunk.spans));
+                }
+                let result = if let SealResult::Refused(reason) = result { Err(reason) } else { Ok(()) };
+                StoreReply::Chunk { attempt, index, result }
+            }
+            StoreRequest::Seal(seal) => {
+                let part = Part::Seal { base: seal.base, chunks: seal.chunks };
+                let (result, is_written) = self.write(seal.trace, seal.attempt, seal.class, part, now);
+                if is_written {
+                    let mut spans = spans_of(&seal.spans);
+                    spans.extend((0..seal.chunks).flat_map(|index| &self.chunks[&(seal.attempt, index)]));
+                    let Seal { triggers, gaps, headline, skeleton, .. } = (**seal).clone();
+                    let prior = Prior { revision: seal.base + 1, age_ms: 0, triggers, gaps, headline, skeleton };
+                    self.latest.insert(seal.trace, (now, prior));
+                    commit = Some(Commit { seal, spans });
+                }
+                StoreReply::Seal { attempt: seal.attempt, result }
+            }
+            &StoreRequest::Prior { trace, ticket } => {
+                let prior =
+                    self.latest.get(&trace).map(|(at, prior)| Prior { age_ms: (now - at) / MS, ..prior.clone() });
+                StoreReply::Prior { ticket, prior }
+            }
+            StoreRequest::Sync(sync) => {
+                self.fleet.sync(sync, now / MS);
+                StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
+            }
+            StoreRequest::Pending { .. } => return (None, None),
+        };
+        (Some(reply), commit)
+    }
+}

@@ -1,0 +1,177 @@
+//! What an agent's shell does: poll the rings, dial, and carry frames.
+
+use backtrail_model::TraceId;
+use backtrail_wire::link::{ToAgent, ToCoordinator};
+use rand::Rng;
+
+use super::{Event, World};
+use crate::agenda::{MS, NEVER, Time};
+use crate::host::clocks;
+use crate::network::{Frame, Link, Pipe};
+
+/// An agent hangs up on a coordinator that has been silent for this long.
+const HANG_UP_MS: u64 = 15_000;
+
+impl World<'_> {
+    pub(super) fn start_agent(&mut self, host: usize) {
+        let state = &mut self.hosts[host];
+        if state.agent.is_some() || self.now < state.down_until {
+            return;
+        }
+        state.start(host, &mut self.applications.hosts[host], self.scenario, self.now);
+        self.log(|| format!("host-{host} starts its agent"));
+        self.wake_agent_by(host, self.now);
+        (0..self.scenario.coordinators).for_each(|coordinator| self.dial_soon(host, coordinator, 0));
+    }
+
+    pub(super) fn wake_agent_by(&mut self, host: usize, time: Time) {
+        let state = &mut self.hosts[host];
+        if state.agent.is_some() && time < state.wake {
+            state.wake = time;
+            self.agenda.add(time, Event::WakeAgent(host));
+        }
+    }
+
+    pub(super) fn wake_agent(&mut self, host: usize) {
+        let state = &mut self.hosts[host];
+        if state.wake != self.now {
+            return;
+        }
+        state.wake = NEVER;
+        if self.now < state.paused_until {
+            return self.wake_agent_by(host, self.hosts[host].paused_until);
+        }
+        self.drain(host);
+        self.advance_agent(host);
+    }
+
+    fn drain(&mut self, host: usize) {
+        let machine = &mut self.applications.hosts[host];
+        let fired: Vec<TraceId> =
+            machine.staging.rings.iter().flat_map(|ring| &ring.triggers).map(|fired| fired.0).collect();
+        self.hosts[host].drain(machine, self.now);
+        fired.into_iter().for_each(|trace| self.note_pin(host, trace));
+    }
+
+    fn note_pin(&mut self, host: usize, trace: TraceId) {
+        if self.hosts[host].agent.as_ref().is_some_and(|agent| agent.is_pinned(trace)) {
+            self.oracle.pinned.entry((trace, host)).or_insert(self.now);
+        }
+    }
+
+    fn advance_agent(&mut self, host: usize) {
+        let Some(agent) = &mut self.hosts[host].agent else { return };
+        agent.advance(clocks(&self.applications.hosts[host], self.now));
+        let deadline = (agent.deadline_ms().saturating_mul(MS)).max(self.now + 100);
+        if agent.status().evicting {
+            self.truth.hosts[host].first_eviction.get_or_insert(self.now);
+        }
+        for coordinator in 0..self.scenario.coordinators {
+            let agent = self.hosts[host].agent.as_mut().expect("it is running");
+            let is_given_up = agent.silent_for_ms(coordinator).is_some_and(|silent_ms| silent_ms > HANG_UP_MS);
+            let messages = std::mem::take(agent.output(coordinator));
+            let Some(link) = self.routes[host][coordinator].link else { continue };
+            if !messages.is_empty() {
+                self.send_messages_up(link, messages);
+            }
+            if is_given_up {
+                self.send_up(link, Frame::Closed);
+                self.lose_link(host, coordinator);
+            }
+        }
+        self.wake_agent_by(host, deadline);
+    }
+
+    fn send_messages_up(&mut self, link: usize, mut messages: Vec<ToCoordinator>) {
+        for message in &messages {
+            self.oracle.sent_up(message, &self.truth, self.now);
+            self.log_up(link, message);
+        }
+        if let Some(bug) = self.bug {
+            messages.retain_mut(|message| bug.going_up(message));
+        }
+        self.meter.iter_mut().for_each(|meter| meter.going_up(&messages, self.now));
+        self.send_up(link, Frame::Messages(messages));
+    }
+
+    pub(super) fn send_up(&mut self, link: usize, frame: Frame<ToCoordinator>) {
+        let arrival = self.arrival(self.links[link].host);
+        self.agenda.add(self.links[link].up.send(frame, arrival), Event::DeliverUp(link));
+    }
+
+    fn dial_soon(&mut self, host: usize, coordinator: usize, longest_wait: Time) {
+        if !std::mem::replace(&mut self.routes[host][coordinator].is_dialling, true) {
+            let wait = self.rng.random_range(0..=longest_wait + 2 * self.scenario.link_delay);
+            self.agenda.add(self.now + wait, Event::Dial { host, coordinator });
+        }
+    }
+
+    pub(super) fn dial(&mut self, host: usize, coordinator: usize) {
+        let (route, state) = (&mut self.routes[host][coordinator], &mut self.hosts[host]);
+        route.is_dialling = false;
+        let Some(agent) = state.agent.as_mut().filter(|_| route.link.is_none()) else { return };
+        let now = clocks(&self.applications.hosts[host], self.now);
+        let is_blocked = self.now < route.up_blocked_until.max(route.down_blocked_until).max(state.paused_until);
+        // The kernel accepts connections for a paused process too.
+        if is_blocked || self.coordinators[coordinator].core.is_none() {
+            if !is_blocked {
+                agent.link_down(now, coordinator);
+                self.wake_agent_by(host, self.now);
+            }
+            return self.dial_soon(host, coordinator, 500 * MS);
+        }
+        route.link = Some(self.links.len());
+        self.links.push(Link {
+            host,
+            coordinator,
+            up: Pipe::default(),
+            down: Pipe::default(),
+            intake: Some(Default::default()),
+        });
+        agent.link_up(now, coordinator);
+        self.wake_agent_by(host, self.now);
+    }
+
+    /// The agent learns that its link is over.
+    fn lose_link(&mut self, host: usize, coordinator: usize) {
+        self.routes[host][coordinator].link = None;
+        if let Some(agent) = &mut self.hosts[host].agent {
+            agent.link_down(clocks(&self.applications.hosts[host], self.now), coordinator);
+        }
+        self.log(|| format!("host-{host} loses its link to coordinator-{coordinator}"));
+        self.wake_agent_by(host, self.now);
+        self.dial_soon(host, coordinator, 100 * MS);
+    }
+
+    pub(super) fn deliver_down(&mut self, link: usize) {
+        let Link { host, coordinator, .. } = self.links[link];
+        let (route, state) = (self.routes[host][coordinator], &self.hosts[host]);
+        let ready = route.down_blocked_until.max(state.paused_until).max(state.off_until);
+        if self.now < ready {
+            return self.agenda.add(ready, Event::DeliverDown(link));
+        }
+        while let Some(frame) = self.links[link].down.receive(self.now) {
+            match (frame, self.routes[host][coordinator].link == Some(link)) {
+                (Frame::Messages(messages), true) => self.receive(host, coordinator, messages),
+                (Frame::Messages(_), false) => self.send_up(link, Frame::Closed),
+                (Frame::Closed, true) => self.lose_link(host, coordinator),
+                (Frame::Closed, false) => {}
+            }
+        }
+    }
+
+    fn receive(&mut self, host: usize, coordinator: usize, messages: Vec<ToAgent>) {
+        self.drain(host);
+        let now = clocks(&self.applications.hosts[host], self.now);
+        for message in messages {
+            let asked = if let ToAgent::Ask { trace, .. } = message { Some(trace) } else { None };
+            self.hosts[host].agent.as_mut().expect("only a running agent has a link").receive(
+                now,
+                coordinator,
+                message,
+            );
+            asked.into_iter().for_each(|trace| self.note_pin(host, trace));
+        }
+        self.advance_agent(host);
+    }
+}

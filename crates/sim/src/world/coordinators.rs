@@ -1,0 +1,156 @@
+//! What a coordinator's shell does: tick the core, and carry frames and store requests.
+
+use std::time::Duration;
+
+use backtrail_coordinator::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL, Settings};
+use backtrail_wire::link::ToAgent;
+use rand::Rng;
+
+use super::{Event, World};
+use crate::agenda::{MS, NEVER, Time};
+use crate::application::EXPORT_DELAY;
+use crate::network::{Frame, Link};
+use crate::{KEY, coordinator_name};
+
+/// The real shell ticks every millisecond while it has work. Here ticks thin out while nothing arrives or leaves.
+const BUSY_TICK: Time = MS;
+const WAITING_TICK: Time = 20 * MS;
+
+#[derive(Default)]
+pub struct Sealer {
+    pub core: Option<Coordinator>,
+    pub sealer: u64,
+    pub started: Time,
+    pub tick: Time,
+    /// When it last had input or output.
+    pub stirred: Time,
+    pub paused_until: Time,
+    pub down_until: Time,
+    /// The machine is off, so it does not even reset connections.
+    pub off_until: Time,
+    pub store_cut_until: Time,
+    /// It is draining, and stops by then.
+    pub stops_by: Option<Time>,
+}
+
+impl Sealer {
+    /// The core and its own clock.
+    pub fn at(&mut self, now: Time) -> Option<(&mut Coordinator, Duration)> {
+        Some((self.core.as_mut()?, Duration::from_micros(now - self.started)))
+    }
+}
+
+impl World<'_> {
+    pub(super) fn start_coordinator(&mut self, coordinator: usize) {
+        let state = &mut self.coordinators[coordinator];
+        if state.core.is_some() || self.now < state.down_until {
+            return;
+        }
+        let mut settings = Settings {
+            name: coordinator_name(coordinator).into(),
+            cluster_key: KEY,
+            sealer: self.rng.random(),
+            export_delay: Duration::from_micros(EXPORT_DELAY + 500 * MS),
+            strategy: self.scenario.strategy,
+            ..Settings::default()
+        };
+        if self.scenario.overloaded {
+            (settings.memory, settings.max_traces) = (128 << 10, 24);
+        }
+        (state.sealer, state.started, state.tick, state.stops_by) = (settings.sealer, self.now, NEVER, None);
+        state.core = Some(Coordinator::new(settings));
+        self.log(|| format!("coordinator-{coordinator} starts"));
+        self.tick_soon(coordinator);
+    }
+
+    pub(super) fn tick_soon(&mut self, coordinator: usize) {
+        self.tick_by(coordinator, (self.now + 1).next_multiple_of(BUSY_TICK));
+    }
+
+    fn tick_by(&mut self, coordinator: usize, time: Time) {
+        let state = &mut self.coordinators[coordinator];
+        if time < state.tick {
+            state.tick = time;
+            self.agenda.add(time, Event::TickCoordinator(coordinator));
+        }
+    }
+
+    pub(super) fn tick_coordinator(&mut self, coordinator: usize) {
+        let state = &mut self.coordinators[coordinator];
+        if state.tick != self.now {
+            return;
+        }
+        state.tick = NEVER;
+        if self.now < state.paused_until {
+            return self.tick_by(coordinator, self.coordinators[coordinator].paused_until);
+        }
+        let Some((core, clock)) = state.at(self.now) else { return };
+        core.tick(clock);
+        let (requests, actions): (Vec<_>, Vec<_>) = (core.poll_store().collect(), core.poll_links().collect());
+        let wait = match core.is_idle() {
+            true => MAX_TICK_INTERVAL.as_micros() as Time,
+            false => (self.now - state.stirred).clamp(BUSY_TICK, WAITING_TICK),
+        };
+        self.tick_by(coordinator, self.now + wait);
+        requests.into_iter().for_each(|request| self.ask_store(coordinator, request));
+        for (LinkId(link), action) in actions {
+            match action {
+                LinkAction::Send(messages) => self.send_messages_down(link as usize, messages),
+                LinkAction::Close => self.hang_up(link as usize),
+            }
+        }
+    }
+
+    fn send_messages_down(&mut self, link: usize, mut messages: Vec<ToAgent>) {
+        for message in &mut messages {
+            self.oracle.sent_down(message);
+            self.log_down(link, message);
+            self.bug.inspect(|bug| bug.going_down(message));
+        }
+        self.meter.iter_mut().for_each(|meter| meter.going_down(&messages, self.now));
+        self.send_down(link, Frame::Messages(messages));
+    }
+
+    pub(super) fn send_down(&mut self, link: usize, frame: Frame<ToAgent>) {
+        let arrival = self.arrival(self.links[link].host);
+        self.agenda.add(self.links[link].down.send(frame, arrival), Event::DeliverDown(link));
+    }
+
+    fn hang_up(&mut self, link: usize) {
+        self.send_down(link, Frame::Closed);
+        self.close_coordinator_end(link);
+    }
+
+    fn close_coordinator_end(&mut self, link: usize) {
+        let coordinator = self.links[link].coordinator;
+        if let (Some(_), Some((core, clock))) =
+            (self.links[link].intake.take(), self.coordinators[coordinator].at(self.now))
+        {
+            core.handle_link_closed(clock, LinkId(link as u64));
+        }
+    }
+
+    pub(super) fn deliver_up(&mut self, link: usize) {
+        let Link { host, coordinator, .. } = self.links[link];
+        let state = &self.coordinators[coordinator];
+        let ready = self.routes[host][coordinator].up_blocked_until.max(state.paused_until).max(state.off_until);
+        if self.now < ready {
+            return self.agenda.add(ready, Event::DeliverUp(link));
+        }
+        while let Some(frame) = self.links[link].up.receive(self.now) {
+            match (frame, &mut self.links[link].intake) {
+                (Frame::Messages(messages), Some(intake)) => {
+                    let digest = |message| intake.digest(message).expect("an agent keeps to the protocol");
+                    let inbound: Vec<_> = messages.into_iter().filter_map(digest).collect();
+                    let state = &mut self.coordinators[coordinator];
+                    state.stirred = self.now;
+                    let (core, clock) = state.at(self.now).expect("only a running coordinator has a link");
+                    core.handle_agent(clock, LinkId(link as u64), inbound);
+                }
+                (Frame::Messages(_), None) => self.send_down(link, Frame::Closed),
+                (Frame::Closed, _) => self.close_coordinator_end(link),
+            }
+        }
+        self.tick_soon(coordinator);
+    }
+}

@@ -1,0 +1,112 @@
+//! Tells the story of one trace, for finding out why a seed fails.
+
+use backtrail_model::record::{Body, records};
+use backtrail_model::{Fingerprint, Ticket, TraceId};
+use backtrail_wire::link::{Piece, ToAgent, ToCoordinator};
+use backtrail_wire::store::{StoreReply, StoreRequest};
+
+use super::World;
+use crate::KEY;
+use crate::agenda::SECOND;
+use crate::network::Link;
+
+/// The trace to follow, and what stands for it in messages, by coordinator.
+pub struct Follow {
+    pub trace: TraceId,
+    pub tickets: Vec<(usize, Ticket)>,
+    pub rounds: Vec<(usize, u64)>,
+}
+
+impl World<'_> {
+    pub(super) fn log(&self, line: impl FnOnce() -> String) {
+        if self.follow.is_some() {
+            println!("{:10.6} {}", self.now as f64 / SECOND as f64, line());
+        }
+    }
+
+    pub(super) fn log_up(&self, link: usize, message: &ToCoordinator) {
+        let (Some(follow), &Link { host, coordinator, .. }) = (&self.follow, &self.links[link]) else { return };
+        let text = match message {
+            ToCoordinator::Hello { info, pool_age_ms, .. } if self.now > 2 * SECOND => {
+                format!("Hello {:?}, delay {}, {pool_age_ms} ms old", info.services, info.export_delay_ms)
+            }
+            ToCoordinator::Offer(offer) if offer.trace == follow.trace => format!("Offer {:?}", offer.reason),
+            ToCoordinator::Piece(piece) if follow.tickets.contains(&(coordinator, piece.ticket)) => describe(piece),
+            ToCoordinator::GaveUp { ticket } if follow.tickets.contains(&(coordinator, *ticket)) => "GaveUp".into(),
+            ToCoordinator::RollAnswer(answer) if follow.rounds.contains(&(coordinator, answer.round)) => {
+                format!("{answer:?}")
+            }
+            _ => return,
+        };
+        self.log(|| format!("host-{host} > coordinator-{coordinator}: {text}"));
+    }
+
+    pub(super) fn log_down(&mut self, link: usize, message: &ToAgent) {
+        let (Some(follow), &Link { host, coordinator, .. }) = (&mut self.follow, &self.links[link]) else { return };
+        let text = match message {
+            ToAgent::Ask { trace, ticket, .. } if *trace == follow.trace => {
+                follow.tickets.push((coordinator, *ticket));
+                "Ask".into()
+            }
+            ToAgent::Release { trace, ticket, outcome } if *trace == follow.trace => {
+                format!("Release {ticket:?} {outcome:?}")
+            }
+            ToAgent::RollCall { round, watched, fingerprints } => {
+                let Some(place) =
+                    Fingerprint::read_all(fingerprints).position(|one| one == KEY.fingerprint(follow.trace))
+                else {
+                    return;
+                };
+                follow.rounds.push((coordinator, *round));
+                format!("RollCall {round}, place {place}, watched {}", place < *watched as usize)
+            }
+            _ => return,
+        };
+        self.log(|| format!("coordinator-{coordinator} > host-{host}: {text}"));
+    }
+
+    pub(super) fn log_store(&self, coordinator: usize, request: &StoreRequest, reply: Option<&StoreReply>) {
+        let Some(follow) = &self.follow else { return };
+        let text = match (request, reply) {
+            (StoreRequest::Seal(seal), Some(StoreReply::Seal { result, .. })) if seal.trace == follow.trace => {
+                format!(
+                    "Seal on {}, {:?}, {} spans, {:?}: {result:?}",
+                    seal.base, seal.class, seal.headline.spans, seal.gaps
+                )
+            }
+            (StoreRequest::Prior { trace, .. }, Some(StoreReply::Prior { prior, .. })) if *trace == follow.trace => {
+                format!("Prior: {:?}", prior.as_ref().map(|prior| prior.revision))
+            }
+            _ => return,
+        };
+        self.log(|| format!("coordinator-{coordinator} > store: {text}"));
+    }
+
+    pub(super) fn log_truth(&self) {
+        let Some(trace) = self.follow.as_ref().and_then(|follow| self.truth.trace(follow.trace)) else { return };
+        println!("flagged at {} us: {:?}", trace.flagged, trace.triggers);
+        for (place, visit) in trace.visits.iter().enumerate() {
+            let call = visit.call.map(|call| &trace.calls[call]);
+            let spans = visit.spans.len();
+            let call =
+                call.map(|call| format!("visit {} at {} by {:?}", call.visit, call.sent, call.hop)).unwrap_or_default();
+            let visit = crate::truth::Visit { spans: Vec::new(), names: visit.names.clone(), ..*visit };
+            let line = format!("visit {place}: {visit:?}, {spans} spans, from {call}");
+            println!("{}", line.replace(&crate::agenda::NEVER.to_string(), "never").replace("spans: [], ", ""));
+        }
+    }
+}
+
+/// A piece, with a letter for each record.
+fn describe(piece: &Piece) -> String {
+    let letter = |body| match body {
+        Body::Begin { .. } => 'B',
+        Body::Span(_) => 's',
+        Body::Call { .. } => 'c',
+        Body::Reply { .. } => 'r',
+        Body::End { .. } => 'E',
+    };
+    let letters: String = records(&piece.records).flatten().take(60).map(|(record, _)| letter(record.body)).collect();
+    let Piece { asks, more, age_ms, evicted, loss_ms_ago, .. } = piece;
+    format!("Piece [{letters}] asks {asks}, more {more}, age {age_ms}, evicted {evicted}, loss {loss_ms_ago:?}")
+}
