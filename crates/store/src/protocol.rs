@@ -29,6 +29,8 @@ pub enum Request {
     AwaitQueries { client: u64, name: Text },
     /// Nothing. Each is (query, whether the trace is being collected).
     Answers(Vec<(u64, bool)>),
+    /// With another request and its pack: the answer of the group's leader, which the caller does not reach.
+    Relay(Group),
     /// Only a store node's certificate may ask these.
     Inner(Inner),
 }
@@ -132,6 +134,8 @@ pub struct Status {
     pub layout: Option<Layout>,
     /// For each group; `None` while its log is being opened.
     pub replicas: Vec<Option<ReplicaStatus>>,
+    /// For each group, whether this node reaches its leader.
+    pub sees_leaders: Vec<bool>,
 }
 
 impl Status {

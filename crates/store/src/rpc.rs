@@ -47,6 +47,14 @@ impl Message {
         Self::new(&Ok::<T, Unavailable>(value), packs)
     }
 
+    pub fn from_parts(parts: Vec<Bytes>) -> Result<Self, Unavailable> {
+        if parts.is_empty() { Err(unavailable("a message is empty")) } else { Ok(Self(parts)) }
+    }
+
+    pub fn into_parts(self) -> Vec<Bytes> {
+        self.0
+    }
+
     pub fn open<T: DeserializeOwned>(mut self) -> Result<(T, Vec<Bytes>), Unavailable> {
         let value = postcard::from_bytes(&self.0.remove(0)).map_err(|_| unavailable("a message is corrupt"))?;
         Ok((value, self.0))

@@ -165,6 +165,14 @@ impl View {
         Some(self.peer(&address))
     }
 
+    /// A node that reaches the group's leader.
+    fn relay(&self, group: Group) -> Option<Arc<Peer>> {
+        self.live()
+            .into_iter()
+            .find(|(_, one)| one.sees_leaders.get(group as usize) == Some(&true))
+            .map(|(peer, _)| peer)
+    }
+
     pub fn lead(&self, group: Group) -> Option<Lead> {
         self.leader(group)?.fresh()?.replica(group)?.lead.clone()
     }
@@ -194,14 +202,19 @@ impl View {
         let mut problem = None;
         let calling = async {
             loop {
-                if let Some(peer) = self.leader(group) {
+                let relayed = || Message::new(&Request::Relay(group), request.clone().into_parts());
+                let direct = self.leader(group).map(|peer| (peer, request.clone()));
+                if let Some((peer, request)) = direct.or_else(|| Some((self.relay(group)?, relayed()))) {
                     let link = if is_bulk { peer.bulk(group) } else { &peer.control };
                     let mut leaders = self.leaders.subscribe();
                     let is_replaced = |leaders: &Vec<Option<String>>| {
-                        leaders[group as usize].as_ref().is_some_and(|leader| *leader != peer.address)
+                        leaders
+                            .get(group as usize)
+                            .and_then(Option::as_ref)
+                            .is_some_and(|leader| *leader != peer.address)
                     };
                     tokio::select! {
-                        result = link.call(request.clone(), patience) => match result {
+                        result = link.call(request, patience) => match result {
                             Ok((answer, _)) => return answer,
                             Err(error) => problem = Some(error),
                         },

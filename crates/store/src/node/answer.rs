@@ -1,6 +1,7 @@
 //! A node's answers to coordinators, other nodes and operators.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use backtrail_api::{Store, Unavailable};
 use backtrail_model::TraceId;
@@ -16,6 +17,8 @@ use crate::rpc::Message;
 use crate::shard::History;
 use crate::{blocking, unavailable, unix_us};
 
+const RELAY_PATIENCE: Duration = Duration::from_secs(2);
+
 fn plain(value: impl serde::Serialize) -> Result<Message, Unavailable> {
     Ok(Message::answer(value, []))
 }
@@ -29,7 +32,10 @@ impl Context {
         let (request, packs) = message.open()?;
         match request {
             Request::Status { from, layout_version } => {
-                from.iter().filter(|_| is_store).for_each(|address| self.view.meet(address));
+                if let Some(address) = from.filter(|address| is_store && *address != self.address) {
+                    self.view.meet(&address);
+                    *self.polled.lock() = Instant::now();
+                }
                 plain(self.status(layout_version))
             }
             Request::Write(shard) => plain(self.replica(shard)?.write(only(packs)?).await?),
@@ -44,6 +50,13 @@ impl Context {
             Request::Answers(answers) => {
                 self.notes.take_answers(answers);
                 plain(())
+            }
+            Request::Relay(group) => {
+                let (request, packs) = Message::from_parts(packs)?.open()?;
+                let may_ask = is_store || matches!(request, Request::Write(_) | Request::Prior(_) | Request::Sync(_));
+                let leader =
+                    self.view.leader(group).filter(|_| may_ask).ok_or_else(|| unavailable("cannot relay that"))?;
+                leader.bulk(group).exchange(Message::new(&request, packs), RELAY_PATIENCE).await.map_err(unavailable)
             }
             Request::Inner(request) if is_store => self.answer_inner(request, packs).await,
             Request::Inner(_) => Err(unavailable("only a store node's certificate may ask that")),

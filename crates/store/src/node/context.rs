@@ -26,6 +26,7 @@ use crate::{Config, unavailable};
 const INDEX_CACHE_BYTES: u64 = 256 << 20;
 /// Left free on the file system, for votes, index merges and writes that are under way.
 const RESERVE_BYTES: u64 = 64 << 20;
+const UNREACHED: Duration = Duration::from_millis(1500);
 
 pub struct Context {
     pub name: String,
@@ -39,6 +40,8 @@ pub struct Context {
     max_disk: u64,
     pub started: Instant,
     pub stopping: CancellationToken,
+    /// When another store node last asked for this one's status.
+    pub polled: Mutex<Instant>,
     pub view: Arc<View>,
     pub metrics: Metrics,
     pub index_cache: Arc<lsm_tree::Cache>,
@@ -70,6 +73,7 @@ impl Context {
             max_disk: config.max_disk.unwrap_or(u64::MAX),
             started: Instant::now(),
             stopping: CancellationToken::new(),
+            polled: Instant::now().into(),
             metrics: Metrics::new(&node.metrics),
             index_cache: lsm_tree::Cache::with_capacity_bytes(INDEX_CACHE_BYTES).into(),
             replicas: <_>::default(),
@@ -80,6 +84,13 @@ impl Context {
             notes: <_>::default(),
             api: <_>::default(),
         })
+    }
+
+    /// Whether this node should lead nothing: it is stopping, or it reaches other nodes while none reaches it.
+    pub fn is_unfit_to_lead(&self) -> bool {
+        let is_unreached = self.polled.lock().elapsed() > UNREACHED;
+        self.stopping.is_cancelled()
+            || (is_unreached && self.view.live().iter().any(|(_, one)| one.address != self.address))
     }
 
     pub fn group_dir(&self, group: Group) -> PathBuf {
@@ -133,6 +144,7 @@ impl Context {
             disk: self.disk(),
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
+            sees_leaders: groups.clone().map(|group| self.view.leader(group).is_some()).collect(),
             replicas: groups.map(|group| Some(self.replica(group).ok()?.status())).collect(),
         }
     }

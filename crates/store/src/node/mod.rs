@@ -100,7 +100,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     saved.iter().for_each(|saved| context.view.offer(&saved.layout));
 
     let stop = CancellationToken::new();
-    let _stop_on_return = stop.clone().drop_guard();
+    let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));
     tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone())));
     let joining = async {
         while tokio::time::timeout(Duration::from_secs(5), context.view.wait_for_layout()).await.is_err() {
@@ -137,9 +137,17 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         stop.cancel();
         Ok(())
     };
-    let result = tokio::try_join!(try_join_all((0..=layout.fleet_group()).map(keep)), leaving);
-    context.api.lock().take();
-    result.map(drop)
+    tokio::try_join!(try_join_all((0..=layout.fleet_group()).map(keep)), leaving).map(drop)
+}
+
+/// Lets a context be freed however its node ends: its replicas and its API refer back to it.
+struct Untangle(Arc<Context>);
+
+impl Drop for Untangle {
+    fn drop(&mut self) {
+        self.0.api.lock().take();
+        self.0.replicas().iter().for_each(|replica| self.0.set_replica(replica.group, None));
+    }
 }
 
 async fn accept(listener: Listener, context: Arc<Context>) {

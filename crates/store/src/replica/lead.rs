@@ -133,6 +133,9 @@ impl Replica {
     /// Takes one step toward the layout, if this replica leads and there is one to take.
     pub(super) async fn steer(&self) -> Option<()> {
         self.leadership().ok()?;
+        if self.context.is_unfit_to_lead() {
+            return self.resign().await;
+        }
         let (raft, seats, membership) = (self.raft().ok()?, self.seats(), self.log.membership_at(u64::MAX));
         let step = match &membership.get_joint_config()[..] {
             [_, interrupted] => Step::SetVoters(interrupted.clone()),

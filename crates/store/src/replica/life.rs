@@ -252,7 +252,7 @@ impl Replica {
                     Finding::Waiting(_) => {}
                 }
             }
-            let may_stand = self.log.last() >= *self.floor.lock();
+            let may_stand = self.log.last() >= *self.floor.lock() && !context.is_unfit_to_lead();
             raft.runtime_config().elect(may_stand);
             let is_first = context.places(self.group).first() == Some(&context.address);
             if tick < 2 && may_stand && is_first && raft.current_leader().await.is_none() {
