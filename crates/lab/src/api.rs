@@ -93,8 +93,12 @@ impl Api {
 
     /// Whether the store node sees every shard with all its replicas.
     pub async fn has_all_replicas(&self, store: &str) -> bool {
-        let metrics = async { anyhow::Ok(self.get(format!("{store}/metrics"), QUICK).await?.text().await?) };
-        metrics.await.is_ok_and(|text| text.lines().any(|line| line == "backtrail_store_missing_replicas 0"))
+        let cluster = async { anyhow::Ok(self.get(format!("{store}/api/v1/cluster"), QUICK).await?.json().await?) };
+        cluster.await.is_ok_and(|cluster: serde_json::Value| {
+            let are_settled =
+                cluster["groups"].as_array().is_some_and(|all| all.iter().all(|group| group["settled"] == true));
+            are_settled && cluster["missing_replicas"] == 0 && cluster["leaderless_groups"] == 0
+        })
     }
 
     pub async fn is_pinned(&self, agent: &str, trace: TraceId) -> Result<bool> {

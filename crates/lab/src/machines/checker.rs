@@ -94,8 +94,8 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
 /// Bootstraps the store as an operator would, and waits for it until the load begins.
 async fn found_store(machine: &Machine, subject: &Subject) -> Result<()> {
     let mut command = tokio::process::Command::new(product()?);
-    command.args(["stores", "bootstrap", "--peers", &machine.layout.peers(Role::Store)]).kill_on_drop(true);
-    command.args(["--tls-dir", &machine.credentials.tls_dir(Role::Store)]);
+    command.args(["stores", "bootstrap", "--stores", &machine.layout.peers(Role::Store)]).kill_on_drop(true);
+    command.args(machine.credentials.of_peer(Role::Store).iter().flat_map(|(flag, value)| [*flag, value]));
     loop {
         let output = command.output().await?;
         if output.status.success() {

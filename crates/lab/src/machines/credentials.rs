@@ -27,16 +27,14 @@ impl Credentials {
         Ok(Self { token: Token::read(&dir.join(TOKEN_FILE))?, dir: std::path::absolute(dir)? })
     }
 
-    pub fn tls_dir(&self, role: Role) -> String {
-        self.dir.join(role.name()).display().to_string()
+    /// The flags with which a program talks to other nodes as this role.
+    pub fn of_peer(&self, role: Role) -> [(&'static str, String); 2] {
+        let key = format!("{:x}", HostId::of(self.token.reveal()).0);
+        [("--cluster-key", key), ("--tls-dir", self.dir.join(role.name()).display().to_string())]
     }
 
-    pub fn flags(&self, role: Role) -> [(&'static str, String); 3] {
-        [
-            ("--cluster-key", format!("{:x}", HostId::of(self.token.reveal()).0)),
-            ("--tls-dir", self.tls_dir(role)),
-            ("--token-file", self.dir.join(TOKEN_FILE).display().to_string()),
-        ]
+    pub fn of_node(&self, role: Role) -> impl Iterator<Item = (&'static str, String)> {
+        self.of_peer(role).into_iter().chain([("--token-file", self.dir.join(TOKEN_FILE).display().to_string())])
     }
 
     pub fn api(&self, role: Role) -> Result<Api> {

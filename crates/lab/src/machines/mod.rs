@@ -215,11 +215,11 @@ pub async fn run(args: Args) -> Result<bool> {
 }
 
 impl Machine {
-    fn node(&self, role: Role, name: String, http: String, flags: &[(&str, String)]) -> Result<Node> {
+    fn node(&self, role: Role, name: String, http: String, flags: &[(&'static str, String)]) -> Result<Node> {
         let Args { agent_flags, coordinator_flags, store_flags, .. } = &self.args;
         let command = vec![product()?.display().to_string(), role.name().to_owned()];
         let mut node = Node { role: role.name().into(), name: name.clone(), command, ..Node::default() };
-        let common = [("--name", name), ("--http", http)].into_iter().chain(self.credentials.flags(role));
+        let common = [("--name", name), ("--http", http)].into_iter().chain(self.credentials.of_node(role));
         common.chain(flags.iter().cloned()).for_each(|(flag, value)| node.set_flag(flag, &value));
         node.command
             .extend([agent_flags, coordinator_flags, store_flags][role as usize].split_whitespace().map(String::from));

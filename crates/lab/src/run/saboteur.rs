@@ -190,8 +190,9 @@ impl Saboteur<'_> {
     async fn remove_store(&self, node: &Node) -> Result<()> {
         let mut command = tokio::process::Command::new(product()?);
         command.args(["stores", "remove"]).args(node.flag("--advertise")).kill_on_drop(true);
-        for flag in ["--peers", "--tls-dir"] {
-            command.args(node.flag(flag).into_iter().flat_map(|value| [flag, value]));
+        for (flag, of_node) in [("--stores", "--peers"), ("--cluster-key", "--cluster-key"), ("--tls-dir", "--tls-dir")]
+        {
+            command.args(node.flag(of_node).into_iter().flat_map(|value| [flag, value]));
         }
         let output = tokio::time::timeout(PATIENCE, command.output()).await??;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
