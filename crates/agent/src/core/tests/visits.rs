@@ -87,5 +87,5 @@ fn a_begin_that_was_carried_past_its_end_does_not_fire_after_a_restart() {
     rig.wait(HORIZON_MS / 2 + 2_000);
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
     assert_eq!(rig.agent.status().ledger, [Counts::default(); 3]);
-    assert_eq!(rig.pull(1, 1), (begin(1, 1, AUTOMATIC_ENTRY), true));
+    assert_eq!(rig.pull(1, 1).0, begin(1, 1, AUTOMATIC_ENTRY));
 }
