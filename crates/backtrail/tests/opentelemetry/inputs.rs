@@ -1,0 +1,232 @@
+//! Inputs that break other tracing systems, from the agent's OTLP port to the query API.
+
+use std::io::Write;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, SystemTime};
+
+use backtrail_sdk::{Class, Inbound, Peer, Reason};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, PATIENCE, client, gaps, list, spans};
+use crate::services::recorder;
+
+const JSON: &str = "application/json";
+const MS: u64 = 1_000_000;
+
+fn cluster() -> Arc<Cluster> {
+    static SHARED: Mutex<Weak<Cluster>> = Mutex::new(Weak::new());
+    Cluster::shared(&SHARED, &["--agent-flags", "--otlp-export-delay 0s"])
+}
+
+fn new_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+fn now_ns() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64
+}
+
+/// Span 1 is a root that failed, and the others are its children.
+fn span(trace: &str, id: u64) -> Value {
+    let now = now_ns();
+    json!({
+        "traceId": trace, "spanId": format!("{id:016x}"), "name": "work",
+        "parentSpanId": (id != 1).then_some("0000000000000001"), "status": {"code": if id == 1 { 2 } else { 0 }},
+        "startTimeUnixNano": now - 5 * MS, "endTimeUnixNano": now,
+    })
+}
+
+fn with(mut span: Value, changes: Value) -> Value {
+    span.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+    span
+}
+
+fn request(service: &str, spans: &[Value]) -> String {
+    let resource = json!({"attributes": [{"key": "service.name", "value": {"stringValue": service}}]});
+    json!({"resourceSpans": [{"resource": resource, "scopeSpans": [{"spans": spans}]}]}).to_string()
+}
+
+impl Cluster {
+    fn export(&self, host: &str, content_type: &str) -> reqwest::RequestBuilder {
+        client().post(self.field(host, "otlp_http") + "/v1/traces").header("content-type", content_type)
+    }
+
+    async fn send(&self, host: &str, body: impl Into<reqwest::Body>) -> Value {
+        self.export(host, JSON).body(body).send().await.unwrap().error_for_status().unwrap().json().await.unwrap()
+    }
+
+    async fn latest_with(&self, id: &str, count: usize) -> Value {
+        let path = format!("/api/v1/traces/{id}?revision=latest");
+        self.wait_for(&path, PATIENCE, |trace| spans(trace).len() >= count).await
+    }
+}
+
+#[tokio::test]
+async fn a_late_span_makes_a_revision_and_resent_spans_are_kept_once() {
+    let (cluster, id) = (cluster(), new_id());
+    let all = Vec::from_iter((1..=4).map(|number| span(&id, number)));
+    cluster.send("host-0", request("shop", &all[..2])).await;
+    cluster.send("host-0", request("shop", &all[1..3])).await;
+    let first = cluster.stored(&id).await;
+    assert_eq!((spans(&first).len(), &first["span_count"]), (3, &3.into()));
+
+    cluster.send("host-0", request("shop", &all[..3])).await;
+    cluster.send("host-1", request("shop", &all[3..])).await;
+    let latest = cluster.latest_with(&id, 4).await;
+    assert_eq!((spans(&latest).len(), &latest["span_count"]), (4, &4.into()));
+    assert_eq!(cluster.stored(&id).await["resourceSpans"], first["resourceSpans"]);
+}
+
+#[tokio::test]
+async fn different_spans_that_share_an_id_are_both_kept_in_one_order() {
+    let (cluster, id) = (cluster(), new_id());
+    let twins = ["b", "a"].map(|name| with(span(&id, 2), json!({"name": name})));
+    cluster.send("host-0", request("shop", &[&twins[..], &[span(&id, 1)]].concat())).await;
+    let first = cluster.stored(&id).await;
+    assert_eq!(spans(&first).len(), 3);
+    for store in ["store-1", "store-2"] {
+        let trace: Value = cluster.get(store, &format!("/api/v1/traces/{id}")).await.json().await.unwrap();
+        assert_eq!(trace["resourceSpans"], first["resourceSpans"]);
+    }
+}
+
+#[tokio::test]
+async fn bad_text_costs_no_span_and_a_bad_id_costs_only_its_own() {
+    let (cluster, id) = (cluster(), new_id());
+    let mut all = Vec::from_iter((1..=512).map(|number| span(&id, number)));
+    (all[7]["name"], all[8]["name"]) = ("a@b".into(), "a#b".into());
+    all.extend([span(&id, 0), span(&"0".repeat(32), 2), span("abcd", 2)]);
+    let mut body = request("shop", &all).replace('#', r"\ud83d").into_bytes();
+    *body.iter_mut().find(|byte| **byte == b'@').unwrap() = 0xff;
+    assert_eq!(cluster.send("host-2", body).await["partialSuccess"]["rejectedSpans"], "3");
+    let trace = cluster.stored(&id).await;
+    assert_eq!(spans(&trace).len(), 512);
+    assert_eq!(spans(&trace).iter().filter(|span| span["name"] == "a\u{fffd}b").count(), 2);
+    let metrics = cluster.get("host-2", "/metrics").await.text().await.unwrap();
+    assert!(metrics.lines().any(|line| line.contains("rejected") && line.ends_with(" 3")), "{metrics}");
+}
+
+#[tokio::test]
+async fn awkward_json_reads_back_whole_and_is_the_same_span_as_its_protobuf() {
+    let (cluster, id) = (cluster(), "ab".repeat(16));
+    let chunks = include_bytes!("../../../otlp/tests/intake/everything.json").chunks(100).map(std::io::Result::Ok);
+    cluster.send("host-0", reqwest::Body::wrap_stream(futures::stream::iter(chunks))).await;
+    let trace = cluster.stored(&id).await;
+    let [read] = spans(&trace)[..] else { panic!("{trace}") };
+    let value = |key: &str| &list(read, "attributes").find(|pair| pair["key"] == key).unwrap()["value"];
+    assert_eq!(
+        [value("exact"), value("nan"), value("empty")],
+        [&json!({"intValue": "9007199254740993"}), &json!({"doubleValue": "NaN"}), &json!({})]
+    );
+
+    // What the API gives, in either encoding, is again the same span. The new one shows that all have arrived.
+    let protobuf = cluster.get("store-0", &format!("/api/v1/traces/{id}?format=protobuf")).await.bytes().await.unwrap();
+    assert_eq!(cluster.export("host-0", "application/x-protobuf").body(protobuf).send().await.unwrap().status(), 200);
+    cluster.send("host-0", json!({"resourceSpans": trace["resourceSpans"]}).to_string()).await;
+    cluster.send("host-0", request("shop", &[span(&id, 2)])).await;
+    assert_eq!(spans(&cluster.latest_with(&id, 2).await).len(), 2);
+}
+
+#[tokio::test]
+async fn a_gzip_bomb_and_deep_nesting_are_refused_in_bounded_memory() {
+    let cluster = cluster();
+    let mut member = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    member.write_all(&vec![b' '; 16 << 20]).unwrap();
+    let gibibyte = member.finish().unwrap().repeat(64);
+    let response = cluster.export("host-1", JSON).header("content-encoding", "gzip").body(gibibyte).send().await;
+    assert_eq!(response.unwrap().status(), 413);
+
+    let deep = r#"{"arrayValue":{"values":["#.repeat(100_000) + &"]}}".repeat(100_000);
+    let body = request("shop", &[with(span(&new_id(), 1), json!({"attributes": [{"key": "k", "value": "@"}]}))]);
+    assert_eq!(cluster.export("host-1", JSON).body(body.replace("\"@\"", &deep)).send().await.unwrap().status(), 400);
+
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.field("host-1", "pid"))).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    assert!(peak.trim_matches([' ', '\t', 'k', 'B']).parse::<u32>().unwrap() < 300 << 10, "{peak}");
+    assert_eq!(cluster.send("host-1", "{}").await, json!({}));
+}
+
+#[tokio::test]
+async fn a_span_too_large_for_the_pool_is_a_declared_gap() {
+    let (cluster, id) = (cluster(), new_id());
+    let large = with(span(&id, 2), json!({"name": "x".repeat(10 << 20)}));
+    cluster.send("host-1", request("shop", &[large, span(&id, 1)])).await;
+    assert_eq!(gaps(&cluster.stored(&id).await), ["evicted host-1", "unverified host-1"]);
+}
+
+#[tokio::test]
+async fn an_id_is_found_however_it_is_typed_and_names_stay_text() {
+    let (cluster, id) = (cluster(), format!("{:032x}", 0x00ab_0000_0000_0000 | rand::random::<u32>() as u64));
+    let (service, name) = ("shop/<b>cart</b>", "\u{1b}[2J<script>");
+    cluster.send("host-0", request(service, &[with(span(&id, 1), json!({"name": name}))])).await;
+    for typed in [&id[18..], &id[16..], &id.to_uppercase(), &format!("00-{id}-00000000000000aa-01")] {
+        assert_eq!(cluster.stored(typed).await["trace_id"], id);
+        let printed = cluster.up.ask(&["trace", typed]).unwrap();
+        assert!(printed.contains(&id) && printed.contains(service) && !printed.contains('\u{1b}'), "{printed}");
+    }
+    let encoded = "shop%2F%3Cb%3Ecart%3C%2Fb%3E";
+    let has_id = |answer: &Value| answer.to_string().contains(&id[18..]);
+    cluster.wait_for(&format!("/api/v1/traces?service={encoded}"), PATIENCE, has_id).await;
+    cluster.wait_for(&format!("/jaeger/api/traces?service={encoded}"), PATIENCE, has_id).await;
+    let operations = format!("/jaeger/api/services/{encoded}/operations");
+    cluster.wait_for(&operations, PATIENCE, |answer| answer["data"] == json!([name])).await;
+}
+
+#[tokio::test]
+async fn bad_clocks_wrap_no_duration_and_change_no_verdict() {
+    let (cluster, now, minutes) = (cluster(), now_ns(), 600_000 * MS);
+    let times =
+        [(now, now - MS), (now, 0), (0, now), (now + minutes, now + minutes + MS), (now - minutes, now - minutes)];
+    futures::future::join_all(times.map(async |(start, end)| {
+        let id = new_id();
+        let root = with(span(&id, 1), json!({"startTimeUnixNano": start, "endTimeUnixNano": end}));
+        cluster.send("host-0", request("clocks", &[root])).await;
+        // Another host's SDK exports a little later, within its delay.
+        cluster.send("host-1", request("clocks", &[span(&id, 2)])).await;
+        let trace = cluster.latest_with(&id, 2).await;
+        assert_eq!(gaps(&trace), ["unverified host-0", "unverified host-1"]);
+        assert!(trace["duration_ns"].as_u64().unwrap() < 1000 * MS, "{start} to {end}: {}", trace["duration_ns"]);
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn only_a_slow_root_is_slow_whatever_its_detached_child_or_bad_timestamps_do() {
+    let (cluster, now) = (cluster(), now_ns());
+    let root = |id: &str, start: u64, end: u64| {
+        with(span(id, 1), json!({"status": null, "startTimeUnixNano": start, "endTimeUnixNano": end}))
+    };
+    let usual = (0..1000).map(|step| root(&new_id(), now, now + 10 * MS + step * 10_000));
+    let broken =
+        (0..100).flat_map(|_| [root(&new_id(), now, now - 1), root(&new_id(), now, 0), root(&new_id(), 0, now)]);
+    cluster.send("host-0", request("timed", &Vec::from_iter(usual.chain(broken)))).await;
+    let threshold = |answer: &Value| list(answer, "thresholds").find(|row| row["service"] == "timed").cloned();
+    let answer = cluster.wait_for("/api/v1/thresholds", PATIENCE, |answer| threshold(answer).is_some()).await;
+    assert!((19 * MS..21 * MS).contains(&threshold(&answer).unwrap()["slow_ns"].as_u64().unwrap()), "{answer}");
+
+    let (quick, slow) = (new_id(), new_id());
+    let child = with(span(&quick, 2), json!({"startTimeUnixNano": now, "endTimeUnixNano": now + 500 * MS}));
+    let batch = [root(&quick, now, now + 5 * MS), child, root(&slow, now, now + 500 * MS)];
+    cluster.send("host-0", request("timed", &batch)).await;
+    assert_eq!(cluster.stored(&slow).await["class"], "slow");
+    let answer: Value = cluster.get("store-0", &format!("/api/v1/traces/{quick}")).await.json().await.unwrap();
+    assert_eq!(answer["state"], "unknown");
+}
+
+#[tokio::test]
+async fn a_request_that_runs_on_is_stored_in_time_holds_up_no_other_and_is_whole_later() {
+    let cluster = Cluster::up(&[]);
+    let [front, back] = ["host-0", "host-1"].map(|host| recorder(&cluster, host));
+    let root = front.visit("report", Inbound::default());
+    let (id, call) = (root.trace_id().to_string(), root.message(Peer::default()));
+    let child = back.visit("page", Inbound::new(&call.traceparent(), &call.tracestate()));
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert!(child.trigger(Class::Error, Reason::default()));
+    drop((call, child));
+
+    let ordinary = front.visit("quote", Inbound::default()).fail("no rate").trace_id().to_string();
+    assert_eq!(cluster.stored(&ordinary).await["complete"], true);
+    assert_eq!(gaps(&cluster.stored(&id).await), ["running host-0"]);
+    drop(root);
+    assert_eq!(cluster.latest_with(&id, 2).await["complete"], true);
+}

@@ -1,0 +1,9 @@
+//! Stock OpenTelemetry SDKs, the plug-ins and awkward OTLP input, against real clusters.
+//!
+//! It needs `python3` with `venv`, and `npm`. The first run installs their packages under `target/tmp`.
+
+mod chain;
+mod cluster;
+mod inputs;
+mod packages;
+mod services;
