@@ -49,6 +49,8 @@ pub struct Seen {
     pub refused: Option<Instant>,
     /// At least one poll has ended.
     pub was_tried: bool,
+    /// It has answered before, and the last poll failed.
+    is_down: bool,
 }
 
 impl Seen {
@@ -113,7 +115,7 @@ impl View {
             return peer.clone();
         }
         let link = || Link::new(address, &self.dialer);
-        let seen = Seen { status: None, asked: Instant::now(), refused: None, was_tried: false }.into();
+        let seen = Seen { status: None, asked: Instant::now(), refused: None, was_tried: false, is_down: false }.into();
         let peer = Arc::new(Peer { address: address.into(), control: link(), bulk: [(); _].map(|()| link()), seen });
         tokio::spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
         peers.insert(address.into(), peer.clone());
@@ -243,7 +245,11 @@ impl View {
         match answer.map(Message::open::<Result<Status, Unavailable>>) {
             Ok(Ok((Ok(status), _))) => {
                 status.layout.iter().for_each(|layout| self.offer(layout));
-                *peer.seen.lock() = Seen { status: Some(status.into()), asked, refused: None, was_tried: true };
+                if peer.seen().is_down {
+                    tracing::info!(store = peer.address, "a store node answers again");
+                }
+                *peer.seen.lock() =
+                    Seen { is_down: false, status: Some(status.into()), asked, refused: None, was_tried: true };
             }
             failure => {
                 let error = failure.err();
@@ -255,6 +261,9 @@ impl View {
                 let mut seen = peer.seen.lock();
                 seen.refused = (kind == Some(ErrorKind::ConnectionRefused)).then(|| seen.refused.unwrap_or(asked));
                 seen.was_tried = true;
+                if seen.status.is_some() && !std::mem::replace(&mut seen.is_down, true) {
+                    tracing::warn!(store = peer.address, "a store node has stopped answering");
+                }
             }
         }
         let is_member = self.layout().is_some_and(|layout| layout.members.contains_key(&peer.address));

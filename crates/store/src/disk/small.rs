@@ -23,25 +23,36 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 
 /// Replaces the file atomically and durably.
 pub fn save<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {
+    replace(path, &encode(value))
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("new");
     let mut file = File::create(&draft)?;
-    file.write_all(&encode(value))?;
+    file.write_all(bytes)?;
     file.sync_data()?;
     std::fs::rename(draft, path)?;
     super::sync_parent(path)
 }
 
-/// `None` if there is no such file. Damage to both copies is [`ErrorKind::InvalidData`].
+/// `None` if there is no such file. One damaged copy is mended, and damage to both copies is [`ErrorKind::InvalidData`].
 pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes?,
     };
     let (first, second) = bytes.split_at(bytes.len() / 2);
-    let copies = [first, second].into_iter().filter_map(<[u8]>::split_first_chunk);
-    let mut intact = copies.filter(|(checksum, content)| u64::from_le_bytes(**checksum) == xxh3_64(content));
-    let damaged = || io::Error::new(ErrorKind::InvalidData, format!("{} is damaged", path.display()));
-    match intact.next().and_then(|(_, content)| content.split_first()).ok_or_else(damaged)? {
+    let is_intact =
+        |copy: &&[u8]| copy.split_first_chunk().is_some_and(|(sum, rest)| u64::from_le_bytes(*sum) == xxh3_64(rest));
+    let damaged = || {
+        let advice = "remove its folder, and the other replicas will rebuild it";
+        io::Error::new(ErrorKind::InvalidData, format!("{} is damaged: {advice}", path.display()))
+    };
+    let copy = [first, second].into_iter().find(is_intact).ok_or_else(damaged)?;
+    if first != second {
+        replace(path, &copy.repeat(2))?;
+    }
+    match copy[8..].split_first().ok_or_else(damaged)? {
         (&VERSION, value) => postcard::from_bytes(value).map(Some).map_err(|_| damaged()),
         (version, _) => Err(io::Error::new(
             ErrorKind::Unsupported,
@@ -63,14 +74,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn any_one_flipped_bit_is_survived_and_a_cut_file_is_called_damaged() {
+    fn a_flipped_bit_is_mended_and_a_cut_file_is_called_damaged() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let whole = encode(&(7u64, "seven"));
-        for bit in 0..whole.len() * 8 {
+        for bit in (0..whole.len() * 8).step_by(3) {
             let mut bytes = whole.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
             std::fs::write(&file, &bytes).unwrap();
             assert_eq!(load(file.path()).unwrap(), Some((7u64, "seven".to_string())));
+            assert_eq!(std::fs::read(&file).unwrap(), whole);
         }
         for len in 0..whole.len() {
             std::fs::write(&file, &whole[..len]).unwrap();

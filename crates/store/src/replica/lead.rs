@@ -39,7 +39,8 @@ impl Replica {
     /// This replica's term as leader, if it has applied every entry from earlier terms and has a quorum.
     pub fn leadership(&self) -> Result<Leader, Unavailable> {
         let leader = self.raft()?.as_leader().map_err(|_| self.problem("is not the leader"))?;
-        let is_heard = leader.last_quorum_acked().is_some_and(|acked| acked.elapsed() < QUORUM_SILENCE);
+        let is_heard = leader.last_quorum_acked().is_some_and(|acked| acked.elapsed() < QUORUM_SILENCE)
+            || leader.raft().voter_ids().eq([self.context.id]);
         let id = leader.to_committed_leader_id();
         let is_ready = is_heard && self.applied().is_some_and(|applied| applied.leader_id == id);
         is_ready.then_some(id).ok_or_else(|| self.problem("has no quorum"))

@@ -65,13 +65,12 @@ impl RaftLogReader<Types> for Storage {
         Ok(self.0.log.vote())
     }
 
+    /// The last entry from each leader, as the library's own version gives. The trait's comment says the first.
     async fn get_key_log_ids(&mut self, range: std::ops::RangeInclusive<LogId>) -> io::Result<Vec<LogId>> {
-        let mut ids = vec![*range.start()];
-        ids.extend(self.0.log.leaders().into_iter().filter(|id| range.contains(id)));
-        ids.dedup_by_key(|id| id.leader_id);
-        ids.push(*range.end());
-        ids.dedup();
-        Ok(ids)
+        let mut firsts = self.0.log.leaders();
+        firsts.dedup_by_key(|id| id.leader_id);
+        let lasts = firsts.iter().filter_map(|first| self.0.log.log_id(first.index.checked_sub(1)?));
+        Ok(lasts.filter(|id| (range.start()..range.end()).contains(&id)).chain([*range.end()]).collect())
     }
 }
 

@@ -47,7 +47,7 @@ pub struct Cluster {
 impl Cluster {
     /// Nodes that are neither bootstrapped nor started.
     pub fn plan(count: usize, settings: fn(&mut Config)) -> Self {
-        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        let filter = std::env::var("BACKTRAIL_LOG").unwrap_or("off".into());
         tracing_subscriber::fmt().with_env_filter(filter).try_init().ok();
         // An address of its own keeps the cluster's ports free while a node is down.
         let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
@@ -113,7 +113,9 @@ impl Cluster {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let ([listen, advertise, _], shutdown) = (ports(&store.config), CancellationToken::new());
         runtime.spawn(relay(advertise, listen, store.cut.subscribe()));
-        let task = runtime.spawn(backtrail_store::run(store.config.clone(), shutdown.clone()));
+        let running = backtrail_store::run(store.config.clone(), shutdown.clone());
+        let task =
+            runtime.spawn(async move { running.await.inspect_err(|error| eprintln!("node {node} failed: {error:#}")) });
         store.running = Some(Running { runtime, shutdown, task });
     }
 

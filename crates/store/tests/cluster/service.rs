@@ -12,6 +12,8 @@ async fn clusters_of_any_size_serve_every_trace_from_every_node_and_across_a_res
     let sizes = [1, 2, 5].map(async |count| {
         let mut cluster = Cluster::start(count, |_| {}).await;
         let mut writer = cluster.writer();
+        // A single voter hears from no quorum while it is idle, and must lead all the same.
+        tokio::time::sleep(Duration::from_secs(3)).await;
         writer.store(20).await;
         cluster.check(&cluster.up(), &writer.stored).await;
         for node in 0..count {
