@@ -19,7 +19,7 @@ pub const PARENT_VARIABLE: &str = "BACKTRAIL_UP_PID";
 #[derive(Clone, Debug, clap::Args)]
 pub struct LogArgs {
     /// What to log: a level, or levels by module, as in `warn,backtrail_store=debug`
-    #[arg(long, env = "BACKTRAIL_LOG", value_name = "FILTER", default_value = "warn,backtrail=info")]
+    #[arg(long, env = "BACKTRAIL_LOG", value_name = "FILTER", default_value = "warn,backtrail=info,openraft=error")]
     #[arg(value_parser = parse_filter)]
     log: Targets,
 

@@ -49,7 +49,7 @@ export async function kindsPanel(filters, traces, linkWith) {
       { href: linkWith({ kind: kind.kind }) },
       h("b", {}, kind.service),
       ` ${kind.operation} `,
-      kind.error || (!kind.service && "by ID"),
+      h("small", {}, kind.error || (!kind.service && "by ID")),
     ),
     place < KINDS_SHOWN && (await pointsTo(kind, traces)),
     kind.partial > 0 &&
@@ -133,6 +133,7 @@ function suspect(id) {
 /** @param {Outline} trace */
 function blame(trace) {
   if (trace.more_spans) return undefined;
+  if (trace.cause.rule === "crash") return `${trace.triggers[0].host} (crashed)`;
   const tree = new Tree(new Spans(trace), trace.gaps);
   const failure = trace.class === "slow" ? NONE : firstFailure(tree);
   const node = failure === NONE ? criticalPath(tree).longest : failure;

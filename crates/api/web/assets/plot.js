@@ -83,13 +83,14 @@ class Frame {
  * @param {(from: number, to: number) => void} onChoose
  */
 export function durationPlot(width, traces, range, onChoose) {
-  const powers = traces.map((trace) => Math.log10(Math.max(trace.duration_ns, 1000)));
-  const low = Math.floor(Math.min(...powers));
+  const powers = traces.map((trace) => Math.log10(trace.duration_ns));
+  // A request that never ended has no duration. It lies on the floor, and does not stretch the scale.
+  const low = Math.floor(Math.min(9, ...powers.filter(Number.isFinite)));
   const decades = Math.max(1, Math.ceil(Math.max(...powers)) - low);
   const levels = Array.from({ length: decades + 1 }, (_, decade) => duration(10 ** (low + decade)));
   const frame = new Frame(width, range, levels, "Duration of flagged requests over time");
   traces.forEach((trace, place) => {
-    const at = { cx: frame.x(Date.parse(trace.start)), cy: frame.y((powers[place] - low) / decades) };
+    const at = { cx: frame.x(Date.parse(trace.start)), cy: frame.y(Math.max(0, powers[place] - low) / decades) };
     const title = svg(
       "title",
       {},

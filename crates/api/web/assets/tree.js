@@ -4,6 +4,7 @@
 
 export const NONE = -1;
 const CONSUMER = 5;
+const MOST_ADOPTERS = 100;
 
 /** A trace's spans, in the API's order. Times are in nanoseconds after `origin`, and NaN where unknown. */
 export class Spans {
@@ -49,7 +50,7 @@ export class Tree {
     this.gaps = gaps;
     this.spanCount = spans.ids.length;
     const size = this.spanCount + gaps.length;
-    /** NONE for a root, which a span also is when its parent is absent or is its own descendant. */
+    /** NONE for a root, which a span also is when it has no place or is its own descendant. */
     this.parent = new Int32Array(size).fill(NONE);
     this.depth = new Int32Array(size);
     /** The nodes, each before its descendants, siblings by their start. */
@@ -69,7 +70,32 @@ export class Tree {
     for (let node = 0; node < size; node++) {
       this.parent[node] = this.byId.get(this.gap(node)?.parent_span_id ?? spans.parents[node]) ?? NONE;
     }
+    this.#adoptOrphans();
     this.#arrange();
+  }
+
+  /**
+   * Whether a span names a parent that the trace lacks.
+   * @param {number} node
+   */
+  isOrphan(node) {
+    return Boolean(this.spans.parents[node]) && !this.byId.has(this.spans.parents[node]);
+  }
+
+  /** Work behind a missing host goes under that host's gap, where only one gap's call was open at the time. */
+  #adoptOrphans() {
+    const { starts } = this.spans;
+    const gaps = this.gaps
+      .map((_, place) => this.spanCount + place)
+      .filter((gap) => this.parent[gap] !== NONE && this.gap(gap)?.reason !== "unverified");
+    if (gaps.length > MOST_ADOPTERS) return;
+    for (let node = 0; node < this.spanCount; node++) {
+      if (this.parent[node] !== NONE || !this.isOrphan(node)) continue;
+      const open = gaps.filter(
+        (gap) => starts[this.parent[gap]] < starts[node] && starts[node] < this.end(this.parent[gap]),
+      );
+      if (open.length && open.every((gap) => this.parent[gap] === this.parent[open[0]])) this.parent[node] = open[0];
+    }
   }
 
   /**
@@ -169,6 +195,7 @@ export function criticalPath(tree) {
     const end = (child) => Math.min(tree.end(child), to);
     const awaited = tree
       .children(node)
+      .flatMap((child) => (tree.gap(child) ? tree.children(child) : child))
       .filter((child) => kinds[child] !== CONSUMER && starts[child] < to && end(child) > from);
     const stretches = [];
     let [cursor, own] = [to, 0];

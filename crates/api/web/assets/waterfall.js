@@ -208,6 +208,7 @@ export class Waterfall {
     row.style.setProperty("--hue", String(this.#hues.get(service)));
     label.append(h("b", {}, service), h("span", { class: "name" }, spans.names[node]));
     if (spans.failed[node]) label.append(badge("error", "failed"));
+    if (tree.isOrphan(node)) label.append(badge("plain", "parent absent"));
     if (isFolded) label.append(badge("plain", `+${number(below)}`));
     label.append(h("span", { class: "host" }, host), h("span", { class: "took" }, duration(spans.durations[node])));
     lane.append(this.#span("bar", spans.starts[node], tree.end(node)), ...this.#criticalMarks(node));

@@ -42,7 +42,10 @@ beforeEach(async () => {
   page.setDefaultTimeout(60_000);
   complaints = [];
   page.on("pageerror", (error) => complaints.push(error.stack));
-  page.on("console", (line) => line.text().includes("Content Security Policy") && complaints.push(line.text()));
+  page.on(
+    "console",
+    (line) => !/Failed to load resource|CORS policy/.test(line.text()) && complaints.push(line.text()),
+  );
   page.on("request", (request) => new URL(request.url()).hostname === "127.0.0.1" || complaints.push(request.url()));
 });
 

@@ -46,6 +46,22 @@ test("children follow their parent by start, and a gap hangs under its span", ()
   );
 });
 
+test("work behind a missing host hangs under its gap, unless two gaps could hold it", () => {
+  const spans = [
+    ["a", "", 0, 20, 1],
+    ["b", "a", 1, 9, 1],
+    ["c", "a", 5, 9],
+    ["behind", "gone", 2, 7, 1],
+    ["unsure", "gone", 6, 1],
+  ];
+  const gaps = [
+    { host: "lost", parent_span_id: "b" },
+    { host: "other", parent_span_id: "c" },
+  ];
+  assert.equal(outline(tree(spans, gaps)), "a .b ..lost ...behind .c ..other unsure");
+  assert.equal(firstFailure(tree(spans, gaps)), 3);
+});
+
 test("cycles, twins, orphans and unknown times each get one row", () => {
   const broken = tree([
     ["a", "b", 1, 1],

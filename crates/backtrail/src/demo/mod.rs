@@ -53,7 +53,9 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let app = args.service.routes(args.services, args.page).layer(layer).route("/ready", get(ready));
     let listener =
         tokio::net::TcpListener::bind(args.http).await.with_context(|| format!("cannot listen on {}", args.http))?;
-    Ok(axum::serve(listener, app).await?)
+    // A service that died amid a request would rightly be flagged for it.
+    let stop = process::stop_on(&[tokio::signal::unix::SignalKind::terminate()])?;
+    Ok(axum::serve(listener, app).with_graceful_shutdown(stop.cancelled_owned()).await?)
 }
 
 /// Plays the customers, for ever.

@@ -44,6 +44,11 @@ fn parse_url(text: &str) -> Result<Url, &'static str> {
     url.ok_or("give a URL such as http://127.0.0.1:7431")
 }
 
+/// Each store node's failure, a line each. Asking again may help.
+#[derive(Debug, thiserror::Error)]
+#[error("no store node could answer:{0}")]
+pub struct Unavailable(String);
+
 pub struct Client {
     http: reqwest::Client,
     urls: Vec<Url>,
@@ -106,7 +111,7 @@ impl Client {
             };
             failures += &format!("\n  {url}: {failure}");
         }
-        bail!("no store node could answer:{failures}")
+        bail!(Unavailable(failures))
     }
 }
 

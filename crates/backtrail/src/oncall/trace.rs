@@ -10,13 +10,14 @@ use reqwest::{Response, StatusCode};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::client::{Client, ClientArgs, decode, print_json};
+use super::client::{Client, ClientArgs, Unavailable, decode, print_json};
 use super::search::{Cause, Summary};
 use super::text::{self, count, harmless};
 use super::waterfall::Waterfall;
 
 /// How long to wait for a trace that is being collected.
 pub const COLLECTION_TIME: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(100);
 const FAILURES_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
@@ -109,7 +110,13 @@ pub async fn fetch(
 ) -> anyhow::Result<Response> {
     let start = Instant::now();
     loop {
-        let answer = client.get(&format!("traces/{id}{view}"), query).await?;
+        let answer = match client.get(&format!("traces/{id}{view}"), query).await {
+            Err(error) if error.is::<Unavailable>() && start.elapsed() < wait => {
+                tokio::time::sleep(POLL).await;
+                continue;
+            }
+            answer => answer?,
+        };
         if answer.status() != StatusCode::NOT_FOUND {
             return Ok(answer);
         }
@@ -125,7 +132,7 @@ pub async fn fetch(
             }
             bail!("trace {id} {}", explain(id, &absence));
         }
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        tokio::time::sleep(POLL).await;
     }
 }
 

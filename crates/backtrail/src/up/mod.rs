@@ -125,6 +125,8 @@ async fn serve(mut manifest: Manifest, dir: &Path, children: &mut Children) -> a
     children.start(&mut manifest.demo).await?;
     write_json(&dir.join(manifest::FILE), &manifest)?;
     say(&greeting(&manifest, dir, start));
+    // Dropping this stops the traffic.
+    let mut traffic = tokio::task::JoinSet::new();
     if let [gateway, ..] = &manifest.demo[..] {
         let is_found_unasked = dir.ends_with(DEFAULT_DIR);
         let dir_flag = if is_found_unasked {
@@ -134,7 +136,7 @@ async fn serve(mut manifest: Manifest, dir: &Path, children: &mut Children) -> a
         };
         let victim = &manifest.nodes[demo::Service::Rates as usize % hosts];
         say(&demo::instructions(&gateway.http, &dir_flag, &victim.name, victim.pid));
-        tokio::spawn(demo::send_traffic(gateway.http.clone()));
+        traffic.spawn(demo::send_traffic(gateway.http.clone()));
     }
     loop {
         let (node, status) = children.next_exit().await;
