@@ -10,6 +10,8 @@ use super::chains::{Chains, fingerprint};
 /// An extent grows over at most this many bytes of other traces' records, which a reader must then step over.
 const LONGEST_GAP: usize = 8 << 10;
 const GROWING: usize = 256;
+/// Extents enter their chains in groups of this many, so that the cache misses overlap.
+const LINKED_TOGETHER: usize = 64;
 const STRUCTURAL: u32 = 1 << 31;
 
 /// A range of one block, in which the records of one trace lie among others. A trace's extents never overlap.
@@ -43,20 +45,20 @@ impl Extent {
 pub struct Index {
     extents: VecDeque<Extent>,
     chains: Chains,
-    /// The newest extent of each of the traces seen last, by a few bits of their hash.
-    growing: Box<[u64; GROWING]>,
+    /// The hash and newest extent of each of the traces seen last, by a few bits of the hash.
+    growing: Box<[(u64, u64); GROWING]>,
 }
 
 impl Default for Index {
     fn default() -> Self {
-        Self { extents: VecDeque::new(), chains: Chains::default(), growing: Box::new([0; GROWING]) }
+        Self { extents: VecDeque::new(), chains: Chains::default(), growing: Box::new([(0, 0); GROWING]) }
     }
 }
 
 impl Index {
     /// The number that the next extent will get.
     pub fn end(&self) -> u64 {
-        self.chains.end()
+        self.chains.first() + self.extents.len() as u64
     }
 
     #[inline]
@@ -68,8 +70,9 @@ impl Index {
     #[inline]
     pub fn note(&mut self, hash: u64, block: u32, range: Range<usize>, structural: bool) -> Option<u64> {
         let slot = hash as usize % GROWING;
-        let place = self.growing[slot].wrapping_sub(self.chains.first()) as usize;
-        if let Some(extent) = self.extents.get_mut(place)
+        let (last_hash, number) = self.growing[slot];
+        if last_hash == hash
+            && let Some(extent) = self.extents.get_mut(number.wrapping_sub(self.chains.first()) as usize)
             && extent.hash == hash
             && extent.blocks_after(block) == 0
             && range.start - usize::from(extent.end) <= LONGEST_GAP
@@ -78,15 +81,17 @@ impl Index {
             extent.block |= if structural { STRUCTURAL } else { 0 };
             return None;
         }
-        self.growing[slot] = self.push(hash, block, range, structural);
-        Some(self.growing[slot])
+        self.growing[slot] = (hash, self.push(hash, block, range, structural));
+        Some(self.growing[slot].1)
     }
 
     /// Adds an extent and returns its number.
     #[inline]
     pub fn push(&mut self, hash: u64, block: u32, range: Range<usize>, structural: bool) -> u64 {
-        let (first, number) = (self.chains.first(), self.end());
-        self.chains.push(hash, |earlier| self.extents[(earlier - first) as usize].hash);
+        let number = self.end();
+        if (number - self.chains.end()) as usize >= LINKED_TOGETHER {
+            self.link();
+        }
         self.extents.push_back(Extent {
             hash,
             block: block & !STRUCTURAL | if structural { STRUCTURAL } else { 0 },
@@ -96,7 +101,16 @@ impl Index {
         number
     }
 
+    /// Look-ups are right without it, but slower.
+    pub fn link(&mut self) {
+        let first = self.chains.first();
+        for extent in self.extents.range((self.chains.end() - first) as usize..) {
+            self.chains.push(extent.hash, |earlier| self.extents[(earlier - first) as usize].hash);
+        }
+    }
+
     pub fn forget_before(&mut self, first: u64) {
+        self.link();
         self.extents.drain(..(first - self.chains.first()) as usize);
         self.chains.forget_before(first);
     }
@@ -104,7 +118,8 @@ impl Index {
     /// The extents with this fingerprint and their numbers, newest first.
     #[inline]
     pub fn matches(&self, wanted: Fingerprint) -> impl Iterator<Item = (u64, Extent)> {
-        let extents = self.chains.candidates(wanted).map(|number| (number, self.get(number)));
+        let unlinked = (self.chains.end()..self.end()).rev();
+        let extents = unlinked.chain(self.chains.candidates(wanted)).map(|number| (number, self.get(number)));
         extents.filter(move |(_, extent)| fingerprint(extent.hash) == wanted)
     }
 }

@@ -216,6 +216,7 @@ impl Log {
     /// Ends the transaction. Its records survive once the journal has committed the number returned.
     pub fn end_transaction(&mut self, memory: &mut Memory) -> u64 {
         self.sync(memory);
+        self.index.link();
         self.transaction += 1;
         self.transaction - 1
     }
