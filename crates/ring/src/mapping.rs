@@ -63,7 +63,7 @@ impl Mapping {
     }
 
     /// The caller has claimed the chunk. Bytes beyond its capacity are ignored.
-    #[inline]
+    #[inline(always)]
     pub fn write(&self, chunk: usize, position: u64, bytes: &[u8]) {
         let (start, capacity) = self.geometry.place(chunk);
         let at = position as usize & (capacity - 1);
@@ -73,6 +73,24 @@ impl Mapping {
         let (first, wrapped) = bytes.split_at(capacity - at);
         self.copy_in(start + at, first);
         self.copy_in(start, &wrapped[..wrapped.len().min(at)]);
+    }
+
+    /// Asks for the cache lines of `len` bytes from `position` on, for writing. It does not follow a wrap.
+    #[inline]
+    pub fn prefetch(&self, chunk: usize, position: u64, len: usize) {
+        let (start, capacity) = self.geometry.place(chunk);
+        let _first = self.map.as_ptr().wrapping_add(start + (position as usize & (capacity - 1)));
+        for _offset in (0..len).step_by(256) {
+            // SAFETY: a prefetch changes no memory or register, and never faults.
+            #[cfg(target_arch = "x86_64")]
+            unsafe {
+                std::arch::asm!(
+                    "prefetchw [{0}]; prefetchw [{0} + 64]; prefetchw [{0} + 128]; prefetchw [{0} + 192]",
+                    in(reg) _first.wrapping_add(_offset),
+                    options(nostack, preserves_flags, readonly),
+                );
+            }
+        }
     }
 
     /// Appends `len` bytes of the chunk, at most its capacity, to `out`.

@@ -21,6 +21,10 @@ use crate::rings::{UNFINISHED_EXTENSION, make_folder, ring_path};
 /// How long a replaced ring is kept, for threads that were about to append to it.
 const RETIRED_FOR: Duration = Duration::from_secs(10);
 
+/// The agent's core was the last to touch the lines ahead, and an atomic operation waits for every earlier store.
+/// Asking for them this many bytes early hides that wait.
+const PREFETCH_AHEAD: usize = 4096;
+
 /// The chunk that a thread tries first. Each thread keeps one, and may use it with any number of writers.
 #[derive(Clone, Copy, Debug)]
 pub struct Lane(usize);
@@ -269,7 +273,7 @@ impl Upkeep {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn try_append(ring: &Mapping, chunk: usize, bytes: &[u8]) -> bool {
     let (header, len) = (ring.header(), bytes.len() as u64);
     let cursor = &header.cursors[chunk];
@@ -278,6 +282,7 @@ fn try_append(ring: &Mapping, chunk: usize, bytes: &[u8]) -> bool {
     };
     ring.write(chunk, position, bytes);
     cursor.publish(position + len);
+    ring.prefetch(chunk, position + PREFETCH_AHEAD as u64, bytes.len().min(PREFETCH_AHEAD));
     true
 }
 

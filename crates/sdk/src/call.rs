@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use backtrail_model::record::{HEADER_LEN, flag, kind};
 
-use crate::encode::{Buffer, cut};
+use crate::encode::Buffer;
 use crate::local::Local;
 use crate::span::Context;
 use crate::text::HeaderText;
@@ -68,8 +68,8 @@ impl Context {
                 fixed[HEADER_LEN..][..8].copy_from_slice(&self.span.to_le_bytes());
                 fixed[HEADER_LEN + 8..][..4].copy_from_slice(&number.to_le_bytes());
                 fixed[HEADER_LEN + 12] = dialled.len() as u8;
-                record.push(cut(dialled, 255));
-                record.push(cut(service, 255));
+                record.push(dialled.as_bytes());
+                record.push(service.as_bytes());
             });
         });
         Call { context: Context { visit: Some(visit), span: self.span }, number }

@@ -7,11 +7,16 @@ use crate::value::{Attributes, Value};
 /// A new buffer's size, which holds a typical span.
 const INITIAL_BYTES: usize = 1024;
 /// A buffer that grew past this shrinks again after use.
-const MAX_KEPT_BYTES: usize = 16 << 10;
+const MAX_KEPT_BYTES: usize = 8 << 10;
 /// An attribute of less than this has one-byte lengths throughout.
 const SHORT: usize = 128;
 /// The bytes that a short attribute takes besides its key and its value's content.
 const SHORT_OVERHEAD: usize = 7;
+const SHORT_TEXT: usize = 64;
+/// A quick attribute's lengths fit in two bytes.
+const MAX_QUICK_BYTES: usize = 1 << 14;
+/// A buffer grows by this much more than it must.
+pub const SPARE_BYTES: usize = 1024;
 const MAX_VARINT_LEN: usize = 10;
 
 /// Bytes that are all initialised, so that writing a few fields costs one bounds check.
@@ -41,8 +46,13 @@ impl Buffer {
     pub fn clear(&mut self) {
         self.len = 0;
         if self.bytes.len() > MAX_KEPT_BYTES {
-            *self = Self::default();
+            self.shrink();
         }
+    }
+
+    #[cold]
+    fn shrink(&mut self) {
+        *self = Self::default();
     }
 
     #[inline]
@@ -61,15 +71,23 @@ impl Buffer {
 
     #[cold]
     fn grow(&mut self, len: usize) {
-        self.bytes.resize((self.len + len).next_power_of_two(), 0);
+        self.bytes.resize(self.len + len + SPARE_BYTES, 0);
+    }
+
+    /// Makes room for quick attributes.
+    pub fn reserve(&mut self) {
+        self.room(SHORT);
     }
 
     /// Appends `N` bytes for the caller to fill.
     #[inline(always)]
     pub fn block<const N: usize>(&mut self) -> &mut [u8; N] {
-        self.room(N);
+        if self.bytes.get(self.len..).is_none_or(|room| room.len() < N) {
+            self.grow(N);
+        }
+        let at = self.len;
         self.len += N;
-        self.at(self.len - N)
+        self.at(at)
     }
 
     /// Bytes that were written before.
@@ -116,18 +134,22 @@ impl Buffer {
         *self.block() = value.to_le_bytes();
     }
 
-    /// Writes a `KeyValue` as field `number` if it is short and simple, which nearly all are.
+    /// Writes a `KeyValue` as field `number` if it is simple and the buffer need not grow, as is nearly always so.
     #[inline(always)]
-    pub fn short_attribute(&mut self, number: u8, key: &str, value: Value<'_>) -> bool {
+    pub fn quick_attribute(&mut self, number: u8, key: &str, value: Value<'_>) -> bool {
         let most = match value {
-            Value::Text(text) => 1 + text.len(),
+            Value::Text(text) if text.len() > SHORT_TEXT => return self.text_attribute(number, key, text),
+            Value::Text(_) => 1 + SHORT_TEXT,
             Value::Int(_) | Value::Bool(_) | Value::Double(_) => MAX_VARINT_LEN,
             _ => return false,
         };
         if SHORT_OVERHEAD + key.len() + most >= SHORT {
             return false;
         }
-        let (head, content) = self.room(SHORT).split_at_mut(SHORT_OVERHEAD + key.len());
+        let Some(room) = self.bytes.get_mut(self.len..).and_then(<[u8]>::first_chunk_mut::<SHORT>) else {
+            return false;
+        };
+        let (head, content) = room.split_at_mut(SHORT_OVERHEAD + key.len());
         let (tag, len) = match value {
             Value::Text(text) => {
                 content[0] = text.len() as u8;
@@ -150,14 +172,30 @@ impl Buffer {
         true
     }
 
-    /// Writes each attribute as a field `number`.
+    /// Gives the three lengths around the text two bytes each, which protobuf allows even where one would do.
+    #[inline(always)]
+    fn text_attribute(&mut self, number: u8, key: &str, text: &str) -> bool {
+        let total = SHORT_OVERHEAD + 4 + key.len() + text.len();
+        let room = self.bytes.get_mut(self.len..).and_then(|room| room.get_mut(..total));
+        let Some(room) = room.filter(|_| key.len() < SHORT && total < MAX_QUICK_BYTES) else { return false };
+        let open = |number: u8, len: usize| [number << 3 | 2, len as u8 | 0x80, (len >> 7) as u8];
+        let (head, content) = room.split_at_mut(total - text.len());
+        let (start, rest) = head.split_at_mut(5);
+        start[..3].copy_from_slice(&open(number, total - 3));
+        start[3..].copy_from_slice(&[1 << 3 | 2, key.len() as u8]);
+        copy(&mut rest[..key.len()], key.as_bytes());
+        rest[key.len()..].copy_from_slice([open(2, text.len() + 3), open(1, text.len())].as_flattened());
+        copy(content, text.as_bytes());
+        self.len += total;
+        true
+    }
+
+    /// Writes each attribute as a field `number`, in the [`attributes_len`] bytes that the shortest encoding takes.
     pub fn attributes(&mut self, number: u8, attributes: Attributes<'_>) {
         for &(key, value) in attributes {
-            if !self.short_attribute(number, key, value) {
-                self.open(number, pair_len(key, value));
-                self.bytes_field(1, key.as_bytes());
-                self.any_value(2, value);
-            }
+            self.open(number, pair_len(key, value));
+            self.bytes_field(1, key.as_bytes());
+            self.any_value(2, value);
         }
     }
 
@@ -241,21 +279,28 @@ fn varint_len(value: u64) -> usize {
     (((value | 1).ilog2() * 9 + 73) / 64) as usize
 }
 
-/// Has no branch on the length up to 56 bits, since the lengths of real numbers cannot be predicted.
+/// Has no branch on the length up to five bytes, since the lengths of real numbers cannot be predicted.
 /// `out` has room for the longest varint.
 #[inline(always)]
 fn put_varint(out: &mut [u8], value: u64) -> usize {
-    let len = varint_len(value);
-    let mut groups = (value & 0xfff_ffff) | (value & 0xff_ffff_f000_0000) << 4;
-    groups = (groups & 0x0000_3fff_0000_3fff) | (groups & 0x0fff_c000_0fff_c000) << 2;
-    groups = (groups & 0x007f_007f_007f_007f) | (groups & 0x3f80_3f80_3f80_3f80) << 1;
-    const MORE: u64 = 0x8080_8080_8080_8080;
-    if len <= 8 {
-        out[..8].copy_from_slice(&(groups | MORE & ((1 << (8 * (len - 1))) - 1)).to_le_bytes());
-    } else {
-        out[..8].copy_from_slice(&(groups | MORE).to_le_bytes());
-        out[8..10].copy_from_slice(&[(value >> 56) as u8, 1]);
+    const CONTINUED: [u64; 6] = [0, 0, 0x80, 0x8080, 0x80_8080, 0x8080_8080];
+    if value >> 35 != 0 {
+        return put_long_varint(out, value);
     }
+    // Each term moves the groups above it one bit further up.
+    let groups = value + (value & !0x7f) + 2 * (value & !0x3fff) + 4 * (value & !0x1f_ffff) + 8 * (value & !0xfff_ffff);
+    let len = varint_len(value);
+    out[..8].copy_from_slice(&(groups | CONTINUED[len]).to_le_bytes());
+    len
+}
+
+#[inline(never)]
+fn put_long_varint(out: &mut [u8], value: u64) -> usize {
+    let len = varint_len(value);
+    for (place, byte) in out[..MAX_VARINT_LEN].iter_mut().enumerate() {
+        *byte = (value >> (7 * place)) as u8 | 0x80;
+    }
+    out[len - 1] &= 0x7f;
     len
 }
 
@@ -264,15 +309,17 @@ fn put_varint(out: &mut [u8], value: u64) -> usize {
 fn copy(to: &mut [u8], from: &[u8]) {
     #[inline(always)]
     fn both_ends<const N: usize>(to: &mut [u8], from: &[u8]) {
-        let last = from.len() - N;
-        to[..N].copy_from_slice(&from[..N]);
-        to[last..last + N].copy_from_slice(&from[last..]);
+        if let (Some(&first), Some(&last)) = (from.first_chunk::<N>(), from.last_chunk::<N>()) {
+            *to.first_chunk_mut().expect("the lengths are equal") = first;
+            *to.last_chunk_mut().expect("the lengths are equal") = last;
+        }
     }
     match from.len() {
-        0 => {}
-        8..=16 => both_ends::<8>(to, from),
-        17..=32 => both_ends::<16>(to, from),
-        33..=64 => both_ends::<32>(to, from),
+        65.. => to.copy_from_slice(from),
+        32.. => both_ends::<32>(to, from),
+        16.. => both_ends::<16>(to, from),
+        8.. => both_ends::<8>(to, from),
+        4.. => both_ends::<4>(to, from),
         _ => to.copy_from_slice(from),
     }
 }
@@ -280,5 +327,9 @@ fn copy(to: &mut [u8], from: &[u8]) {
 /// The longest start of `text` that has at most `len` bytes.
 #[inline(always)]
 pub fn cut(text: &str, len: usize) -> &[u8] {
-    if text.len() <= len { text.as_bytes() } else { &text.as_bytes()[..text.floor_char_boundary(len)] }
+    #[cold]
+    fn shorten(text: &str, len: usize) -> &str {
+        &text[..text.floor_char_boundary(len)]
+    }
+    if text.len() <= len { text } else { shorten(text, len) }.as_bytes()
 }

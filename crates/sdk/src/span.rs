@@ -10,7 +10,7 @@ use backtrail_model::record::{HEADER_LEN, Header, flag, kind};
 use backtrail_model::{Class, TraceId};
 
 use crate::clock::unix_ns;
-use crate::encode::{Buffer, attributes_len, cut, field_len, key_of};
+use crate::encode::{Buffer, SPARE_BYTES, attributes_len, cut, field_len, key_of};
 use crate::handle::Handle;
 use crate::local::Local;
 use crate::recorder::{Reason, Scope};
@@ -46,8 +46,8 @@ const KIND_AT: usize = END_AT + 9;
 const FLAGS_AT: usize = KIND_AT + 3;
 const ID_AT: usize = FLAGS_AT + 6;
 const PARENT_AT: usize = ID_AT + 10;
-/// Room that a full span keeps for a new name, a status, the dropped counts and an End record.
-const RESERVED_BYTES: usize = 2 * MAX_NAME_LEN + 512;
+/// Room that a full span keeps for attributes in its spare bytes, a new name, a status, the dropped counts and an End record.
+const RESERVED_BYTES: usize = 2 * SPARE_BYTES + 2 * MAX_NAME_LEN + 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -76,7 +76,7 @@ pub struct Draft {
     /// The length at which the span is full.
     limit: usize,
     /// A Bloom filter of the attribute keys, so that setting a new key needs no search.
-    keys: [u64; 2],
+    keys: [u64; 4],
     /// Attributes, events and links that did not fit.
     dropped: [u32; 3],
     source: u32,
@@ -85,11 +85,11 @@ pub struct Draft {
 }
 
 impl Draft {
-    #[inline]
+    #[inline(always)]
     #[allow(clippy::too_many_arguments)]
     pub fn begin(&mut self, visit: &Visit, id: u64, parent: u64, name: &[u8], kind: Kind, flags: u8, start: u64) {
         self.limit = visit.shared.writer.max_append() - RESERVED_BYTES;
-        (self.keys, self.dropped, self.source, self.flags, self.has_status) = ([0; 2], [0; 3], 0, flags, false);
+        (self.keys, self.dropped, self.source, self.flags, self.has_status) = ([0; 4], [0; 3], 0, flags, false);
         // In OTLP's span flags, bit 8 says that bit 9 is known, and bit 9 that the parent is remote.
         let remote = if flags & flag::TOP != 0 && parent != 0 { 3 } else { 1 };
         let fixed = self.buffer.block::<{ PARENT_AT + 8 }>();
@@ -112,26 +112,23 @@ impl Draft {
 
     #[inline(always)]
     fn attribute(&mut self, key: &str, value: Value<'_>) {
-        let bits = key_bits(key.as_bytes());
-        if self.keys[0] & bits[0] != 0 && self.keys[1] & bits[1] != 0 {
-            self.remove_attribute(key);
-        }
-        self.keys = [self.keys[0] | bits[0], self.keys[1] | bits[1]];
-        if self.buffer.len() >= self.limit || !self.buffer.short_attribute(field::ATTRIBUTES, key, value) {
-            self.long_attribute(key, value);
+        let (word, bits) = key_bits(key.as_bytes());
+        let before = self.keys[word];
+        self.keys[word] = before | bits;
+        if before & bits == bits || !self.buffer.quick_attribute(field::ATTRIBUTES, key, value) {
+            self.slow_attribute(key, value, before & bits == bits);
         }
     }
 
     #[cold]
     #[inline(never)]
-    fn remove_attribute(&mut self, key: &str) {
-        self.buffer.remove_field(HEADER_LEN, field::ATTRIBUTES, |pair| key_of(pair) == Some(key.as_bytes()));
-    }
-
-    #[inline(never)]
-    fn long_attribute(&mut self, key: &str, value: Value<'_>) {
+    fn slow_attribute(&mut self, key: &str, value: Value<'_>, may_exist: bool) {
+        if may_exist {
+            self.buffer.remove_field(HEADER_LEN, field::ATTRIBUTES, |pair| key_of(pair) == Some(key.as_bytes()));
+        }
         if self.has_room(field::ATTRIBUTES, attributes_len(&[(key, value)])) {
             self.buffer.attributes(field::ATTRIBUTES, &[(key, value)]);
+            self.buffer.reserve();
         }
     }
 
@@ -190,7 +187,7 @@ impl Draft {
     }
 
     /// Appends the span, and fires for it if it failed at an entry. `end` is the visit's End record, if it is due.
-    #[inline]
+    #[inline(always)]
     fn append(&mut self, visit: &Visit, end: Option<u32>, local: &mut Local) {
         let span_len = self.buffer.len();
         if let Some(records) = end {
@@ -210,9 +207,9 @@ fn fire_for(visit: &Visit, span: &[u8]) {
     visit.shared.fire(visit.trace, Class::Error, "error", head.name, head.status_message);
 }
 
-/// One bit in each of two words. For a literal key the compiler works them out.
+/// A word of the filter, and three bits in it. For a literal key the compiler works them out.
 #[inline(always)]
-fn key_bits(key: &[u8]) -> [u64; 2] {
+fn key_bits(key: &[u8]) -> (usize, u64) {
     let (first, last) = match (key.first_chunk(), key.last_chunk()) {
         (Some(&first), Some(&last)) => (u64::from_le_bytes(first), u64::from_le_bytes(last)),
         _ => (key.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte)), 0),
@@ -220,7 +217,7 @@ fn key_bits(key: &[u8]) -> [u64; 2] {
     let product =
         u128::from(first ^ 0x243f_6a88_85a3_08d3) * u128::from(last ^ key.len() as u64 ^ 0x9e37_79b9_7f4a_7c15);
     let hash = product as u64 ^ (product >> 64) as u64;
-    [1 << (hash >> 58), 1 << (hash >> 26 & 63)]
+    ((hash >> 62) as usize, 1 << (hash >> 20 & 63) | 1 << (hash >> 32 & 63) | 1 << (hash >> 44 & 63))
 }
 
 /// A place in a visit, under which spans and calls are made. Clone it into tasks and threads: the visit stays open

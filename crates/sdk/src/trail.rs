@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use arrayvec::ArrayVec;
 use backtrail_model::trail::{CRUMB_LEN, MAX_CRUMBS, TRACESTATE_KEY, UNKNOWN_CRUMB, VERSION};
 
-use crate::text::{HeaderText, all, hex_word, is_hex, to_hex};
+use crate::text::{Characters, HEX, HeaderText, only, to_hex};
 use crate::w3c::MAX_TRACESTATE_LEN;
 
 pub type CrumbText = [u8; CRUMB_LEN];
@@ -16,14 +16,13 @@ pub const MAX_ADDRESS_LEN: usize = 128;
 pub const MAX_REPLY_LEN: usize = 1 + MAX_CRUMBS * CRUMB_LEN + 1 + MAX_ADDRESS_LEN;
 /// The characters of a crumb that name its host.
 const HOST_LEN: usize = 8;
+const BASE64URL: Characters<5> = [(b'A', b'Z'), (b'a', b'z'), (b'0', b'9'), (b'-', b'-'), (b'_', b'_')];
 
 /// The whole crumbs of `text`, up to the limit; `None` if there is none or a character is not base64url.
 #[inline]
 fn crumbs(text: &[u8]) -> Option<&[CrumbText]> {
-    let digit =
-        |byte: u8| ((byte | 32).wrapping_sub(b'a') < 26) | byte.is_ascii_digit() | (byte == b'-') | (byte == b'_');
     let (crumbs, _) = text.as_chunks();
-    (!crumbs.is_empty() && all(text, digit)).then(|| &crumbs[..crumbs.len().min(MAX_CRUMBS)])
+    (!crumbs.is_empty() && only(text, BASE64URL)).then(|| &crumbs[..crumbs.len().min(MAX_CRUMBS)])
 }
 
 /// A valid `bt` value.
@@ -38,8 +37,8 @@ impl<'a> Down<'a> {
     #[inline]
     pub fn parse(value: &'a [u8]) -> Option<Self> {
         let (span, rest) = value.strip_prefix(&[VERSION])?.split_first_chunk::<16>()?;
-        let digits = rest.iter().take(9).position(|&byte| !is_hex(&[byte])).filter(|&digits| digits > 0)?;
-        let crumbs = crumbs(rest[digits..].strip_prefix(b".")?).filter(|_| is_hex(span))?;
+        let digits = rest.iter().take(9).position(|&byte| !only(&[byte], HEX)).filter(|&digits| digits > 0)?;
+        let crumbs = crumbs(rest[digits..].strip_prefix(b".")?).filter(|_| only(span, HEX))?;
         Some(Self { text: &value[..18 + digits + crumbs.len() * CRUMB_LEN], crumbs })
     }
 
@@ -59,9 +58,9 @@ pub fn write_down(out: &mut HeaderText<MAX_TRACESTATE_LEN>, span: u64, number: u
     out.push(TRACESTATE_KEY.as_bytes());
     out.push(&[b'=', VERSION]);
     out.push(&to_hex(span));
-    let zeros = (number | 1).leading_zeros() / 4;
-    out.push(&(hex_word(number) << (8 * zeros)).to_be_bytes());
-    out.truncate(out.as_bytes().len() - zeros as usize);
+    for place in (0..=(number | 1).ilog2() / 4).rev() {
+        out.push(&[b"0123456789abcdef"[(number >> (4 * place)) as usize & 15]]);
+    }
     out.push(b".");
     out.push(own);
     out.push(passed.as_flattened());
@@ -80,13 +79,11 @@ impl<'a> Back<'a> {
     #[inline]
     pub fn parse(header: &'a [u8]) -> Option<Self> {
         let rest = header.strip_prefix(&[VERSION])?;
-        let (crumbs, address) = match crumbs(rest) {
-            Some(crumbs) => (crumbs, &rest[..0]),
-            None => {
-                let dot = rest.iter().position(|&byte| byte == b'.')?;
-                (crumbs(&rest[..dot])?, &rest[dot + 1..])
-            }
-        };
+        // Crumbs are passed over whole, so that the dot is nearly always the next byte.
+        let whole =
+            rest.as_chunks().0.iter().take_while(|crumb: &&CrumbText| only(*crumb, BASE64URL)).count() * CRUMB_LEN;
+        let dot = whole + rest[whole..].iter().take_while(|&&byte| byte != b'.').count();
+        let (crumbs, address) = (crumbs(&rest[..dot])?, rest.get(dot + 1..).unwrap_or_default());
         Some(Self { text: &header[..1 + crumbs.len() * CRUMB_LEN], crumbs, address })
     }
 
@@ -103,11 +100,16 @@ impl<'a> Back<'a> {
     /// Whether the replier listens on the very address that was dialled. A loopback address means the same
     /// socket only on the same host: elsewhere it is two sidecars.
     pub fn proves_direct(self, dialled: &str, own: &CrumbText) -> bool {
-        if self.address.is_empty() || !self.address.eq_ignore_ascii_case(dialled.as_bytes()) {
+        if self.address.is_empty()
+            || !(self.address == dialled.as_bytes() || self.address.eq_ignore_ascii_case(dialled.as_bytes()))
+        {
             return false;
         }
-        let loopback = dialled.parse::<SocketAddr>().is_ok_and(|address| address.ip().to_canonical().is_loopback())
-            || self.address.get(..10).is_some_and(|name| name.eq_ignore_ascii_case(b"localhost:"));
+        let starts = |start: &str| dialled.get(..start.len()).is_some_and(|text| text.eq_ignore_ascii_case(start));
+        let loopback = starts("127.")
+            || starts("localhost:")
+            || (starts("[")
+                && dialled.parse::<SocketAddr>().is_ok_and(|address| address.ip().to_canonical().is_loopback()));
         !loopback || (*own != UNKNOWN_CRUMB && own[..HOST_LEN] == self.crumbs[0][..HOST_LEN])
     }
 }
@@ -118,7 +120,7 @@ pub fn write_back(out: &mut HeaderText<MAX_REPLY_LEN>, own: &CrumbText, served: 
     out.push(&[VERSION]);
     out.push(own);
     out.push(served.as_flattened());
-    if (1..=MAX_ADDRESS_LEN).contains(&address.len()) && all(address, |byte| byte.is_ascii_graphic()) {
+    if (1..=MAX_ADDRESS_LEN).contains(&address.len()) && only(address, [(b'!', b'~')]) {
         out.push(b".");
         out.push(address);
     }

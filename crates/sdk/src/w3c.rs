@@ -3,7 +3,7 @@
 use backtrail_model::TraceId;
 use backtrail_model::trail::TRACESTATE_KEY;
 
-use crate::text::{HeaderText, all, from_hex, is_hex, to_hex};
+use crate::text::{HEX, HeaderText, from_hex, only, to_hex};
 
 pub const TRACEPARENT_LEN: usize = 55;
 pub const MAX_TRACESTATE_LEN: usize = 512;
@@ -30,11 +30,12 @@ impl Traceparent {
         // A later version may add fields.
         let ends_well = rest.is_empty() || (version != *b"00" && rest[0] == b'-');
         let dashes = [text[2], text[35], text[52]] == *b"---";
-        if !(ends_well && dashes && version != *b"ff" && is_hex(&[text[0], text[1], text[53], text[54]])) {
+        if !(ends_well && dashes && version != *b"ff" && only(&[text[0], text[1], text[53], text[54]], HEX)) {
             return None;
         }
-        let number = |at: usize| from_hex(text[at..].first_chunk()?);
-        let (trace, span) = (u128::from(number(3)?) << 64 | u128::from(number(19)?), number(36)?);
+        let high = from_hex(text[3..].first_chunk()?)?;
+        let trace = u128::from(high) << 64 | u128::from(from_hex(text[19..].first_chunk()?)?);
+        let span = from_hex(text[36..].first_chunk()?)?;
         let flags = ((text[54] & 15) + 9 * (text[54] >> 6)) & (SAMPLED | RANDOM);
         (trace != 0 && span != 0).then(|| Self { trace: trace.into(), span, flags })
     }
@@ -86,12 +87,9 @@ pub fn split_tracestate<'a>(header: &'a [u8], others: &mut Vec<u8>) -> Option<&'
 fn valid_key(member: &[u8]) -> Option<&[u8]> {
     let equals = member.iter().position(|&byte| byte == b'=')?;
     let (key, value) = (&member[..equals], &member[equals + 1..]);
-    let lower = |byte: u8| byte.is_ascii_lowercase() | byte.is_ascii_digit();
-    let key_is_valid = key.len() <= 256
-        && lower(*key.first()?)
-        && all(key, |byte| lower(byte) | matches!(byte, b'_' | b'-' | b'*' | b'/' | b'@'));
-    let value_is_valid =
-        (1..=256).contains(&value.len()) && all(value, |byte| matches!(byte, b' '..=b'~') & (byte != b'='));
+    let key_characters = [(b'a', b'z'), (b'/', b'9'), (b'_', b'_'), (b'-', b'-'), (b'*', b'*'), (b'@', b'@')];
+    let key_is_valid = key.len() <= 256 && key.first()?.is_ascii_alphanumeric() && only(key, key_characters);
+    let value_is_valid = (1..=256).contains(&value.len()) && only(value, [(b' ', b'<'), (b'>', b'~')]);
     (key_is_valid && value_is_valid).then_some(key)
 }
 
