@@ -136,6 +136,8 @@ pub struct Status {
     pub replicas: Vec<Option<ReplicaStatus>>,
     /// For each group, whether this node reaches its leader.
     pub sees_leaders: Vec<bool>,
+    /// The nodes that an operator has declared gone.
+    pub abandoned: Vec<u64>,
 }
 
 impl Status {

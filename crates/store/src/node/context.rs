@@ -134,6 +134,7 @@ impl Context {
     }
 
     pub fn status(&self, known_version: u64) -> Status {
+        let abandoned = self.abandoned.lock().iter().copied().collect();
         let layout = self.view.layout();
         let groups = 0..layout.as_ref().map_or(0, |layout| layout.places.len() as Group);
         Status {
@@ -144,6 +145,7 @@ impl Context {
             disk: self.disk(),
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
+            abandoned,
             sees_leaders: groups.clone().map(|group| self.view.leader(group).is_some()).collect(),
             replicas: groups.map(|group| Some(self.replica(group).ok()?.status())).collect(),
         }

@@ -73,11 +73,18 @@ impl Context {
                     Err(error) => throttled!(error, %error, "cannot save the layout"),
                 }
             }
-            self.view.live().iter().for_each(|(_, status)| _ = self.abandoned.lock().remove(&node_id(&status.address)));
+            self.share_abandoned();
             tokio::time::timeout(Duration::from_secs(2), self.follow_members()).await.ok();
             self.set_gauges(&layout);
             sleep(TICK).await;
         }
+    }
+
+    /// A node that was starting when the operator spoke, or has restarted since, learns it from the others.
+    fn share_abandoned(&self) {
+        let (live, mut abandoned) = (self.view.live(), self.abandoned.lock());
+        abandoned.extend(live.iter().flat_map(|(_, status)| &status.abandoned));
+        live.iter().for_each(|(_, status)| _ = abandoned.remove(&node_id(&status.address)));
     }
 
     /// As the leader of the fleet's group: takes in new nodes, and moves the replicas of lost ones.
