@@ -159,13 +159,6 @@ impl Opened {
         self.revisions.len()
     }
 
-    /// The entries before this revision's seal, in the order in which their spans are read.
-    pub fn earlier_entries(&self) -> Vec<Stored> {
-        let mut entries: Vec<Stored> = self.revisions.iter().flat_map(Revision::entries).collect();
-        entries.pop();
-        entries
-    }
-
     /// Every entry's content in order, a few being loaded ahead.
     pub fn contents(&self) -> BoxStream<'static, Result<Content, Unavailable>> {
         let (reader, trace) = (self.reader.clone(), self.trace);
@@ -174,7 +167,8 @@ impl Opened {
             let task = tokio::spawn(async move { reader.content(trace, entry).await });
             async { task.await.unwrap_or_else(|error| Err(Unavailable(error.to_string()))) }
         };
-        let earlier = stream::iter(self.earlier_entries()).map(load).buffered(ENTRIES_AHEAD);
+        let earlier: Vec<Stored> = Revision::entries_before_last(&self.revisions).collect();
+        let earlier = stream::iter(earlier).map(load).buffered(ENTRIES_AHEAD);
         earlier.chain(stream::iter([Ok(self.seal.clone())])).boxed()
     }
 }

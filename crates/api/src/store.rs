@@ -35,6 +35,12 @@ impl Revision {
     pub fn entries(&self) -> impl Iterator<Item = Stored> + '_ {
         self.chunks.iter().copied().chain([self.seal])
     }
+
+    /// The entries of a run of revisions, all but the last one's seal.
+    pub(crate) fn entries_before_last(revisions: &[Self]) -> impl Iterator<Item = Stored> + '_ {
+        let count: usize = revisions.iter().map(|revision| revision.chunks.len() + 1).sum();
+        revisions.iter().flat_map(Self::entries).take(count.saturating_sub(1))
+    }
 }
 
 /// Why a trace has no revision.

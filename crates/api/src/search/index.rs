@@ -233,19 +233,18 @@ async fn earlier_filters(
         return Ok(Vec::new());
     }
     let traces: Vec<_> = seals.iter().map(|(entry, _)| entry.trace).collect();
-    let mut wanted = Vec::new();
-    for (place, (revisions, (_, revision))) in store.revisions(shard, &traces).await.into_iter().zip(seals).enumerate()
-    {
-        let mut entries: Vec<Stored> = revisions?.iter().take(*revision as usize).flat_map(Revision::entries).collect();
-        entries.pop();
-        wanted.extend(entries.into_iter().map(|entry| (place, entry)));
+    let (mut wanted, mut filters) = (Vec::new(), vec![Vec::new(); seals.len()]);
+    for (place, (found, (_, revision))) in store.revisions(shard, &traces).await.into_iter().zip(seals).enumerate() {
+        match found?.get(..*revision as usize) {
+            Some(revisions) => wanted.extend(Revision::entries_before_last(revisions).map(|entry| (place, entry))),
+            None => filters[place].push(MATCH_ALL),
+        }
     }
     let read = async |(place, entry): (usize, Stored)| {
         let note = store.read(shard, entry.position, entry.location.note).await.ok();
         let filter = note.and_then(|note| Some(note.slice_ref(Note::parse(&note).ok()?.filter)));
         (place, filter.unwrap_or(MATCH_ALL))
     };
-    let mut filters = vec![Vec::new(); seals.len()];
     let found: Vec<_> = stream::iter(wanted).map(read).buffered(NOTES_AT_ONCE).collect().await;
     found.into_iter().for_each(|(place, filter)| filters[place].push(filter));
     Ok(filters)

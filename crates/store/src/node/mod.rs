@@ -119,6 +119,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let layout = context.view.wait_for_layout().await;
     tracing::info!(address = context.address, shards = layout.shards(), "the store node is starting");
     let api = Api::new(context.clone(), config.api, &config.data_dir.join("search"))?;
+    api.export_metrics(&node.metrics);
     let http = node.serve_http(api.router(), shutdown.clone())?;
     *context.api.lock() = Some(api.clone());
     let mut chores = JoinSet::new();
