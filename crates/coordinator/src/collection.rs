@@ -93,6 +93,8 @@ pub(crate) struct Collection {
     /// Judge the trace again even if nothing new has arrived.
     pub is_recheck: bool,
     pub is_over_limit: bool,
+    /// A host gave up its pin while the seal was in flight. Its stream has ended, so no further seal can be made.
+    pub has_lost_pin: bool,
     /// How long before its trigger the origin's last loose span ended: time already spent in an SDK's queue.
     pub export_lag: Option<Time>,
     pub rolled: Option<Rolled>,
@@ -126,6 +128,7 @@ impl Collection {
             read_at: start,
             is_recheck: false,
             is_over_limit: false,
+            has_lost_pin: false,
             export_lag: None,
             rolled: None,
             confirmed_at: None,

@@ -143,11 +143,13 @@ impl Coordinator {
         match message {
             ToCoordinator::Offer(offer) => self.handle_offer(host, *offer),
             ToCoordinator::RollAnswer(answer) => self.handle_roll_answer(host, &answer),
-            ToCoordinator::GaveUp { ticket } => {
-                if self.table.get(ticket).is_some_and(|collection| collection.phase != Phase::Sealing) {
-                    self.refuse(ticket, RefusalReason::PinSpace);
+            ToCoordinator::GaveUp { ticket } => match self.table.get(ticket) {
+                Some(collection) if collection.phase == Phase::Sealing => {
+                    collection.has_lost_pin = true;
+                    collection.walk.entry(host).taken = 0;
                 }
-            }
+                _ => self.refuse(ticket, RefusalReason::PinSpace),
+            },
             ToCoordinator::Status { status, refusals } => {
                 self.report.add_status(fleet[host].id, fleet[host].info.epoch, *status, refusals);
             }
@@ -173,7 +175,9 @@ impl Coordinator {
 
     fn note_loss(&mut self, host: HostIndex, loss_ms_ago: Option<u64>) {
         if let Some(ago) = loss_ms_ago {
-            self.shared.fleet.note_loss(host, self.shared.now - millis(ago));
+            let time = self.shared.now - millis(ago);
+            self.shared.fleet[host].dropped_at = time;
+            self.shared.fleet.note_loss(host, time);
         }
     }
 
@@ -222,7 +226,10 @@ impl Coordinator {
             (None, Some(rolled)) => rolled.signature = None,
             (None, None) => {}
         }
-        collection.ask(host, shared);
+        // An ask that is still on its way answers this offer. Another would keep a slow host owing for ever.
+        if !collection.walk.get(host).is_some_and(|asked| asked.is_ask_on_its_way(&shared.fleet[host])) {
+            collection.ask(host, shared);
+        }
         collection.walk.entry(host).claim();
         if collection.phase != Phase::Reading {
             collection.follow(&crumbs, shared);
@@ -263,7 +270,9 @@ impl Coordinator {
         let ticket = match self.find_or_admit(trace, Some(trigger), 0) {
             Ok(ticket) => ticket,
             Err(_) => {
-                return self.report.manual_outcomes.push((trigger.id, ManualOutcome::Refused(RefusalReason::Overload)));
+                let reason = RefusalReason::Overload;
+                self.report.add_refusal(Refusal { trace, class: Class::Manual, reason, host: HostId::API });
+                return self.report.manual_outcomes.push((trigger.id, ManualOutcome::Refused(reason)));
             }
         };
         let collection = self.table.touch(ticket).expect("it was just found or opened");
@@ -335,6 +344,7 @@ impl Coordinator {
                 self.admission.note_finished();
                 self.finish_stored(ticket);
             }
+            SealResult::Conflict if collection.has_lost_pin => self.refuse(ticket, RefusalReason::PinSpace),
             SealResult::Conflict => {
                 stats.conflicts += 1;
                 collection.is_recheck = true;

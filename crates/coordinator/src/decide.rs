@@ -266,7 +266,7 @@ impl Collection {
         let mut gaps = verdict.gaps(&shared.fleet);
         let mut skeleton = self.skeleton(verdict, weight, shared);
         if let Some(base) = self.base.as_ref().filter(|base| weight <= base.skeleton.weight)
-            && !(self.is_recheck && is_better(&gaps, &base.gaps))
+            && !(self.is_recheck && weight > 0 && is_better(&gaps, &base.gaps))
         {
             if self.class <= base.skeleton.class {
                 return Next::Unchanged;

@@ -55,6 +55,8 @@ pub(crate) struct Host {
     pool_born: Time,
     /// The last moment at which a record may have been written that the host neither holds nor remembers.
     pub lost_at: Time,
+    /// The same, leaving out the loss of a pool.
+    pub dropped_at: Time,
 }
 
 impl Host {
@@ -204,6 +206,7 @@ impl Fleet {
                     down_since: now,
                     pool_born: LONG_AGO,
                     lost_at: LONG_AGO,
+                    dropped_at: LONG_AGO,
                 });
                 Ok(self.hosts.len() as HostIndex - 1)
             }

@@ -6,13 +6,11 @@ use crate::edges::{Edge, Shape};
 use crate::evidence::{End, Evidence, ServiceId, Visit};
 use crate::fleet::{Fleet, HostIndex};
 use crate::roll::{Audience, Round};
-use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, PATIENCE_UNNAMED, Time, millis};
+use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, PATIENCE_UNNAMED, Time};
 use crate::walk::{Asked, Walk};
 
 /// A revision lists at most this many gaps with the same host and reason.
 const GAPS_PER_HOST_AND_REASON: usize = 8;
-/// A visit with no end is blamed on a host's dropped records only if they were dropped this recently.
-const RECENT_DROP: Time = millis(20_000);
 
 /// One thing missing.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,6 +119,7 @@ impl Case<'_> {
         if verdict.findings.iter().any(|finding| finding.reason != GapReason::Running) {
             (verdict.openings.audience, verdict.openings.suspects) = (Audience::Fleet, Audience::Fleet);
             verdict.openings.expects_more = true;
+            verdict.openings.export_delay = verdict.openings.export_delay.max(self.fleet.export_delay(None));
             verdict.openings.signature ^= 2;
         }
         if verdict.findings.is_empty() && verdict.openings.audience.is_empty() {
@@ -144,7 +143,24 @@ impl Case<'_> {
         let evicted = self.judge_asked_hosts(&mut verdict);
         nameless.into_iter().skip(evicted).for_each(|edge| self.unanswered(edge, None, &mut verdict));
         self.judge_loose_spans(&shape, &mut verdict);
+        if verdict.findings.is_empty() && !shape.has_root && !shape.has_outside_parent {
+            verdict.add(None, GapReason::Unverified, "the request's entry was not found");
+        }
+        for finding in verdict.findings.iter_mut().filter(|finding| finding.reason == GapReason::Evicted) {
+            if finding.host.is_some_and(|host| self.has_lost_only_a_pool(host)) {
+                finding.reason = GapReason::Crashed;
+                finding.detail = Text::const_new("lost its pool, and some of this request with it");
+            }
+        }
         verdict
+    }
+
+    /// Whether a lost pool is the one thing that can explain records missing from the host.
+    fn has_lost_only_a_pool(&self, index: HostIndex) -> bool {
+        let host = &self.fleet[index];
+        let has_no_other_loss = host.dropped_at == LONG_AGO && host.info.export_delay_ms == 0;
+        let is_in_time = host.lost_pool_since(self.born) && host.dropped_at < self.born;
+        !self.has_evicted(index) && !host.lost_epochs.is_empty() && (has_no_other_loss || is_in_time)
     }
 
     /// Adds the hosts that could have received an open call and could not say whether they did.
@@ -245,10 +261,13 @@ impl Case<'_> {
             _ if visit.epoch_tag != host.info.epoch.tag() => {
                 add(GapReason::Crashed, "lost its pool before the visit was collected in full", LONG_AGO);
             }
+            End::Open if visit.begin.is_none() && host.lost_pool_since(self.born) => {
+                add(GapReason::Crashed, "lost its pool during the visit", LONG_AGO);
+            }
             _ if self.is_unreachable(index) => self.unreachable(index, verdict).parent_span = parent_span,
             End::Counted(_) => add(GapReason::Evicted, "no longer has all of the visit's records", exports_until),
             End::Open if self.has_evicted(index) => add(GapReason::Evicted, "evicted part of this request", NEVER),
-            End::Open if host.lost_at >= self.born.max(self.now - RECENT_DROP) && !host.lost_pool_since(self.born) => {
+            End::Open if host.lost_at >= self.born && !host.lost_pool_since(self.born) => {
                 add(GapReason::Evicted, "dropped records during the visit, which may also still be running", NEVER);
             }
             End::Open => add(GapReason::Running, "the visit had not ended", NEVER),
@@ -258,7 +277,7 @@ impl Case<'_> {
     /// Explains why a host that the evidence names has no visit for it. Returns false if it has no such reason.
     fn judge_absent(&self, index: HostIndex, crumb: Option<Crumb>, role: Absent, verdict: &mut Verdict) -> bool {
         let host = &self.fleet[index];
-        let lost_pool = crumb.map_or(host.lost_pool_since(self.born), |crumb| host.has_lost(crumb.epoch_tag));
+        let lost_pool = host.lost_pool_since(self.born) || crumb.is_some_and(|crumb| host.has_lost(crumb.epoch_tag));
         if lost_pool {
             verdict.add(Some(index), GapReason::Crashed, "lost its pool, and its part of this request with it");
         } else if self.is_unreachable(index) {
@@ -266,9 +285,13 @@ impl Case<'_> {
         } else if self.has_evicted(index) {
             verdict.add(Some(index), GapReason::Evicted, "evicted its part of this request");
         } else {
-            let dropped = host.lost_at >= self.born;
+            // A missing caller may be older than anything that is here.
+            let dropped = host.lost_at >= if matches!(role, Absent::Caller) { LONG_AGO + 1 } else { self.born };
             let (reason, detail) = match role {
                 Absent::Dialled => return false,
+                Absent::Replier if !dropped && host.info.export_delay_ms == 0 => {
+                    (GapReason::Running, "answered a call after it was last asked")
+                }
                 Absent::Replier => (GapReason::Evicted, "answered a call, but has no record of it"),
                 Absent::Caller if dropped => (GapReason::Evicted, "made a call, but has no record of it"),
                 Absent::Caller if host.info.export_delay_ms > 0 => (GapReason::Running, "has not exported its visit"),
@@ -326,7 +349,7 @@ impl Case<'_> {
                 visits.into_iter().any(|visit| visit.epoch_tag == tag)
             };
             let lost_before_answer =
-                asked.is_named() && host.lost_pool_since(self.born) && !self.evidence.has_host(host.id);
+                self.has_served(asked) && host.lost_pool_since(self.born) && !self.evidence.has_host(host.id);
             if lost_before_answer || asked.epoch_tags.iter().any(|&tag| host.has_lost(tag) && !has_visit_of(tag)) {
                 verdict.add(
                     Some(asked.host),
@@ -350,7 +373,14 @@ impl Case<'_> {
         let lost_at = self.fleet[asked.host].lost_at;
         // With no piece at all, the trace's age is unknown.
         let is_past_horizon = asked.has_claimed && lost_at != LONG_AGO && self.evidence.len() == 0;
-        is_past_horizon || (asked.is_named() && lost_at >= self.born)
+        is_past_horizon || (self.has_served(asked) && lost_at >= self.born)
+    }
+
+    /// Whether the host's own word, or a crumb that it really issued, shows that it served the request.
+    fn has_served(&self, asked: &Asked) -> bool {
+        let host = &self.fleet[asked.host];
+        let is_genuine = |&tag: &u32| tag == host.info.epoch.tag() || host.has_lost(tag);
+        asked.has_claimed || asked.has_more || asked.epoch_tags.iter().any(is_genuine)
     }
 
     /// A closed proof accounts for every host that a trail names, but not for one that said it holds more.
@@ -367,7 +397,12 @@ impl Case<'_> {
             verdict.add(self.fleet.find(host), GapReason::Unverified, "its SDK keeps no counts");
         }
         let may_hide_stock_sdk = shape.has_outside_parent || shape.has_blind_hop;
-        if hosts.is_empty() && may_hide_stock_sdk && self.fleet.has_uncounted_spans() {
+        if hosts.is_empty() && shape.has_outside_parent && shape.has_root {
+            // A request that began here has no parent outside.
+            if verdict.findings.is_empty() {
+                verdict.add(None, GapReason::Unverified, "a parent span was not found, though the request began here");
+            }
+        } else if hosts.is_empty() && may_hide_stock_sdk && self.fleet.has_uncounted_spans() {
             let detail = "a parent span was not found, and may belong to an SDK that keeps no counts";
             verdict.add(None, GapReason::Unverified, detail);
         }

@@ -52,6 +52,10 @@ impl Asked {
         self.has_claimed || self.has_more || !self.epoch_tags.is_empty()
     }
 
+    pub(crate) fn is_ask_on_its_way(&self, host: &Host) -> bool {
+        self.is_subscribed(host) && self.answered < self.asks
+    }
+
     pub(crate) fn is_unanswered(&self) -> bool {
         self.answered == 0
     }
