@@ -87,8 +87,11 @@ impl Oracle {
                 && !truth.store.touch(trigger.at, trigger.at + STORE_LIMIT)
         };
         if let Some(trigger) = trace.triggers.iter().find(is_due).filter(|_| !end.scenario.overloaded) {
+            // A host that answers slowly is waited for, where one that does not answer is given up on.
+            let is_slow = end.scenario.faults.iter().any(|fault| fault.kind == FaultKind::LoseSomePackets);
+            let limit = if is_slow { 2 * STORE_LIMIT } else { STORE_LIMIT };
             let stored = self.revisions.get(&trace.id).map(|revisions| revisions[0].committed);
-            if stored.is_none_or(|stored| stored > trigger.at + STORE_LIMIT) {
+            if stored.is_none_or(|stored| stored > trigger.at + limit) {
                 self.report(Check::StoredLate, trace.id, format!("fired at {} us, stored at {stored:?}", trigger.at));
             }
         }

@@ -152,9 +152,10 @@ impl Case<'_> {
         let lost_records = by_then(history.first_drop) || by_then(history.first_eviction);
         let is_true = match gap.reason {
             GapReason::Crashed => history.lost_pool(0, sealed) || visits.any(|visit| visit.died <= sealed),
-            GapReason::Evicted => lost_records || history.lost_pool(trace.visits[0].begun, sealed),
+            GapReason::Evicted => lost_records,
             GapReason::Unreachable => self.was_troubled(host),
-            GapReason::Running => visits.any(|visit| visit.ended >= trace.flagged || visit.dropped <= sealed),
+            GapReason::Running => visits
+                .any(|visit| visit.ended >= trace.flagged || visit.dropped <= sealed && history.lost_pool(0, sealed)),
             GapReason::Unanswered => true,
             GapReason::Unverified => {
                 lost_records || history.first_loose.is_some() || self.was_troubled(host) || history.lost_pool(0, sealed)

@@ -1,0 +1,63 @@
+//! The seeds that run with every test, and the proof that they would catch a bug.
+
+use backtrail_sim::{Bug, Load, Outcome, Routes, Scenario, Strategy, run};
+use clap::ValueEnum;
+use rayon::prelude::*;
+
+const SEEDS: u64 = 500;
+/// Each of these once found a bug in the product.
+const PAST_FAILURES: [u64; 14] = [750, 835, 1649, 1776, 1782, 2984, 3456, 4647, 6019, 6376, 7354, 7651, 8966, 9941];
+
+fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
+    run(&Scenario::of_seed(seed), bug, None)
+}
+
+#[test]
+fn every_promise_holds() {
+    let check = |seed| {
+        let outcome = outcome(seed, None);
+        if let Some(violation) = outcome.violations.first() {
+            panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed}");
+        }
+        outcome
+    };
+    let outcomes: Vec<Outcome> = (0..SEEDS).into_par_iter().chain(PAST_FAILURES).map(check).collect();
+    for reason in 0..outcomes[0].gaps.len() {
+        assert!(outcomes.iter().any(|outcome| outcome.gaps[reason] > 0), "no seed made gap reason {reason}");
+    }
+    assert!(outcomes.iter().any(|outcome| outcome.refused > 0) && outcomes.iter().any(|outcome| outcome.complete > 0));
+}
+
+#[test]
+fn a_seed_always_plays_the_same() {
+    (0..40).into_par_iter().for_each(|seed| assert_eq!(outcome(seed, None), outcome(seed, None), "seed {seed}"));
+}
+
+#[test]
+fn every_planted_bug_is_caught() {
+    Bug::value_variants().par_iter().for_each(|&bug| {
+        let is_caught = |seed| outcome(seed, Some(bug)).violations.iter().any(|found| found.check == bug.symptom());
+        assert!((0..SEEDS).any(is_caught), "{bug:?} went unnoticed");
+    });
+}
+
+#[test]
+fn a_roll_call_finds_every_host_and_direct_calls_need_none() {
+    let cost = |routes| {
+        Load {
+            hosts: 40,
+            coordinators: 2,
+            traces_per_s: 100,
+            seconds: 1,
+            routes,
+            strategy: Strategy::OpenEdges,
+            seed: 1,
+        }
+        .measure()
+    };
+    for routes in [Routes::Direct, Routes::Mixed, Routes::Mesh, Routes::BlindMesh] {
+        let cost = cost(routes);
+        assert_eq!((cost.violations, cost.never_whole), (0, 0.0), "{cost}");
+        assert_eq!(cost.fingerprints_per_s == 0.0, matches!(routes, Routes::Direct), "{cost}");
+    }
+}
