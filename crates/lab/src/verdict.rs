@@ -43,6 +43,7 @@ impl Trial {
     pub async fn judge(self) -> Result<Report> {
         let Self { subject, watched, mut circumstances, setting, timeline, expects, delays, check_one_in, troubles } =
             self;
+        circumstances.may_starve = !setting.timed;
         let overflowed = &watched.book.totals.overflowed;
         let unprovoked: Vec<u32> =
             overflowed.iter().copied().filter(|host| !circumstances.harms.contains_key(host)).collect();

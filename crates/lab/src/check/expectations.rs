@@ -93,6 +93,17 @@ impl Evidence<'_> {
                 let largest = report.by_role[role.name()].largest_process_bytes;
                 unless(largest <= limit + shared, format!("{} MiB", largest >> 20))
             }
+            Expect::MemoryGrowthBelow(role, name, limit) => {
+                let StreamReport { from_s, until_s, .. } = *self.stream(name).1;
+                let before = self
+                    .timeline
+                    .between(from_s, until_s)
+                    .iter()
+                    .map(|usage| usage.largest_process[role as usize])
+                    .max();
+                let (before, peak) = (before.unwrap_or_default(), report.by_role[role.name()].largest_process_bytes);
+                unless(peak <= before + limit, format!("{} MiB, then {}", before >> 20, peak >> 20))
+            }
             Expect::FlatMemory => (0..LAB).find_map(|role| {
                 let third = report.setting.seconds / 3.0;
                 let peak = |from: f64| self.timeline.between(from, from + third).iter().map(|u| u.memory[role]).max();
@@ -129,5 +140,14 @@ impl Evidence<'_> {
 /// Such an expectation holds only on a machine that keeps up with the load, and at the scenario's own length.
 fn is_about_speed(expect: &Expect) -> bool {
     use Expect::*;
-    matches!(expect, CompleteWithin(..) | WaitAtMostDoubled(..) | KeepsUp(_) | BytesPerTrace(..) | FlatMemory)
+    matches!(
+        expect,
+        CompleteWithin(..)
+            | WaitAtMostDoubled(..)
+            | KeepsUp(_)
+            | Spared(_)
+            | BytesPerTrace(..)
+            | MemoryGrowthBelow(..)
+            | FlatMemory
+    )
 }

@@ -51,6 +51,8 @@ pub struct Circumstances {
     pub fires_on_crash: bool,
     /// Coordinators or store nodes were struck, so a trace's outcome may have been reported by a stand-in.
     pub collection_harmed: bool,
+    /// The run is untimed, so a live host may really have been too starved of CPU to answer in time.
+    pub may_starve: bool,
     /// The store forgets traces after this long.
     pub retention_ms: Option<u32>,
     /// How far the clocks of the lab's machines may disagree.

@@ -238,7 +238,8 @@ impl<'a> Case<'a> {
         let host = gap.host.as_deref().and_then(|name| name.strip_prefix("host-")?.parse::<u32>().ok());
         let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
         let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
-        let was_silent = harm.silent && self.began_ms() <= harm.until_ms.saturating_add(RECONNECT_MS);
+        let is_starved = self.circumstances.may_starve && host.is_some();
+        let was_silent = is_starved || harm.silent && self.began_ms() <= harm.until_ms.saturating_add(RECONNECT_MS);
         let lost_records = harm.ring_lost || self.circumstances.evicts;
         match gap.reason.as_str() {
             "crashed" => harm.application_died || harm.pool_lost,

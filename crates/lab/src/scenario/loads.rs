@@ -98,8 +98,8 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "overload-all",
-        about: "A fleet-wide slowdown flags every request: four times the storm, or twenty with --rps",
-        streams: |size| overload(size, Mix { errors: 0.02, ..Mix::USUAL }, 4.0),
+        about: "A fleet-wide slowdown flags every request: twenty times the storm",
+        streams: |size| overload(size, Mix { errors: 0.02, inner_triggers: 0.0, ..Mix::USUAL }, 20.0),
         expects: HOLDS,
         ..OVERLOAD
     },
@@ -146,7 +146,9 @@ pub const SCENARIOS: &[Scenario] = &[
             CompleteWithin("200 hosts", 10_000),
             WaitAtMostDoubled("alone", "beside"),
             Gap(&["running"]),
-            MemoryBelow(Role::Coordinator, 400 * MIB),
+            // Half the bytes of one giant.
+            MemoryGrowthBelow(Role::Coordinator, "alone", 250_000_000),
+            MemoryGrowthBelow(Role::Store, "alone", 250_000_000),
         ],
         ..PEAK
     },

@@ -85,6 +85,8 @@ pub enum Expect {
     BytesPerTrace(&'static str, u64),
     /// No process of the role ever has more than this many bytes, beyond an agent's pool and ring.
     MemoryBelow(Role, u64),
+    /// The role's largest process never has this many bytes more than it had during the stream.
+    MemoryGrowthBelow(Role, &'static str, u64),
     /// Memory in the last third of the run is within a tenth of that in the middle third.
     FlatMemory,
     /// Every trace has expired, and the store nodes' disks are nearly empty again.

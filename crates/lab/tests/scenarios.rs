@@ -1,0 +1,80 @@
+//! A short version of every scenario, on real processes. They are untimed, so they judge answers and not speed.
+
+mod common;
+
+use std::process::Stdio;
+use std::sync::Mutex;
+
+use backtrail_lab::scenario;
+use common::{Running, lab, turn};
+
+/// A run mostly waits, so several fit on two cores.
+const AT_ONCE: usize = 6;
+
+/// The flags that make a scenario small, but still let its fault strike.
+fn short(scenario: &str) -> &'static str {
+    match scenario {
+        "steady" | "soak" => "--hosts 8 --rps 300 --seconds 4 --flagged 0.05",
+        "walk" => "--hosts 12 --rps 200 --seconds 2",
+        "overload-all" => "--hosts 6 --rps 10 --seconds 4",
+        "giant" => "--hosts 6 --rps 20 --seconds 5",
+        "quiet" => "--hosts 6 --rps 300 --seconds 40",
+        "eviction" => "--hosts 4 --rps 300 --seconds 8 --pool-size 2MiB",
+        "outliving-horizon" => "--hosts 4 --rps 100 --seconds 4",
+        // A silent host is named only if it stays away for longer than a seal waits.
+        "host-paused" | "host-cut-off" => "--hosts 6 --rps 10 --seconds 18",
+        "store-full" | "store-flipped-bit" | "store-retention" => "--hosts 6 --rps 100 --seconds 6",
+        "queues" | "outliving-callees" => "--hosts 6 --rps 100 --seconds 6",
+        _ => "--hosts 6 --rps 40 --seconds 5",
+    }
+}
+
+fn run_short(name: &str) -> Result<(), String> {
+    let dir = tempfile::tempdir().unwrap();
+    let arguments = format!("run {name} {} --untimed --seed 1", short(name));
+    let report = dir.path().join("report.json");
+    let output = lab(&arguments).arg("--dir").arg(dir.path()).arg("--report").arg(&report).output().unwrap();
+    let said = format!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    if !output.status.success() {
+        return Err(format!("backtrail-lab {arguments}\n{said}"));
+    }
+    let report: serde_json::Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
+    let is_judged = ["quiet", "store-retention"].contains(&name) || report["checked"]["spans"].as_u64() > Some(0);
+    assert!(is_judged && report["load"]["requests"] == report["load"]["requests_planned"], "{name}: {said}");
+    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1, "{name} left its folder behind");
+    Ok(())
+}
+
+#[test]
+fn every_scenario_keeps_the_promises() {
+    let _turn = turn();
+    let waiting = Mutex::new(scenario::all().map(|scenario| scenario.name));
+    let next = || waiting.lock().unwrap().next();
+    let failures: Vec<String> = std::thread::scope(|scope| {
+        let work = || std::iter::from_fn(next).filter_map(|name| run_short(name).err()).collect::<Vec<_>>();
+        let workers: Vec<_> = (0..AT_ONCE).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn an_interrupted_run_leaves_no_process_and_no_file() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let mut command = lab("run host-killed --hosts 4 --rps 10 --seconds 600");
+    let mut running = Running(command.arg("--dir").arg(dir.path()).stderr(Stdio::null()).spawn().unwrap());
+    let manifest: serde_json::Value = loop {
+        assert!(running.0.try_wait().unwrap().is_none());
+        let site = std::fs::read_dir(dir.path()).unwrap().flatten().next().map(|entry| entry.path());
+        match site.filter(|site| site.join("victims.json").exists()) {
+            Some(site) => break serde_json::from_slice(&std::fs::read(site.join("cluster.json")).unwrap()).unwrap(),
+            None => std::thread::sleep(std::time::Duration::from_millis(50)),
+        }
+    };
+    drop(running);
+    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
+    for node in manifest["nodes"].as_array().unwrap() {
+        let left = [format!("/proc/{}", node["pid"]), node["data_dir"].as_str().unwrap_or_default().to_owned()];
+        assert!(!left.iter().any(|path| std::path::Path::new(path).exists()), "{node}");
+    }
+}
