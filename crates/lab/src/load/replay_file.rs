@@ -13,12 +13,26 @@ use super::{Cast, Hop, Key, Load, Process, Request, Visit};
 
 const MAX_SPAN_BYTES: u32 = 64 << 20;
 /// A year. It keeps every sum of times far from overflowing.
-const MAX_US: u64 = 365 * 86_400 * 1_000_000;
+const MAX_US: f64 = 365.0 * 86_400e6;
+
+/// Programs that draw times at random write them with fractions.
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(try_from = "f64")]
+struct Micros(u64);
+
+impl TryFrom<f64> for Micros {
+    type Error = String;
+
+    fn try_from(us: f64) -> Result<Self, String> {
+        let micros = (0.0..=MAX_US).contains(&us).then_some(Self(us as u64));
+        micros.ok_or_else(|| format!("{us} is not a number of microseconds from 0 to a year"))
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(expecting = "a request: an object with at_us, trace_id and call")]
 struct Line {
-    at_us: u64,
+    at_us: Micros,
     trace_id: String,
     call: Call,
 }
@@ -31,13 +45,13 @@ struct Call {
     op: String,
     spans: u32,
     span_bytes: u32,
-    work_us: Option<u64>,
+    work_us: Option<Micros>,
     error: Option<bool>,
     trigger: Option<Class>,
-    trigger_delay_us: Option<u64>,
+    trigger_delay_us: Option<Micros>,
     mode: Option<Mode>,
-    delay_us: Option<u64>,
-    timeout_us: Option<u64>,
+    delay_us: Option<Micros>,
+    timeout_us: Option<Micros>,
     parallel: Option<bool>,
     calls: Option<Vec<Call>>,
 }
@@ -115,9 +129,11 @@ impl Reader {
         let parsed = serde_ignored::deserialize(serde_stacker::Deserializer::new(&mut json), note);
         let line: Line = parsed.and_then(|line| json.end().map(|()| line)).map_err(|error| {
             let message = error.to_string();
-            anyhow!("column {}: {}", error.column(), message.rsplit_once(" at line ").map_or(&*message, |(m, _)| m))
+            let message = message.rsplit_once(" at line ").map_or(&*message, |(message, _)| message);
+            let hint = if error.is_data() { "" } else { "; each line must be one JSON object" };
+            anyhow!("column {}: {message}{hint}", error.column())
         })?;
-        ensure!(line.at_us <= MAX_US, "at_us is {}, but it counts from the start of the replay", line.at_us);
+
         let trace: TraceId = line.trace_id.parse()?;
         let (mut visits, mut rest) = (Vec::new(), vec![(0, line.call)]);
         while let Some((parent, mut call)) = rest.pop() {
@@ -125,7 +141,7 @@ impl Reader {
             rest.extend(call.calls.take().unwrap_or_default().into_iter().rev().map(|call| (place, call)));
             visits.push(self.visit(parent, &call).with_context(|| format!("visit {place}"))?);
         }
-        self.file.requests.push((line.at_us, Arc::new(Request::new(trace, trace.spread(0), visits))));
+        self.file.requests.push((line.at_us.0, Arc::new(Request::new(trace, trace.spread(0), visits))));
         Ok(())
     }
 
@@ -133,8 +149,7 @@ impl Reader {
         ensure!(call.host < self.hosts, "host is {}, but the cluster has {} hosts, from 0", call.host, self.hosts);
         ensure!(call.spans > 0, "spans is 0, but a visit has at least its own span");
         ensure!(call.span_bytes <= MAX_SPAN_BYTES, "span_bytes is {}, over {MAX_SPAN_BYTES}", call.span_bytes);
-        let times = [call.work_us, call.delay_us, call.trigger_delay_us, call.timeout_us];
-        ensure!(times.iter().flatten().all(|&us| us <= MAX_US), "one of its times is over a year");
+
         let cast = &mut self.file.cast;
         Ok(Visit {
             process: intern(&mut self.processes, &mut cast.processes, Process::new(call.host, call.service.clone())),
@@ -142,11 +157,11 @@ impl Reader {
             parent,
             spans: call.spans,
             span_bytes: call.span_bytes,
-            work_us: call.work_us.unwrap_or_default(),
-            delay_us: call.delay_us.unwrap_or_default(),
-            timeout_us: call.timeout_us,
+            work_us: call.work_us.unwrap_or_default().0,
+            delay_us: call.delay_us.unwrap_or_default().0,
+            timeout_us: call.timeout_us.map(|us| us.0),
             trigger: call.trigger,
-            trigger_delay_us: call.trigger_delay_us.unwrap_or_default(),
+            trigger_delay_us: call.trigger_delay_us.unwrap_or_default().0,
             error: call.error.unwrap_or_default(),
             parallel: call.parallel.unwrap_or_default(),
             hop: if call.mode == Some(Mode::Detach) { Hop::Message { service_known: false } } else { self.waiting_hop },
@@ -186,7 +201,8 @@ impl Load for ReplayFile {
                     *sum = 0u64;
                 }
                 *sum = sum.saturating_add(u64::from(visit.spans) * u64::from(visit.span_bytes.max(200)));
-                *peak = (*peak).max(*sum);
+                // Only a quarter of a ring can take one large span.
+                *peak = (*peak).max(*sum).max(8 * u64::from(visit.span_bytes));
             }
         }
         sums.into_iter().map(|(_, _, peak)| peak).collect()
@@ -201,7 +217,7 @@ mod tests {
     const CALL: &str = r#"{"host":1,"service":"s","op":"o","spans":2,"span_bytes":400"#;
 
     fn line(call: &str) -> String {
-        format!(r#"{{"at_us":5,"trace_id":"ab","call":{call}}}"#)
+        format!(r#"{{"at_us":5.0,"trace_id":"ab","call":{call}}}"#)
     }
 
     fn read(text: &str) -> Result<ReplayFile> {
