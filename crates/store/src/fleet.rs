@@ -48,6 +48,8 @@ struct Host {
     lost: Vec<(Epoch, HostStatus)>,
     /// The counts of epochs lost before those.
     retired: Ledger,
+    /// How many epochs ended without a goodbye, so that their last moments are in no count.
+    abrupt_losses: u32,
     deregistered: bool,
     expired: bool,
     heard_clock_ms: u64,
@@ -102,6 +104,7 @@ impl Fleet {
         if host.info.epoch != info.epoch {
             host.lost.push((host.info.epoch, std::mem::take(&mut host.status)));
             host.reported_unix_ms = None;
+            host.abrupt_losses += u32::from(!host.deregistered);
         }
         if host.lost.len() > KEPT_EPOCHS {
             host.retired = add(host.retired, close(host.lost.remove(0).1.ledger));
