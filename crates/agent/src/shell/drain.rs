@@ -8,7 +8,7 @@ use backtrail_ring::{RingId, Rings};
 use crate::{Agent, Batch, Feed, Now};
 
 /// Drains aim to find this much, which is a small part of any ring and stays in the cache.
-const TARGET_BYTES: u64 = 512 << 10;
+const TARGET_BYTES: u64 = 128 << 10;
 /// The longest that a trigger waits in its ring on a host with traffic.
 const ACTIVE_MS: u64 = 25;
 /// The same on a host that has had none for [`IDLE_AFTER_MS`].
