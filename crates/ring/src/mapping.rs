@@ -13,7 +13,7 @@ use std::{io, ptr};
 use libc::{c_int, c_void};
 use memmap2::{MmapOptions, MmapRaw};
 
-use crate::layout::{Geometry, Header, MAGIC, SOURCES_CAPACITY, SOURCES_OFFSET};
+use crate::layout::{CHUNKS_OFFSET, Geometry, Header, MAGIC, SOURCES_CAPACITY, SOURCES_OFFSET};
 
 pub struct Mapping {
     map: MmapRaw,
@@ -55,6 +55,10 @@ impl Mapping {
 
     pub fn is_intact(&self) -> bool {
         self.header().magic.load(Ordering::Acquire) == MAGIC
+    }
+
+    pub fn ring_bytes(&self) -> usize {
+        self.map.len() - CHUNKS_OFFSET
     }
 
     #[inline]

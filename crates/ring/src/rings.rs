@@ -42,10 +42,12 @@ pub(crate) fn writer_is_gone(file: &File) -> bool {
     file.try_lock_shared().is_ok()
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Drained {
     /// The bytes of records read.
     pub bytes: usize,
+    /// The greatest share of any one ring that was read.
+    pub fullest: f32,
     /// Writers moved while the cursors were being read, so an End or a trigger may have come ahead of a record
     /// that another thread wrote before it. The next drain has that record.
     pub again: bool,
@@ -142,6 +144,7 @@ impl Rings {
                 if !mapping.is_intact() {
                     ring.state = State::Ruined(now);
                 } else if !harvest.is_empty() {
+                    drained.fullest = drained.fullest.max(harvest.records.len() as f32 / mapping.ring_bytes() as f32);
                     reader.stage(mapping, self.epoch, sequence);
                     ring.uncommitted = true;
                 }

@@ -16,7 +16,7 @@ const SHORT_TEXT: usize = 64;
 /// A quick attribute's lengths fit in two bytes.
 const MAX_QUICK_BYTES: usize = 1 << 14;
 /// A buffer grows by this much more than it must.
-pub const SPARE_BYTES: usize = 1024;
+pub const SPARE_BYTES: usize = 512;
 const MAX_VARINT_LEN: usize = 10;
 
 /// Bytes that are all initialised, so that writing a few fields costs one bounds check.

@@ -70,7 +70,7 @@ async fn a_failure_two_hops_deep_fires_once_at_the_entry_and_no_trail_leaves() {
     let client = Client::builder(TokioExecutor::new()).build_http::<Body>();
     let response = client.get(format!("http://{entry}/quote").parse().unwrap()).await.unwrap();
     assert!(response.status() == 503 && !response.headers().contains_key(REPLY_HEADER));
-    assert_eq!(tree_of(&mut front, 1).await, "GET /quote !Service Unavailable\n  GET !Service Unavailable\n");
+    assert_eq!(tree_of(&mut front, 1).await, "GET /quote !Service Unavailable\n  GET tariffs !Service Unavailable\n");
     assert_eq!(tree_of(&mut back, 1).await, "GET /tariff/{zone} !Service Unavailable\n");
     assert_eq!((front.triggers.len(), back.triggers.len(), front.replies()), (1, 0, vec![true]));
     assert_eq!(back.spans()[0].parent_span_id, front.spans()[1].span_id);

@@ -16,7 +16,7 @@ use tower::{Layer, Service, service_fn};
 use tracing::Dispatch;
 use tracing_subscriber::layer::SubscriberExt;
 
-use crate::workload::{NUMBER_KEYS, SPAN_BYTES, TEXT_KEYS, Values, Workload, spans_of};
+use crate::workload::{SPAN_BYTES, Values, Workload, fill, spans_of};
 use crate::{BURST, Burst, Row};
 
 const ADDRESS: &str = "10.0.0.7:8080";
@@ -43,14 +43,6 @@ fn recorder(sized: bool) -> (Recorder, impl FnMut() -> usize) {
         spans
     };
     (recorder, collect)
-}
-
-fn fill(span: &mut Span, Values { numbers, texts }: &Values) {
-    span.attribute(NUMBER_KEYS[0], numbers[0])
-        .attribute(NUMBER_KEYS[1], numbers[1])
-        .attribute(NUMBER_KEYS[2], numbers[2]);
-    span.attribute(TEXT_KEYS[0], &texts[0]).attribute(TEXT_KEYS[1], &texts[1]).attribute(TEXT_KEYS[2], &texts[2]);
-    span.attribute(TEXT_KEYS[3], &texts[3]).attribute(TEXT_KEYS[4], &texts[4]);
 }
 
 /// Trail in, 3.33 spans, and a call whose two headers go out.

@@ -10,6 +10,7 @@
 mod backtrail;
 mod hindsight;
 mod peers;
+#[path = "../shared/workload.rs"]
 mod workload;
 
 use std::path::PathBuf;

@@ -90,7 +90,7 @@ where
     fn call(&mut self, mut request: Request<Out>) -> Self::Future {
         let parent = request.extensions_mut().remove::<Context>();
         let begin = |name: &str| parent.map_or_else(|| crate::span(name), |parent| parent.span(name));
-        let mut exchange = Exchange::new(Side::Client, &request, None, begin);
+        let mut exchange = Exchange::new(Side::Client, &request, self.settings.service.as_deref(), begin);
         let authority = self.settings.dialled.as_ref().or(request.uri().authority());
         // Whatever precedes an at sign is a user name and password.
         let address = authority.and_then(|authority| authority.as_str().rsplit('@').next()).unwrap_or_default();
@@ -103,6 +103,9 @@ where
         let service = self.settings.service.as_deref().unwrap_or_default();
 
         exchange.span.set_kind(Kind::Client);
+        if !service.is_empty() {
+            exchange.span.attribute("peer.service", service);
+        }
         if let Some(authority) = authority {
             exchange.span.attribute("server.address", authority.host());
             if let Some(port) = authority.port_u16() {

@@ -80,18 +80,19 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    /// `begin` makes the span, given its name. A name never holds a raw HTTP path, of which there may be millions.
+    /// `begin` makes the span, given its name. That has the `target`, a server's route or a client's peer service,
+    /// and never a raw HTTP path, of which there may be millions.
     #[inline]
-    pub fn new<B>(side: Side, request: &Request<B>, route: Option<&str>, begin: impl FnOnce(&str) -> Span) -> Self {
+    pub fn new<B>(side: Side, request: &Request<B>, target: Option<&str>, begin: impl FnOnce(&str) -> Span) -> Self {
         let (method, path) = (request.method().as_str(), request.uri().path());
         let grpc =
             request.headers().get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
         let known =
             matches!(method, "GET" | "POST" | "PUT" | "DELETE" | "HEAD" | "OPTIONS" | "PATCH" | "CONNECT" | "TRACE");
         let label = if known { method } else { "HTTP" };
-        let mut span = match route {
+        let mut span = match target {
             _ if grpc => begin(path.trim_start_matches('/')),
-            Some(route) => begin(Short::of(&[label, " ", route]).as_str()),
+            Some(target) => begin(Short::of(&[label, " ", target]).as_str()),
             None => begin(label),
         };
         if grpc {
@@ -100,7 +101,7 @@ impl Exchange {
         } else {
             // The query is left out, since it often holds secrets.
             span.attribute("http.request.method", method).attribute("url.path", path);
-            if let Some(route) = route {
+            if let (Side::Server, Some(route)) = (side, target) {
                 span.attribute("http.route", route);
             }
         }

@@ -1,5 +1,6 @@
 //! Spans of 500 bytes with 8 attributes, whose values differ from span to span.
 
+use backtrail_sdk::Span;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 
@@ -65,3 +66,11 @@ pub fn spans_of(visit: usize) -> std::ops::Range<usize> {
 
 pub const NUMBER_KEYS: [&str; 3] = ["parcel.count", "retry.count", "message.size"];
 pub const TEXT_KEYS: [&str; 5] = ["request.id", "session.id", "shipment.id", "code.function", "db.query.text"];
+
+pub fn fill(span: &mut Span, Values { numbers, texts }: &Values) {
+    span.attribute(NUMBER_KEYS[0], numbers[0])
+        .attribute(NUMBER_KEYS[1], numbers[1])
+        .attribute(NUMBER_KEYS[2], numbers[2]);
+    span.attribute(TEXT_KEYS[0], &texts[0]).attribute(TEXT_KEYS[1], &texts[1]).attribute(TEXT_KEYS[2], &texts[2]);
+    span.attribute(TEXT_KEYS[3], &texts[3]).attribute(TEXT_KEYS[4], &texts[4]);
+}

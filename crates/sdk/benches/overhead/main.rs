@@ -1,0 +1,138 @@
+//! What tracing adds to an application's latency, against a real cluster.
+//!
+//! ```text
+//! cargo build --release -p backtrail
+//! cargo bench -p backtrail-sdk --bench overhead -- [--scenarios quiet,storm,stopped,empty] [--rounds N]
+//! ```
+//!
+//! A chain is three HTTP services, each a process that shares one core with its agent, and an open-loop client on a
+//! fourth core. Each service listens three times: traced, untraced, and untraced again as a control. A round sends
+//! the same second of traffic to all three in a random order, so chance in the traffic cancels out.
+
+mod cluster;
+mod load;
+mod service;
+#[allow(dead_code)]
+#[path = "../shared/workload.rs"]
+mod workload;
+
+use std::path::PathBuf;
+use std::sync::Barrier;
+use std::thread;
+
+use clap::{Parser, ValueEnum};
+use cluster::Cluster;
+use load::{Round, Traffic};
+use rand::prelude::*;
+
+/// The places of the three listeners.
+const OFF: usize = 0;
+const CONTROL: usize = 1;
+const ON: usize = 2;
+const SERVICES: [&str; 3] = ["gateway", "rates", "tariffs"];
+const RESAMPLES: usize = 400;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Scenario {
+    /// One request in a thousand fails, and the slowest are flagged as well.
+    Quiet,
+    /// One request in twenty fails.
+    Storm,
+    /// The agents are paused, and the rings are full.
+    Stopped,
+    /// As quiet, with handlers that do nothing and five times the requests.
+    Empty,
+}
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, value_delimiter = ',', default_value = "quiet,storm,stopped,empty")]
+    scenarios: Vec<Scenario>,
+    /// Each takes about four seconds.
+    #[arg(long, default_value_t = 25)]
+    rounds: usize,
+    /// By default, as many as leave four cores for coordinators and stores.
+    #[arg(long)]
+    chains: Option<usize>,
+    /// The mean of each handler's exponentially distributed work.
+    #[arg(long, default_value_t = 450.0)]
+    work_us: f64,
+    #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/release/backtrail"))]
+    backtrail: PathBuf,
+    /// Runs as one service: its place in the chain, its agent's data directory, and its callee's addresses.
+    #[arg(long, hide = true, num_args = 2..)]
+    serve: Vec<String>,
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+fn quantile(rounds: &[&Round], side: usize, share: f64) -> f64 {
+    let mut all: Vec<u32> = rounds.iter().flat_map(|round| &round[side].latencies_ns).copied().collect();
+    let place = (all.len() as f64 * share) as usize;
+    f64::from(*all.select_nth_unstable(place).1)
+}
+
+/// How much slower than untraced, with a 95% interval from resampling whole rounds.
+fn compare(rounds: &[&Round], side: usize, share: f64) -> String {
+    let percent = |rounds: &[&Round]| 100.0 * (quantile(rounds, side, share) / quantile(rounds, OFF, share) - 1.0);
+    let random = &mut rand::rng();
+    let mut resample = || rounds.iter().filter_map(|_| rounds.choose(random).copied()).collect::<Vec<_>>();
+    let mut percents: Vec<f64> = (0..RESAMPLES).map(|_| percent(&resample())).collect();
+    percents.sort_by(f64::total_cmp);
+    format!(
+        "{:+.2}% ({:+.2} to {:+.2})",
+        percent(rounds),
+        percents[RESAMPLES / 40],
+        percents[RESAMPLES - RESAMPLES / 40]
+    )
+}
+
+fn run(arguments: &Arguments, scenario: Scenario) {
+    let cores = cluster::cores();
+    let chains = arguments.chains.unwrap_or((cores.len().saturating_sub(4) / 4).max(1));
+    let cluster = Cluster::start(&arguments.backtrail, chains, &cores);
+    let traffic = Traffic {
+        per_second: if scenario == Scenario::Empty { 5000.0 } else { 1000.0 },
+        work_steps: if scenario == Scenario::Empty { 0.0 } else { arguments.work_us * service::steps_per_us() },
+        failing: if scenario == Scenario::Storm { 0.05 } else { 0.001 },
+    };
+    if scenario == Scenario::Stopped {
+        cluster.signal_agents("STOP");
+    }
+    let (together, fill_rings) = (&Barrier::new(chains), scenario == Scenario::Stopped);
+    let rounds: Vec<Round> = thread::scope(|scope| {
+        let drive = |chain| scope.spawn(move || load::drive(chain, traffic, arguments.rounds, fill_rings, together));
+        let clients: Vec<_> = cluster.chains.iter().map(drive).collect();
+        clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
+    });
+    cluster.signal_agents("CONT");
+    let stored = cluster.check(rounds.iter().map(|round| round[ON].failed).sum(), fill_rings);
+
+    let rounds: Vec<&Round> = rounds.iter().collect();
+    let requests: usize = rounds.iter().map(|round| round[OFF].latencies_ns.len()).sum();
+    let cpu_ns =
+        |side: usize| rounds.iter().map(|round| round[side].cpu_ns as f64).sum::<f64>() / SERVICES.len() as f64;
+    println!("{scenario:?}: {chains} chains, {requests} requests a side, {stored} failed ones stored");
+    println!(
+        "  CPU {:.1}% untraced; service and agent take {:.1} us a visit, {:+.1} us traced",
+        cpu_ns(OFF) / rounds.len() as f64 / 1e7,
+        cpu_ns(OFF) / requests as f64 / 1e3,
+        (cpu_ns(ON) - cpu_ns(OFF)) / requests as f64 / 1e3,
+    );
+    for (name, share) in [("p50", 0.5), ("p99", 0.99)] {
+        let (traced, control) = (compare(&rounds, ON, share), compare(&rounds, CONTROL, share));
+        println!("  {name} {:.3} ms untraced; traced {traced}; control {control}", quantile(&rounds, OFF, share) / 1e6);
+    }
+}
+
+fn runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    match &arguments.serve[..] {
+        [place, data_dir, callee @ ..] => runtime().block_on(service::serve(place.parse().unwrap(), data_dir, callee)),
+        _ => arguments.scenarios.iter().for_each(|&scenario| run(&arguments, scenario)),
+    }
+}
