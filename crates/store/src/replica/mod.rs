@@ -1,5 +1,6 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
+pub mod beside;
 mod ingest;
 mod lead;
 mod life;
@@ -40,6 +41,7 @@ type Raft = openraft::Raft<Types, storage::Storage>;
 pub struct Replica {
     pub group: Group,
     pub log: Log,
+    beside: Option<beside::Beside>,
     context: Arc<Context>,
     /// A shard has an index, and the fleet's group has `fleet`.
     index: Option<Index>,
@@ -210,7 +212,10 @@ impl Replica {
         if let Some(part) = part.filter(|part| is_intact(part)) {
             return Ok(part);
         }
-        let entries = self.entries(position..position + 1).await.unwrap_or_default();
+        let mut entries = self.entries(position..position + 1).await.unwrap_or_default();
+        for entry in &mut entries {
+            self.fill(entry).await;
+        }
         let part = entries.first().and_then(Command::of).and_then(|command| extent.of(&command.pack).ok());
         let part = part.filter(|part| is_intact(part)).map(Bytes::copy_from_slice);
         part.ok_or_else(|| self.problem(format!("has no intact copy of the pack at position {position}")))
@@ -224,7 +229,10 @@ impl Replica {
                 return Ok(commits);
             }
             let entries = self.entries(next..end.min(next.saturating_add((limit - commits.len()) as u64))).await;
-            let entries = entries.map_err(|_| self.problem(format!("cannot read position {next}")))?;
+            let mut entries = entries.map_err(|_| self.problem(format!("cannot read position {next}")))?;
+            for entry in &mut entries {
+                self.fill(entry).await;
+            }
             next += entries.len() as u64;
             commits.extend(entries.iter().filter_map(commit));
         }
