@@ -12,6 +12,8 @@ use backtrail_node::certificates::{Authority, CA_FILE, write_private};
 use backtrail_node::{Role, Token, parse};
 use toml::{Table, Value};
 
+use crate::up::manifest::{read_json, write_json};
+
 pub const API_TOKEN: &str = "api.token";
 /// Guards an agent's or a coordinator's own HTTP port. Each folder has a different one.
 const NODE_TOKEN: &str = "node.token";
@@ -108,8 +110,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = Cluster::open(&args.dir)?;
     let dialled = |places: &[Place]| Value::from(places.iter().map(Place::dialled).collect::<Vec<_>>());
     for (role, places) in [(Role::Store, &args.stores), (Role::Coordinator, &args.coordinators)] {
-        for (index, place) in places.iter().enumerate() {
-            let name = format!("{role}-{index}");
+        for place in places {
+            let name = cluster.name(role, place)?;
             let mut hosts = vec![place.host.clone()];
             let mut settings =
                 vec![("listen", place.bound(place.port).into()), ("http", place.bound(place.port + 1).into())];
@@ -157,7 +159,20 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    /// Only store nodes get the token that reads traces. Settings that an operator added to the file are kept.
+    /// An address keeps its name, and so its folder, however the lists change between runs.
+    fn name(&self, role: Role, place: &Place) -> anyhow::Result<String> {
+        let path = self.dir.join("authority").join(format!("{role}s.json"));
+        let mut known: Vec<String> = if path.exists() { read_json(&path)? } else { Vec::new() };
+        let index = known.iter().position(|address| *address == place.dialled()).unwrap_or(known.len());
+        if index == known.len() {
+            known.push(place.dialled());
+            write_json(&path, &known)?;
+        }
+        Ok(format!("{role}-{index}"))
+    }
+
+    /// Only store nodes get the token that reads traces. An operator's changes to the file are kept, other than to
+    /// the lists of nodes.
     fn write_node(
         &self,
         role: Role,
@@ -182,8 +197,7 @@ impl<'a> Cluster<'a> {
         let earlier = if path.exists() { std::fs::read_to_string(&path)? } else { String::new() };
         let mut table: Table = earlier.parse().with_context(|| format!("cannot read {}", path.display()))?;
         for (key, value) in settings {
-            let is_topology = value.is_array() || key == "advertise";
-            if is_topology || !(table.contains_key(key) || table.contains_key(&key.replace('-', "_"))) {
+            if value.is_array() || !(table.contains_key(key) || table.contains_key(&key.replace('-', "_"))) {
                 table.insert(key.into(), value);
             }
         }

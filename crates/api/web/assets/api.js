@@ -46,7 +46,7 @@
  */
 
 /**
- * @typedef {{name: string | null, address: string, up: boolean, replicas: number, leads: number, waiting: number,
+ * @typedef {{name: string | null, address: string, up: boolean, standing: string, replicas: number, leads: number, waiting: number,
  *   disk_used_bytes: number | null, disk_capacity_bytes: number | null, admits: string | null}} Store
  */
 

@@ -147,7 +147,8 @@ function ledgerPanel(ledger, samples, width) {
 /** @param {Cluster} cluster */
 function nodesPanel({ stores = [], coordinators = [], missing_replicas: missing = 0, leaderless_groups: stuck = 0 }) {
   /** @param {Store} store */
-  const state = ({ up, waiting, admits }) => {
+  const state = ({ up, standing, replicas, waiting, admits }) => {
+    if (standing.toLowerCase() === "leaving") return badge(replicas ? "leaving" : "removed");
     if (!up) return badge("error", "down");
     if (waiting) return badge("slow", "catching up");
     if (admits === "error") return badge("slow", "refusing slow traces");

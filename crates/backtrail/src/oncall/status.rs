@@ -42,6 +42,7 @@ struct Store {
     name: Option<String>,
     address: String,
     up: bool,
+    standing: String,
     replicas: u32,
     leads: u32,
     waiting: u32,
@@ -54,6 +55,13 @@ struct Store {
 impl Store {
     fn state(&self) -> &'static str {
         match self.admits.as_deref() {
+            _ if self.standing.eq_ignore_ascii_case("leaving") => {
+                if self.replicas == 0 {
+                    "removed"
+                } else {
+                    "leaving"
+                }
+            }
             _ if !self.up => "DOWN",
             _ if self.waiting > 0 => "catching up",
             Some("slow") => "up",

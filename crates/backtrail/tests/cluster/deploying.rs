@@ -123,3 +123,21 @@ fn every_metric_in_the_alert_rules_is_served_before_anything_goes_wrong() {
         assert!(served.contains(&format!("# TYPE {metric} ")), "{metric}");
     }
 }
+
+#[test]
+fn running_init_again_keeps_each_nodes_folder_the_secrets_and_the_operators_settings() {
+    let dir = tempfile::tempdir().unwrap();
+    let init =
+        |stores| output(backtrail(&["init", "--coordinators", "c", "--stores", stores, "--dir"]).arg(dir.path()));
+    let read = |path| std::fs::read_to_string(dir.path().join(path)).unwrap();
+    init("a,b").unwrap();
+    let (token, before) = (read("store-1/api.token"), read("store-1/store.toml") + "retention = \"7d\"\n");
+    std::fs::write(dir.path().join("store-1/store.toml"), &before).unwrap();
+
+    init("[::1]:9000,b").unwrap();
+    let expected = before.replace(r#"["a:7430","#, r#"["[::1]:9000","#);
+    assert_eq!(read("store-1/store.toml").parse::<toml::Table>(), expected.parse());
+    assert!(read("store-2/store.toml").contains(r#"http = "[::1]:9001""#));
+    assert_eq!(read("store-2/api.token"), token);
+    assert!(init("a,a:7431").unwrap_err().contains("two nodes would use a:7431"));
+}
