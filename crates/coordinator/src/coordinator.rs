@@ -249,7 +249,7 @@ impl Coordinator {
                 self.shared.stats.refused[class as usize] += 1;
                 return Err(Outcome::Refused { class, reason: RefusalReason::Overload });
             }
-        } else if self.admission.is_shedding() || load.fullness >= 0.5 {
+        } else if self.admission.is_shedding() || load.fullness >= 0.5 || self.shared.fleet.roster_version == 0 {
             return Err(Outcome::Later);
         }
         let reads_first = is_stored || trigger.is_none();
@@ -317,6 +317,10 @@ impl Coordinator {
         let Some(collection) = self.table.touch(ticket).filter(|collection| collection.phase == Phase::Reading) else {
             return;
         };
+        // The hosts that a revision blames can be carried on only once they are known.
+        if prior.is_some() && self.shared.fleet.roster_version == 0 {
+            return collection.read_store(&mut self.shared);
+        }
         (collection.phase, collection.has_read_store) = (Phase::Collecting, true);
         let is_open = match prior {
             Some(prior) => collection.build_on(prior, &mut self.shared),

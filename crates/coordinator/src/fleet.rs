@@ -249,13 +249,16 @@ impl Fleet {
             let host = &mut self[index];
             let stored_epoch = entry.info.epoch;
             let is_ours_newer = host.link.is_some() || (!host.registered && host.generation > 0);
-            if is_ours_newer && !entry.lost_epochs.contains(&host.info.epoch) {
+            // A link can outlast its pool, and then the store's epoch is the live one.
+            let is_ours_lost = entry.lost_epochs.contains(&host.info.epoch);
+            if is_ours_newer && !is_ours_lost {
                 host.registered = host.info == entry.info && !entry.departed;
             } else if host.link.is_none() {
                 (host.registered, host.departed) = (true, entry.departed);
                 self.describe(index, entry.info);
             }
-            entry.lost_epochs.into_iter().chain([stored_epoch]).for_each(|epoch| self[index].lose(epoch));
+            let lost = entry.lost_epochs.into_iter().chain((!is_ours_lost).then_some(stored_epoch));
+            lost.for_each(|epoch| self[index].lose(epoch));
             self.note_lost_pool(index);
         }
     }

@@ -295,6 +295,9 @@ impl Case<'_> {
                 Absent::Replier => (GapReason::Evicted, "answered a call, but has no record of it"),
                 Absent::Caller if dropped => (GapReason::Evicted, "made a call, but has no record of it"),
                 Absent::Caller if host.info.export_delay_ms > 0 => (GapReason::Running, "has not exported its visit"),
+                Absent::Caller if self.evidence.has_host(host.id) => {
+                    (GapReason::Running, "made a call after it was last asked")
+                }
                 Absent::Caller => (GapReason::Unverified, "a trail names it as a caller, but it has no such record"),
             };
             // An SDK that has never exported before is not known to hold spans, so there is always hope.
@@ -373,7 +376,9 @@ impl Case<'_> {
         let lost_at = self.fleet[asked.host].lost_at;
         // With no piece at all, the trace's age is unknown.
         let is_past_horizon = asked.has_claimed && lost_at != LONG_AGO && self.evidence.len() == 0;
-        is_past_horizon || (self.has_served(asked) && lost_at >= self.born)
+        // The part that a crumb stands for may be older than anything that is here.
+        let since = if asked.epoch_tags.is_empty() { self.born } else { LONG_AGO + 1 };
+        is_past_horizon || (self.has_served(asked) && lost_at >= since)
     }
 
     /// Whether the host's own word, or a crumb that it really issued, shows that it served the request.
@@ -397,10 +402,16 @@ impl Case<'_> {
             verdict.add(self.fleet.find(host), GapReason::Unverified, "its SDK keeps no counts");
         }
         let may_hide_stock_sdk = shape.has_outside_parent || shape.has_blind_hop;
-        if hosts.is_empty() && shape.has_outside_parent && shape.has_root {
-            // A request that began here has no parent outside.
+        // A request that began here has no parent outside, and a hop between two visits is never outside.
+        let lacks_span =
+            (shape.has_outside_parent && shape.has_root) || shape.edges.iter().any(|edge| edge.passed_stranger);
+        if hosts.is_empty() && lacks_span {
             if verdict.findings.is_empty() {
-                verdict.add(None, GapReason::Unverified, "a parent span was not found, though the request began here");
+                verdict.add(
+                    None,
+                    GapReason::Unverified,
+                    "a span inside this request was not found, and no host has it",
+                );
             }
         } else if hosts.is_empty() && may_hide_stock_sdk && self.fleet.has_uncounted_spans() {
             let detail = "a parent span was not found, and may belong to an SDK that keeps no counts";

@@ -133,7 +133,7 @@ impl Scenario {
             outside,
             automatic: rng.random(),
             // A pool that evicts has a shorter horizon.
-            open_limit: if evicts { 400 * MS } else { HORIZON / 2 - SECOND },
+            open_limit: if evicts || overloaded { 400 * MS } else { HORIZON / 2 - SECOND },
         };
         let kinds: Vec<FaultKind> =
             (0..rng.random_range(1..5)).filter_map(|_| FAULT_KINDS.choose(rng).copied()).collect();

@@ -6,7 +6,8 @@ use rayon::prelude::*;
 
 const SEEDS: u64 = 500;
 /// Each of these once found a bug in the product.
-const PAST_FAILURES: [u64; 14] = [750, 835, 1649, 1776, 1782, 2984, 3456, 4647, 6019, 6376, 7354, 7651, 8966, 9941];
+const PAST_FAILURES: [u64; 18] =
+    [750, 835, 1649, 1776, 1782, 2984, 3456, 4647, 6019, 6376, 7354, 7651, 8966, 9941, 13412, 17617, 22504, 24350];
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
     run(&Scenario::of_seed(seed), bug, None)
