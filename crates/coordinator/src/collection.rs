@@ -12,7 +12,7 @@ use crate::fleet::HostIndex;
 use crate::headline::Title;
 use crate::intake::Digest;
 use crate::roll::Audience;
-use crate::shared::{Shared, Strategy};
+use crate::shared::Shared;
 use crate::skeleton::Skeleton;
 use crate::spool::{CHUNK_BYTES, Spool};
 use crate::time::{NEVER, Time, millis};
@@ -201,9 +201,6 @@ impl Collection {
     /// Adds a host to the walk, unless a stored revision has its piece: then only a gap brings it in.
     fn visit_host(&mut self, index: HostIndex, shared: &mut Shared) -> bool {
         if self.walk.get(index).is_none() {
-            if shared.settings.strategy == Strategy::Always {
-                return false;
-            }
             if self.base.as_ref().is_some_and(|base| base.hosts.binary_search(&shared.fleet[index].id).is_ok()) {
                 return false;
             }

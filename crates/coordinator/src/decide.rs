@@ -7,7 +7,7 @@ use backtrail_wire::store::StoreRequest;
 use crate::collection::{Collection, Phase, Rolled, Sealed};
 use crate::proof::{Case, Finding, Openings, Verdict};
 use crate::roll::{Audience, RoundState};
-use crate::shared::{Shared, Strategy};
+use crate::shared::Shared;
 use crate::skeleton::{Skeleton, Suspect};
 use crate::time::{ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, ROLL_AGAIN, SILENCE, Time, WALK_LIMIT, millis};
 
@@ -98,7 +98,7 @@ impl Collection {
         if now < limit {
             return Next::Work(limit.min(now + SILENCE + millis(100)));
         }
-        if self.rolled.is_none() && self.base.is_none() && shared.settings.strategy != Strategy::WalkAlone {
+        if self.rolled.is_none() && self.base.is_none() {
             self.call_roll(Audience::Fleet, false, None, shared);
         }
         // A host that stops in the middle of a piece owes no ping, so it would never count as silent.
@@ -140,11 +140,8 @@ impl Collection {
 
     /// Returns `None` once a roll call has covered the open edges, having added its findings.
     fn close_open_edges(&mut self, verdict: &mut Verdict, shared: &mut Shared) -> Option<Next> {
-        match shared.settings.strategy {
-            Strategy::WalkAlone => return None,
-            Strategy::Always => verdict.openings.audience = Audience::Fleet,
-            Strategy::OpenEdges if verdict.openings.audience.is_empty() => return None,
-            Strategy::OpenEdges => {}
+        if verdict.openings.audience.is_empty() {
+            return None;
         }
         let (now, last_call) = (shared.now, self.start + LAST_CALL);
         // Without the roster no roll call proves anything, but it still pins the trace on the hosts that are here.
@@ -185,7 +182,7 @@ impl Collection {
         }
         let is_quiet = *is_settled && !is_running;
         let due = match &self.rolled {
-            None if is_quiet || shared.settings.strategy == Strategy::Always => now,
+            None if is_quiet => now,
             None => self.start + WALK_LIMIT,
             Some(rolled) if is_same(rolled) => exported_at,
             Some(_) if is_quiet && now >= exported_at => now,

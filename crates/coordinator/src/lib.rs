@@ -31,5 +31,5 @@ pub use coordinator::{Coordinator, MAX_TICK_INTERVAL};
 pub use fleet::LinkId;
 pub use intake::{Inbound, Intake, IntakeError};
 pub use links::LinkAction;
-pub use shared::{Settings, Stats, Strategy};
+pub use shared::{Settings, Stats};
 pub use shell::{Config, run};

@@ -8,17 +8,6 @@ use crate::fleet::Fleet;
 use crate::roll::Rolls;
 use crate::time::{Time, millis};
 
-/// When the roll is called.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Strategy {
-    /// Never: the walk's result is taken as the whole trace.
-    WalkAlone,
-    #[default]
-    OpenEdges,
-    /// For every trace, to every host, and crumbs are not followed.
-    Always,
-}
-
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub name: backtrail_model::Text,
@@ -31,7 +20,6 @@ pub struct Settings {
     pub max_traces: usize,
     /// How long to wait for a parent or callee that may be in a stock SDK which has not exported yet.
     pub export_delay: std::time::Duration,
-    pub strategy: Strategy,
     pub merger: backtrail_rules::MergerConfig,
 }
 
@@ -44,7 +32,6 @@ impl Default for Settings {
             memory: 2 << 30,
             max_traces: 500_000,
             export_delay: std::time::Duration::from_secs(6),
-            strategy: Strategy::default(),
             merger: backtrail_rules::MergerConfig::default(),
         }
     }

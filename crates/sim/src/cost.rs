@@ -7,11 +7,11 @@ use backtrail_model::Fingerprint;
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 
+use crate::Check;
 use crate::agenda::{MS, SECOND, Time};
 use crate::scenario::{START, Scenario};
 use crate::workload::{Hop, Workload};
 use crate::world::World;
-use crate::{Check, Strategy};
 
 /// Long enough for the slowest queue and for a seal's deadline.
 const SETTLING: Time = 12 * SECOND;
@@ -41,8 +41,6 @@ pub struct Load {
     pub seconds: u32,
     #[arg(long, default_value = "mixed")]
     pub routes: Routes,
-    #[arg(long, default_value = "open-edges")]
-    pub strategy: Strategy,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -132,7 +130,6 @@ impl Load {
             skew: 1,
             workload,
             faults: Vec::new(),
-            strategy: self.strategy,
         }
     }
 

@@ -16,7 +16,6 @@ mod truth;
 mod workload;
 mod world;
 
-pub use backtrail_coordinator::Strategy;
 use backtrail_model::{ClusterKey, HostId};
 pub use bug::Bug;
 pub use cost::{Cost, Load, Routes};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use backtrail_sim::{Bug, Check, Load, Outcome, Scenario, Strategy, run};
+use backtrail_sim::{Bug, Check, Load, Outcome, Scenario, run};
 use clap::Parser;
 use rayon::prelude::*;
 
@@ -19,8 +19,6 @@ enum Command {
         count: u64,
         #[arg(long, default_value_t = 0)]
         first: u64,
-        #[arg(long, default_value = "open-edges")]
-        strategy: Strategy,
         /// Plants a protocol bug.
         #[arg(long)]
         bug: Option<Bug>,
@@ -40,7 +38,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let is_clean = match Command::parse() {
-        Command::Seeds { count, first, strategy, bug } => seeds(first..first.saturating_add(count), strategy, bug),
+        Command::Seeds { count, first, bug } => seeds(first..first.saturating_add(count), bug),
         Command::Cost(load) => {
             let cost = load.measure();
             println!("{cost}");
@@ -58,11 +56,9 @@ fn main() -> ExitCode {
     if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn seeds(range: std::ops::Range<u64>, strategy: Strategy, bug: Option<Bug>) -> bool {
-    let outcomes: Vec<(u64, Outcome)> = range
-        .into_par_iter()
-        .map(|seed| (seed, run(&Scenario { strategy, ..Scenario::of_seed(seed) }, bug, None)))
-        .collect();
+fn seeds(range: std::ops::Range<u64>, bug: Option<Bug>) -> bool {
+    let outcomes: Vec<(u64, Outcome)> =
+        range.into_par_iter().map(|seed| (seed, run(&Scenario::of_seed(seed), bug, None))).collect();
     let mut failures = BTreeMap::<Check, Vec<_>>::new();
     for (seed, outcome) in &outcomes {
         if let Some(first) = outcome.violations.first() {

@@ -1,7 +1,6 @@
 //! What one seed does: a fleet, a workload and faults. Each seed turns on only some features, since a bug that
 //! needs two of them together is hidden by the noise of the rest.
 
-use backtrail_coordinator::Strategy;
 use backtrail_model::Class;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -29,7 +28,6 @@ pub struct Scenario {
     pub skew: Time,
     pub workload: Workload,
     pub faults: Vec<Fault>,
-    pub strategy: Strategy,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -163,7 +161,6 @@ impl Scenario {
             skew: if rng.random() { 300 * SECOND } else { 1 },
             workload,
             faults,
-            strategy: Strategy::default(),
         }
     }
 }

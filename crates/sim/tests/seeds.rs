@@ -1,6 +1,6 @@
 //! The seeds that run with every test, and the proof that they would catch a bug.
 
-use backtrail_sim::{Bug, Load, Outcome, Routes, Scenario, Strategy, run};
+use backtrail_sim::{Bug, Load, Outcome, Routes, Scenario, run};
 use clap::ValueEnum;
 use rayon::prelude::*;
 
@@ -44,18 +44,7 @@ fn every_planted_bug_is_caught() {
 
 #[test]
 fn a_roll_call_finds_every_host_and_direct_calls_need_none() {
-    let cost = |routes| {
-        Load {
-            hosts: 40,
-            coordinators: 2,
-            traces_per_s: 100,
-            seconds: 1,
-            routes,
-            strategy: Strategy::OpenEdges,
-            seed: 1,
-        }
-        .measure()
-    };
+    let cost = |routes| Load { hosts: 40, coordinators: 2, traces_per_s: 100, seconds: 1, routes, seed: 1 }.measure();
     for routes in [Routes::Direct, Routes::Mixed, Routes::Mesh, Routes::BlindMesh] {
         let cost = cost(routes);
         assert_eq!((cost.violations, cost.never_whole), (0, 0.0), "{cost}");

@@ -16,7 +16,7 @@ use backtrail_store::StoreClient;
 use tokio_util::sync::CancellationToken;
 
 use self::driver::{Driver, Event, Inbox};
-use crate::{Coordinator, LinkId, Settings, Strategy};
+use crate::{Coordinator, LinkId, Settings};
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "coordinator")]
@@ -41,8 +41,6 @@ pub struct Config {
     /// How long to wait for a parent or callee that left no trail, in case a stock OpenTelemetry SDK holds its spans.
     #[arg(long, env = "BACKTRAIL_EXPORT_DELAY", default_value = "6s", value_parser = parse::duration)]
     pub export_delay: Duration,
-    #[arg(long, hide = true, value_enum, default_value_t)]
-    pub strategy: Strategy,
     #[command(flatten)]
     pub merger: MergerConfig,
 }
@@ -70,7 +68,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         memory: config.memory,
         max_traces: config.max_traces as usize,
         export_delay: config.export_delay,
-        strategy: config.strategy,
         merger: config.merger,
     });
     let traffic = link::Traffic::new(&node.metrics);

@@ -51,7 +51,6 @@ impl World<'_> {
             cluster_key: KEY,
             sealer: self.rng.random(),
             export_delay: Duration::from_micros(EXPORT_DELAY + 500 * MS),
-            strategy: self.scenario.strategy,
             ..Settings::default()
         };
         if self.scenario.overloaded {
