@@ -9,7 +9,7 @@ use crate::shared::Shared;
 use crate::time::{Time, millis};
 
 /// A frame costs both ends a system call, so the flush interval grows to keep to about this many a second.
-const FRAMES_PER_S: Time = 20_000;
+const FRAMES_PER_S: Time = 8000;
 const MAX_FLUSH_INTERVAL: Time = millis(50);
 /// Releases and credit, which no walk waits for, go with the next urgent frame or after this long.
 const LAZY_FLUSH_INTERVAL: Time = millis(150);
