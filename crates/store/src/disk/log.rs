@@ -108,6 +108,11 @@ impl State {
         recent.or_else(|| Some(self.segment(index)?.log_id(index))).or(self.purged.filter(|id| id.index == index))
     }
 
+    /// The last entry that this log is certain to share with any log that has `id`.
+    fn shared_with(&self, id: LogId) -> Option<LogId> {
+        self.log_id(id.index.min(self.last()?.index)).filter(|own| own.leader_id == id.leader_id)
+    }
+
     fn membership_at(&self, index: u64) -> Membership {
         let unwritten = self.recent.iter().rev().take_while(|(entry, _)| entry.log_id.index >= self.durable_next());
         let written = self.segments.iter().rev().flat_map(|segment| segment.memberships.iter().rev().cloned());
@@ -164,7 +169,8 @@ impl Log {
             (next, state.disk_bytes) = (segment.next(), state.disk_bytes + segment.len());
             state.segments.push_back(segment);
         }
-        state.committed = mark.filter(|mark| state.log_id(mark.index) == Some(*mark)).max(state.purged);
+        let known = state.segments.iter().map(|segment| segment.committed).chain([mark]).flatten();
+        state.committed = known.filter_map(|id| state.shared_with(id)).max().max(state.purged);
         let shared = Arc::new(Shared { dir: dir.into(), state: state.into(), files: Mutex::new(()), _lock: lock });
         Ok(Self { jobs: writer::start(shared.clone(), limits)?, shared })
     }
@@ -228,6 +234,15 @@ impl Log {
 
     pub fn unwritten_bytes(&self) -> usize {
         self.shared.state.lock().unwritten_bytes
+    }
+
+    /// For how long an entry that the others have committed has been waiting for this disk.
+    pub fn stalled_for(&self) -> Duration {
+        let state = self.shared.state.lock();
+        let waiting = state.recent.iter().find(|(entry, _)| entry.log_id.index >= state.durable_next());
+        waiting
+            .filter(|(entry, _)| Some(entry.log_id) <= state.committed)
+            .map_or(Duration::ZERO, |(_, since)| since.elapsed())
     }
 
     /// The last committed entry of the oldest closed segments that hold nothing from `unix_us` or later.

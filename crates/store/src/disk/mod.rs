@@ -2,6 +2,8 @@
 
 pub mod index;
 pub mod log;
+#[cfg(test)]
+mod log_tests;
 mod record;
 mod segment;
 pub mod small;

@@ -27,6 +27,8 @@ pub struct Segment {
     pub memberships: Vec<Membership>,
     pub newest_unix_us: u64,
     pub is_closed: bool,
+    /// What was known to be committed when it was closed.
+    pub committed: Option<LogId>,
 }
 
 impl Segment {

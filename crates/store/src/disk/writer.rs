@@ -162,6 +162,7 @@ impl Writer {
     fn close_segment(&mut self) -> io::Result<()> {
         let last = self.shared.state.lock().segments.back().filter(|segment| !segment.is_closed).cloned();
         if let Some(mut segment) = last {
+            segment.committed = self.shared.state.lock().committed;
             segment.close(&self.shared.dir)?;
             *self.shared.state.lock().segments.back_mut().expect("an open segment is never purged") = segment;
         }

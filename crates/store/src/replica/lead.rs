@@ -24,6 +24,8 @@ const LAG: Duration = Duration::from_secs(1);
 /// Silence gets longer because a node that was only cut off could still be part of a quorum when it is back.
 const GONE_REFUSED: Duration = Duration::from_secs(2);
 const GONE_SILENT: Duration = Duration::from_secs(30);
+/// A leader whose disk is this far behind its followers' resigns.
+const DISK_STALL: Duration = Duration::from_secs(2);
 const STEADY_UPTIME_MS: u64 = 10_000;
 const STEP_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -134,7 +136,7 @@ impl Replica {
     /// Takes one step toward the layout, if this replica leads and there is one to take.
     pub(super) async fn steer(&self) -> Option<()> {
         self.leadership().ok()?;
-        if self.context.is_unfit_to_lead() {
+        if self.context.is_unfit_to_lead() || self.log.stalled_for() > DISK_STALL {
             return self.resign().await;
         }
         let (raft, seats, membership) = (self.raft().ok()?, self.seats(), self.log.membership_at(u64::MAX));

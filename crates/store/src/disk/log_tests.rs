@@ -1,0 +1,88 @@
+//! The log against a model, through reopening, torn writes and flipped bits.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use openraft::{EntryPayload, LogIdOptionExt};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::log::{Base, Limits, Log, ReadError};
+use super::segment;
+use crate::raft::{Command, Entry, log_id};
+
+fn open(dir: &Path) -> Log {
+    Log::open(dir, Limits { bytes: 40_000, age: Duration::MAX }, File::open(dir).unwrap().into()).unwrap()
+}
+
+fn entry(term: u64, index: u64, len: usize) -> Entry {
+    let command = Command { unix_us: index, note: "note".into(), pack: vec![index as u8; len].into() };
+    Entry { log_id: log_id(term, 1, index), payload: EntryPayload::Normal(command) }
+}
+
+fn flip(dir: &Path, first: u64, offset: usize) {
+    let mut bytes = std::fs::read(segment::path(dir, first)).unwrap();
+    bytes[offset] ^= 4;
+    std::fs::write(segment::path(dir, first), bytes).unwrap();
+}
+
+#[tokio::test]
+async fn any_mix_of_appends_truncations_purges_and_restarts_reads_back() {
+    for seed in 0..10 {
+        let (dir, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        let (mut log, mut model, mut first, mut term) = (open(dir.path()), Vec::<Entry>::new(), 0, 1);
+        for _ in 0..40 {
+            let somewhere = random.random_range(first..=model.len());
+            match random.random_range(0..6) {
+                0 => {
+                    log.truncate(somewhere as u64).await.unwrap();
+                    model.truncate(somewhere);
+                    term += 1;
+                }
+                1 if somewhere > first => {
+                    let last = model[somewhere - 1].log_id;
+                    log.save_base(Base { last: Some(last), ..Base::default() }).unwrap();
+                    log.purge(last);
+                    log.remove_purged_segments().unwrap();
+                    first = somewhere;
+                }
+                2 => {
+                    log.close().await;
+                    log = open(dir.path());
+                }
+                _ => {
+                    let new =
+                        (model.len() as u64..).take(3).map(|index| entry(term, index, random.random_range(0..9000)));
+                    let new: Vec<_> = new.collect();
+                    model.extend(new.clone());
+                    log.append(new, || {});
+                }
+            }
+            log.flush().await.unwrap();
+            assert_eq!(log.last(), model.last().map(|entry| entry.log_id), "seed {seed}");
+            for (expected, index) in model.iter().zip(0..).skip(first) {
+                assert_eq!(&log.read(index..index + 2).unwrap()[0], expected, "seed {seed}");
+                assert!(log.read_recent(index..index + 1).is_none_or(|recent| recent == [expected.clone()]));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_bad_record_is_cut_off_if_it_may_be_torn_and_otherwise_kept_for_repair() {
+    let dir = tempfile::tempdir().unwrap();
+    let (log, entries) = (open(dir.path()), (0..6).map(|index| entry(1, index, 1000)).collect::<Vec<_>>());
+    log.append(entries.clone(), || {});
+    log.set_committed(Some(entries[2].log_id));
+    log.close().await;
+    flip(dir.path(), 0, 4096 + 500);
+    flip(dir.path(), 0, 4 * 4096 + 500);
+
+    let log = open(dir.path());
+    assert_eq!((log.committed().index(), log.last().index()), (Some(2), Some(3)));
+    assert_eq!(log.read(0..4).unwrap(), entries[..1]);
+    assert_eq!(log.read(1..4), Err(ReadError::Damaged(entries[1].log_id)));
+    log.repair(&entries[1]).unwrap();
+    assert_eq!(log.read(0..4).unwrap(), entries[..4]);
+}
