@@ -126,7 +126,7 @@ impl Collection {
         let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
         let round = shared.rolls.call(self.attempt.ticket, fingerprint, &audience, watch);
         shared.stats.rolled += 1;
-        shared.stats.rolled_fleet += u64::from(watch || audience == Audience::Fleet);
+        shared.stats.rolled_fleet += u64::from(audience == Audience::Fleet);
         self.rolled = Some(Rolled { round, at: shared.now, audience, signature });
     }
 
@@ -166,7 +166,18 @@ impl Collection {
             match shared.rolls.state(rolled.round) {
                 RoundState::Sent(round) if round.is_settled => {
                     let margin = if verdict.has_outside_parent { PARENT_MARGIN } else { 0 };
+                    let found = verdict.findings.len();
                     Case { born: self.born - margin, ..self.case(shared) }.judge_roll(round, verdict);
+                    // A receiver that cannot answer may have called any host.
+                    if verdict.findings.len() > found && rolled.audience != Audience::Fleet {
+                        self.call_roll(
+                            Audience::Fleet,
+                            verdict.openings.expects_more,
+                            Some(verdict.openings.signature),
+                            shared,
+                        );
+                        return Some(Next::Work(now + IDLE_CHECK));
+                    }
                     if rolled.at < exported_at {
                         verdict.add(
                             None,
@@ -231,11 +242,11 @@ impl Collection {
         hosts.retain(|&host| !shared.fleet[host].is_silent(shared.now));
         hosts.iter().for_each(|&host| self.refresh(host, shared));
         let is_unanswered = verdict.findings.iter().any(|finding| finding.reason == GapReason::Unanswered);
-        let rolls_again =
-            self.rolled.as_ref().is_some_and(|rolled| is_unanswered && shared.now - rolled.at > ROLL_AGAIN);
+        let is_stale = |rolled: &Rolled| rolled.audience != Audience::Fleet || shared.now - rolled.at > ROLL_AGAIN;
+        let rolls_again = is_unanswered && self.rolled.as_ref().is_some_and(is_stale);
         if rolls_again {
             let openings = &verdict.openings;
-            self.call_roll(openings.audience.clone(), openings.expects_more, Some(openings.signature), shared);
+            self.call_roll(Audience::Fleet, openings.expects_more, Some(openings.signature), shared);
         }
         rolls_again || !hosts.is_empty()
     }

@@ -186,8 +186,9 @@ impl Case<'_> {
         for edge in shape.edges.iter().filter(|edge| !edge.is_closed) {
             let service = Some(ServiceId::of(edge.sent.service.as_bytes()))
                 .filter(|&service| !edge.sent.service.is_empty() && self.fleet.has_service(service));
-            // A name that the call's receiver does not bear out may be wrong, so it narrows nothing.
-            openings.audience.add(service.filter(|_| edge.reached_service));
+            // A name that the call's receiver does not bear out may be wrong, so it narrows nothing. A message that
+            // no consumer has is most likely still in its queue, and the last call puts it to the fleet.
+            openings.audience.add(service.filter(|_| edge.reached_service || (edge.sent.message && !edge.is_matched)));
             openings.suspects.add(service.filter(|_| edge.reached_service || !edge.is_matched));
             openings.expects_more |= edge.sent.message || !edge.is_matched;
             openings.is_settled &= edge.is_settled;

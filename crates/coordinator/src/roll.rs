@@ -91,6 +91,7 @@ pub(crate) struct Round {
     unwatched: Section,
     shared: Bytes,
     watch_all: bool,
+    /// For one service's hosts, which watch them all.
     by_service: BTreeMap<ServiceId, Section>,
     /// The hosts that have not answered, each with the services that it was asked for, if it was asked.
     awaiting: BTreeMap<HostIndex, Option<Arc<[ServiceId]>>>,
@@ -110,15 +111,16 @@ impl Round {
     }
 
     fn message(&self, number: u64, services: &[ServiceId]) -> ToAgent {
-        let mut parts = vec![&self.shared[..]];
-        parts.extend(self.sections(services).map(|section| &section.fingerprints[..]));
+        let mut parts: Vec<&[u8]> = self.sections(services).map(|section| &section.fingerprints[..]).collect();
+        parts.push(&self.shared);
         let fingerprints = if parts.len() == 1 { self.shared.clone() } else { parts.concat().into() };
-        let watched = if self.watch_all { fingerprints.len() / Fingerprint::BYTES } else { self.watched.tickets.len() };
+        let unwatched = if self.watch_all { 0 } else { self.unwatched.tickets.len() };
+        let watched = fingerprints.len() / Fingerprint::BYTES - unwatched;
         ToAgent::RollCall { round: number, watched: watched as u32, fingerprints }
     }
 
     fn ticket(&self, services: &[ServiceId], mut place: usize) -> Option<Ticket> {
-        [&self.watched, &self.unwatched].into_iter().chain(self.sections(services)).find_map(|section| {
+        self.sections(services).chain([&self.watched, &self.unwatched]).find_map(|section| {
             let found = section.tickets.get(place).copied();
             place = place.saturating_sub(section.tickets.len());
             found
@@ -148,7 +150,7 @@ impl Rolls {
         let round = &mut self.filling;
         round.members.push(ticket);
         match audience {
-            _ if watch => round.watched.push(ticket, fingerprint),
+            Audience::Fleet if watch => round.watched.push(ticket, fingerprint),
             Audience::Fleet => round.unwatched.push(ticket, fingerprint),
             Audience::Services(services) => {
                 services.iter().for_each(|&id| round.by_service.entry(id).or_default().push(ticket, fingerprint));
