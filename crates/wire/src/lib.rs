@@ -2,4 +2,6 @@
 
 pub mod frame;
 pub mod link;
+pub mod squeeze;
 pub mod store;
+pub mod uplink;

@@ -8,7 +8,6 @@
 //! store that makes a transaction, records included, survive. The three sets of [`hashes`] need no transaction.
 
 pub mod chains;
-mod codec;
 pub mod hashes;
 pub mod index;
 pub mod journal;
@@ -25,7 +24,7 @@ pub use memory::Memory;
 pub const MIN_POOL_BYTES: usize = 128 << 10;
 
 /// "BTPOOL" and the format's version.
-const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL03");
+const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL04");
 const MAGIC_AT: usize = 0;
 const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;

@@ -3,14 +3,14 @@
 use std::path::Path;
 use std::time::Instant;
 
-use backtrail_ring::{RingId, Rings};
+use backtrail_ring::{Drained, RingId, Rings};
 
 use crate::{Agent, Batch, Feed, Now};
 
-/// Drains aim to find this much, which is a small part of any ring and stays in the cache.
-const TARGET_BYTES: u64 = 128 << 10;
+/// Drains aim to find no ring fuller than this, which leaves room for a burst and for a late wake-up.
+const TARGET_FULLNESS: f32 = 1.0 / 24.0;
 /// The longest that a trigger waits in its ring on a host with traffic.
-const ACTIVE_MS: u64 = 25;
+const ACTIVE_MS: u64 = 40;
 /// The same on a host that has had none for [`IDLE_AFTER_MS`].
 const IDLE_MS: u64 = 100;
 const IDLE_AFTER_MS: u64 = 2_000;
@@ -43,22 +43,21 @@ impl Drain {
 
     /// Afterwards the pool holds every record and trigger that was committed before the call.
     pub fn run(&mut self, agent: &mut Agent, now: Now) {
-        let (mut bytes, again) = self.once(agent, now);
-        if again {
-            bytes += self.once(agent, now).0;
+        let drained = self.once(agent, now);
+        if drained.again {
+            self.once(agent, now);
         }
-        if bytes > 0 {
+        if drained.bytes > 0 {
             self.active_ms = now.ms;
         }
         let longest_ms = if now.ms < self.active_ms + IDLE_AFTER_MS { ACTIVE_MS } else { IDLE_MS };
-        let wanted_ms = (TARGET_BYTES * (now.ms - self.last_ms).max(1)).checked_div(bytes).unwrap_or(u64::MAX);
+        let wanted_ms = ((now.ms - self.last_ms).max(1) as f32 * TARGET_FULLNESS / drained.fullest) as u64;
         // It speeds up at once and slows down by steps, since bursts come in groups.
         self.interval_ms = wanted_ms.min(2 * self.interval_ms + 1).clamp(1, longest_ms);
         self.last_ms = now.ms;
-        self.bytes += bytes;
     }
 
-    fn once(&mut self, agent: &mut Agent, now: Now) -> (u64, bool) {
+    fn once(&mut self, agent: &mut Agent, now: Now) -> Drained {
         let (sequence, mut found) = (agent.receipt() + 1, false);
         let drained = self.rings.drain(Instant::now(), sequence, |batch| {
             found = true;
@@ -79,6 +78,7 @@ impl Drain {
             agent.commit();
         }
         self.rings.commit();
-        (drained.bytes as u64, drained.again)
+        self.bytes += drained.bytes as u64;
+        drained
     }
 }

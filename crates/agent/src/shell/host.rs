@@ -6,6 +6,7 @@ use backtrail_model::{Class, HostStatus, RefusalReason};
 use backtrail_node::throttled;
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::ToAgent;
+use backtrail_wire::uplink::Sender;
 
 use super::drain::Drain;
 use super::link::{Event, Link};
@@ -24,6 +25,7 @@ pub struct Host {
     rules: Option<RulesFile>,
     pub rules_rejected: bool,
     codec: Codec,
+    sender: Sender,
     events: Vec<(usize, Event)>,
     chores_ms: u64,
     /// The counts at the last warning about them, and its time.
@@ -32,8 +34,19 @@ pub struct Host {
 
 impl Host {
     pub fn new(agent: Agent, drain: Drain, links: Vec<Link>, rules: Option<RulesFile>) -> Self {
-        let (codec, warned) = (Codec::default(), (agent.status(), 0));
-        Self { agent, drain, links, rules, rules_rejected: false, codec, events: Vec::new(), chores_ms: 0, warned }
+        let (codec, sender, warned) = (Codec::default(), Sender::default(), (agent.status(), 0));
+        Self {
+            agent,
+            drain,
+            links,
+            rules,
+            rules_rejected: false,
+            codec,
+            sender,
+            events: Vec::new(),
+            chores_ms: 0,
+            warned,
+        }
     }
 
     /// Writes and reads what the links allow. Returns whether there is anything for a turn.
@@ -91,7 +104,7 @@ impl Host {
         for (place, link) in self.links.iter_mut().enumerate() {
             let output = self.agent.output(place);
             if !output.is_empty() {
-                link.send(&mut self.codec, output);
+                link.send(&mut self.codec, &mut self.sender, output);
                 output.clear();
             }
         }

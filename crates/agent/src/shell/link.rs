@@ -8,6 +8,7 @@ use std::time::Duration;
 use backtrail_node::{Backoff, Role, Security, Stream};
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::uplink::{Sender, Shared};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::AsyncWrite;
@@ -35,6 +36,7 @@ enum State {
 
 struct Connection {
     stream: Stream,
+    shared: Shared,
     received: Vec<u8>,
     unsent: Vec<u8>,
     /// The start of `unsent` that has been written.
@@ -85,10 +87,10 @@ impl Link {
     }
 
     /// The messages go out with the next [`Link::poll`].
-    pub fn send(&mut self, codec: &mut Codec, messages: &[ToCoordinator]) {
+    pub fn send(&mut self, codec: &mut Codec, sender: &mut Sender, messages: &mut Vec<ToCoordinator>) {
         if let State::Open(connection) = &mut self.state {
             let before = connection.unsent.len();
-            codec.encode(messages, true, &mut connection.unsent);
+            sender.encode(codec, &mut connection.shared, messages, &mut connection.unsent);
             connection.flushed = false;
             self.sent_bytes += (connection.unsent.len() - before) as u64;
         }
@@ -101,8 +103,9 @@ impl Link {
                 Poll::Pending => return,
                 Poll::Ready(Err(error)) => error,
                 Poll::Ready(Ok(stream)) => {
-                    let (received, unsent) = (Vec::new(), Vec::new());
-                    self.state = State::Open(Connection { stream, received, unsent, written: 0, flushed: true });
+                    let (shared, received, unsent) = Default::default();
+                    self.state =
+                        State::Open(Connection { stream, shared, received, unsent, written: 0, flushed: true });
                     return each(Event::Up);
                 }
             },

@@ -23,7 +23,7 @@ use link::Link;
 use rules_file::RulesFile;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, Sleep};
+use tokio::time::Sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{Agent, Config, Now, Settings, Unusable};
@@ -153,7 +153,8 @@ impl Turns<'_> {
             }
             if next_ms != self.timer_ms || self.timer.is_elapsed() {
                 self.timer_ms = next_ms;
-                self.timer.as_mut().reset(Instant::now() + Duration::from_millis(next_ms.saturating_sub(now.ms)));
+                // A timer that is merely reset to a later time still wakes the thread at the earlier one.
+                self.timer.set(tokio::time::sleep(Duration::from_millis(next_ms.saturating_sub(now.ms))));
             }
             // Other tasks get their turn before the next of these.
             if host.poll_links(context) | self.timer.as_mut().poll(context).is_ready() {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::{Ticket, TraceId, Trigger};
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{OfferReason, Outcome, ToAgent, ToCoordinator};
+use backtrail_wire::uplink::Receiver;
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -114,6 +115,7 @@ fn serve(mut socket: TcpStream, flush: Duration, mut seen: impl FnMut(Seen<'_>))
     socket.set_nodelay(true)?;
     let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
     let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>)>::new();
+    let mut receiver = Receiver::default();
     let (mut tickets, mut replies) = (0, vec![ToAgent::Credit(32 << 20)]);
     loop {
         let mut output = Vec::new();
@@ -125,7 +127,7 @@ fn serve(mut socket: TcpStream, flush: Duration, mut seen: impl FnMut(Seen<'_>))
             return Ok(());
         }
         input.extend_from_slice(&chunk[..len]);
-        let used = codec.decode(&input, |message| match message {
+        let used = receiver.decode(&mut codec, &input, |message| match message {
             ToCoordinator::Offer(offer) => match offer.reason {
                 OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => {
                     tickets += 1;

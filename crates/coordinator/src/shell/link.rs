@@ -7,6 +7,7 @@ use backtrail_node::prometheus::IntCounter;
 use backtrail_node::{Incoming, Metrics, Peer, throttled};
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::uplink::Receiver;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
@@ -64,7 +65,7 @@ async fn read(
     inbox: &Inbox,
     bytes: &IntCounter,
 ) -> anyhow::Result<()> {
-    let (mut intake, mut buffer) = (Intake::default(), Vec::new());
+    let (mut intake, mut receiver, mut buffer) = (Intake::default(), Receiver::default(), Vec::new());
     loop {
         buffer.reserve(READ_BYTES);
         let read = reader.read_buf(&mut buffer).await.context("reading")?;
@@ -74,7 +75,7 @@ async fn read(
         bytes.inc_by(read as u64);
         let (mut messages, mut result) = (Vec::new(), Ok(()));
         let used = CODEC.with_borrow_mut(|codec| {
-            codec.decode(&buffer, |message| {
+            receiver.decode(codec, &buffer, |message| {
                 if result.is_ok() {
                     result = check(message, peer, &mut intake).map(|message| messages.extend(message));
                 }

@@ -7,11 +7,12 @@ use std::ops::Range;
 
 use backtrail_model::TraceId;
 use backtrail_model::record::records;
+use backtrail_wire::squeeze;
 
 use super::block::{HEADER_LEN, Head};
 use super::{Block, Log, Place, Surroundings};
+use crate::pool::Memory;
 use crate::pool::index::Extent;
-use crate::pool::{Memory, codec};
 
 /// The number of lately evicted traces that are not noted again.
 pub const NOTED: usize = 512;
@@ -38,7 +39,7 @@ impl Log {
     /// The most weight that may be kept. It leaves room for a new block, for a copy, and for overshooting by a block,
     /// and it keeps the copying to three times the intake.
     pub fn most_carried(&self) -> usize {
-        let longest = self.longest_record() + codec::OVERHEAD + HEADER_LEN + 8;
+        let longest = self.longest_record() + squeeze::OVERHEAD + HEADER_LEN + 8;
         (self.capacity() / 4 * 3).min(self.capacity() - 3 * longest.max(2 * self.longest_ordinary()))
     }
 

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use backtrail_model::record::{self, kind};
+use backtrail_wire::squeeze;
 use block::{Bounds, Cold, HEADER_LEN, Head, Hot, LAST_WORD, SAFE_WORD, TRANSACTION_WORD, VALID_WORD};
 pub use evict::Keeper;
 pub use packer::Packer;
@@ -18,7 +19,7 @@ use read::Cache;
 
 use super::hashes::Hashes;
 use super::index::Index;
-use super::{Memory, Region, codec};
+use super::{Memory, Region};
 
 /// A block takes no records after this long, so that its times stand for theirs.
 const LONGEST_OPEN_MS: u64 = 1_000;
@@ -287,6 +288,6 @@ impl Log {
     }
 
     fn longest_ordinary(&self) -> usize {
-        self.hot.room() + codec::OVERHEAD + HEADER_LEN + 8
+        self.hot.room() + squeeze::OVERHEAD + HEADER_LEN + 8
     }
 }

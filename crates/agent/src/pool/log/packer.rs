@@ -7,12 +7,11 @@
 //! control word:  the growing dictionary's length << 8 | its slot
 //! ```
 
-use crate::pool::codec::{self, Encoder};
+use backtrail_wire::squeeze::{self, Encoder};
+
 use crate::pool::{Memory, Region, Unusable};
 
 const SLOTS: usize = 4;
-/// A full dictionary is replaced after it has turned away this many phrases.
-const STALE_AFTER: usize = 4_096;
 
 #[derive(Debug)]
 pub struct Packer {
@@ -26,7 +25,7 @@ pub struct Packer {
 
 impl Packer {
     pub fn region_len(pool_len: usize) -> usize {
-        (pool_len / 64).min(SLOTS * codec::LARGEST_DICTIONARY)
+        (pool_len / 64).min(SLOTS * squeeze::LARGEST_DICTIONARY)
     }
 
     pub fn new(control: usize, region: Region) -> Self {
@@ -52,10 +51,9 @@ impl Packer {
 
     /// `in_use` gives the dictionary of every block. Call it only while none is on its way into the ring.
     pub fn renew_if_stale(&mut self, memory: &mut Memory, in_use: impl Iterator<Item = u8>) {
-        if *self.encoder.turned_away() < STALE_AFTER {
+        if !self.encoder.take_stale() {
             return;
         }
-        *self.encoder.turned_away() = 0;
         let in_use = in_use.fold(1 << self.slot, |slots, slot| slots | 1 << slot);
         if let Some(free) = (0..SLOTS as u8).find(|slot| in_use & 1 << slot == 0) {
             (self.slot, self.saved_len) = (free, 0);

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 
 use backtrail_model::record::{Record, records};
 use backtrail_model::{Fingerprint, TraceId};
+use backtrail_wire::squeeze;
 
 use super::block::{Cold, HEADER_LEN, Head};
 use super::{Block, Log, Packer, Place};
+use crate::pool::Memory;
 use crate::pool::chains::fingerprint;
 use crate::pool::index::Extent;
-use crate::pool::{Memory, codec};
 
 /// Traces that are flagged together ran together, so a few decompressed blocks serve many of them.
 const CACHED_BYTES: usize = 2 << 20;
@@ -45,7 +46,7 @@ impl Cache {
                 raw.shrink_to(64 << 10);
                 let packed =
                     cold.read(memory, position + HEADER_LEN as u64, head.stored_len as usize, &mut self.joined);
-                codec::decode(packed, packer.dictionary(memory, head.dictionary)?, head.raw_len as usize, &mut raw)?;
+                squeeze::decode(packed, packer.dictionary(memory, head.dictionary)?, head.raw_len as usize, &mut raw)?;
                 self.blocks.push_back((position, raw));
                 self.blocks.len() - 1
             }

@@ -3,7 +3,10 @@
 use backtrail_model::proto::read_varint;
 
 use super::phrases::phrase;
-use super::{COPY, END_TAG, END_TIME, HEADER_LEN, HEX, LONG, PHRASE, RAW, START_TAG, START_TIME, TEXT};
+use super::{
+    COPY, END_TAG, END_TIME, HEADER_LEN, HEX, LONG, PART, PHRASE, RAW, SHORTEST_PACKED_TEXT, START_TAG, START_TIME,
+    TEXT,
+};
 
 const ONES: u64 = u64::MAX / 255;
 
@@ -24,12 +27,15 @@ pub fn decode(packed: &[u8], dictionary: &[u8], len: usize, out: &mut Vec<u8>) -
     let (header, rest) = packed.split_first_chunk::<HEADER_LEN>()?;
     let &[operations_len, text_len, high] = header.as_chunks().0 else { return None };
     let (mut operations, text) = rest.split_at_checked(u32::from_le_bytes(operations_len) as usize)?;
-    let text = match u32::from_le_bytes(text_len) as usize {
-        0 => Vec::new(),
-        text_len if text_len <= len => lz4_flex::block::decompress(text, text_len).ok()?,
+    let unpacked;
+    let mut text = match u32::from_le_bytes(text_len) as usize {
+        ..SHORTEST_PACKED_TEXT => text,
+        text_len if text_len <= len => {
+            unpacked = lz4_flex::block::decompress(text, text_len).ok()?;
+            &unpacked
+        }
         _ => return None,
     };
-    let mut text = text.as_slice();
     out.clear();
     out.reserve(len);
     while let Some(&code) = operations.split_off_first() {
@@ -38,7 +44,7 @@ pub fn decode(packed: &[u8], dictionary: &[u8], len: usize, out: &mut Vec<u8>) -
         }
         if code >= PHRASE {
             let place = u16::from_be_bytes([code & !PHRASE, *operations.split_off_first()?]);
-            out.extend_from_slice(phrase(dictionary, place)?);
+            out.extend_from_slice(phrase(dictionary, place)?.0);
             continue;
         }
         let count = if code & LONG == LONG { read_varint(&mut operations)? as usize } else { (code & LONG).into() };
@@ -46,6 +52,10 @@ pub fn decode(packed: &[u8], dictionary: &[u8], len: usize, out: &mut Vec<u8>) -
             _ if code == START_TIME || code == END_TIME => {
                 let (&[a, b, c, d], [e, f, g, h]) = (operations.split_off(..4)?.first_chunk()?, high);
                 out.extend_from_slice(&[if code == START_TIME { START_TAG } else { END_TAG }, a, b, c, d, e, f, g, h]);
+            }
+            _ if code == PART => {
+                let (phrase, _) = phrase(dictionary, u16::from_le_bytes(*operations.split_off(..2)?.first_chunk()?))?;
+                out.extend_from_slice(phrase.get(..read_varint(&mut operations)? as usize)?);
             }
             RAW => out.extend_from_slice(operations.split_off(..count)?),
             TEXT => out.extend_from_slice(text.split_off(..count)?),

@@ -4,8 +4,11 @@
 use backtrail_model::proto::{read_varint, write_varint};
 use backtrail_model::record::{self, kind};
 
-use super::phrases::{Found, Phrases};
-use super::{COPY, END_TAG, END_TIME, HEADER_LEN, HEX, LONG, OVERHEAD, PHRASE, RAW, START_TAG, START_TIME, TEXT};
+use super::phrases::{Found, Phrases, RUN_KEY};
+use super::{
+    COPY, END_TAG, END_TIME, HEADER_LEN, HEX, LONG, OVERHEAD, PART, PHRASE, RAW, SHORTEST_PACKED_TEXT, START_TAG,
+    START_TIME, TEXT,
+};
 
 /// The protobuf tags of a span's ID, its parent's and an attribute.
 const ID_TAG: u8 = 2 << 3 | 2;
@@ -15,6 +18,7 @@ const STRING_TAG: u8 = 1 << 3 | 2;
 /// Anything shorter is not worth an operation.
 const SHORTEST_PHRASE: usize = 5;
 const SHORTEST_TEXT: usize = 12;
+const STALE_AFTER: usize = 4_096;
 /// A larger buffer is not kept for the next block.
 const KEPT_BYTES: usize = 128 << 10;
 
@@ -39,9 +43,13 @@ impl Encoder {
         self.phrases.load(dictionary);
     }
 
-    /// How often the dictionary has had no room for a phrase.
-    pub fn turned_away(&mut self) -> &mut usize {
-        &mut self.phrases.turned_away
+    /// Whether a new dictionary would do better: this one has turned many phrases away since that was last said.
+    pub fn take_stale(&mut self) -> bool {
+        let is_stale = self.phrases.turned_away >= STALE_AFTER;
+        if is_stale {
+            self.phrases.turned_away = 0;
+        }
+        is_stale
     }
 
     /// Replaces `out`.
@@ -59,7 +67,9 @@ impl Encoder {
         pass.skip_to(raw.len(), raw.len());
         let high = pass.high.unwrap_or_default();
         let mut operations_end = out.len();
-        if !self.text.is_empty() {
+        if self.text.len() < SHORTEST_PACKED_TEXT {
+            out.extend_from_slice(&self.text);
+        } else {
             out.resize(operations_end + lz4_flex::block::get_maximum_output_size(self.text.len()), 0);
             let packed = lz4_flex::block::compress_into(&self.text, &mut out[operations_end..]);
             out.truncate(operations_end + packed.expect("the buffer has room for the worst case"));
@@ -165,6 +175,18 @@ impl Pass<'_> {
         }
     }
 
+    /// Long values, such as statements and URLs, often start alike and end differently.
+    #[inline]
+    fn runs(&mut self, mut at: usize, end: usize) {
+        while let Some((place, len)) = self.phrases.find_run(self.raw, at, end) {
+            self.skip_to(at, at + len);
+            self.out.extend_from_slice(&[PART, place as u8, (place >> 8) as u8]);
+            write_varint(self.out, len as u64);
+            at += len;
+        }
+        self.text(at, end);
+    }
+
     /// Returns the end of the record, if there is one at `at`.
     #[inline]
     fn record(&mut self, at: usize) -> Option<usize> {
@@ -236,9 +258,9 @@ impl Pass<'_> {
         };
         let (chunks, _) = self.raw[value..end].as_chunks::<16>();
         let Some(first) = chunks.first().and_then(pack_hex) else {
-            if !self.repeat(at, end) {
+            if end - value >= 2 * RUN_KEY || !self.repeat(at, end) {
                 self.repeat(at, value);
-                self.text(value, end);
+                self.runs(value, end);
             }
             return;
         };

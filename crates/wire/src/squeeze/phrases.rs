@@ -6,12 +6,23 @@ const RECENT: usize = 2_048;
 /// A field enters the dictionary in this many blocks' time, so that one request's IDs do not.
 const BLOCKS_TO_ADMIT: u8 = 3;
 const LONGEST_PHRASE: usize = 2_048;
+/// A *run* is a phrase from a long value. It is found by its first bytes, and serves for as far as it matches.
+pub const RUN_KEY: usize = 32;
+const LONGEST_RUN: usize = 254;
+const RUN: u16 = 1 << 15;
 
-/// The phrase at a place in a dictionary.
+/// The phrase at a place in a dictionary, and whether it is a run.
 #[inline]
-pub fn phrase(dictionary: &[u8], place: u16) -> Option<&[u8]> {
-    let (len, rest) = dictionary.get(usize::from(place) * 8..)?.split_first_chunk()?;
-    rest.get(..usize::from(u16::from_le_bytes(*len)))
+pub fn phrase(dictionary: &[u8], place: u16) -> Option<(&[u8], bool)> {
+    let (head, rest) = dictionary.get(usize::from(place) * 8..)?.split_first_chunk()?;
+    let head = u16::from_le_bytes(*head);
+    Some((rest.get(..usize::from(head & !RUN))?, head & RUN != 0))
+}
+
+fn common_len(one: &[u8], other: &[u8]) -> usize {
+    let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
+    let len = 8 * words.take_while(|(one, other)| one == other).count();
+    len + one[len..].iter().zip(&other[len..]).take_while(|(one, other)| one == other).count()
 }
 
 pub enum Found {
@@ -54,10 +65,11 @@ impl Phrases {
     }
 
     fn index(&mut self) {
-        let next = |&place: &u16| Some(place + (phrase(&self.dictionary, place)?.len() + 2).div_ceil(8) as u16);
-        let places = std::iter::successors(Some(0), next);
-        let phrases: Vec<_> =
-            places.filter_map(|place| Some((place, xxh3_64(phrase(&self.dictionary, place)?)))).collect();
+        let (mut phrases, mut place) = (Vec::new(), 0);
+        while let Some((bytes, is_run)) = phrase(&self.dictionary, place) {
+            phrases.push((place, xxh3_64(if is_run { &bytes[..RUN_KEY.min(bytes.len())] } else { bytes })));
+            place += (2 + bytes.len()).div_ceil(8) as u16;
+        }
         (self.known, self.count) = (vec![0; (4 * phrases.len()).next_power_of_two().max(64)], 0);
         phrases.into_iter().for_each(|(place, hash)| self.insert(hash, place));
     }
@@ -81,17 +93,42 @@ impl Phrases {
         if bytes.len() > LONGEST_PHRASE {
             return None;
         }
-        let (hash, mask) = (xxh3_64(bytes), self.known.len() - 1);
-        let mut slot = hash as usize;
+        let hash = xxh3_64(bytes);
+        if let Some((place, _)) = self.look_up(hash, |phrase| phrase == bytes) {
+            return Some(Found::Phrase(place));
+        }
+        let (earlier, blocks) = self.sight(hash, block, at, bytes);
+        if blocks >= BLOCKS_TO_ADMIT { self.admit(hash, bytes, 0).map(Found::Phrase).or(earlier) } else { earlier }
+    }
+
+    /// Looks for a phrase that starts as `block[at..end]` does. Returns it with the length that they share.
+    #[inline]
+    pub fn find_run(&mut self, block: &[u8], at: usize, end: usize) -> Option<(u16, usize)> {
+        let bytes = &block[at..end];
+        let key = bytes.first_chunk::<RUN_KEY>()?;
+        let hash = xxh3_64(key);
+        if let Some((place, phrase)) = self.look_up(hash, |phrase| phrase.first_chunk() == Some(key)) {
+            return Some((place, common_len(phrase, bytes)));
+        }
+        let run = &bytes[..bytes.len().min(LONGEST_RUN)];
+        let (_, blocks) = self.sight(hash, block, at, key);
+        (blocks >= BLOCKS_TO_ADMIT).then(|| Some((self.admit(hash, run, RUN)?, run.len())))?
+    }
+
+    #[inline]
+    fn look_up(&self, hash: u64, is_wanted: impl Fn(&[u8]) -> bool) -> Option<(u16, &[u8])> {
+        let (mut slot, mask) = (hash as usize, self.known.len() - 1);
         while let entry @ 1.. = self.known[slot & mask] {
             let place = entry as u16 & 0x7fff;
-            if entry & !0x7fff == Self::mark(hash) && phrase(&self.dictionary, place) == Some(bytes) {
-                return Some(Found::Phrase(place));
+            if entry & !0x7fff == Self::mark(hash)
+                && let Some((phrase, _)) = phrase(&self.dictionary, place)
+                && is_wanted(phrase)
+            {
+                return Some((place, phrase));
             }
             slot = slot.wrapping_add(1);
         }
-        let (earlier, blocks) = self.sight(hash, block, at, bytes);
-        if blocks >= BLOCKS_TO_ADMIT { self.admit(hash, bytes).map(Found::Phrase).or(earlier) } else { earlier }
+        None
     }
 
     /// The same for bytes that belong to one request, and so never enter the dictionary.
@@ -116,13 +153,13 @@ impl Phrases {
     }
 
     #[cold]
-    fn admit(&mut self, hash: u64, bytes: &[u8]) -> Option<u16> {
+    fn admit(&mut self, hash: u64, bytes: &[u8], sort: u16) -> Option<u16> {
         let (start, end) = (self.dictionary.len(), self.dictionary.len() + (2 + bytes.len()).next_multiple_of(8));
         if end > self.capacity {
             self.turned_away += 1;
             return None;
         }
-        self.dictionary.extend_from_slice(&(bytes.len() as u16).to_le_bytes());
+        self.dictionary.extend_from_slice(&(bytes.len() as u16 | sort).to_le_bytes());
         self.dictionary.extend_from_slice(bytes);
         self.dictionary.resize(end, 0);
         if 2 * (self.count + 1) > self.known.len() {
