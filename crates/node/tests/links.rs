@@ -101,3 +101,17 @@ async fn plain_tcp_stays_on_loopback() {
     assert!(plain.check_dialable(&outside).is_err());
     assert_eq!(plain.connect(&outside, Role::Store).await.unwrap_err().kind(), io::ErrorKind::PermissionDenied);
 }
+
+#[tokio::test]
+async fn nodes_that_list_both_authorities_link_while_one_replaces_the_other() {
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let nodes = [(old.path(), Role::Store), (new.path(), Role::Coordinator)];
+    nodes.iter().for_each(|&(cluster, role)| _ = node(cluster, role, None));
+    let both = nodes.map(|(cluster, _)| std::fs::read_to_string(cluster.join("ca.pem")).unwrap()).concat();
+    let [store, coordinator] = nodes.map(|(cluster, role)| {
+        let dir = cluster.join(role.name());
+        std::fs::write(dir.join("ca.pem"), &both).unwrap();
+        Security::new(Some(&dir), role).unwrap()
+    });
+    link(&coordinator, Role::Store, &store, STORE_PORT).await.unwrap();
+}

@@ -158,16 +158,21 @@ function search(filters, changes) {
  * @param {URLSearchParams} filters
  * @param {number} from
  * @param {number} to
+ * @param {number} passes how often to look closer while most of the range is empty
+ * @returns {Promise<Summary[]>}
  */
-async function sampleEarlier(filters, from, to) {
+async function sampleEarlier(filters, from, to, passes = 2) {
   /** @param {number} slice */
   const edge = (slice) => new Date(to - ((to - from) * slice) / SLICES).toJSON();
   const slices = Array.from({ length: SLICES }, (_, slice) =>
     search(filters, { start: edge(slice + 1), end: edge(slice), limit: String(PER_SLICE) }),
   );
-  return (await Promise.allSettled(slices)).flatMap((slice) =>
+  const samples = (await Promise.allSettled(slices)).map((slice) =>
     slice.status === "fulfilled" ? slice.value.traces : [],
   );
+  const used = samples.findLastIndex((traces) => traces.length > 0) + 1;
+  const isCoarse = passes > 0 && used < SLICES / 2 && samples.some((traces) => traces.length === PER_SLICE);
+  return isCoarse ? sampleEarlier(filters, Date.parse(edge(used)), to, passes - 1) : samples.flat();
 }
 
 /**

@@ -71,7 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut out = std::io::stdout();
     writeln!(out, "{}\n{}", introduce(&heading, waterfall.gaps.len()), waterfall.draw().trim_end())?;
     if let left @ 1.. = heading.summary.span_count.saturating_sub(waterfall.spans.len() as u64) {
-        writeln!(out, "  and {} more: raise --limit, or open the web page", count(left, "span"))?;
+        writeln!(out, "  and {}: raise --limit, or open the web page", count(left, "more span"))?;
     }
     let failed: Vec<_> = waterfall.spans.iter().enumerate().filter(|(_, span)| span.failed != 0).collect();
     if !failed.is_empty() {

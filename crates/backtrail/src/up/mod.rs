@@ -93,6 +93,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let mut children = Children::new()?;
     let result = stop.run_until_cancelled(serve(manifest, &dir, &mut children)).await;
+    say("Stopping.");
     // Each role outlives those that still have work to hand it.
     children.stop(demo::COMMAND).await;
     children.dismiss_agents().await;
