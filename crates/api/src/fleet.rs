@@ -77,9 +77,9 @@ pub(crate) async fn ledger(api: State<Api>) -> Result<Json<Value>, Failure> {
             .map(move |(class, reason, count)| json!({"class": class, "reason": reason, "host": host, "count": count}))
     };
     answer["refusals"] = origins(&fleet).flat_map(of_origin).collect();
-    let losers = fleet.hosts.iter().map(|host| &host.entry).filter(|entry| !entry.lost_epochs.is_empty());
+    let losers = fleet.hosts.iter().filter(|host| host.abrupt_losses > 0);
     answer["unknown"] =
-        losers.map(|entry| json!({"host": entry.info.name, "lost_pools": entry.lost_epochs.len()})).collect();
+        losers.map(|host| json!({"host": host.entry.info.name, "lost_pools": host.abrupt_losses})).collect();
     Ok(Json(answer))
 }
 
@@ -120,7 +120,7 @@ pub(crate) async fn hosts(api: State<Api>) -> Result<Json<Value>, Failure> {
         let count = |of: fn(&Counts) -> u64| ledger.iter().map(of).sum::<u64>();
         json!({
             "name": info.name, "state": state, "report_age_ms": host.report_age_ms,
-            "epoch": format!("{:016x}", info.epoch.0), "lost_pools": host.entry.lost_epochs.len(),
+            "epoch": format!("{:016x}", info.epoch.0), "lost_pools": host.abrupt_losses,
             "addresses": info.addresses, "services": info.services,
             "history_ms": status.history_ms, "evicting": status.evicting,
             "pins": status.pins, "pinned_bytes": status.pinned_bytes, "dropped_records": status.dropped_records,

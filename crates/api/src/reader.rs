@@ -89,6 +89,9 @@ impl Reader {
                 return Err(self.explain(trace, absence?).await);
             }
         }
+        if matches!(wanted, Wanted::Number(number) if number > all.len()) {
+            all = self.store.current_revisions(trace).await?;
+        }
         match wanted {
             Wanted::Number(number) if !(1..=all.len()).contains(&number) => {
                 let why = format!("its latest revision is {}", all.len());

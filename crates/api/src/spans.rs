@@ -18,6 +18,8 @@ const WHOLE_ANSWER_BYTES: usize = 1 << 20;
 /// Reading a trace takes up to 50 bytes a span, so only a few traces of more spans than this are read at a time.
 const GIANT_SPANS: u64 = 50_000;
 pub(crate) const GIANT_READS: usize = 8;
+/// The span set is sized in advance, up to this, since growing it takes half as much memory again.
+const MOST_SPANS_EXPECTED: u64 = 1 << 21;
 const GIANT_WAIT: Duration = Duration::from_secs(10);
 
 /// An output format.
@@ -117,7 +119,9 @@ pub(crate) async fn render<R: Render>(
     };
     let mut out = Vec::new();
     render.open(&mut out);
-    let writer = Writer { set: SpanSet::default(), window, render, more: false, _permit: permit };
+    let expected = window.limit.map_or(u64::MAX, |limit| limit.saturating_add(window.offset));
+    let set = SpanSet::with_capacity(expected.min(opened.outline.spans).min(MOST_SPANS_EXPECTED) as usize);
+    let writer = Writer { set, window, render, more: false, _permit: permit };
     let pieces = stream::try_unfold(Some((opened.contents(), writer, out)), async |state| {
         let Some((mut contents, mut writer, mut out)) = state else { return Ok(None) };
         let content = if writer.more { None } else { contents.try_next().await? };

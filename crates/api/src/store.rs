@@ -83,6 +83,8 @@ pub struct FleetHost {
     pub status: HostStatus,
     /// The counts of the host's lost epochs, whose pending triggers have become refused.
     pub lost: Ledger,
+    /// The pools that it lost without first reporting their final counts.
+    pub abrupt_losses: u32,
     /// The time since that report; `None` if there was none.
     pub report_age_ms: Option<u64>,
 }
@@ -107,6 +109,9 @@ pub trait Store: Send + Sync + 'static {
     /// For each of these traces of one shard, its revisions from the first. Any replica may give revisions that it
     /// has, but only one known to be current may say that there are none.
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>>;
+
+    /// A trace's revisions from a replica known to be current, so that no later one exists.
+    async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable>;
 
     /// Why a trace has no revision.
     async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable>;

@@ -15,6 +15,10 @@ pub struct SpanSet {
 }
 
 impl SpanSet {
+    pub fn with_capacity(spans: usize) -> Self {
+        Self { seen: HashSet::with_capacity_and_hasher(spans, Default::default()) }
+    }
+
     /// Adds a group's spans, and yields those that are new. Bytes that are not a span come out as one, so that
     /// nothing is dropped unseen.
     pub fn add<'a>(&mut self, group: &'a SpanGroup) -> impl Iterator<Item = &'a [u8]> {

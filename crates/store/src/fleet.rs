@@ -183,6 +183,7 @@ impl Fleet {
         let hosts = self.hosts.values().map(|host| {
             let ledger = if host.expired { close(host.status.ledger) } else { host.status.ledger };
             FleetHost {
+                abrupt_losses: host.abrupt_losses,
                 entry: host.entry(),
                 status: HostStatus { ledger, ..host.status.clone() },
                 lost: host.lost_counts(),

@@ -1,7 +1,7 @@
 //! The ledger, the fleet and manual triggers.
 
 use backtrail_api::{Config, Fleet, FleetHost};
-use backtrail_model::{Class, Counts, Epoch, Ledger, RefusalReason, TraceId};
+use backtrail_model::{Class, Counts, Ledger, RefusalReason, TraceId};
 use serde_json::json;
 
 use crate::support::*;
@@ -21,7 +21,7 @@ async fn the_ledger_adds_up_every_origin_and_epoch() {
         report_age_ms: Some(60_000),
         ..Default::default()
     };
-    (host.entry.info.name, host.entry.lost_epochs) = ("host-0".into(), vec![Epoch(1)]);
+    (host.entry.info.name, host.abrupt_losses) = ("host-0".into(), 1);
     host.status.ledger = errors(10, 6, RefusalReason::Overload, 1);
     node.store.state().fleet =
         Fleet { hosts: vec![host], forgotten: errors(4, 0, RefusalReason::Overload, 4), ..Fleet::default() };

@@ -20,6 +20,7 @@ pub struct State {
     pub down: BTreeSet<u32>,
     /// The positions of packs that cannot be read.
     pub lost: BTreeSet<u64>,
+    pub lacks_quorum: bool,
     pub is_follower: bool,
     pub forwarded: [u64; SHARDS as usize],
     pub commits_read: usize,
@@ -99,6 +100,13 @@ impl Store for Memory {
 
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
         traces.iter().map(|trace| Ok(self.reach(shard)?.revisions.get(trace).cloned().unwrap_or_default())).collect()
+    }
+
+    async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable> {
+        if self.state().lacks_quorum {
+            return Err(Unavailable("no replica is known to be current".into()));
+        }
+        self.revisions(trace.shard(SHARDS), &[trace]).await.remove(0)
     }
 
     async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable> {

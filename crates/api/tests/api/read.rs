@@ -43,6 +43,11 @@ async fn a_late_span_leaves_revision_one_as_it_was() {
         let (status, body) = node.get(&format!("/api/v1/traces/1?revision={missing}")).await;
         assert_eq!((status, &body["state"], &body["latest_revision"]), (404, &json!("no_such_revision"), &json!(2)));
     }
+    node.store.state().lacks_quorum = true;
+    assert_eq!(
+        (node.get("/api/v1/traces/1?revision=2").await.0, node.get("/api/v1/traces/1?revision=3").await.0),
+        (200, 503)
+    );
 }
 
 #[tokio::test]

@@ -121,6 +121,10 @@ impl Store for Context {
         }
     }
 
+    async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable> {
+        Ok(self.current(trace.shard(self.shards()), &[trace], PATIENCE).await?.pop().map(revisions).unwrap_or_default())
+    }
+
     async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable> {
         let layout = self.layout()?;
         let triggered = Request::from(Inner::IsTriggered(trace));
