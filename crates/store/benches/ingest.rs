@@ -20,7 +20,6 @@ use tokio::time::sleep;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SPANS: u32 = 40;
 const HOSTS: u32 = 12;
 /// Traces reuse this many sets of spans: far more than one pack holds, so compression gains nothing by it.
 const SAMPLES: u64 = 4096;
@@ -34,6 +33,9 @@ struct Options {
     rate: u64,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
+    /// Spans a trace
+    #[arg(long, default_value_t = 40)]
+    spans: u32,
     /// Clients, each as one coordinator
     #[arg(long, default_value_t = 2)]
     clients: u64,
@@ -64,10 +66,10 @@ impl Drop for Store {
     }
 }
 
-fn sample(seed: u64, content: &mut Content) -> Vec<SpanGroup> {
+fn sample(seed: u64, spans: u32, content: &mut Content) -> Vec<SpanGroup> {
     let visit = |visit: u32| {
         let operation = (seed.wrapping_mul(31) + u64::from(visit) * 97) % 1200;
-        let (count, mut bytes) = ((SPANS + visit) / HOSTS, Vec::new());
+        let (count, mut bytes) = ((spans + visit) / HOSTS, Vec::new());
         for span in 0..count {
             let mut encoded = Vec::new();
             content.encode(SpanSpec { trace_seed: seed, operation, visit, span, bytes: 500 }, &mut encoded);
@@ -76,7 +78,7 @@ fn sample(seed: u64, content: &mut Content) -> Vec<SpanGroup> {
         let (host, service) = (format!("host-{}", operation % 200).into(), format!("service-{}", operation / 3).into());
         SpanGroup { source: Arc::new(Source { host, service, ..Default::default() }), count, bytes: bytes.into() }
     };
-    (0..HOSTS).map(visit).collect()
+    (0..HOSTS).map(visit).filter(|group| group.count > 0).collect()
 }
 
 /// The process's CPU seconds, and the most memory that it has had in MiB.
@@ -117,7 +119,8 @@ async fn main() -> anyhow::Result<()> {
     let dir = tempfile::tempdir_in(options.dir.clone().unwrap_or_else(std::env::temp_dir))?;
     let (stores, addresses) = start_stores(dir.path())?;
     let mut content = Content::default();
-    let samples: Vec<_> = (0..SAMPLES).map(|place| sample(seed.wrapping_add(place), &mut content)).collect();
+    let samples: Vec<_> =
+        (0..SAMPLES).map(|place| sample(seed.wrapping_add(place), options.spans, &mut content)).collect();
     let http = reqwest::Client::builder().no_proxy().build()?;
     for store in &stores {
         while !http.get(format!("http://{}/ready", store.http)).send().await.is_ok_and(|it| it.status() == 200) {
@@ -145,7 +148,7 @@ async fn main() -> anyhow::Result<()> {
                 spans: samples[(sent % SAMPLES) as usize].clone(),
                 gaps: Vec::new(),
                 triggers: Vec::new(),
-                headline: Headline { spans: SPANS.into(), hosts: HOSTS, ..Default::default() },
+                headline: Headline { spans: options.spans.into(), hosts: HOSTS, ..Default::default() },
                 skeleton: Vec::new(),
             };
             clients[(sent % options.clients) as usize].0.send(StoreRequest::Seal(seal.into()));
@@ -176,7 +179,7 @@ async fn main() -> anyhow::Result<()> {
             let response = http.get(format!("http://{}/api/v1/traces/{trace}", store.http)).send().await?;
             let body = response.error_for_status()?.text().await?;
             reads_ms.push(asked.elapsed().as_secs_f64() * 1e3);
-            ensure!(body.matches("\"lab.span\"").count() == SPANS as usize, "{trace} came back wrong");
+            ensure!(body.matches("\"lab.span\"").count() == options.spans as usize, "{trace} came back wrong");
         }
     }
     let packed = nodes.iter().map(|node| {

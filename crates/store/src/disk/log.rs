@@ -15,16 +15,16 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::record::{self, PACK_OFFSET, Pages};
+use super::record::{self, FIRST_READ, PACK_OFFSET, PAGE, Pages};
 use super::segment::{self, Segment};
 use super::small;
 use super::writer::{self, Job};
 use crate::hearing::Testimony;
 use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len};
 
-/// Written entries stay in memory for followers, the search index and early readers, within these bounds.
-const RECENT_BYTES: usize = 24 << 20;
-const RECENT_TIME: Duration = Duration::from_secs(5);
+/// A written entry stays in memory until it is applied and every follower has it, within these bounds.
+const RECENT_BYTES: usize = 12 << 20;
+const RECENT_TIME: Duration = Duration::from_secs(2);
 /// One read returns about this much, or one entry.
 const READ_BYTES: u64 = 4 << 20;
 
@@ -81,6 +81,8 @@ pub(super) struct State {
     /// The membership that this replica knew when it was dropped from the group.
     parting: Membership,
     pub committed: Option<LogId>,
+    /// No entry before this index is wanted in memory.
+    wanted_from: u64,
 }
 
 impl State {
@@ -134,7 +136,9 @@ impl State {
 
     pub fn trim_recent(&mut self) {
         self.drop_recent_while(|state, (entry, since)| {
-            let is_old = state.recent_bytes > RECENT_BYTES || since.elapsed() > RECENT_TIME;
+            let is_old = entry.log_id.index < state.wanted_from
+                || state.recent_bytes > RECENT_BYTES
+                || since.elapsed() > RECENT_TIME;
             is_old && entry.log_id.index < state.durable_next().max(state.purged.next_index())
         });
     }
@@ -226,6 +230,13 @@ impl Log {
     pub fn set_committed(&self, id: Option<LogId>) {
         let mut state = self.shared.state.lock();
         state.committed = state.committed.max(id);
+    }
+
+    /// Lets go of the entries before `index`, once they are durable.
+    pub fn release(&self, index: u64) {
+        let mut state = self.shared.state.lock();
+        state.wanted_from = index;
+        state.trim_recent();
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -332,7 +343,7 @@ impl Log {
     pub fn read_recent(&self, range: Range<u64>) -> Option<Vec<Entry>> {
         let (state, mut bytes) = (self.shared.state.lock(), 0);
         let entries = state.recent_from(range.start)?.take_while(|entry| {
-            let fits = bytes < 2 * READ_BYTES && entry.log_id.index < range.end;
+            let fits = bytes < READ_BYTES && entry.log_id.index < range.end;
             bytes += entry_len(entry) as u64;
             fits
         });
@@ -361,6 +372,25 @@ impl Log {
         Some(entries.collect::<Vec<_>>()).filter(|entries| !entries.is_empty()).ok_or(ReadError::Damaged(id))
     }
 
+    /// A large entry with only the head of its pack, read from the disk and checked.
+    pub fn read_head(&self, index: u64) -> Option<Entry> {
+        let (first, id, start, end) = self.place(index).filter(|(_, _, start, end)| end - start > FIRST_READ as u64)?;
+        let file = segment::open(&segment::path(&self.shared.dir, first), false).ok()?;
+        let read = |range: Range<usize>| {
+            let pages = range.start / PAGE * PAGE..range.end.next_multiple_of(PAGE);
+            let place = Some(start + pages.start as u64..start + pages.end as u64).filter(|place| place.end <= end)?;
+            Some(segment::read(&file, place).ok()?.slice(range.start - pages.start..range.end - pages.start))
+        };
+        record::decode_head(read).filter(|entry| entry.log_id == id)
+    }
+
+    /// A durable entry's segment, its ID, and where it starts and ends.
+    fn place(&self, index: u64) -> Option<(u64, LogId, u64, u64)> {
+        let state = self.shared.state.lock();
+        let segment = state.segment(index)?;
+        Some((segment.first, segment.log_id(index), segment.offset(index), segment.offset(index + 1)))
+    }
+
     /// Some bytes of an entry's pack, if it is in memory.
     pub fn read_recent_part(&self, index: u64, range: Range<usize>) -> Option<Bytes> {
         let state = self.shared.state.lock();
@@ -370,11 +400,8 @@ impl Log {
 
     /// Some bytes of an entry's pack, unchecked, through the page cache.
     pub fn read_part(&self, index: u64, range: Range<usize>) -> Option<Bytes> {
-        let (first, start, end) = {
-            let state = self.shared.state.lock();
-            let segment = state.segment(index)?;
-            (segment.first, segment.offset(index) + PACK_OFFSET as u64, segment.offset(index + 1))
-        };
+        let (first, _, start, end) = self.place(index)?;
+        let start = start + PACK_OFFSET as u64;
         let mut bytes = (start + range.end as u64 <= end).then(|| vec![0; range.len()])?;
         let file = File::open(segment::path(&self.shared.dir, first)).ok()?;
         file.read_exact_at(&mut bytes, start + range.start as u64).ok()?;
@@ -385,12 +412,9 @@ impl Log {
     pub fn repair(&self, entry: &Entry) -> io::Result<()> {
         let (_files, mut pages) = (self.shared.files.lock(), Pages::default());
         let (record, index) = (record::encode(entry, &mut pages, 0), entry.log_id.index);
-        let place = self.shared.state.lock().segment(index).and_then(|segment| {
-            let (start, end) = (segment.offset(index), segment.offset(index + 1));
-            (segment.log_id(index) == entry.log_id && end - start == record.len() as u64)
-                .then_some((segment.first, start))
-        });
-        let Some((first, start)) = place else { return Ok(()) };
+        let place =
+            self.place(index).filter(|&(_, id, start, end)| id == entry.log_id && end - start == record.len() as u64);
+        let Some((first, _, start, _)) = place else { return Ok(()) };
         let file = segment::open(&segment::path(&self.shared.dir, first), true)?;
         file.write_all_at(record, start)?;
         file.sync_data()

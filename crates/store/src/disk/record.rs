@@ -2,10 +2,13 @@
 //!
 //! ```text
 //! record  header, the header again, pack, note, zeros to the end of the page
-//! header  eight u64 LE: checksum of the other seven; version << 8 | kind; index; term; leader; time in µs;
-//!         note length << 32 | pack length; checksum of pack and note
+//! header  eight u64 LE: checksum of the other seven; checksum of the note << 16 | version << 8 | kind; index;
+//!         term; leader; time in µs; note length << 32 | pack length; checksum of pack and note
 //! ```
 
+use std::ops::Range;
+
+use backtrail_pack::{Directory, is_intact};
 use bytes::Bytes;
 use openraft::EntryPayload;
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,6 +19,9 @@ use crate::raft::{Command, Entry, LogId, log_id};
 pub const PAGE: usize = 4096;
 const HEADER_LEN: usize = 64;
 pub const PACK_OFFSET: usize = 2 * HEADER_LEN;
+
+/// This much of a record holds the directory of a pack of several hundred traces.
+pub const FIRST_READ: usize = 64 << 10;
 
 const BLANK: u8 = 0;
 const COMMAND: u8 = 1;
@@ -28,6 +34,7 @@ pub struct Header {
     kind: u8,
     pack_len: usize,
     note_len: usize,
+    note_checksum: u64,
     checksum: u64,
 }
 
@@ -35,10 +42,11 @@ impl Header {
     pub fn parse(record: &[u8]) -> Option<Self> {
         record.as_chunks::<HEADER_LEN>().0.iter().take(2).find_map(|copy| {
             let word = |place: usize| u64::from_le_bytes(copy.as_chunks().0[place]);
-            (word(0) == xxh3_64(&copy[8..]) && word(1) >> 8 == u64::from(VERSION)).then(|| Self {
+            (word(0) == xxh3_64(&copy[8..]) && (word(1) >> 8) as u8 == VERSION).then(|| Self {
                 id: log_id(word(3), word(4), word(2)),
                 unix_us: word(5),
                 kind: word(1) as u8,
+                note_checksum: word(1) >> 16,
                 pack_len: word(6) as u32 as usize,
                 note_len: (word(6) >> 32) as usize,
                 checksum: word(7),
@@ -71,6 +79,21 @@ pub fn decode(record: &Bytes) -> Option<Entry> {
     Some(Entry { log_id: header.id, payload })
 }
 
+/// A pack's entry with the pack cut down to its head, which is all that indexing needs. `read` gives a range of the
+/// record. `None` if the entry has no pack, or what was read is damaged.
+pub fn decode_head(read: impl Fn(Range<usize>) -> Option<Bytes>) -> Option<Entry> {
+    let start = read(0..FIRST_READ)?;
+    let header = Header::parse(&start).filter(|header| header.pack_len > 0)?;
+    let part = |range: Range<usize>| if range.end <= start.len() { Some(start.slice(range)) } else { read(range) };
+    let directory = Directory::parse(&start[PACK_OFFSET..]).ok()?;
+    let pack = part(PACK_OFFSET..PACK_OFFSET + directory.head_len())?;
+    let note = part(PACK_OFFSET + header.pack_len..PACK_OFFSET + header.pack_len + header.note_len)?;
+    let are_notes_intact = directory.entries.iter().all(|entry| entry.location.note.of(&pack).is_ok_and(is_intact));
+    let is_whole = are_notes_intact && xxh3_64(&note) << 16 >> 16 == header.note_checksum;
+    let payload = EntryPayload::Normal(Command { unix_us: header.unix_us, note, pack });
+    is_whole.then_some(Entry { log_id: header.id, payload })
+}
+
 /// Writes the record into `pages` at a page boundary, and returns it.
 pub fn encode<'a>(entry: &Entry, pages: &'a mut Pages, at: usize) -> &'a [u8] {
     let (kind, command) = match &entry.payload {
@@ -88,7 +111,10 @@ pub fn encode<'a>(entry: &Entry, pages: &'a mut Pages, at: usize) -> &'a [u8] {
     body[pack.len()..].copy_from_slice(&note);
     padding.fill(0);
     let LogId { leader_id, index } = entry.log_id;
-    let (format, lengths) = (u64::from(VERSION) << 8 | u64::from(kind), (note.len() as u64) << 32 | pack.len() as u64);
+    let (format, lengths) = (
+        xxh3_64(&note) << 16 | u64::from(VERSION) << 8 | u64::from(kind),
+        (note.len() as u64) << 32 | pack.len() as u64,
+    );
     let words = [format, index, leader_id.term, leader_id.node_id, unix_us, lengths, xxh3_64(body)];
     headers[8..HEADER_LEN].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
     let checksum = xxh3_64(&headers[8..HEADER_LEN]);
@@ -108,12 +134,16 @@ impl Pages {
     /// The first `len` bytes. Growing keeps the content.
     pub fn first(&mut self, len: usize) -> &mut [u8] {
         if self.memory.len() - self.start < len {
-            let mut memory = vec![0; len.max(2 * self.memory.len()) + PAGE];
+            let mut memory = vec![0; len.max(self.memory.len() * 3 / 2) + PAGE];
             let (start, old) = (memory.as_ptr().addr().wrapping_neg() % PAGE, &self.memory[self.start..]);
             memory[start..][..old.len()].copy_from_slice(old);
             *self = Self { memory, start };
         }
         &mut self.memory[self.start..][..len]
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.memory.len()
     }
 
     pub fn into_bytes(self, len: usize) -> Bytes {

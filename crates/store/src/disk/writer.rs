@@ -1,4 +1,4 @@
-//! The thread that writes one log: everything queued goes out in one write and one sync.
+//! The thread that writes one log: everything queued shares one sync.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -16,8 +16,12 @@ use super::segment::{self, Segment};
 use super::small;
 use crate::raft::{Command, Entry, LogId, Vote, entry_len, log_id};
 
-/// A write is about this large at most.
-const WRITE_BYTES: usize = 8 << 20;
+/// The buffer is written out whenever it holds this much.
+const WRITE_BYTES: usize = 1 << 20;
+/// A larger buffer is freed when the log is idle.
+const KEPT_BUFFER_BYTES: usize = 4 << 20;
+/// Appends share a sync up to this many bytes.
+const SYNC_BYTES: usize = 8 << 20;
 const TICK: Duration = Duration::from_millis(250);
 
 pub type Done = Box<dyn FnOnce() + Send>;
@@ -67,7 +71,7 @@ impl Writer {
             match held.take().map_or_else(|| queue.recv_timeout(TICK), Ok) {
                 Ok(Job::Append(mut entries, done)) => {
                     let mut waiting = vec![done];
-                    while held.is_none() && entries.iter().map(entry_len).sum::<usize>() < WRITE_BYTES {
+                    while held.is_none() && entries.iter().map(entry_len).sum::<usize>() < SYNC_BYTES {
                         match queue.try_recv() {
                             Ok(Job::Append(more, done)) => {
                                 entries.extend(more);
@@ -96,7 +100,10 @@ impl Writer {
                     drop(self);
                     return done();
                 }
-                Err(RecvTimeoutError::Timeout) => self.pages = Pages::default(),
+                Err(RecvTimeoutError::Timeout) if self.pages.capacity() > KEPT_BUFFER_BYTES => {
+                    self.pages = Pages::default()
+                }
+                Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if ticked.elapsed() >= TICK {
@@ -133,15 +140,17 @@ impl Writer {
                 vacant.insert(Open { file, first, next: first, len: 0, since: Instant::now() })
             }
         };
-        let (mut lens, mut total) = (Vec::new(), 0);
-        for (entry, index) in entries.iter().zip(first..) {
-            if total >= WRITE_BYTES || entry.log_id.index != index {
-                break;
+        let count = entries.iter().zip(first..).take_while(|(entry, index)| entry.log_id.index == *index).count();
+        let (mut lens, mut total, mut buffered) = (Vec::new(), 0, 0);
+        for entry in &entries[..count] {
+            let len = record::encode(entry, &mut self.pages, buffered).len();
+            lens.push(len);
+            buffered += len;
+            if buffered >= WRITE_BYTES || lens.len() == count {
+                open.file.write_all_at(self.pages.first(buffered), open.len + total as u64)?;
+                total += std::mem::take(&mut buffered);
             }
-            lens.push(record::encode(entry, &mut self.pages, total).len());
-            total += lens[lens.len() - 1];
         }
-        open.file.write_all_at(self.pages.first(total), open.len)?;
         open.file.sync_data()?;
 
         let state = &mut *self.shared.state.lock();

@@ -23,7 +23,7 @@ use crate::rpc::Dialer;
 use crate::view::View;
 use crate::{Config, unavailable};
 
-const INDEX_CACHE_BYTES: u64 = 256 << 20;
+const INDEX_CACHE_BYTES: u64 = 64 << 20;
 /// Left free on the file system, for votes, index merges and writes that are under way.
 const RESERVE_BYTES: u64 = 64 << 20;
 const UNREACHED: Duration = Duration::from_millis(1500);

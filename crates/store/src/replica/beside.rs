@@ -51,6 +51,15 @@ impl Replica {
         synced.await.map_err(unavailable)
     }
 
+    /// The command with its whole pack, if that is still in memory.
+    pub fn staged(&self, command: &Command) -> Option<Command> {
+        let beside = self.beside.as_ref()?;
+        let index = *beside.places.lock().get(&xxh3_64(&command.pack))?;
+        let pack = Command::of(beside.packs.read_recent(index..index + 1)?.first()?)?.pack.clone();
+        beside.packs.release(index.saturating_sub(4));
+        Some(Command { pack, ..command.clone() })
+    }
+
     /// Puts the whole pack in place of its directory.
     pub async fn fill(self: &Arc<Self>, entry: &mut Entry) -> Option<()> {
         let (beside, EntryPayload::Normal(command)) = (self.beside.as_ref()?, &mut entry.payload) else { return None };

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use backtrail_api::Unavailable;
 use backtrail_model::Class;
 use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
 use openraft::{BasicNode, ChangeMembers, Instant as _, LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
@@ -125,6 +126,16 @@ impl Replica {
             Some(_) => Health::Steady,
             None => Health::Silent,
         }
+    }
+
+    /// Frees the memory of entries that are applied and, if this replica leads, that every follower has.
+    pub(super) fn release_entries(&self) {
+        let slowest = self.raft.get().and_then(|raft| {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            metrics.replication.as_ref()?.values().map(LogIdOptionExt::next_index).min()
+        });
+        self.log.release(self.applied().next_index().min(slowest.unwrap_or(u64::MAX)));
     }
 
     pub(super) fn sample_applied(&self) {

@@ -30,8 +30,8 @@ const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
 const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
 /// The index is saved when it holds this much in memory, when a restart would read this much of the log, or when it
 /// has had changes for this long.
-const SAVE_INDEX_BYTES: u64 = 8 << 20;
-const SAVE_LOG_BYTES: u64 = 256 << 20;
+const SAVE_INDEX_BYTES: u64 = 4 << 20;
+const SAVE_LOG_BYTES: u64 = 48 << 20;
 const SAVE_TIME: Duration = Duration::from_secs(30);
 /// An expired trace is called `expired` for as long again as it was kept, and at least this long.
 const REMEMBER_EXPIRED: Duration = Duration::from_secs(3600);
@@ -108,6 +108,7 @@ impl Replica {
             floor: <_>::default(),
             leading: <_>::default(),
             claims: <_>::default(),
+            heads: <_>::default(),
             index_damaged: <_>::default(),
             closing: <_>::default(),
         };
@@ -154,7 +155,11 @@ impl Replica {
     async fn replay(self: &Arc<Self>) -> io::Result<()> {
         let end = self.log.committed().next_index();
         loop {
-            let entries = Storage(self.clone()).limited_get_log_entries(self.applied().next_index(), end).await?;
+            let next = self.applied().next_index();
+            let mut entries = self.read_heads(next..end).await;
+            if entries.is_empty() {
+                entries = Storage(self.clone()).limited_get_log_entries(next, end).await?;
+            }
             if entries.is_empty() {
                 return Ok(());
             }
@@ -244,6 +249,7 @@ impl Replica {
         for tick in 0.. {
             raft.metrics().borrow_watched().running_state.clone()?;
             self.sample_applied();
+            self.release_entries();
             if context.view.leader(self.group).is_none() {
                 match self.finding(opened) {
                     // Each full hearing is enough alone, and a later one may ask for less.

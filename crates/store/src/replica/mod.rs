@@ -1,6 +1,7 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
 pub mod beside;
+mod heads;
 mod ingest;
 mod lead;
 mod life;
@@ -13,10 +14,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use backtrail_api::{Commit, Unavailable};
+use backtrail_api::Unavailable;
 use backtrail_model::TraceId;
 use backtrail_node::throttled;
-use backtrail_pack::{Directory, Extent, Part, is_intact};
+use backtrail_pack::{Directory, Extent, is_intact};
 use bytes::Bytes;
 pub use life::keep;
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -47,7 +48,7 @@ pub struct Replica {
     index: Option<Index>,
     pub fleet: Mutex<FleetState>,
     pub forwarded: AtomicU64,
-    /// The bytes applied since the index was last saved, which a restart would read again.
+    /// The bytes of pack heads applied since the index was last saved, which a restart would read again.
     unsaved_bytes: AtomicU64,
     applied: watch::Sender<Option<LogId>>,
     raft: OnceLock<Raft>,
@@ -55,6 +56,7 @@ pub struct Replica {
     floor: Mutex<Option<LogId>>,
     leading: lead::Leading,
     claims: ingest::Claims,
+    heads: Mutex<heads::Heads>,
     index_damaged: CancellationToken,
     closing: CancellationToken,
 }
@@ -109,7 +111,9 @@ impl Replica {
                 for entry in places.iter().filter_map(|&place| directory.entries.get(place as usize)) {
                     index.insert(Key::of(entry), &Placed::of(entry, position, command.unix_us));
                 }
-                self.unsaved_bytes.fetch_add(command.pack.len() as u64, Relaxed);
+                self.unsaved_bytes.fetch_add(directory.head_len() as u64, Relaxed);
+                let whole = self.staged(command);
+                self.heads.lock().push(heads::commit(whole.as_ref().unwrap_or(command), position, places, &directory));
             }
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
@@ -220,31 +224,4 @@ impl Replica {
         let part = part.filter(|part| is_intact(part)).map(Bytes::copy_from_slice);
         part.ok_or_else(|| self.problem(format!("has no intact copy of the pack at position {position}")))
     }
-
-    pub async fn commits(self: &Arc<Self>, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {
-        let (mut next, end, mut commits) = (after.saturating_add(1), self.applied().next_index(), Vec::new());
-        loop {
-            next = next.max(self.log.purged().next_index());
-            if next >= end || commits.len() >= limit {
-                return Ok(commits);
-            }
-            let entries = self.entries(next..end.min(next.saturating_add((limit - commits.len()) as u64))).await;
-            let mut entries = entries.map_err(|_| self.problem(format!("cannot read position {next}")))?;
-            for entry in &mut entries {
-                self.fill(entry).await;
-            }
-            next += entries.len() as u64;
-            commits.extend(entries.iter().filter_map(commit));
-        }
-    }
-}
-
-fn commit(entry: &Entry) -> Option<Commit> {
-    let command = Command::of(entry)?;
-    let Ok(Note::Written(mut sealed)) = postcard::from_bytes(&command.note) else { return None };
-    let directory = Directory::parse(&command.pack).ok()?;
-    sealed.retain(|&place| matches!(directory.entries[place as usize].part, Part::Seal { .. }));
-    // A copy, so that the rest of the pack can be freed.
-    let head = Bytes::copy_from_slice(command.pack.get(..directory.head_len())?);
-    Some(Commit { position: entry.log_id.index, committed_unix_us: command.unix_us, head, sealed })
 }

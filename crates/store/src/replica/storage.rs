@@ -123,6 +123,7 @@ impl RaftStateMachine<Types> for Storage {
                 responder.send(());
             }
         }
+        self.0.release_entries();
         Ok(())
     }
 

@@ -1,0 +1,91 @@
+//! The heads of committed packs, which the search index and forwarding follow.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use backtrail_api::{Commit, Unavailable};
+use backtrail_pack::{Directory, Part};
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+
+use super::Replica;
+use crate::blocking;
+use crate::raft::{Command, Entry, Note};
+
+/// A shard keeps this much of its newest heads in memory: about half a second of a storm.
+const RECENT_BYTES: usize = 2 << 20;
+const HEADS_A_READ: usize = 32;
+
+/// Every commit from the first one's position on.
+#[derive(Default)]
+pub struct Heads {
+    commits: VecDeque<Commit>,
+    bytes: usize,
+}
+
+impl Heads {
+    pub fn push(&mut self, commit: Commit) {
+        self.bytes += commit.head.len();
+        self.commits.push_back(commit);
+        while self.bytes > RECENT_BYTES {
+            self.bytes -= self.commits.pop_front().map_or(0, |commit| commit.head.len());
+        }
+    }
+
+    /// `None` if some of them may be on the disk alone.
+    fn from(&self, position: u64, limit: usize) -> Option<Vec<Commit>> {
+        self.commits.front().filter(|first| first.position <= position)?;
+        let start = self.commits.partition_point(|commit| commit.position < position);
+        Some(self.commits.range(start..).take(limit).cloned().collect())
+    }
+}
+
+pub fn commit(command: &Command, position: u64, mut written: Vec<u32>, directory: &Directory) -> Commit {
+    let is_seal =
+        |place: &u32| directory.entries.get(*place as usize).is_some_and(|it| matches!(it.part, Part::Seal { .. }));
+    written.retain(is_seal);
+    // A copy, so that the rest of the pack can be freed.
+    let head = Bytes::copy_from_slice(&command.pack[..directory.head_len().min(command.pack.len())]);
+    Commit { position, committed_unix_us: command.unix_us, head, sealed: written }
+}
+
+fn commit_of(entry: &Entry) -> Option<Commit> {
+    let command = Command::of(entry)?;
+    let Ok(Note::Written(written)) = postcard::from_bytes(&command.note) else { return None };
+    Some(commit(command, entry.log_id.index, written, &Directory::parse(&command.pack).ok()?))
+}
+
+impl Replica {
+    /// The entries at the start of the range that are large enough for it to pay to read only their packs' heads.
+    pub(super) async fn read_heads(self: &Arc<Self>, range: Range<u64>) -> Vec<Entry> {
+        let replica = self.clone();
+        blocking(move || range.take(HEADS_A_READ).map_while(|index| replica.log.read_head(index)).collect()).await
+    }
+
+    pub async fn commits(self: &Arc<Self>, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {
+        let (mut next, end, mut commits) = (after.saturating_add(1), self.applied().next_index(), Vec::new());
+        loop {
+            next = next.max(self.log.purged().next_index());
+            if next >= end || commits.len() >= limit {
+                return Ok(commits);
+            }
+            let wanted = limit - commits.len();
+            if let Some(recent) = self.heads.lock().from(next, wanted) {
+                commits.extend(recent);
+                return Ok(commits);
+            }
+            let range = next..end.min(next.saturating_add(wanted as u64));
+            let mut entries = self.read_heads(range.clone()).await;
+            if entries.is_empty() {
+                entries =
+                    self.entries(range).await.map_err(|_| self.problem(format!("cannot read position {next}")))?;
+            }
+            for entry in &mut entries {
+                self.fill(entry).await;
+            }
+            next += entries.len() as u64;
+            commits.extend(entries.iter().filter_map(commit_of));
+        }
+    }
+}
