@@ -59,7 +59,14 @@ pub async fn run(args: Args) -> Result<()> {
 
     let (sender, mut facts) = tokio::sync::mpsc::unbounded_channel();
     let (clock, threads) = (Clock::starting_in(Duration::from_millis(10)), crate::cores().div_ceil(4).max(2));
-    let (_, played) = player.play(Performance { clock, threads, stop_us: u64::MAX / 4, remote: None, facts: sender });
+    let (_, played) = player.play(Performance {
+        clock,
+        threads,
+        stop_us: u64::MAX / 4,
+        may_skip: false,
+        remote: None,
+        facts: sender,
+    });
     let (mut totals, mut triggers) = (Totals::default(), 0);
     while let Some(facts) = facts.recv().await {
         triggers += facts.triggers.len();

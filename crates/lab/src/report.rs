@@ -104,7 +104,7 @@ pub struct LoadReport {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Checked {
-    pub one_trace_in: usize,
+    pub share_of_flagged: f64,
     pub spans: u64,
     pub traces_on_every_store: u64,
     pub unflagged_requests: u64,
@@ -160,7 +160,7 @@ fn mean(seconds: &[Usage], of: impl Fn(&Usage) -> f64) -> f64 {
 }
 
 impl Cost {
-    fn of(seconds: &[Usage]) -> Self {
+    pub fn of(seconds: &[Usage]) -> Self {
         Self {
             collection_cores: mean(seconds, |usage| usage.cpu_s[1] + usage.cpu_s[2]),
             coordinator_cores: mean(seconds, |usage| usage.cpu_s[1]),
@@ -248,7 +248,7 @@ impl Report {
         let (reads, load) = (&audit.watched.reads, LoadReport::of(audit, &setting));
         let p99_ms = |mut us: Vec<u32>| percentile(&mut us, 0.99).map(|us| f64::from(us) / 1e3);
         let pins: Vec<u32> = deadlines::pins(audit, audited).map(|pin| pin.at_most_ms).collect();
-        let flagged = audit.watched.flagged() as f64;
+        let flagged = audit.watched.flagged().count() as f64;
         let ran_on = audited.outcomes.iter().filter(|o| deadlines::ran_on(o, audit.watched.sighting(o.key)));
         Self {
             figures: those(&|_| true),
@@ -281,7 +281,7 @@ impl Report {
             by_role: ROLES.into_iter().zip((0..).map(role_cost)).collect(),
             load,
             checked: Checked {
-                one_trace_in: audit.one_in,
+                share_of_flagged: if flagged > 0.0 { audited.outcomes.len() as f64 / flagged } else { 1.0 },
                 spans: audited.spans_checked,
                 traces_on_every_store: audited.compared_on_every_store,
                 unflagged_requests: audited.unflagged_checked,
@@ -344,7 +344,8 @@ impl fmt::Display for Report {
         writeln!(f, "          {} traces/s for each coordinator core", self.traces_per_s_per_coordinator_core)?;
         writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)?;
         let (spans, unflagged, pins, reads) = (checked.spans, checked.unflagged_requests, checked.pins, checked.reads);
-        writeln!(f, "checked   {spans} spans, {unflagged} unflagged requests, {pins} pins, {reads} reads under load")?;
+        write!(f, "checked   {:.1}% of the flagged traces: {spans} spans; ", 100.0 * checked.share_of_flagged)?;
+        writeln!(f, "{unflagged} unflagged requests, {pins} pins, {reads} reads under load")?;
         for Problem { promise, kind, count, examples } in &self.problems {
             writeln!(f, "VIOLATION {promise}: {kind} ({count})")?;
             examples.iter().try_for_each(|example| writeln!(f, "          {example}"))?;

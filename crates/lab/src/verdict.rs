@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use clap::value_parser;
 use futures::future::join_all;
 
 use crate::check::audit::Audit;
@@ -12,10 +13,11 @@ use crate::check::deadlines::{self, DEADLINE_MS};
 use crate::check::expectations::Evidence;
 use crate::check::{Circumstances, Harm, Promise, ledger};
 use crate::cluster::eventually;
-use crate::report::{Report, Setting};
+use crate::report::{Cost, Report, Setting};
 use crate::scenario::Expect;
+use crate::truth::Totals;
 use crate::usage::Timeline;
-use crate::watch::{Subject, Watched, Watcher};
+use crate::watch::{Sighting, Subject, Watched, Watcher};
 
 /// How long after a load its last traces may take to settle: a seal's deadline, and a late offer's.
 const SETTLE: Duration = Duration::from_secs(25);
@@ -26,6 +28,22 @@ pub async fn watch_out(watcher: Watcher, subject: &Subject, is_timed: bool) -> R
     watcher.finish(subject.clock.ms() + if is_timed { DEADLINE_MS } else { 1000 }).await
 }
 
+/// How much is judged.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Checking {
+    /// Judge answers only, and no deadline or rate: for a machine that is small or busy
+    #[arg(long)]
+    pub untimed: bool,
+
+    /// Read back only one trace in this many
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    check_one_in: u16,
+
+    /// Stop reading back after this long. The report says what share was checked
+    #[arg(long, value_name = "N", default_value_t = 300, value_parser = value_parser!(u32).range(1..))]
+    check_seconds: u32,
+}
+
 pub struct Trial {
     pub subject: Arc<Subject>,
     pub watched: Watched,
@@ -34,15 +52,32 @@ pub struct Trial {
     pub timeline: Timeline,
     pub expects: Vec<Expect>,
     pub delays: bool,
-    pub check_one_in: usize,
+    pub checking: Checking,
     /// What the run itself found wrong: a kind, and the detail.
     pub troubles: Vec<(&'static str, String)>,
 }
 
 impl Trial {
+    /// What polling alone has shown, since reading back can take minutes.
+    fn announce(&self) {
+        let in_time = |seen: &&Sighting| seen.complete_ms.saturating_sub(seen.fired_ms) <= DEADLINE_MS;
+        let (flagged, complete) = (self.watched.flagged().count(), self.watched.flagged().filter(in_time).count());
+        let Totals { requests, lag_max_us, .. } = self.watched.book.totals;
+        let Cost { agent_cores, coordinator_cores, store_cores, .. } =
+            Cost::of(self.timeline.between(0.0, self.setting.seconds));
+        eprintln!(
+            "Played {requests} requests, at most {} ms behind. Of {flagged} flagged, {complete} were called complete in 10 s.",
+            lag_max_us / 1000
+        );
+        eprintln!(
+            "Cores: agents {agent_cores}, coordinators {coordinator_cores}, store nodes {store_cores}. Reading back."
+        );
+        self.troubles.iter().for_each(|(kind, detail)| eprintln!("{kind}: {detail}"));
+    }
+
     pub async fn judge(self) -> Result<Report> {
-        let Self { subject, watched, mut circumstances, setting, timeline, expects, delays, check_one_in, troubles } =
-            self;
+        self.announce();
+        let Self { subject, watched, mut circumstances, setting, timeline, expects, delays, checking, troubles } = self;
         circumstances.may_starve = !setting.timed;
         let overflowed = &watched.book.totals.overflowed;
         let unprovoked: Vec<u32> =
@@ -60,7 +95,14 @@ impl Trial {
         anyhow::ensure!(!ready.is_empty(), "no store node is ready");
 
         let stores = ready.into_iter().map(|(store, _)| store).collect();
-        let audit = Arc::new(Audit { subject, watched, circumstances, stores, one_in: check_one_in });
+        let audit = Arc::new(Audit {
+            subject,
+            watched,
+            circumstances,
+            stores,
+            one_in: checking.check_one_in.into(),
+            time_limit: Duration::from_secs(checking.check_seconds.into()),
+        });
         let mut audited = audit.run(SETTLE).await?;
         let mut findings = std::mem::take(&mut audited.findings);
         let (ledger, unbalanced) = ledger::check(&audit, &audited, SETTLE).await;

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use super::{Case, Circumstances, Finding, Findings, Promise, Revision, Tally};
 use crate::api::{Api, Frame};
 use crate::load::{Key, Load};
+use crate::random::mix;
 use crate::truth::{Book, NEVER};
 use crate::watch::{Read, Subject, Watched};
 
@@ -49,6 +50,8 @@ pub struct Audited {
     pub outcomes: Vec<Outcome>,
     /// Flagged or not.
     pub traces_stored: u64,
+    /// Every tracked request was read back.
+    pub is_whole: bool,
     pub later_revisions: u64,
     pub spans_checked: u64,
     pub compared_on_every_store: u64,
@@ -80,6 +83,8 @@ pub struct Audit {
     pub stores: Vec<String>,
     /// Only one page in this many is read back.
     pub one_in: usize,
+    /// No page is begun after this. Pages are taken in no order, so those read by then are an even sample.
+    pub time_limit: Duration,
 }
 
 impl Audit {
@@ -88,20 +93,40 @@ impl Audit {
         let mut audited = Audited::default();
         let pages = self.watched.book.pages.keys().step_by(self.one_in);
         let mut work: Vec<(u64, Option<Vec<Key>>)> = pages.map(|&page| (page, None)).collect();
+        work.sort_by_key(|&(page, _)| mix(page, 0));
+        let (start, mut pages_begun) = (Instant::now(), 0);
         let compare_one_in = work.len().div_ceil(PAGES_COMPARED).max(1);
         let workers = crate::cores().div_ceil(2).max(2);
         let mut first_round_ended: Option<Instant> = None;
         while !work.is_empty() {
             let is_last = first_round_ended.is_some_and(|ended| ended.elapsed() > patience);
+            let is_last = is_last || start.elapsed() > self.time_limit;
+            // The last look at what is unsettled has time of its own.
+            let limit = if is_last { start.elapsed() + patience } else { self.time_limit };
+            let is_first = first_round_ended.is_none();
+            let mut work_left = work.into_iter();
             let examine = |(turn, (page, keys)): (usize, (u64, Option<Vec<Key>>))| {
                 let (audit, compare) = (self.clone(), turn % compare_one_in == 0);
                 tokio::spawn(
                     async move { audit.page(page, keys, turn / compare_one_in + turn, compare, is_last).await },
                 )
             };
-            let mut parts = stream::iter(work.into_iter().enumerate()).map(examine).buffer_unordered(workers);
+            let in_time = std::iter::from_fn(|| (start.elapsed() < limit).then(|| work_left.next())?);
+            let mut parts = stream::iter(in_time.enumerate()).map(examine).buffer_unordered(workers);
             while let Some(part) = parts.next().await {
                 audited.merge(part?);
+                pages_begun += usize::from(is_first);
+            }
+            drop(parts);
+            let put_off: Vec<Key> = work_left.flat_map(|(_, keys)| keys).flatten().collect();
+            if is_last && !put_off.is_empty() {
+                audited.findings.add(
+                    Promise::Scenario,
+                    "unsettled when time ran out",
+                    format!("{} requests", put_off.len()),
+                );
+            } else {
+                audited.unsettled.extend(put_off);
             }
             first_round_ended.get_or_insert_with(Instant::now);
             let (unsettled, page) = (std::mem::take(&mut audited.unsettled), |key: &Key| key.bits() / Book::PAGE);
@@ -110,6 +135,7 @@ impl Audit {
                 tokio::time::sleep(RETRY).await;
             }
         }
+        audited.is_whole = pages_begun == self.watched.book.pages.len();
         audited.outcomes.sort_unstable_by_key(|outcome| outcome.key);
         if let Err(error) = self.untracked(&mut audited).await {
             audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}"));
@@ -237,7 +263,11 @@ impl Audit {
             _ if head.revision > 0 && (is_flagged || case.may_have_fired_unseen()) => (Fate::Stored, None),
             _ if head.revision > 0 => (Fate::Stored, Some((Promise::Scenario, "unflagged request stored"))),
             "unavailable" => (Fate::Missing, Some((Promise::Durable, "unavailable"))),
-            _ if was_acknowledged && self.may_have_expired(key, self.subject.clock.ms()) => (Fate::Expired, None),
+            state
+                if (was_acknowledged || state == "expired") && self.may_have_expired(key, self.subject.clock.ms()) =>
+            {
+                (Fate::Expired, None)
+            }
             _ if was_acknowledged => (Fate::Missing, Some((Promise::Durable, "acknowledged trace lost"))),
             "refused" if self.circumstances.refuses || !is_owed => (Fate::Refused, None),
             "refused" => (Fate::Refused, Some((Promise::Scenario, "refused"))),

@@ -64,7 +64,7 @@ fn compare(ledger: &Ledger, fired: [(u64, u64); 3], audit: &Audit, audited: &Aud
         let may_refuse = audit.circumstances.refuses || harms().any(|harm| harm.loses_data());
         require(may_refuse || counts.refused == 0, "refusals without cause", format!("no {class:?} may be refused"));
     }
-    if audit.one_in == 1 && !may_fire_unseen {
+    if audited.is_whole && !may_fire_unseen {
         let (stored, traces) = (ledger.values().map(|counts| counts.stored).sum::<u64>(), audited.traces_stored);
         let is_exact =
             harms().next().is_none() && !audit.circumstances.collection_harmed && !audit.circumstances.refuses;

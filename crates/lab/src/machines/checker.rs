@@ -52,8 +52,8 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
     let (facts, received) = unbounded_channel();
     let watcher = Watcher::start(subject.clone(), received);
     let (presences, usage) = gather(machine, bulletins, facts).await;
-    let watched = verdict::watch_out(watcher, &subject, !args.untimed).await?;
-    println!("The load is over after {} s. Reading it back.", clock.ms() / 1000);
+    let watched = verdict::watch_out(watcher, &subject, !args.checking.untimed).await?;
+
     for store in layout.machines(Role::Store).filter(|&store| !presences[store as usize].is_done()) {
         subject.stores.set_member(&store_url(store), false);
     }
@@ -72,22 +72,13 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
         pool_size: args.pool_size,
         store_medium: format!("{} of each store machine", args.dir.display()),
         tls: true,
-        timed: !args.untimed,
+        timed: !args.checking.untimed,
         faults,
     };
-    let (timeline, check_one_in) = (usage.into_iter().collect(), args.check_one_in.into());
+    let (timeline, checking) = (usage.into_iter().collect(), args.checking);
     let (expects, troubles) = Default::default();
-    let trial = Trial {
-        subject,
-        watched,
-        circumstances,
-        setting,
-        timeline,
-        expects,
-        delays: is_overload,
-        check_one_in,
-        troubles,
-    };
+    let trial =
+        Trial { subject, watched, circumstances, setting, timeline, expects, delays: is_overload, checking, troubles };
     verdict::publish(&trial.judge().await?, args.report.as_deref())
 }
 

@@ -24,6 +24,7 @@ use crate::run::share;
 use crate::scenario::{PEAK_SHARE, REAL_RPS_PER_HOST, STORM_SHARE};
 use crate::truth::Clock;
 use crate::usage::Meter;
+use crate::verdict::Checking;
 
 /// After the last request begins: time for it to end, even if every call behind it is lost.
 const TAIL_S: f64 = 8.0;
@@ -104,13 +105,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
 
-    /// Judge answers only, and no deadline
-    #[arg(long)]
-    untimed: bool,
-
-    /// Read back only one trace in this many
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
-    check_one_in: u16,
+    #[command(flatten)]
+    checking: Checking,
 
     /// Further flags for every agent, split at spaces
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, default_value = "")]

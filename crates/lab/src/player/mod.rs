@@ -4,7 +4,9 @@ mod message;
 mod stage;
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -44,6 +46,7 @@ pub struct Player {
     setup: Setup,
     /// For each process. Those of other machines record nothing.
     recorders: Vec<Recorder>,
+    is_stopping: AtomicBool,
 }
 
 pub struct Performance {
@@ -51,6 +54,8 @@ pub struct Performance {
     pub threads: usize,
     /// Visits that are still running then never end.
     pub stop_us: u64,
+    /// Requests that are far behind their time may be left out.
+    pub may_skip: bool,
     pub remote: Option<Remote>,
     pub facts: UnboundedSender<Facts>,
 }
@@ -66,7 +71,11 @@ impl Player {
             built.with_context(|| format!("cannot make a ring in {}", data_dir.display()))
         };
         let processes = setup.load.cast().processes.iter().zip(setup.load.peak_bytes_per_s());
-        Ok(Self { recorders: processes.map(recorder).collect::<Result<_>>()?, setup })
+        Ok(Self {
+            recorders: processes.map(recorder).collect::<Result<_>>()?,
+            setup,
+            is_stopping: AtomicBool::new(false),
+        })
     }
 
     /// Waits until the agents of the hosts that are `expected` to run have found their rings, and tells if they did.
@@ -86,14 +95,13 @@ impl Player {
         true
     }
 
-    /// Starts the threads. The future ends when they have sent their last facts.
+    /// Starts the threads. The future ends when they have sent their last facts, and dropping it stops them.
     pub fn play(self: &Arc<Self>, performance: Performance) -> (Inbox, impl Future<Output = Result<()>> + use<>) {
         let (senders, receivers): (Vec<_>, Vec<_>) = (0..performance.threads).map(|_| mpsc::channel()).unzip();
         let (player, inbox) = (self.clone(), Inbox::new(senders));
         let (done, finished) = tokio::sync::oneshot::channel();
         let open = inbox.clone();
-        // Plain threads, so that a lab which is interrupted does not wait for them.
-        std::thread::spawn(move || {
+        let thread = std::thread::spawn(move || {
             std::thread::scope(|scope| {
                 for (thread, messages) in receivers.into_iter().enumerate() {
                     let (player, performance) = (&*player, &performance);
@@ -108,6 +116,20 @@ impl Player {
             drop((open, performance));
             done.send(()).ok();
         });
-        (inbox, async { finished.await.context("the player failed") })
+        let threads = Threads(self.clone(), Some(thread));
+        (inbox, async move {
+            let _threads = threads;
+            finished.await.context("the player failed")
+        })
+    }
+}
+
+/// A recorder that outlived its cluster would make its ring, and the folders above it, anew.
+struct Threads(Arc<Player>, Option<JoinHandle<()>>);
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.is_stopping.store(true, Ordering::Relaxed);
+        self.1.take().map(JoinHandle::join);
     }
 }

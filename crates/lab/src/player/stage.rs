@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ use crate::truth::{Facts, NEVER, TriggerFact, VisitFact, id_digest};
 
 /// A thread sleeps at least this long, so that it takes events in batches.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(250);
+const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+/// A generated request that is later than this is left out, so that a run on too small a machine still ends.
+const MAX_LAG_US: u64 = 10_000_000;
 const REPORT_INTERVAL_US: u64 = 5_000;
 /// A visit records this much at once, and takes at least `BATCH_US` for it: 160 MB/s.
 const BATCH_BYTES: u64 = 32 << 10;
@@ -119,8 +123,10 @@ impl<'a> Stage<'a> {
             }
             self.events.extend(next.map(|(key, due_us)| Reverse((due_us, Event::Start(key)))));
         }
-        std::thread::sleep(clock.until(0));
-        loop {
+        while !self.is_stopping() && clock.signed_us() < 0 {
+            std::thread::sleep(clock.until(0).min(LONGEST_SLEEP));
+        }
+        while !self.is_stopping() {
             self.now_us = clock.us();
             self.catch_up(self.now_us.min(stop_us));
             let next_us = self.events.peek().map(|&Reverse((due_us, _))| due_us).filter(|&due_us| due_us <= stop_us);
@@ -133,7 +139,7 @@ impl<'a> Stage<'a> {
             let has_news = !self.facts.visits.is_empty() || !self.facts.triggers.is_empty();
             let wake_us =
                 next_us.unwrap_or(stop_us).min(if has_news { self.reported_us + REPORT_INTERVAL_US } else { u64::MAX });
-            let first = messages.recv_timeout(clock.until(wake_us).max(SHORTEST_SLEEP));
+            let first = messages.recv_timeout(clock.until(wake_us).clamp(SHORTEST_SLEEP, LONGEST_SLEEP));
             first.into_iter().chain(messages.try_iter()).for_each(|message| self.receive(message));
         }
         self.abandon();
@@ -163,8 +169,15 @@ impl<'a> Stage<'a> {
             handled += 1;
             if handled.is_multiple_of(1024) {
                 self.report();
+                if self.is_stopping() {
+                    return;
+                }
             }
         }
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.player.is_stopping.load(Ordering::Relaxed)
     }
 
     fn report(&mut self) {
@@ -205,6 +218,10 @@ impl<'a> Stage<'a> {
 
     fn start(&mut self, key: Key) {
         self.events.extend(self.following(key).map(|(key, due_us)| Reverse((due_us, Event::Start(key)))));
+        if self.performance.may_skip && self.now_us > self.planned_us + MAX_LAG_US {
+            self.read_clock();
+            return;
+        }
         self.begin(self.player.setup.load.request(key), &Delivery { key, ..Delivery::default() });
         let totals = &mut self.facts.totals;
         totals.requests += 1;

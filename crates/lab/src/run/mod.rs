@@ -26,7 +26,7 @@ use crate::report::Setting;
 use crate::scenario::{self, Scenario, Size, Who};
 use crate::truth::Clock;
 use crate::usage::Meter;
-use crate::verdict::{self, Trial};
+use crate::verdict::{self, Checking, Trial};
 use crate::watch::{Stores, Subject, Watcher};
 
 /// The lab process that plays the victims.
@@ -70,13 +70,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
 
-    /// Judge answers only, and no deadline or rate: for a machine that is small or busy
-    #[arg(long)]
-    untimed: bool,
-
-    /// Read back only one trace in this many
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
-    check_one_in: u16,
+    #[command(flatten)]
+    checking: Checking,
 
     /// The player's threads [default: one for each 12,000 requests a second]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
@@ -131,7 +126,7 @@ pub async fn run(args: Args) -> Result<bool> {
         cores_of_checker: crate::cores(),
         pool_size: args.pool_size.map_or_else(|| parse::size(scenario.pool_size), Ok).map_err(anyhow::Error::msg)?,
         tls: args.up_flags.iter().any(|flag| flag == "--tls"),
-        timed: !args.untimed,
+        timed: !args.checking.untimed,
         ..Setting::default()
     };
     let has_faults = !scenario.steps.is_empty();
@@ -251,6 +246,8 @@ impl Run<'_> {
         let watched = verdict::watch_out(watcher, &subject, self.setting.timed).await?;
         let disk_kept = self.await_expiry(&saboteur.nodes[Role::Store as usize]).await;
         let died = self.unexpected_deaths(&saboteur);
+        let dead_stores = saboteur.nodes[Role::Store as usize].iter().filter(|store| !store.is_running());
+        dead_stores.for_each(|store| subject.stores.set_member(&store.http, false));
 
         let trial = Trial {
             subject,
@@ -260,7 +257,7 @@ impl Run<'_> {
             timeline: std::iter::from_fn(|| usage.try_recv().ok()).collect(),
             expects: self.scenario.expects.to_vec(),
             delays: self.scenario.delays,
-            check_one_in: self.args.check_one_in.into(),
+            checking: self.args.checking,
             troubles: disk_kept.into_iter().chain(died).collect(),
         };
         verdict::publish(&trial.judge().await?, self.args.report.as_deref())

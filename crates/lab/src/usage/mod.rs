@@ -68,12 +68,14 @@ struct Counters {
 #[derive(Clone, Debug, Default)]
 pub struct Meter(Arc<Mutex<Counters>>);
 
-/// CPU ticks and resident pages.
+/// CPU ticks, and resident bytes without mapped files: 2,000 agents share one copy of their program.
 fn process_counts(pid: u32) -> Option<(u64, u64)> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
     let number = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
-    Some((number(14)? + number(15)?, number(24)?))
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = |name: &str| status.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok();
+    Some((number(14)? + number(15)?, (kib("RssAnon:")? + kib("RssShmem:")?) << 10))
 }
 
 impl Meter {
@@ -93,9 +95,8 @@ impl Meter {
         let Counters { processes, ports, connections } = &mut *self.counters();
         let mut usage = Usage { second, ..Usage::default() };
         processes.retain(|&pid, (role, last_ticks)| {
-            let Some((ticks, pages)) = process_counts(pid) else { return false };
-            let (used, bytes) = (ticks.saturating_sub(*last_ticks), pages * rustix::param::page_size() as u64);
-            *last_ticks = ticks;
+            let Some((ticks, bytes)) = process_counts(pid) else { return false };
+            let used = ticks.saturating_sub(std::mem::replace(last_ticks, ticks));
             usage.cpu_s[*role] += used as f64 / rustix::param::clock_ticks_per_second() as f64;
             usage.memory[*role] += bytes;
             usage.largest_process[*role] = usage.largest_process[*role].max(bytes);

@@ -54,8 +54,8 @@ pub struct Watched {
 }
 
 impl Watched {
-    pub fn flagged(&self) -> usize {
-        self.sightings.iter().flatten().filter(|sighting| sighting.fired_ms != NEVER).count()
+    pub fn flagged(&self) -> impl Iterator<Item = &Sighting> {
+        self.sightings.iter().flatten().filter(|sighting| sighting.fired_ms != NEVER)
     }
 
     pub fn sighting(&self, key: Key) -> Sighting {
