@@ -10,7 +10,7 @@ mod packages;
 #[path = "../tests/opentelemetry/services.rs"]
 mod services;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cluster::Cluster;
 use measure::{cpu_seconds, summary};
@@ -19,19 +19,21 @@ use services::{Sdk, Service};
 const ROUNDS: usize = 7;
 const ROUND: Duration = Duration::from_secs(5);
 
-/// Sends requests at a fixed rate, from the Rust service through `service` and back. Returns µs of CPU a request,
-/// and the last trace's ID.
-async fn run(rust: &str, service: &Service, rate: u32) -> (f64, String) {
+/// Sends requests, one at a time and at most `rate` a second, from the Rust service through `service` and back.
+/// Returns the µs of CPU a request, the rate achieved, and the last trace's ID.
+async fn run(rust: &str, service: &Service, rate: u32) -> (f64, f64, String) {
     let (client, url) = (cluster::client(), format!("http://{rust}/{}/{rust}/ok", service.address));
-    let (cpu, requests) = (cpu_seconds(&service.process.id().to_string()), rate * ROUND.as_secs() as u32);
+    let pid = service.process.id().to_string();
+    let (cpu, start, mut requests) = (cpu_seconds(&pid), Instant::now(), 0.0);
     let mut schedule = tokio::time::interval(Duration::from_secs(1) / rate);
     let mut echo = serde_json::Value::Null;
-    for _ in 0..requests {
+    while start.elapsed() < ROUND {
         schedule.tick().await;
         echo = client.get(&url).send().await.unwrap().error_for_status().unwrap().json().await.unwrap();
+        requests += 1.0;
     }
-    let cpu = cpu_seconds(&service.process.id().to_string()) - cpu;
-    (cpu * 1e6 / f64::from(requests), echo["traceparent"].as_str().unwrap()[3..35].into())
+    let id = echo["traceparent"].as_str().unwrap()[3..35].into();
+    ((cpu_seconds(&pid) - cpu) * 1e6 / requests, requests / start.elapsed().as_secs_f64(), id)
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -39,7 +41,7 @@ async fn main() {
     let cluster = Cluster::up(&[]);
     let rust = services::rust(&cluster).await;
     let settings = [("OTEL_TRACES_EXPORTER", "otlp")];
-    let languages: [(_, fn(&_, _, &_) -> _, _); 2] = [("Flask", Service::flask, 200), ("Node", Service::node, 1000)];
+    let languages: [(_, fn(&_, _, &_) -> _, _); 2] = [("Flask", Service::flask, 100), ("Node", Service::node, 400)];
     for (language, start, rate) in languages {
         // The second stock service shows how much of a difference is noise.
         let kinds = [("stock", Sdk::Stock), ("plug-in", Sdk::WithPlugin), ("stock again", Sdk::Stock)];
@@ -47,8 +49,8 @@ async fn main() {
         for round in 0..=ROUNDS {
             // All at once, so that each sees the same machine.
             futures::future::join_all(runs.iter_mut().map(async |(_, sdk, service, costs)| {
-                let (cost, id) = run(&rust, service, rate).await;
-                costs.extend((round > 0).then_some(cost));
+                let (cost, achieved, id) = run(&rust, service, rate).await;
+                costs.extend((round > 0).then_some((cost, achieved)));
                 if round == ROUNDS && *sdk == Sdk::WithPlugin {
                     let trigger = cluster::client().post(cluster.field("store-0", "http") + "/api/v1/triggers");
                     trigger.json(&serde_json::json!({"trace_id": id})).send().await.unwrap();
@@ -58,7 +60,8 @@ async fn main() {
             .await;
         }
         for (name, _, _, costs) in runs {
-            println!("{language} at {rate} requests/s, {name}: {} µs of CPU a request", summary(costs));
+            let (costs, rates) = costs.into_iter().unzip();
+            println!("{language}, {name}: {} µs of CPU a request, at {} requests/s", summary(costs), summary(rates));
         }
     }
 }
