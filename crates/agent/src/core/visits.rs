@@ -5,11 +5,14 @@ use backtrail_model::{Cause, Class, ClusterKey, TraceId};
 use smallvec::SmallVec;
 
 use super::{Agent, Map, new_map};
+use crate::pool::Pool;
 
 /// An exporter's visit is given up after this many horizons, since its process may have died unseen.
 const EXPORTED_HORIZONS: u64 = 5;
 /// And any visit after this many, in case its ring was removed.
 const LONGEST_HORIZONS: u64 = 24 * 60;
+/// An exporter's visit that is open this long may be a Begin that was sent again after its End.
+const RESENT_MS: u64 = 5_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Visit {
@@ -22,6 +25,8 @@ pub struct Visit {
     flags: u8,
     /// The End came first, and waits here for the Begin.
     ended: bool,
+    /// The pool has been searched for its End.
+    checked: bool,
 }
 
 #[derive(Debug)]
@@ -39,12 +44,22 @@ impl Visits {
 
     pub fn begin(&mut self, header: &Header, process: Option<u64>, now_ms: u64) {
         let (id, flags) = (header.visit, header.flags);
-        self.pair(header.trace, Visit { id, process, since_ms: now_ms, doubted_ms: None, flags, ended: false });
+        self.pair(
+            header.trace,
+            Visit { id, process, since_ms: now_ms, doubted_ms: None, flags, ended: false, checked: false },
+        );
     }
 
     pub fn end(&mut self, header: &Header, now_ms: u64) {
-        let visit =
-            Visit { id: header.visit, process: None, since_ms: now_ms, doubted_ms: None, flags: 0, ended: true };
+        let visit = Visit {
+            id: header.visit,
+            process: None,
+            since_ms: now_ms,
+            doubted_ms: None,
+            flags: 0,
+            ended: true,
+            checked: false,
+        };
         self.pair(header.trace, visit);
     }
 
@@ -144,8 +159,17 @@ impl Agent {
         const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
         let (now_ms, horizon_ms, half_ms) = (self.now.ms, self.settings.horizon_ms, self.real_horizon_ms() / 2);
         let (mut hung, mut forgotten) = (Vec::new(), Vec::new());
+        let (key, pool) = (self.settings.key, &mut self.pool);
         self.visits.retain(|trace, visit| {
             let age_ms = now_ms.saturating_sub(visit.since_ms);
+            if visit.process.is_none() && !visit.ended && !visit.checked && age_ms >= half_ms.min(RESENT_MS) {
+                visit.checked = true;
+                let is_end = |record: Record<'_>| matches!(record.body, Body::End { .. }).then_some(());
+                if find_in_visit(pool, key.hash(trace), trace, visit.id, is_end).is_some() {
+                    forgotten.push(trace);
+                    return false;
+                }
+            }
             if visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY && age_ms >= half_ms {
                 visit.flags &= !flag::ENTRY;
                 hung.push((trace, visit.id));
@@ -170,19 +194,27 @@ impl Agent {
 
     /// Names the visit's service and operation, if its Begin is still here.
     fn describe(&mut self, trace: TraceId, visit: u64, rule: &str) -> Cause {
-        let log = &mut self.pool.log;
-        let extents = log.extents(self.settings.key.hash(trace)).filter(|&extent| log.is_structural(extent));
-        for extent in extents.collect::<Vec<_>>().into_iter().rev() {
-            for (Record { header, body }, _) in log.read(&self.pool.memory, extent, trace) {
-                if let (Body::Begin { operation, .. }, Some(held)) = (body, self.sources.get(header.source))
-                    && header.visit == visit
-                {
-                    let operation = String::from_utf8_lossy(operation).chars().take(128).collect();
-                    let service = held.source.service.chars().take(128).collect();
-                    return Cause { rule: rule.into(), service, operation, ..Cause::default() };
-                }
-            }
-        }
-        Cause { rule: rule.into(), ..Cause::default() }
+        let named = find_in_visit(&mut self.pool, self.settings.key.hash(trace), trace, visit, |record| {
+            let Body::Begin { operation, .. } = record.body else { return None };
+            let service = self.sources.get(record.header.source)?.source.service.chars().take(128).collect();
+            Some((service, String::from_utf8_lossy(operation).chars().take(128).collect()))
+        });
+        let (service, operation) = named.unwrap_or_default();
+        Cause { rule: rule.into(), service, operation, ..Cause::default() }
     }
+}
+
+/// Searches a visit's records, oldest first. It may pass over spans.
+fn find_in_visit<T>(
+    pool: &mut Pool,
+    hash: u64,
+    trace: TraceId,
+    visit: u64,
+    pick: impl Fn(Record<'_>) -> Option<T>,
+) -> Option<T> {
+    let extents: Vec<u64> = pool.log.extents(hash).filter(|&extent| pool.log.is_structural(extent)).collect();
+    extents.into_iter().rev().find_map(|extent| {
+        let records = pool.log.read(&pool.memory, extent, trace).map(|(record, _)| record);
+        records.filter(|record| record.header.visit == visit).find_map(&pick)
+    })
 }

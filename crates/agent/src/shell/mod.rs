@@ -4,6 +4,7 @@ mod drain;
 mod host;
 mod http;
 mod link;
+mod pace;
 mod pool_file;
 mod rules_file;
 
@@ -20,6 +21,7 @@ use backtrail_otlp::Intake;
 use drain::Drain;
 use host::Host;
 use link::Link;
+use pace::Pace;
 use rules_file::RulesFile;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
@@ -62,7 +64,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     tokio::spawn(intake.serve(crumb, exporter, stop_serving.clone()));
 
     let timer = Box::pin(tokio::time::sleep(Duration::ZERO));
-    let mut turns = Turns { shared: &shared, exports, timer, timer_ms: 0 };
+    let mut turns = Turns { shared: &shared, exports, timer, timer_ms: 0, pace: Pace::default() };
     let all_links_ms = now().ms + ALL_LINKS_MS;
     let serving = turns.until(|host, now| {
         let open = host.links.iter().filter(|link| link.is_open()).count();
@@ -131,6 +133,7 @@ struct Turns<'a> {
     exports: mpsc::Receiver<backtrail_otlp::Batch>,
     timer: Pin<Box<Sleep>>,
     timer_ms: u64,
+    pace: Pace,
 }
 
 impl Turns<'_> {
@@ -140,13 +143,16 @@ impl Turns<'_> {
             let mut host = lock(self.shared);
             let mut has_work = host.poll_links(context) | self.timer.as_mut().poll(context).is_ready();
             while let Poll::Ready(Some(export)) = self.exports.poll_recv(context) {
-                host.take_export(now(), export);
+                let now = now();
+                host.take_export(now, export);
+                self.pace.exported(now.ms);
                 has_work = true;
             }
             if !has_work {
                 return Poll::Pending;
             }
             let now = now();
+            let sent_before = host.agent.sent_bytes();
             let next_ms = host.turn(now);
             if is_done(&mut host, now) {
                 return Poll::Ready(());
@@ -159,6 +165,10 @@ impl Turns<'_> {
             // Other tasks get their turn before the next of these.
             if host.poll_links(context) | self.timer.as_mut().poll(context).is_ready() {
                 context.waker().wake_by_ref();
+            } else if host.links.iter().all(Link::is_flushed) {
+                let rest_ms = self.pace.rest_ms(now.ms, host.agent.sent_bytes() - sent_before);
+                // Waiting in the runtime would end with the next frame, which is the wake-up to be saved.
+                std::thread::sleep(Duration::from_millis(rest_ms.min(next_ms.saturating_sub(now.ms))));
             }
             Poll::Pending
         })

@@ -89,3 +89,14 @@ fn a_begin_that_was_carried_past_its_end_does_not_fire_after_a_restart() {
     assert_eq!(rig.agent.status().ledger, [Counts::default(); 3]);
     assert_eq!(rig.pull(1, 1).0, begin(1, 1, AUTOMATIC_ENTRY));
 }
+
+#[test]
+fn a_begin_that_an_exporter_sends_again_after_its_end_is_not_an_open_visit() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let records = [begin(1, 1, AUTOMATIC_ENTRY), end(1, 1), begin(1, 1, AUTOMATIC_ENTRY), begin(2, 1, AUTOMATIC_ENTRY)];
+    rig.ingest(Batch { records: &records.concat(), ..Batch::new(Feed::Exporter { delay_ms: 1 }) });
+    rig.store(1, Class::Error, None);
+    rig.wait(HORIZON_MS / 2 + 2_000);
+    assert!(!rig.is_pinned(1));
+    assert_eq!((rig.counts(Class::Slow).fired, rig.is_pinned(2)), (1, true));
+}
