@@ -133,7 +133,7 @@ async function findings(query, width, linkWith, hold) {
     badge("error"),
     badge("slow"),
     badge("manual"),
-    ` hollow if partial${found.next ? ", sampled across the range" : ""}; drag to narrow`,
+    ` hollow if partial${found.next ? ", with busy times sampled at intervals" : ""}; drag to narrow`,
   );
   return [
     await kindsPanel(filters, plotted, linkWith).catch(warning),

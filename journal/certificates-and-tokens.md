@@ -1,0 +1,32 @@
+# Certificates name roles, and tokens are split three ways
+
+Two thousand hosts hold an agent's key, so that key is the one that will leak. The aim was that nothing on such a host can read a
+stored trace.
+
+## What a certificate names
+
+The usual check is the dialled host name. It was rejected because it says nothing of role, so any agent could answer as a store,
+and because pods and cloud machines change address. A separate authority for each role would work, with three roots to hand
+round. Instead a certificate holds `<role>.backtrail`, which the dialer gives rustls as the server name, and a URI with role and
+name, which the listener reads. Both are ordinary path validation, and Prometheus needs only `server_name`. The cost is that
+`init` must refuse host names under `.backtrail`, or `--agents store.backtrail` would mint a store.
+
+Certificates do not expire. With no renewal built in, an expiry date would be a certain outage of the tool used during outages.
+The price is that a stolen key means a new authority.
+
+## Tokens
+
+The first design had one token for the cluster. Agents need one to guard `/metrics`, which would have put the key to every trace on
+every host, so a metrics token was split off. Agents then gained `POST /api/v1/leave`, and the metrics token would have let
+Prometheus, or any host, shut agents down. Hence the third, `node.token`, which differs between folders.
+
+The page uses basic authentication, so that the browser prompts and Grafana and curl need nothing special. A browser then attaches
+the password to requests that other pages cause, so the origin check applies with or without a token. It lets top-level navigation
+through, since links from a pager must work. The `Host` check against DNS rebinding applies only without a token: a rebound name
+has no password.
+
+## Idle links
+
+Dialled sockets first had no keep-alive. The simulator found that when a coordinator's machine vanishes and returns, an idle agent
+never learns that its link is dead, and so cannot be asked to pin. Heartbeats from the agent would wake it for each coordinator.
+Kernel probes after 3 s of silence wake no process, so both ends use those.
