@@ -5,12 +5,11 @@ use backtrail_model::{
 };
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{Prior, StoreRequest};
-use smallvec::SmallVec;
 
-use crate::evidence::{Evidence, STORED_STREAM, Visit, VisitId};
+use crate::evidence::{Call, Evidence, STORED_STREAM, Visit, VisitId};
 use crate::fleet::HostIndex;
 use crate::headline::Title;
-use crate::intake::Digest;
+use crate::intake::{Digest, Facts};
 use crate::roll::Audience;
 use crate::shared::Shared;
 use crate::skeleton::Skeleton;
@@ -191,9 +190,11 @@ impl Collection {
     }
 
     pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
-        for crumb in crumbs {
-            if let Some(index) = shared.fleet.find(crumb.host).filter(|&index| self.visit_host(index, shared)) {
-                self.walk.entry(index).name_epoch(crumb.epoch_tag);
+        for &crumb in crumbs {
+            if !self.walk.has_followed(crumb)
+                && let Some(index) = shared.fleet.find(crumb.host).filter(|&index| self.visit_host(index, shared))
+            {
+                self.walk.note_followed(index, crumb);
             }
         }
     }
@@ -209,8 +210,8 @@ impl Collection {
         true
     }
 
-    pub(crate) fn add_piece(&mut self, index: HostIndex, mut digest: Digest, shared: &mut Shared) {
-        self.spool.settle_credit(index, digest.record_bytes, digest.piece.more, shared);
+    pub(crate) fn add_piece(&mut self, index: HostIndex, digest: Digest, facts: &mut Facts, shared: &mut Shared) {
+        self.spool.settle_credit(index, digest.record_bytes, digest.piece.more, self.walk.len(), shared);
         let host = &shared.fleet[index];
         let Some(asked) = self.walk.get_mut(index).filter(|asked| asked.is_subscribed(host)) else { return };
         if self.is_over_limit {
@@ -228,21 +229,25 @@ impl Collection {
             let lag = first.unix_us.saturating_sub(digest.loose_end_unix_ns / 1000).min(NEVER as u64) as Time;
             self.export_lag = Some(self.export_lag.map_or(lag, |known| known.min(lag)));
         }
-        let unanswered = digest.calls.iter().filter(|call| call.reply.is_none_or(|reply| reply.replier.is_none()));
-        let dialled: SmallVec<[HostIndex; 2]> =
-            unanswered.filter_map(|call| shared.fleet.resolve(&call.sent.as_ref()?.dialled)).collect();
-        self.evidence.visits.extend(digest.visits.iter().map(|visit| Visit { stream, epoch_tag, ..*visit }));
-        self.evidence.calls.extend(digest.calls);
-        self.evidence.marks.append(&mut digest.marks);
+        self.evidence.visits.extend(facts.visits[digest.visits].iter().map(|visit| Visit {
+            stream,
+            epoch_tag,
+            ..*visit
+        }));
+        self.evidence.marks.extend_from_slice(&facts.marks[digest.marks]);
         Title::keep_better(&mut self.title, digest.title);
-        for (visit, group) in digest.spans {
+        for (visit, group) in facts.spans[digest.spans].iter_mut().filter_map(Option::take) {
             if self.whole.binary_search(&visit).is_err() {
                 self.spool.push(visit, group, shared);
             }
         }
-        self.follow(&digest.crumbs, shared);
-        for host in dialled {
-            self.visit_host(host, shared);
+        self.follow(&facts.crumbs[digest.crumbs], shared);
+        for call in &mut facts.calls[digest.calls] {
+            let unanswered = call.sent.as_ref().filter(|_| call.reply.is_none_or(|reply| reply.replier.is_none()));
+            if let Some(host) = unanswered.and_then(|sent| shared.fleet.dialled_by(sent)) {
+                self.visit_host(host, shared);
+            }
+            self.evidence.calls.push(Call { sent: call.sent.take(), ..*call });
         }
         self.is_over_limit = self.bytes() > MAX_TRACE_BYTES || self.evidence.len() > MAX_FACTS;
         if self.spool.buffered >= CHUNK_BYTES {

@@ -11,7 +11,7 @@ use crate::admission::{Admission, Load};
 use crate::collection::{Collection, Phase};
 use crate::decide::Next;
 use crate::fleet::{HostIndex, LinkId};
-use crate::intake::{Digest, Inbound, Message};
+use crate::intake::{Digest, Facts, Inbound, Message};
 use crate::links::{LinkAction, Links};
 use crate::report::Report;
 use crate::returns::Returns;
@@ -22,6 +22,8 @@ use crate::time::{Time, millis};
 /// The longest that a caller may leave between ticks. A longer pause is taken as a stall of this process.
 pub const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
 const STALL: Time = millis(500);
+/// A trace that takes longer than this stops sharing buffers with those that arrived beside it.
+const DETACH_AFTER: Time = millis(600);
 /// The period of the chores that look at every collection or host.
 const CHORES_EVERY: Time = millis(100);
 /// Traces are collected again for a returned host only while the backlog is under this.
@@ -106,12 +108,13 @@ impl Coordinator {
     }
 
     /// Takes messages from one link, in order. A link begins with its first `Hello`.
-    pub fn handle_agent(&mut self, now: Duration, link: LinkId, messages: impl IntoIterator<Item = Inbound>) {
+    pub fn handle_agent(&mut self, now: Duration, link: LinkId, inbound: Inbound) {
         self.set_time(now);
         let mut host = self.links.host(link);
-        for Inbound(message) in messages {
+        let Inbound { messages, mut facts } = inbound;
+        for message in messages {
             match (message, host) {
-                (Message::Piece(digest), Some(host)) => self.handle_piece(host, *digest),
+                (Message::Piece(digest), Some(host)) => self.handle_piece(host, digest, &mut facts),
                 (Message::Other(ToCoordinator::Hello { info, key_check, pool_age_ms }), _) => {
                     let pool_born = self.shared.now - millis(pool_age_ms);
                     if let Some(new) = self.links.hello(link, *info, key_check, pool_born, &mut self.shared) {
@@ -181,14 +184,14 @@ impl Coordinator {
         }
     }
 
-    fn handle_piece(&mut self, host: HostIndex, digest: Digest) {
+    fn handle_piece(&mut self, host: HostIndex, digest: Digest, facts: &mut Facts) {
         self.note_loss(host, digest.piece.loss_ms_ago);
         let shared = &mut self.shared;
         shared.stats.pieces += 1;
         shared.stats.record_bytes += u64::from(digest.record_bytes);
         match self.table.touch(digest.piece.ticket) {
-            Some(collection) => collection.add_piece(host, digest, shared),
-            None => shared.credit.received(&mut shared.fleet, host, digest.record_bytes, digest.piece.more, shared.now),
+            Some(collection) => collection.add_piece(host, digest, facts, shared),
+            None => shared.credit.received(&mut shared.fleet, host, digest.record_bytes, None, shared.now),
         }
     }
 
@@ -351,6 +354,7 @@ impl Coordinator {
             SealResult::Conflict if collection.has_lost_pin => self.refuse(ticket, RefusalReason::PinSpace),
             SealResult::Conflict => {
                 stats.conflicts += 1;
+                collection.spool.take_back();
                 collection.is_recheck = true;
                 collection.read_store(&mut self.shared);
             }
@@ -437,6 +441,9 @@ impl Coordinator {
         let Some(collection) = self.table.get(ticket) else { return };
         collection.is_dirty = false;
         let next = collection.decide(&mut self.shared);
+        if collection.phase == Phase::Collecting && self.shared.now - collection.start > DETACH_AFTER {
+            collection.spool.detach();
+        }
         let is_backlog = !matches!(next, Next::Wait(_));
         self.shared.stats.backlog += u64::from(is_backlog);
         self.shared.stats.backlog -= u64::from(std::mem::replace(&mut collection.is_backlog, is_backlog));

@@ -1,5 +1,7 @@
 //! What a collection does next: wait, ask again, call the roll, or seal.
 
+use std::sync::Arc;
+
 use backtrail_model::{Gap, GapReason, Headline, RefusalReason, Seal};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
@@ -289,18 +291,20 @@ impl Collection {
         self.sealed.is_complete = gaps.is_empty();
         self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
         self.phase = Phase::Sealing;
-        shared.to_store.push(StoreRequest::Seal(Box::new(Seal {
+        let seal = Arc::new(Seal {
             trace: self.trace,
             attempt: self.attempt,
             base: self.base.as_ref().map_or(0, |base| base.revision),
             class: self.class,
             chunks: self.spool.chunks,
-            spans: self.spool.spans(),
+            spans: self.spool.lend(),
             gaps,
             triggers: self.notes.clone(),
             headline: self.headline(),
             skeleton: skeleton.encode(&self.evidence),
-        })));
+        });
+        self.spool.lent_to = Some(Arc::clone(&seal));
+        shared.to_store.push(StoreRequest::Seal(seal));
         Next::Store
     }
 

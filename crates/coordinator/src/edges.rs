@@ -2,7 +2,7 @@
 
 use backtrail_model::Crumb;
 
-use crate::evidence::{Begin, Call, CallId, End, Evidence, Sent, ServiceId, Visit};
+use crate::evidence::{Begin, Call, CallId, End, Evidence, Sent, Visit};
 
 /// One call, and what was found of its receivers.
 #[derive(Debug)]
@@ -96,8 +96,7 @@ impl<'a> Shape<'a> {
             edge.is_closed = !edge.is_matched && is_adjacent && is_replier && is_direct && !edge.sent.message;
             edge.is_matched = true;
             edge.missing_replier.take_if(|_| is_replier);
-            edge.reached_service |=
-                !edge.is_closed && is_adjacent && ServiceId::of(edge.sent.service.as_bytes()) == begin.service;
+            edge.reached_service |= is_adjacent && edge.sent.service == Some(begin.service);
             edge.passed_stranger |= !is_adjacent;
             self.has_blind_hop |= !is_adjacent;
         }

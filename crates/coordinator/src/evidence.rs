@@ -89,6 +89,14 @@ pub(crate) struct Sent {
     #[serde(with = "postcard::fixint::le")]
     pub span: u64,
     pub message: bool,
+    pub service: Option<ServiceId>,
+    /// `None` where a direct reply names the callee.
+    pub target: Option<Box<Target>>,
+}
+
+/// Where a call went, in its caller's words. Either may be empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Target {
     pub dialled: Text,
     pub service: Text,
 }

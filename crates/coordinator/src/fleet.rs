@@ -8,7 +8,7 @@ use backtrail_wire::link::ToAgent;
 use foldhash::HashMap;
 
 use crate::credit::Window;
-use crate::evidence::ServiceId;
+use crate::evidence::{Sent, ServiceId};
 use crate::time::{LONG_AGO, SILENCE, Time, millis};
 
 /// A host's place in the fleet's table.
@@ -140,7 +140,8 @@ impl Fleet {
     }
 
     /// The one host that a dialled `name`, `ip` or either with `:port` stands for.
-    pub(crate) fn resolve(&self, dialled: &str) -> Option<HostIndex> {
+    pub(crate) fn dialled_by(&self, sent: &Sent) -> Option<HostIndex> {
+        let dialled = &sent.target.as_ref()?.dialled;
         let known = |address: &str| self.directory.by_address.get(address).copied();
         known(dialled).or_else(|| known(dialled.rsplit_once(':')?.0.trim_matches(['[', ']']))).flatten()
     }

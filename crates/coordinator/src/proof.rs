@@ -3,7 +3,7 @@
 use backtrail_model::{Crumb, Gap, GapReason, HostId, Text};
 
 use crate::edges::{Edge, Shape};
-use crate::evidence::{End, Evidence, ServiceId, Visit};
+use crate::evidence::{End, Evidence, Visit};
 use crate::fleet::{Fleet, HostIndex};
 use crate::roll::{Audience, Round};
 use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, PATIENCE_UNNAMED, Time};
@@ -184,8 +184,7 @@ impl Case<'_> {
         let mut awaits_stranger = shape.has_outside_parent && shape.orphans.iter().all(|begin| begin.caller.is_none());
         let mut any_open = false;
         for edge in shape.edges.iter().filter(|edge| !edge.is_closed) {
-            let service = Some(ServiceId::of(edge.sent.service.as_bytes()))
-                .filter(|&service| !edge.sent.service.is_empty() && self.fleet.has_service(service));
+            let service = edge.sent.service.filter(|&service| self.fleet.has_service(service));
             // A name that the call's receiver does not bear out may be wrong, so it narrows nothing. A message that
             // no consumer has is most likely still in its queue, and the last call puts it to the fleet.
             openings.audience.add(service.filter(|_| edge.reached_service || (edge.sent.message && !edge.is_matched)));
@@ -312,7 +311,7 @@ impl Case<'_> {
         let replier = edge.missing_replier.and_then(|crumb| Some((self.known(crumb)?, crumb)));
         if let Some((host, crumb)) = replier {
             self.judge_absent(host, Some(crumb), Absent::Replier, verdict);
-        } else if let Some(host) = self.fleet.resolve(&edge.sent.dialled).filter(|_| !edge.is_matched) {
+        } else if let Some(host) = self.fleet.dialled_by(edge.sent).filter(|_| !edge.is_matched) {
             if !self.judge_absent(host, None, Absent::Dialled, verdict) {
                 self.unanswered(edge, Some(host), verdict);
             }
@@ -326,7 +325,12 @@ impl Case<'_> {
     fn unanswered(&self, edge: &Edge<'_>, host: Option<HostIndex>, verdict: &mut Verdict) {
         let caller = self.name(edge.call.visit.host);
         let sort = if edge.sent.message { "a message" } else { "a call" };
-        let target = match (edge.sent.service.as_str(), edge.sent.dialled.as_str()) {
+        let target = match edge
+            .sent
+            .target
+            .as_ref()
+            .map_or(("", ""), |target| (target.service.as_str(), target.dialled.as_str()))
+        {
             ("", "") => Text::default(),
             (name, "") | ("", name) => compact_str::format_compact!(" to {name}"),
             (service, dialled) => compact_str::format_compact!(" to {service} at {dialled}"),

@@ -1,8 +1,13 @@
 //! A collection's span bytes, from their arrival until the store has them.
 
-use backtrail_model::{Attempt, Chunk, Class, SpanGroup, TraceId};
-use backtrail_wire::store::StoreRequest;
+use std::collections::VecDeque;
+use std::sync::Arc;
 
+use backtrail_model::{Attempt, Chunk, Class, Seal, SpanGroup, TraceId};
+use backtrail_wire::store::StoreRequest;
+use bytes::BytesMut;
+
+use crate::credit::MAX_EXTRA;
 use crate::evidence::VisitId;
 use crate::fleet::HostIndex;
 use crate::shared::Shared;
@@ -10,12 +15,18 @@ use crate::shared::Shared;
 /// Spans go to the store ahead of the seal once there are this many bytes of them.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 /// A trace that holds more than this gets no credit back until the store catches up with it.
-const MAX_HELD: u64 = 32 << 20;
+const MAX_HELD: u64 = 24 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Spool {
-    groups: Vec<(VisitId, SpanGroup)>,
-    /// The bytes in `groups`.
+    groups: Vec<SpanGroup>,
+    /// The visit of each group that is lent, and then of each in `groups`.
+    visits: Vec<VisitId>,
+    /// The seal in flight, which has the first groups until the store answers.
+    pub lent_to: Option<Arc<Seal>>,
+    /// The first this many groups have a buffer of their own.
+    detached: usize,
+    /// The bytes in `groups` and `lent_to`.
     pub buffered: u64,
     /// All bytes ever kept.
     pub total: u64,
@@ -23,7 +34,9 @@ pub(crate) struct Spool {
     /// The index and size of each chunk that the store has not acknowledged.
     unacknowledged: Vec<(u32, u64)>,
     /// Credit that is being kept back: (host, link generation, bytes).
-    withheld: Vec<(HostIndex, u32, u32)>,
+    withheld: VecDeque<(HostIndex, u32, u32)>,
+    /// The most that this trace may widen a link's window by.
+    widest: u32,
 }
 
 impl Spool {
@@ -42,25 +55,50 @@ impl Spool {
         shared.stats.held_bytes += bytes;
         if self.groups.is_empty() {
             self.groups.reserve(USUAL_GROUPS);
+            self.visits.reserve(USUAL_GROUPS);
         }
-        self.groups.push((visit, group));
+        self.groups.push(group);
+        self.visits.push(visit);
     }
 
     /// Forgets the buffered spans of visits that a stored revision already has.
     pub(crate) fn drop_stored(&mut self, is_stored: impl Fn(VisitId) -> bool, shared: &mut Shared) {
-        let dropped = self.groups.extract_if(.., |&mut (visit, _)| is_stored(visit));
-        let bytes: u64 = dropped.map(|(_, group)| group.bytes.len() as u64).sum();
+        let mut visits = self.visits.iter();
+        let dropped = self.groups.extract_if(.., |_| visits.next().is_some_and(|&visit| is_stored(visit)));
+        let bytes: u64 = dropped.map(|group| group.bytes.len() as u64).sum();
+        self.visits.retain(|&visit| !is_stored(visit));
+        self.detached = 0;
         (self.buffered, self.total) = (self.buffered - bytes, self.total - bytes);
         shared.stats.held_bytes -= bytes;
     }
 
-    /// The buffered spans, which stay here in case their seal loses.
-    pub(crate) fn spans(&self) -> Vec<SpanGroup> {
-        self.groups.iter().map(|(_, group)| group.clone()).collect()
+    /// The buffered spans, for a seal that must then be put in `lent_to`.
+    pub(crate) fn lend(&mut self) -> Vec<SpanGroup> {
+        self.detached = 0;
+        std::mem::take(&mut self.groups)
+    }
+
+    /// Takes back the spans of a seal that lost.
+    pub(crate) fn take_back(&mut self) {
+        if let Some(seal) = self.lent_to.take() {
+            self.groups.splice(..0, seal.spans.iter().cloned());
+        }
+    }
+
+    /// Copies the spans out of the buffers that they arrived in, which other traces share and would soon free.
+    pub(crate) fn detach(&mut self) {
+        let shared = &mut self.groups[self.detached..];
+        let mut copy = BytesMut::with_capacity(shared.iter().map(|group| group.bytes.len()).sum());
+        for group in shared {
+            copy.extend_from_slice(&group.bytes);
+            group.bytes = copy.split().freeze();
+        }
+        self.detached = self.groups.len();
     }
 
     pub(crate) fn spill(&mut self, trace: TraceId, attempt: Attempt, class: Class, shared: &mut Shared) {
-        let spans = std::mem::take(&mut self.groups).into_iter().map(|(_, group)| group).collect();
+        let spans = self.lend();
+        self.visits.clear();
         shared.to_store.push(StoreRequest::Chunk(Chunk { trace, attempt, class, index: self.chunks, spans }));
         self.unacknowledged.push((self.chunks, std::mem::take(&mut self.buffered)));
         self.chunks += 1;
@@ -71,30 +109,42 @@ impl Spool {
         if let Some(place) = self.unacknowledged.iter().position(|&(sent, _)| sent == index) {
             shared.stats.held_bytes -= self.unacknowledged.swap_remove(place).1;
         }
-        if self.held() <= MAX_HELD {
-            self.give_back_credit(shared);
-        }
+        let room = if self.is_flushed() { u64::MAX } else { MAX_HELD.saturating_sub(self.held()) };
+        self.give_back_credit(room, shared);
     }
 
     /// Gives back the credit for a piece, or keeps it while this one trace is far ahead of the store.
-    pub(crate) fn settle_credit(&mut self, host: HostIndex, bytes: u32, backlog: bool, shared: &mut Shared) {
+    pub(crate) fn settle_credit(
+        &mut self,
+        host: HostIndex,
+        bytes: u32,
+        has_more: bool,
+        hosts: usize,
+        shared: &mut Shared,
+    ) {
+        // A large trace's hosts share one allowance, so that its memory does not grow with their number.
+        self.widest = if self.chunks == 0 { MAX_EXTRA } else { MAX_EXTRA / hosts.max(1) as u32 };
         if self.held() > MAX_HELD {
-            self.withheld.push((host, shared.fleet[host].generation, bytes));
+            self.withheld.push_back((host, shared.fleet[host].generation, bytes));
         } else {
-            shared.credit.received(&mut shared.fleet, host, bytes, backlog, shared.now);
+            shared.credit.received(&mut shared.fleet, host, bytes, has_more.then_some(self.widest), shared.now);
         }
     }
 
-    fn give_back_credit(&mut self, shared: &mut Shared) {
-        for (host, generation, bytes) in self.withheld.drain(..) {
+    /// Gives back about `room` bytes of the credit that was kept, oldest first.
+    fn give_back_credit(&mut self, mut room: u64, shared: &mut Shared) {
+        while room > 0
+            && let Some((host, generation, bytes)) = self.withheld.pop_front()
+        {
             if shared.fleet[host].generation == generation {
-                shared.credit.received(&mut shared.fleet, host, bytes, true, shared.now);
+                shared.credit.received(&mut shared.fleet, host, bytes, Some(self.widest), shared.now);
+                room = room.saturating_sub(bytes.into());
             }
         }
     }
 
     pub(crate) fn close(&mut self, shared: &mut Shared) {
         shared.stats.held_bytes -= self.held();
-        self.give_back_credit(shared);
+        self.give_back_credit(u64::MAX, shared);
     }
 }

@@ -1,5 +1,6 @@
 //! The hosts that one collection has asked, and how far each has answered.
 
+use backtrail_model::Crumb;
 use backtrail_wire::link::Piece;
 use smallvec::SmallVec;
 
@@ -8,6 +9,7 @@ use crate::time::Time;
 
 /// A host is remembered under at most this many epochs, however many a forger names.
 const MAX_EPOCH_TAGS: usize = 4;
+const USUAL_HOSTS: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Asked {
@@ -99,8 +101,10 @@ impl Asked {
 #[derive(Debug, Default)]
 pub(crate) struct Walk {
     /// Sorted, and searched apart from `asked` so that a lookup reads one cache line.
-    places: Vec<(HostIndex, u32)>,
+    places: SmallVec<[(HostIndex, u32); USUAL_HOSTS]>,
     asked: Vec<Asked>,
+    /// The first crumbs that were followed. Most crumbs are repeats, and these settle them cheaply.
+    followed: SmallVec<[Crumb; USUAL_HOSTS]>,
 }
 
 impl Walk {
@@ -117,17 +121,30 @@ impl Walk {
     }
 
     pub(crate) fn entry(&mut self, host: HostIndex) -> &mut Asked {
-        const USUAL_HOSTS: usize = 16;
         let place = self.search(host).unwrap_or_else(|sorted_place| {
             if self.asked.is_empty() {
                 self.asked.reserve(USUAL_HOSTS);
-                self.places.reserve(USUAL_HOSTS);
             }
             self.places.insert(sorted_place, (host, self.asked.len() as u32));
             self.asked.push(Asked { host, ..Asked::default() });
             self.asked.len() - 1
         });
         &mut self.asked[place]
+    }
+
+    pub(crate) fn has_followed(&self, crumb: Crumb) -> bool {
+        self.followed.contains(&crumb)
+    }
+
+    pub(crate) fn note_followed(&mut self, host: HostIndex, crumb: Crumb) {
+        self.entry(host).name_epoch(crumb.epoch_tag);
+        if self.followed.len() < USUAL_HOSTS {
+            self.followed.push(crumb);
+        }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.asked.len()
     }
 
     pub(crate) fn iter(&self) -> std::slice::Iter<'_, Asked> {

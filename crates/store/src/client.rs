@@ -89,7 +89,7 @@ impl StoreClient {
 }
 
 enum Write {
-    Seal(Box<Seal>),
+    Seal(Arc<Seal>),
     Chunk(Chunk),
 }
 

@@ -3,6 +3,8 @@
 //! The store's client batches these requests, finds the right replica, and retries until it has an answer, so every
 //! request that has a reply gets exactly one, in any order.
 
+use std::sync::Arc;
+
 use backtrail_model::{
     Attempt, Chunk, Epoch, HostId, HostInfo, HostStatus, Refusal, RefusalReason, RosterEntry, Seal, Text, Threshold,
     Ticket, TraceId, Trigger, TriggerId,
@@ -12,7 +14,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreRequest {
     Chunk(Chunk),
-    Seal(Box<Seal>),
+    /// The coordinator keeps a reference, since it needs the spans again if the seal loses.
+    Seal(Arc<Seal>),
     /// Reads the latest revision's evidence, from a replica known to be current.
     Prior {
         trace: TraceId,

@@ -22,7 +22,7 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(9);
 pub(super) enum Event {
     /// Dropping the sender closes the link.
     Opened(LinkId, mpsc::Sender<Vec<ToAgent>>),
-    Messages(LinkId, Vec<Inbound>),
+    Messages(LinkId, Inbound),
     Closed(LinkId),
     Store(Vec<StoreReply>),
 }

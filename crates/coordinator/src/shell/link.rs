@@ -12,10 +12,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 use super::driver::{Event, Inbox};
-use crate::{Inbound, Intake, LinkId};
+use crate::{Intake, LinkId};
 
 /// A link with this many unwritten batches is closed.
 const MAX_QUEUED_BATCHES: usize = 4096;
+const USUAL_MESSAGES: usize = 32;
 const READ_BYTES: usize = 32 << 10;
 /// A buffer that has grown past this is let go once it is empty.
 const KEEP_BYTES: usize = 1 << 20;
@@ -73,31 +74,25 @@ async fn read(
             return Ok(());
         }
         bytes.inc_by(read as u64);
-        let (mut messages, mut result) = (Vec::new(), Ok(()));
-        let used = CODEC.with_borrow_mut(|codec| {
-            receiver.decode(codec, &buffer, |message| {
-                if result.is_ok() {
-                    result = check(message, peer, &mut intake).map(|message| messages.extend(message));
-                }
-            })
-        })?;
-        result?;
+        let mut messages = Vec::with_capacity(USUAL_MESSAGES);
+        let used = CODEC.with_borrow_mut(|codec| receiver.decode(codec, &buffer, |message| messages.push(message)))?;
+        messages.iter().try_for_each(|message| check_name(message, peer))?;
         buffer.drain(..used);
         if buffer.is_empty() && buffer.capacity() > KEEP_BYTES {
             buffer = Vec::new();
         }
         // Part of a large frame shows that the host is alive, too.
-        inbox.push(Event::Messages(id, messages));
+        inbox.push(Event::Messages(id, intake.digest(messages)?));
     }
 }
 
-fn check(message: ToCoordinator, peer: &Peer, intake: &mut Intake) -> anyhow::Result<Option<Inbound>> {
-    if let ToCoordinator::Hello { info, .. } = &message
+fn check_name(message: &ToCoordinator, peer: &Peer) -> anyhow::Result<()> {
+    if let ToCoordinator::Hello { info, .. } = message
         && !peer.may_be_named(&info.name)
     {
         bail!("its certificate is not for the name {:?}", info.name);
     }
-    Ok(intake.digest(message)?)
+    Ok(())
 }
 
 async fn write(

@@ -96,7 +96,7 @@ impl Rig {
     fn send(&mut self, host: usize, message: ToCoordinator) {
         let now = self.now();
         let (link, intake) = self.hosts[host].link.as_mut().unwrap();
-        self.core.handle_agent(now, *link, intake.digest(message).unwrap());
+        self.core.handle_agent(now, *link, intake.digest(vec![message]).unwrap());
     }
 
     fn crumb(&self, host: usize) -> String {
@@ -218,7 +218,7 @@ impl Rig {
         let reply = match request {
             StoreRequest::Seal(seal) if seal.base as usize == self.revisions.len() => {
                 let attempt = seal.attempt;
-                self.revisions.push((self.now_ms, *seal));
+                self.revisions.push((self.now_ms, Seal::clone(&seal)));
                 StoreReply::Seal { attempt, result: SealResult::Committed }
             }
             StoreRequest::Seal(seal) => StoreReply::Seal { attempt: seal.attempt, result: SealResult::Conflict },

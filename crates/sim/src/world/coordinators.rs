@@ -139,8 +139,7 @@ impl World<'_> {
         while let Some(frame) = self.links[link].up.receive(self.now) {
             match (frame, &mut self.links[link].intake) {
                 (Frame::Messages(messages), Some(intake)) => {
-                    let digest = |message| intake.digest(message).expect("an agent keeps to the protocol");
-                    let inbound: Vec<_> = messages.into_iter().filter_map(digest).collect();
+                    let inbound = intake.digest(messages).expect("an agent keeps to the protocol");
                     let state = &mut self.coordinators[coordinator];
                     state.stirred = self.now;
                     let (core, clock) = state.at(self.now).expect("only a running coordinator has a link");

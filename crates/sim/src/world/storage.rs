@@ -17,7 +17,7 @@ impl World<'_> {
 
     pub(super) fn ask_store(&mut self, coordinator: usize, mut request: StoreRequest) {
         if let (Some(bug), StoreRequest::Seal(seal)) = (self.bug, &mut request) {
-            bug.sealing(seal);
+            bug.sealing(std::sync::Arc::make_mut(seal));
         }
         if let StoreRequest::Sync(sync) = &request {
             self.oracle.refused.extend(sync.refusals.iter().map(|refusal| refusal.trace));
