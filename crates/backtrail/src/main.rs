@@ -114,7 +114,11 @@ fn run(command: Command) -> anyhow::Result<()> {
             runtime.worker_threads(args.role.worker_threads());
             process::run_node(args, runtime, backtrail_coordinator::run)
         }
-        Command::Store(args) => process::run_node(args, all_cores(), backtrail_store::run),
+        Command::Store(args) => {
+            let mut runtime = all_cores();
+            runtime.worker_threads(args.role.threads.get());
+            process::run_node(args, runtime, backtrail_store::run)
+        }
         Command::Stores { settings, mut command } => {
             if let Some(file) = settings {
                 act_as_store(&mut command, file);

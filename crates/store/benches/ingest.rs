@@ -110,11 +110,16 @@ fn trace(seed: u64, number: u64) -> TraceId {
         .into()
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
-    if std::env::args().nth(1).as_deref() == Some("store") {
-        return backtrail_store::run(StoreOptions::parse_from(std::env::args().skip(1)).config, <_>::default()).await;
+fn main() -> anyhow::Result<()> {
+    let runtime = |threads| tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+    if std::env::args().nth(1).as_deref() != Some("store") {
+        return runtime(4)?.block_on(drive());
     }
+    let config = StoreOptions::parse_from(std::env::args().skip(1)).config;
+    runtime(config.threads.get())?.block_on(backtrail_store::run(config, <_>::default()))
+}
+
+async fn drive() -> anyhow::Result<()> {
     let (options, seed) = (Options::parse(), rand::random::<u64>());
     let dir = tempfile::tempdir_in(options.dir.clone().unwrap_or_else(std::env::temp_dir))?;
     let (stores, addresses) = start_stores(dir.path())?;
@@ -137,7 +142,7 @@ async fn main() -> anyhow::Result<()> {
     let (total, started, mut signal) = (options.rate * options.seconds, Instant::now(), options.signal.clone());
     let (mut sent, mut waits_ms) = (0, Vec::new());
     while (waits_ms.len() as u64) < total {
-        let due = (started.elapsed().as_secs_f64() * options.rate as f64) as u64;
+        let due = (started.elapsed().as_secs_f64() * options.rate as f64) as u64 + 1;
         while sent < due.min(total).min(waits_ms.len() as u64 + MAX_UNANSWERED) {
             let seal = Seal {
                 trace: trace(seed, sent),

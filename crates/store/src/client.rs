@@ -25,12 +25,12 @@ use crate::rpc::{Dialer, MAX_FRAME, Message};
 use crate::view::{Peer, View};
 
 /// A pack leaves once its items take this much before compression.
-const PACK_BYTES: usize = 2 << 20;
+const PACK_BYTES: usize = 4 << 20;
 const PACK_ITEMS: usize = 4096;
 /// A larger seal or chunk is refused as too large.
 const MAX_ITEM_BYTES: usize = MAX_FRAME / 2;
 /// For each shard, the packs of seals and the packs of chunks that may be under way. Further items wait.
-const PACKS_IN_FLIGHT: usize = 8;
+const PACKS_IN_FLIGHT: usize = 4;
 /// A seal waits for company: the shortest time when quiet, and the longest from `BUSY_RATE` items a second.
 const SHORTEST_WAIT: Duration = Duration::from_millis(2);
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
@@ -145,7 +145,7 @@ impl Lane {
         while let Some((write, size, _)) = self.writes.pop_front() {
             writes.push(write);
             bytes += size;
-            if bytes >= 2 * PACK_BYTES || writes.len() == PACK_ITEMS {
+            if bytes >= PACK_BYTES * 3 / 2 || writes.len() == PACK_ITEMS {
                 break;
             }
         }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 /// A seal past this many revisions of one trace is refused as too large.
 pub const MAX_REVISIONS: u32 = 4096;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
     Revision(TraceId, u32),
     Chunk(TraceId, Attempt, u32),

@@ -8,16 +8,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use foldhash::HashMap;
 use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
-use lsm_tree::{AbstractTree, AnyTree, Cache, SeqNo, SequenceNumberCounter};
+use lsm_tree::config::PinningPolicy;
+use lsm_tree::{AbstractTree, AnyTree, Cache, SeqNo, SequenceNumberCounter, Slice};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::shard::{Catalog, Key, Placed};
 
-/// Shorter than every other key.
-const PROGRESS_KEY: &[u8] = b"progress";
+/// Longer than every other key, and after them all.
+const PROGRESS_KEY: &[u8] = &[0xff; 37];
 
 /// What the tree holds for certain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +34,14 @@ pub struct Index {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
     forget: Forget,
+    unsaved: RwLock<Unsaved>,
+}
+
+/// New keys wait in hash maps and enter the tree as whole sorted tables, which costs less than its own skip list.
+#[derive(Default)]
+struct Unsaved {
+    newest: HashMap<Key, Placed>,
+    saving: Arc<HashMap<Key, Placed>>,
 }
 
 impl Index {
@@ -39,27 +50,49 @@ impl Index {
         let (sequence, forget) = (SequenceNumberCounter::default(), Forget::default());
         let config = lsm_tree::Config::new(dir, sequence.clone(), SequenceNumberCounter::default());
         let config = config.use_cache(cache).with_compaction_filter_factory(Some(Arc::new(forget.clone())));
+        // Deep levels outgrow the cache, so a lookup there reads one page of a filter and not all of it.
+        let paged = || PinningPolicy::new([false, false, true]);
+        let config = config.filter_block_partitioning_policy(paged()).index_block_partitioning_policy(paged());
         let tree = config.open().map_err(io::Error::other)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX))?.unwrap_or_default();
-        Ok((Self { tree, sequence, forget }, progress))
+        Ok((Self { tree, sequence, forget, unsaved: RwLock::default() }, progress))
     }
 
-    pub fn insert(&self, key: Key, placed: &Placed) {
-        let mut value = [0; 96];
-        let value = postcard::to_slice(placed, &mut value).expect("the longest value fits");
-        with_key(key, |key| self.tree.insert(key, &*value, self.sequence.next()));
+    pub fn insert(&self, placed: impl IntoIterator<Item = (Key, Placed)>) {
+        self.unsaved.write().newest.extend(placed);
     }
 
-    pub fn unsaved_bytes(&self) -> u64 {
-        self.tree.active_memtable().size()
+    pub fn unsaved_keys(&self) -> usize {
+        let unsaved = self.unsaved.read();
+        unsaved.newest.len() + unsaved.saving.len()
     }
 
     /// Writes what is in memory, and merges tables. Merging drops keys from before `forget_unix_us`.
     pub fn save(&self, progress: Progress, forget_unix_us: u64) -> io::Result<()> {
         self.forget.0.store(forget_unix_us, Relaxed);
-        self.tree.insert(PROGRESS_KEY, crate::encode(&progress), self.sequence.next());
-        self.tree.flush_active_memtable(self.sequence.get()).map_err(damage)?;
+        let saving = {
+            let Unsaved { newest, saving } = &mut *self.unsaved.write();
+            // Keys are left over in `saving` only if the last save failed.
+            let saving_now = Arc::make_mut(saving);
+            if saving_now.is_empty() {
+                std::mem::swap(saving_now, newest)
+            } else {
+                saving_now.extend(newest.drain())
+            }
+            saving.clone()
+        };
+        let mut sorted: Vec<_> = saving.iter().map(|(key, placed)| (encode_key(*key), placed)).collect();
+        sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+        let (mut table, mut value) = (self.tree.ingestion().map_err(damage)?, [0; 96]);
+        for (key, placed) in sorted {
+            table
+                .write(key, &*postcard::to_slice(placed, &mut value).expect("the longest value fits"))
+                .map_err(damage)?;
+        }
+        table.write(PROGRESS_KEY, crate::encode(&progress)).and_then(|()| table.finish()).map_err(damage)?;
+        self.unsaved.write().saving = Arc::default();
+
         let strategy = Arc::new(Leveled::default().with_l0_threshold(8).with_table_target_size(8 << 20));
         loop {
             let version = self.tree.current_version().id();
@@ -75,7 +108,12 @@ impl Catalog for Index {
     type Error = io::Error;
 
     fn get(&self, key: Key) -> io::Result<Option<Placed>> {
-        decode(with_key(key, |key| self.tree.get(key, SeqNo::MAX)))
+        let unsaved = self.unsaved.read();
+        if let Some(placed) = unsaved.newest.get(&key).or_else(|| unsaved.saving.get(&key)) {
+            return Ok(Some(*placed));
+        }
+        drop(unsaved);
+        decode(self.tree.get(encode_key(key), SeqNo::MAX))
     }
 }
 
@@ -87,19 +125,19 @@ fn damage(error: lsm_tree::Error) -> io::Error {
     }
 }
 
-fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<lsm_tree::Slice>>) -> io::Result<Option<T>> {
+fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<Slice>>) -> io::Result<Option<T>> {
     found.map_err(io::Error::other)?.map(|value| postcard::from_bytes(&value)).transpose().map_err(io::Error::other)
 }
 
 /// A key is the trace's ID and a number, and for a chunk its attempt too.
-fn with_key<T>(key: Key, read: impl FnOnce(&[u8]) -> T) -> T {
+fn encode_key(key: Key) -> Slice {
     let (Key::Revision(trace, number) | Key::Chunk(trace, _, number)) = key;
     let mut bytes = [0; 36];
     bytes[..16].copy_from_slice(&trace.0);
     bytes[16..20].copy_from_slice(&number.to_be_bytes());
-    let Key::Chunk(_, attempt, _) = key else { return read(&bytes[..20]) };
+    let Key::Chunk(_, attempt, _) = key else { return bytes[..20].into() };
     bytes[20..].copy_from_slice([attempt.sealer, attempt.ticket.0].map(u64::to_be_bytes).as_flattened());
-    read(&bytes)
+    bytes[..].into()
 }
 
 /// The engine checks every block that it reads, but not its list of tables, where a flipped bit could hide one.
@@ -133,5 +171,71 @@ impl CompactionFilter for Forget {
         let is_old = |placed: Placed| placed.unix_us < self.0.load(Relaxed);
         let is_old = item.key() != &PROGRESS_KEY && postcard::from_bytes(&item.value()?).is_ok_and(is_old);
         Ok(if is_old { Verdict::Destroy } else { Verdict::Keep })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::shard::MemoryCatalog;
+
+    fn open(dir: &Path) -> io::Result<(Index, Progress)> {
+        Index::open(dir, Cache::with_capacity_bytes(1 << 20).into())
+    }
+
+    fn placed(unix_us: u64) -> Placed {
+        let stored = backtrail_api::Stored { position: unix_us, location: Default::default() };
+        Placed { unix_us, stored, attempt: Default::default(), chunks: 0, complete: true }
+    }
+
+    /// Saves and reopens the index `rounds` times, overwriting some keys in each.
+    fn fill(dir: &Path, rounds: u64, forget_unix_us: u64) -> MemoryCatalog {
+        let (mut model, mut random) = (MemoryCatalog::new(), StdRng::seed_from_u64(1));
+        for round in 0..rounds {
+            let (index, progress) = open(dir).unwrap();
+            assert_eq!(progress.next, round);
+            let new: Vec<_> =
+                (0..50).map(|_| (Key::Revision(random.random_range(0..400).into(), 1), placed(round))).collect();
+            model.extend(new.clone());
+            index.insert(new);
+            index.save(Progress { next: round + 1, forwarded: 0 }, forget_unix_us).unwrap();
+        }
+        model
+    }
+
+    #[test]
+    fn the_newest_value_survives_merges_and_restarts_and_old_keys_are_forgotten() {
+        let dir = tempfile::tempdir().unwrap();
+        let model = fill(&dir.path().join("index"), 30, 5);
+        let (index, _) = open(&dir.path().join("index")).unwrap();
+        for (key, placed) in model {
+            assert_eq!(index.get(key).unwrap(), Some(placed).filter(|placed| placed.unix_us >= 5));
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_in_any_file_gives_an_error_or_the_right_answer() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, mut random) = (dir.path().join("index"), StdRng::seed_from_u64(2));
+        let model = fill(&dir, 2, 0);
+        drop(open(&dir).unwrap());
+        let files = [&dir, &dir.join("tables")].map(|dir| std::fs::read_dir(dir).unwrap());
+        let files = files.into_iter().flatten().map(|file| file.unwrap().path()).filter(|path| path.is_file());
+        for (whole, file) in files.map(|file| (std::fs::read(&file).unwrap(), file)).collect::<Vec<_>>() {
+            for place in (0..whole.len()).step_by(5) {
+                let mut bytes = whole.clone();
+                bytes[place] ^= 1 << random.random_range(0..8);
+                std::fs::write(&file, bytes).unwrap();
+                let Ok((index, progress)) = open(&dir) else { continue };
+                assert_eq!(progress.next, 2, "{file:?} at {place}");
+                for (key, placed) in &model {
+                    assert!(index.get(*key).map_or(true, |found| found == Some(*placed)), "{file:?} at {place}");
+                }
+            }
+            std::fs::write(&file, whole).unwrap();
+        }
     }
 }

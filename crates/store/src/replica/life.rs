@@ -28,9 +28,9 @@ use crate::{blocking, disk, unix_us};
 const TICK: Duration = Duration::from_millis(250);
 const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
 const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
-/// The index is saved when it holds this much in memory, when a restart would read this much of the log, or when it
+/// The index is saved when it holds this many keys in memory, when a restart would read this much of the log, or when it
 /// has had changes for this long.
-const SAVE_INDEX_BYTES: u64 = 4 << 20;
+const SAVE_KEYS: usize = 24_000;
 const SAVE_LOG_BYTES: u64 = 48 << 20;
 const SAVE_TIME: Duration = Duration::from_secs(30);
 /// An expired trace is called `expired` for as long again as it was kept, and at least this long.
@@ -221,7 +221,8 @@ impl Replica {
     async fn start_raft(self: &Arc<Self>) -> anyhow::Result<&Raft> {
         // A follower calls an election after the leader's lease, which is the longest timeout, and then a timeout.
         let config = openraft::Config {
-            heartbeat_interval: 125,
+            heartbeat_interval: 150,
+            heartbeat_min_interval: Some(100),
             election_timeout_min: 400,
             election_timeout_max: 700,
             enable_elect: self.log.last() >= *self.floor.lock(),
@@ -300,8 +301,8 @@ impl Replica {
         let mut saved = Instant::now();
         loop {
             sleep(TICK).await;
-            let unsaved = self.index.as_ref().map_or(0, Index::unsaved_bytes);
-            let is_much = unsaved > SAVE_INDEX_BYTES || self.unsaved_bytes.load(Relaxed) > SAVE_LOG_BYTES;
+            let unsaved = self.index.as_ref().map_or(0, Index::unsaved_keys);
+            let is_much = unsaved > SAVE_KEYS || self.unsaved_bytes.load(Relaxed) > SAVE_LOG_BYTES;
             let is_due = is_much || (unsaved > 0 && saved.elapsed() > SAVE_TIME);
             if !is_due && !self.log.has_purged_segments() {
                 continue;
@@ -322,7 +323,7 @@ impl Replica {
     }
 
     fn save_index(&self) -> io::Result<()> {
-        let Some(index) = self.index.as_ref().filter(|index| index.unsaved_bytes() > 0) else { return Ok(()) };
+        let Some(index) = &self.index else { return Ok(()) };
         self.unsaved_bytes.store(0, Relaxed);
         let progress = Progress { next: self.applied().next_index(), forwarded: self.forwarded.load(Relaxed) };
         let remembered = self.context.retention.saturating_add(self.context.retention.max(REMEMBER_EXPIRED));

@@ -108,9 +108,8 @@ impl Replica {
             Note::Written(places) => {
                 let index = self.index.as_ref().ok_or_else(|| io::Error::other("a pack is in the fleet's log"))?;
                 let directory = Directory::parse(&command.pack).map_err(io::Error::other)?;
-                for entry in places.iter().filter_map(|&place| directory.entries.get(place as usize)) {
-                    index.insert(Key::of(entry), &Placed::of(entry, position, command.unix_us));
-                }
+                let written = places.iter().filter_map(|&place| directory.entries.get(place as usize));
+                index.insert(written.map(|entry| (Key::of(entry), Placed::of(entry, position, command.unix_us))));
                 self.unsaved_bytes.fetch_add(directory.head_len() as u64, Relaxed);
                 let whole = self.staged(command);
                 self.heads.lock().push(heads::commit(whole.as_ref().unwrap_or(command), position, places, &directory));

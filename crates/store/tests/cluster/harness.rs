@@ -85,6 +85,7 @@ impl Cluster {
             retention: Duration::from_secs(3600),
             max_disk: None,
             rebuild_after: Duration::from_secs(600),
+            threads: 2.try_into().unwrap(),
             api: Default::default(),
         };
         (self.settings)(&mut config);
@@ -110,7 +111,11 @@ impl Cluster {
 
     pub fn run(&mut self, node: usize) {
         let store = &mut self.stores[node];
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(store.config.threads.get())
+            .enable_all()
+            .build()
+            .unwrap();
         let ([listen, advertise, _], shutdown) = (ports(&store.config), CancellationToken::new());
         runtime.spawn(relay(advertise, listen, store.cut.subscribe()));
         let running = backtrail_store::run(store.config.clone(), shutdown.clone());
