@@ -97,13 +97,20 @@ impl Mapping {
         }
     }
 
-    /// Appends `len` bytes of the chunk, at most its capacity, to `out`.
+    /// Appends `len` committed bytes of the chunk, at most its capacity, to `out`.
     pub fn read(&self, chunk: usize, position: u64, len: usize, out: &mut Vec<u8>) {
         let (start, capacity) = self.geometry.place(chunk);
         let at = position as usize & (capacity - 1);
         let first = len.min(capacity - at);
-        self.copy_out(start + at, first, out);
-        self.copy_out(start, (len - first).min(at), out);
+        for (offset, len) in [(start + at, first), (start, (len - first).min(at))] {
+            self.copy_out(offset, len, out);
+            // Storing a byte back takes its cache line away from the writer's core. A line that stayed there as
+            // shared would not be fetched by the writer's prefetch, and its next store would wait for this core.
+            for (place, &byte) in out[out.len() - len..].iter().enumerate().step_by(64) {
+                // SAFETY: `copy_out` checked the range, and committed bytes are the reader's until it frees them.
+                unsafe { self.map.as_mut_ptr().add(offset + place).write_volatile(byte) };
+            }
+        }
     }
 
     pub fn write_sources(&self, table: &[u8], from: usize) {

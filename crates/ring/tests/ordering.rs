@@ -64,6 +64,12 @@ fn check(capacity: usize, writers: &'static [&'static [u8]], read: fn(&Chunk, &m
 #[test]
 fn two_writers_never_share_a_byte() {
     check(2, &[&[1], &[2]], Chunk::drain);
+    check(2, &[&[1], &[2]], |chunk, seen| {
+        while chunk.cursor.committed() == 0 {
+            thread::yield_now();
+        }
+        chunk.drain(seen);
+    });
 }
 
 #[test]

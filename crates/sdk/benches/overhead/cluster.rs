@@ -61,12 +61,19 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn start(backtrail: &Path, chains: usize, cores: &[usize]) -> Self {
-        assert!(cores.len() > 4 * chains, "{chains} chains need more than {} cores", 4 * chains);
+    pub fn start(backtrail: &Path, chains: usize, chain_cores: usize, cores: &[usize]) -> Self {
+        assert!(cores.len() > chain_cores * chains, "{chains} chains need more than {} cores", chain_cores * chains);
         let (folder, hosts) = (tempfile::tempdir().unwrap(), chains * SERVICES.len());
-        let spare: Vec<_> = cores[4 * chains..].iter().map(usize::to_string).collect();
+        let list = |cores: &[usize]| cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
         let mut up = Command::new("taskset");
-        up.arg("-c").arg(spare.join(",")).arg(backtrail).args(["up", "--hosts", &hosts.to_string(), "--dir"]);
+        up.arg("-c").arg(list(&cores[chain_cores * chains..])).arg(backtrail).args([
+            "up",
+            "--pool-size",
+            "8MiB",
+            "--hosts",
+            &hosts.to_string(),
+            "--dir",
+        ]);
         let up = up.arg(folder.path()).stdout(Stdio::null()).spawn().unwrap();
         let mut cluster =
             Self { chains: vec![], services: Mutex::default(), agents: vec![], store_url: String::new(), up, folder };
@@ -77,10 +84,11 @@ impl Cluster {
             |role: &'static str| file["nodes"].as_array().unwrap().iter().filter(move |node| node["role"] == role);
         cluster.store_url = nodes("store").next().unwrap()["http"].as_str().unwrap().to_owned();
         let mut agents = nodes("agent");
-        for cores in cores[..4 * chains].chunks(4) {
-            let mut chain = Chain { addresses: vec![], client_core: cores[3], pids: vec![] };
+        for cores in cores[..chain_cores * chains].chunks(chain_cores) {
+            let mut chain = Chain { addresses: vec![], client_core: cores[chain_cores - 1], pids: vec![] };
             for place in (0..SERVICES.len()).rev() {
-                let (agent, core) = (agents.next().unwrap(), cores[place].to_string());
+                let host_cores = chain_cores / SERVICES.len();
+                let (agent, core) = (agents.next().unwrap(), list(&cores[place * host_cores..][..host_cores]));
                 output(Command::new("taskset").args(["-apc", &core, &agent["pid"].to_string()]));
                 let mut service = Command::new("taskset");
                 service.args(["-c", &core]).arg(env::current_exe().unwrap()).args(["--serve", &place.to_string()]);

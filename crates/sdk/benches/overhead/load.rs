@@ -1,6 +1,5 @@
 //! The open-loop client of one chain.
 
-use std::sync::Barrier;
 use std::time::{Duration, Instant};
 
 use axum::http::Uri;
@@ -11,8 +10,8 @@ use crate::{ON, runtime, service};
 
 /// Lets the agents finish with a traced second, so that their work does not slow an untraced one.
 const PAUSE: Duration = Duration::from_millis(300);
-/// More than fit in a ring of the default size.
-const FILLING_REQUESTS: usize = 15_000;
+/// More than fit in a ring or a pool, so that the measured seconds touch no page for the first time.
+const FILLING_REQUESTS: usize = 32_000;
 
 #[derive(Clone, Copy)]
 pub struct Traffic {
@@ -55,7 +54,7 @@ fn plan(traffic: Traffic, random: &mut impl Rng) -> Vec<Planned> {
     planned
 }
 
-pub fn drive(chain: &Chain, traffic: Traffic, rounds: usize, fill_rings: bool, together: &Barrier) -> Vec<Round> {
+pub fn drive(chain: &Chain, traffic: Traffic, rounds: usize) -> Vec<Round> {
     cluster::pin_this_thread(chain.client_core);
     let (runtime, client, random) = (runtime(), service::client(), &mut rand::rng());
     let uri = |side: usize, path: &str| format!("http://{}{path}", chain.addresses[side]).parse::<Uri>().unwrap();
@@ -78,8 +77,9 @@ pub fn drive(chain: &Chain, traffic: Traffic, rounds: usize, fill_rings: bool, t
         Second { latencies_ns, failed, cpu_ns: chain.cpu_ns() - cpu_ns }
     };
     runtime.block_on(async {
-        for _ in 0..if fill_rings { FILLING_REQUESTS } else { 0 } {
-            client.get(uri(ON, "/work/0/0/0/200")).await.unwrap();
+        for _ in 0..FILLING_REQUESTS / 4 {
+            let requests = [(); 4].map(|()| client.get(uri(ON, "/work/0/0/0/200")));
+            futures::future::try_join_all(requests).await.unwrap();
         }
         let warm_up = plan(Traffic { failing: 0.0, ..traffic }, random);
         for side in 0..3 {
@@ -89,7 +89,6 @@ pub fn drive(chain: &Chain, traffic: Traffic, rounds: usize, fill_rings: bool, t
         for _ in 0..rounds {
             let (planned, mut round, mut sides) = (plan(traffic, random), Round::default(), [0, 1, 2]);
             sides.shuffle(random);
-            together.wait();
             for side in sides {
                 round[side] = send(side, &planned).await;
             }

@@ -5,9 +5,10 @@
 //! cargo bench -p backtrail-sdk --bench overhead -- [--scenarios quiet,storm,stopped,empty] [--rounds N]
 //! ```
 //!
-//! A chain is three HTTP services, each a process that shares one core with its agent, and an open-loop client on a
-//! fourth core. Each service listens three times: traced, untraced, and untraced again as a control. A round sends
-//! the same second of traffic to all three in a random order, so chance in the traffic cancels out.
+//! A chain is an open-loop client and three HTTP services, each a process that shares its host's cores with its
+//! agent and keeps them half busy. Each service listens three times: traced, untraced, and untraced again as a
+//! control. A round sends the same second of traffic to all three in a random order, so that chance in the traffic
+//! cancels out.
 
 mod cluster;
 mod load;
@@ -17,7 +18,6 @@ mod service;
 mod workload;
 
 use std::path::PathBuf;
-use std::sync::Barrier;
 use std::thread;
 
 use clap::{Parser, ValueEnum};
@@ -30,6 +30,8 @@ const OFF: usize = 0;
 const CONTROL: usize = 1;
 const ON: usize = 2;
 const SERVICES: [&str; 3] = ["gateway", "rates", "tariffs"];
+/// About what a visit's HTTP costs.
+const HTTP_US: f64 = 100.0;
 const RESAMPLES: usize = 400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -40,7 +42,7 @@ enum Scenario {
     Storm,
     /// The agents are paused, and the rings are full.
     Stopped,
-    /// As quiet, with handlers that do nothing and five times the requests.
+    /// As quiet, with handlers that do nothing.
     Empty,
 }
 
@@ -54,8 +56,10 @@ struct Arguments {
     /// By default, as many as leave four cores for coordinators and stores.
     #[arg(long)]
     chains: Option<usize>,
-    /// The mean of each handler's exponentially distributed work.
-    #[arg(long, default_value_t = 450.0)]
+    #[arg(long, default_value_t = 4)]
+    host_cores: usize,
+    /// The mean of each handler's exponentially distributed work. The rate of requests follows from it.
+    #[arg(long, default_value_t = 900.0)]
     work_us: f64,
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/release/backtrail"))]
     backtrail: PathBuf,
@@ -89,24 +93,24 @@ fn compare(rounds: &[&Round], side: usize, share: f64) -> String {
 
 fn run(arguments: &Arguments, scenario: Scenario) {
     let cores = cluster::cores();
-    let chains = arguments.chains.unwrap_or((cores.len().saturating_sub(4) / 4).max(1));
-    let cluster = Cluster::start(&arguments.backtrail, chains, &cores);
+    let chain_cores = SERVICES.len() * arguments.host_cores + 1;
+    let chains = arguments.chains.unwrap_or((cores.len().saturating_sub(4) / chain_cores).max(1));
+    let cluster = Cluster::start(&arguments.backtrail, chains, chain_cores, &cores);
     let traffic = Traffic {
-        per_second: if scenario == Scenario::Empty { 5000.0 } else { 1000.0 },
+        per_second: 0.5e6 * arguments.host_cores as f64 / (arguments.work_us + HTTP_US),
         work_steps: if scenario == Scenario::Empty { 0.0 } else { arguments.work_us * service::steps_per_us() },
         failing: if scenario == Scenario::Storm { 0.05 } else { 0.001 },
     };
     if scenario == Scenario::Stopped {
         cluster.signal_agents("STOP");
     }
-    let (together, fill_rings) = (&Barrier::new(chains), scenario == Scenario::Stopped);
     let rounds: Vec<Round> = thread::scope(|scope| {
-        let drive = |chain| scope.spawn(move || load::drive(chain, traffic, arguments.rounds, fill_rings, together));
+        let drive = |chain| scope.spawn(move || load::drive(chain, traffic, arguments.rounds));
         let clients: Vec<_> = cluster.chains.iter().map(drive).collect();
         clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
     });
     cluster.signal_agents("CONT");
-    let stored = cluster.check(rounds.iter().map(|round| round[ON].failed).sum(), fill_rings);
+    let stored = cluster.check(rounds.iter().map(|round| round[ON].failed).sum(), scenario == Scenario::Stopped);
 
     let rounds: Vec<&Round> = rounds.iter().collect();
     let requests: usize = rounds.iter().map(|round| round[OFF].latencies_ns.len()).sum();
@@ -115,7 +119,7 @@ fn run(arguments: &Arguments, scenario: Scenario) {
     println!("{scenario:?}: {chains} chains, {requests} requests a side, {stored} failed ones stored");
     println!(
         "  CPU {:.1}% untraced; service and agent take {:.1} us a visit, {:+.1} us traced",
-        cpu_ns(OFF) / rounds.len() as f64 / 1e7,
+        cpu_ns(OFF) / (rounds.len() * arguments.host_cores) as f64 / 1e7,
         cpu_ns(OFF) / requests as f64 / 1e3,
         (cpu_ns(ON) - cpu_ns(OFF)) / requests as f64 / 1e3,
     );
@@ -132,7 +136,7 @@ fn runtime() -> tokio::runtime::Runtime {
 fn main() {
     let arguments = Arguments::parse();
     match &arguments.serve[..] {
-        [place, data_dir, callee @ ..] => runtime().block_on(service::serve(place.parse().unwrap(), data_dir, callee)),
+        [place, data_dir, callee @ ..] => service::serve(place.parse().unwrap(), data_dir, callee),
         _ => arguments.scenarios.iter().for_each(|&scenario| run(&arguments, scenario)),
     }
 }

@@ -43,6 +43,7 @@ pub fn client() -> Client<HttpConnector, Body> {
 }
 
 /// Prints its three addresses, and serves until its standard input ends.
+#[tokio::main]
 pub async fn serve(place: usize, data_dir: &str, callee: &[String]) {
     let recorder = Recorder::builder(SERVICES[place]).data_dir(data_dir).build().unwrap();
     let workload = &*Box::leak(Box::new(Workload::new(rand::random())));
