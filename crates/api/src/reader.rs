@@ -1,13 +1,16 @@
 //! Finding revisions and loading their entries.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::{Arc, Mutex};
 
 use backtrail_model::{Class, HostId, TraceId};
-use backtrail_pack::{Block, Content, Evidence, Extent, Outline};
+use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline};
+use bytes::Bytes;
 use foldhash::HashMap;
 use futures::future::join_all;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, Stream, StreamExt};
+use sbbf_rs_safe::Filter;
 use serde_json::json;
 use tokio::sync::OnceCell;
 
@@ -21,6 +24,11 @@ const SHARED_BLOCK_BYTES: u32 = 128 << 10;
 /// The cache of one request starts again when it holds this many decompressed bytes.
 const CACHE_BYTES: usize = 32 << 20;
 const ENTRIES_AHEAD: usize = 3;
+pub(crate) const NOTES_AT_ONCE: usize = 32;
+/// Stands in for a filter that cannot be read. It matches every term, so the trace is examined and not overlooked.
+pub(crate) const MATCH_ALL: Bytes = Bytes::from_static(&[0xff; FILTER_BLOCK]);
+
+pub(crate) type Contents = BoxStream<'static, Result<Content, Unavailable>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Wanted {
@@ -163,16 +171,44 @@ impl Opened {
     }
 
     /// Every entry's content in order, a few being loaded ahead.
-    pub fn contents(&self) -> BoxStream<'static, Result<Content, Unavailable>> {
+    pub fn contents(&self) -> Contents {
+        self.contents_of(stream::iter(self.earlier_entries()))
+    }
+
+    /// The content of the seal, and of the other entries whose filters may hold one of the terms.
+    pub fn contents_with_any(&self, hashes: Vec<u64>) -> Contents {
+        let (store, hashes) = (self.reader.store.clone(), Arc::new(hashes));
+        let shard = self.trace.shard(store.shards());
+        let check = move |entry: Stored| {
+            let (store, hashes) = (store.clone(), hashes.clone());
+            async move {
+                let filter = Filter::from_bytes(&entry.filter(&*store, shard).await);
+                filter.is_none_or(|filter| hashes.iter().any(|&hash| filter.contains_hash(hash))).then_some(entry)
+            }
+        };
+        self.contents_of(stream::iter(self.earlier_entries()).map(check).buffered(NOTES_AT_ONCE).filter_map(ready))
+    }
+
+    fn earlier_entries(&self) -> Vec<Stored> {
+        Revision::entries_before_last(&self.revisions).collect()
+    }
+
+    fn contents_of(&self, earlier: impl Stream<Item = Stored> + Send + 'static) -> Contents {
         let (reader, trace) = (self.reader.clone(), self.trace);
         let load = move |entry| {
             let reader = reader.clone();
             let task = tokio::spawn(async move { reader.content(trace, entry).await });
             async { task.await.unwrap_or_else(|error| Err(Unavailable(error.to_string()))) }
         };
-        let earlier: Vec<Stored> = Revision::entries_before_last(&self.revisions).collect();
-        let earlier = stream::iter(earlier).map(load).buffered(ENTRIES_AHEAD);
-        earlier.chain(stream::iter([Ok(self.seal.clone())])).boxed()
+        earlier.map(load).buffered(ENTRIES_AHEAD).chain(stream::iter([Ok(self.seal.clone())])).boxed()
+    }
+}
+
+impl Stored {
+    /// The entry's filter, or [`MATCH_ALL`] if it cannot be read.
+    pub(crate) async fn filter(self, store: &dyn Store, shard: u32) -> Bytes {
+        let note = store.read(shard, self.position, self.location.note).await.ok();
+        note.and_then(|note| Some(note.slice_ref(Note::parse(&note).ok()?.filter))).unwrap_or(MATCH_ALL)
     }
 }
 

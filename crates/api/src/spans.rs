@@ -110,7 +110,9 @@ pub(crate) async fn render<R: Render>(
     mut render: R,
     giant_reads: &Arc<Semaphore>,
 ) -> Result<Pieces, Unavailable> {
-    let permit = if opened.outline.spans > GIANT_SPANS {
+    let last_wanted = window.limit.filter(|_| window.span.is_none()).map(|limit| limit.saturating_add(window.offset));
+    let expected = opened.outline.spans.min(last_wanted.unwrap_or(u64::MAX));
+    let permit = if expected > GIANT_SPANS {
         let permit = tokio::time::timeout(GIANT_WAIT, giant_reads.clone().acquire_owned()).await;
         let busy = || Unavailable(format!("this node is already sending {GIANT_READS} very large traces"));
         Some(permit.ok().and_then(Result::ok).ok_or_else(busy)?)
@@ -119,8 +121,7 @@ pub(crate) async fn render<R: Render>(
     };
     let mut out = Vec::new();
     render.open(&mut out);
-    let expected = window.limit.map_or(u64::MAX, |limit| limit.saturating_add(window.offset));
-    let set = SpanSet::with_capacity(expected.min(opened.outline.spans).min(MOST_SPANS_EXPECTED) as usize);
+    let set = SpanSet::with_capacity(expected.min(MOST_SPANS_EXPECTED) as usize);
     let writer = Writer { set, window, render, more: false, _permit: permit };
     let pieces = stream::try_unfold(Some((opened.contents(), writer, out)), async |state| {
         let Some((mut contents, mut writer, mut out)) = state else { return Ok(None) };

@@ -28,7 +28,7 @@ fn text(random: &mut StdRng) -> Vec<u8> {
         [8, 13, 18, 23].into_iter().for_each(|place| text[place] = b'-');
     }
     if len > 0 && random.random_bool(0.3) {
-        text[random.random_range(0..len)] = *b"-1x".choose(random).unwrap();
+        text[random.random_range(0..len)] = *b"-1x\xb1\xe1".choose(random).unwrap();
     }
     text
 }

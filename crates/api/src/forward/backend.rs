@@ -13,6 +13,8 @@ use crate::traces::PROTOBUF;
 const REQUEST_LIMIT: Duration = Duration::from_secs(30);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
 const MAX_ANSWER_BYTES: usize = 64 << 10;
+/// A request with one empty `ResourceSpans`.
+const NO_SPANS: &[u8] = &[0x0a, 0];
 
 /// Where stored traces are forwarded to.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -85,7 +87,18 @@ impl Backend {
         Ok(Some(Self { client: client.build().context("cannot make the client for --forward-to")?, url }))
     }
 
+    /// A backend that also rejects a request with no spans rejects everything, which is no fault of the batch.
     pub async fn send(&self, batch: Bytes) -> Outcome {
+        let outcome = self.post(batch).await;
+        let Outcome::Rejected(_) = outcome else { return outcome };
+        match self.post(Bytes::from_static(NO_SPANS)).await {
+            Outcome::Accepted { .. } => outcome,
+            Outcome::Rejected(why) => Outcome::Retry { why, after: Duration::ZERO },
+            retry => retry,
+        }
+    }
+
+    async fn post(&self, batch: Bytes) -> Outcome {
         let mut response = match self.client.post(self.url.clone()).body(batch).send().await {
             Ok(response) => response,
             Err(error) => {

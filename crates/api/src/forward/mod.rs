@@ -24,6 +24,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use labelled::Labelled;
 use serde::Serialize;
 use serde_json::json;
+use tokio::sync::Semaphore;
 
 use crate::otlp::bytes_of;
 use crate::params::now_unix_ns;
@@ -60,11 +61,14 @@ impl Progress {
 pub(crate) struct Forwarder {
     backend: Backend,
     progress: Mutex<Progress>,
+    /// Apart from the API's, so that a backend that is down keeps nobody from reading.
+    giant_reads: Arc<Semaphore>,
 }
 
 impl Forwarder {
     pub fn new(config: Config) -> anyhow::Result<Option<Arc<Self>>> {
-        Ok(Backend::new(config)?.map(|backend| Self { backend, progress: Mutex::default() }.into()))
+        let giant_reads = Semaphore::new(spans::GIANT_READS).into();
+        Ok(Backend::new(config)?.map(|backend| Self { backend, progress: Mutex::default(), giant_reads }.into()))
     }
 
     fn progress(&self) -> MutexGuard<'_, Progress> {
@@ -179,7 +183,7 @@ impl Forwarder {
             let earlier = &opened.revisions[..opened.revision() - 1];
             let window =
                 Window { after_entries: earlier.iter().flat_map(Revision::entries).count(), ..Window::default() };
-            let mut pieces = spans::render(&opened, window, Labelled::of(&opened), &api.giant_reads).await?;
+            let mut pieces = spans::render(&opened, window, Labelled::of(&opened), &self.giant_reads).await?;
             while let Some(piece) = pieces.try_next().await? {
                 for resource_spans in each_field(&piece) {
                     if batch.len() + resource_spans.len() > BATCH_BYTES {

@@ -9,21 +9,18 @@ use std::time::Duration;
 use std::{fs, io};
 
 use backtrail_node::throttled;
-use backtrail_pack::{Directory, Entry, FILTER_BLOCK, Note, Part};
+use backtrail_pack::{Directory, Entry, Note, Part};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 
 use super::segment::{Draft, EXTENSION, Row, Segment};
-use crate::reader::blocking;
+use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
 use crate::{Commit, Revision, Store, Stored, Unavailable};
 
 const SEGMENT_BYTES: usize = 4 << 20;
 const COMMITS_AT_ONCE: usize = 64;
-const NOTES_AT_ONCE: usize = 32;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
-/// Stands in for a filter that cannot be read. It matches every term, so the trace is examined and not overlooked.
-const MATCH_ALL: Bytes = Bytes::from_static(&[0xff; FILTER_BLOCK]);
 
 impl From<io::Error> for Unavailable {
     fn from(error: io::Error) -> Self {
@@ -240,11 +237,7 @@ async fn earlier_filters(
             None => filters[place].push(MATCH_ALL),
         }
     }
-    let read = async |(place, entry): (usize, Stored)| {
-        let note = store.read(shard, entry.position, entry.location.note).await.ok();
-        let filter = note.and_then(|note| Some(note.slice_ref(Note::parse(&note).ok()?.filter)));
-        (place, filter.unwrap_or(MATCH_ALL))
-    };
+    let read = async |(place, entry): (usize, Stored)| (place, entry.filter(store, shard).await);
     let found: Vec<_> = stream::iter(wanted).map(read).buffered(NOTES_AT_ONCE).collect().await;
     found.into_iter().for_each(|(place, filter)| filters[place].push(filter));
     Ok(filters)

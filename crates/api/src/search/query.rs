@@ -127,13 +127,13 @@ impl Terms {
         unmet
     }
 
-    /// Reads the revision only as far as it takes to meet every condition.
+    /// Reads only the entries that may help, and only until every condition is met.
     pub async fn are_met_by(&self, opened: &Opened) -> Result<bool, Unavailable> {
         let evidence = &opened.evidence;
         let mut unmet = self.still_unmet((1 << self.conditions().len()) - 1, |mut each| {
             term::of_seal(&evidence.headline, &evidence.triggers, &evidence.gaps, &mut each);
         });
-        let mut contents = opened.contents();
+        let mut contents = opened.contents_with_any(self.hashes().concat());
         while unmet != 0 {
             let Some(content) = contents.try_next().await? else { return Ok(false) };
             let (terms, bytes) = (self.clone(), content.size());

@@ -157,7 +157,7 @@ impl Best<'_> {
     #[inline]
     fn offer(&mut self, row: Row) {
         let candidate = row.candidate();
-        if self.dropped < Some(candidate.key)
+        if self.dropped <= Some(candidate.key)
             && self.seek.bounds.admit(&row.outline)
             && self.seek.below.is_none_or(|below| candidate.key < below)
             && self.seek.through.is_none_or(|through| row.position <= through)

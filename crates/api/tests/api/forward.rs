@@ -71,7 +71,9 @@ async fn forwarding_waits_out_failures_and_resumes_after_a_restart() {
     let position = node.put(&[one(1, 0, "a")]);
     until(async || node.store.state().forwarded.contains(&position)).await;
 
-    for (trace, status) in [(2, StatusCode::SERVICE_UNAVAILABLE), (3, StatusCode::UNAUTHORIZED)] {
+    for (trace, status) in
+        [(2, StatusCode::SERVICE_UNAVAILABLE), (3, StatusCode::UNAUTHORIZED), (5, StatusCode::BAD_REQUEST)]
+    {
         backend.lock().unwrap().failing_with = Some(status);
         node.put(&[one(trace, 0, "b")]);
         until(async || node.ok("/api/v1/forwarding").await["last_error"].to_string().contains(status.as_str())).await;
@@ -85,7 +87,7 @@ async fn forwarding_waits_out_failures_and_resumes_after_a_restart() {
 
     backend.lock().unwrap().failing_with = None;
     node.store.state().is_follower = false;
-    assert_eq!(taken(&backend, 4).await, ["a", "b", "b", "c"]);
+    assert_eq!(taken(&backend, 5).await, ["a", "b", "b", "b", "c"]);
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ pub struct State {
     pub is_follower: bool,
     pub forwarded: [u64; SHARDS as usize],
     pub commits_read: usize,
+    pub bytes_read: usize,
     position: u64,
     oldest_position: u64,
     packs: BTreeMap<(u32, u64), Commit>,
@@ -114,7 +115,8 @@ impl Store for Memory {
     }
 
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
-        let state = self.reach(shard)?;
+        let mut state = self.reach(shard)?;
+        state.bytes_read += extent.range().len();
         let pack = state.packs.get(&(shard, position)).filter(|_| !state.lost.contains(&position));
         Ok(pack.ok_or_else(|| Unavailable("the pack is lost".into()))?.head.slice(extent.range()))
     }

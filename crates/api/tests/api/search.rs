@@ -224,3 +224,19 @@ async fn the_index_survives_restarts_damage_and_retention() {
     check(&node, 31).await;
     assert!(segments(&node).len() <= 3);
 }
+
+#[tokio::test]
+async fn confirming_a_large_trace_reads_only_the_chunks_that_may_match() {
+    let node = Node::start().await;
+    let positions = node.put_chunked(seal(1, 0, Vec::new()), (1..=50).flat_map(|chunk| tagged(chunk, 10).spans));
+    assert_eq!(all_pages(&node, "").await, [1]);
+    node.store.state().bytes_read = 0;
+    node.ok("/api/v1/traces/1").await;
+    let whole = std::mem::take(&mut node.store.state().bytes_read);
+    assert_eq!(all_pages(&node, "attribute=id=50-9").await, [1]);
+    assert!(node.store.state().bytes_read < whole / 2);
+
+    node.store.state().lost.insert(positions[49]);
+    let page = node.ok("/api/v1/traces?attribute=id=50-9").await;
+    assert_eq!((ids(&page), &page["unreachable_shards"][0]["error"]), (vec![], &json!("the pack is lost")));
+}
