@@ -15,6 +15,7 @@ use crate::intake::{Digest, Facts, Inbound, Message};
 use crate::links::{LinkAction, Links};
 use crate::report::Report;
 use crate::returns::Returns;
+use crate::roll::RoundState;
 use crate::shared::{Settings, Shared, Stats};
 use crate::table::{MAX_SLOTS, RecentlyStored, Table};
 use crate::time::{Time, millis};
@@ -198,10 +199,14 @@ impl Coordinator {
     fn handle_roll_answer(&mut self, host: HostIndex, answer: &RollAnswer) {
         self.note_loss(host, answer.loss_ms_ago);
         let shared = &mut self.shared;
-        for ticket in shared.rolls.answer(&mut shared.fleet, host, answer.round, &answer.hits) {
+        let is_late = matches!(shared.rolls.state(answer.round), RoundState::Sent(round) if round.is_settled);
+        for (ticket, trace) in shared.rolls.answer(&mut shared.fleet, host, answer.round, &answer.hits) {
             if let Some(collection) = self.table.touch(ticket) {
                 collection.refresh(host, shared);
                 collection.walk.entry(host).claim();
+            } else if is_late {
+                // The trace was sealed without this host, which nothing led it to suspect.
+                self.returns.remember(host, trace, true);
             }
         }
     }

@@ -126,7 +126,7 @@ impl Collection {
 
     fn call_roll(&mut self, audience: Audience, watch: bool, signature: Option<u64>, shared: &mut Shared) {
         let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
-        let round = shared.rolls.call(self.attempt.ticket, fingerprint, &audience, watch);
+        let round = shared.rolls.call((self.attempt.ticket, self.trace), fingerprint, &audience, watch);
         shared.stats.rolled += 1;
         shared.stats.rolled_fleet += u64::from(audience == Audience::Fleet);
         self.rolled = Some(Rolled { round, at: shared.now, audience, signature });

@@ -11,6 +11,7 @@ use crate::walk::{Asked, Walk};
 
 /// A revision lists at most this many gaps with the same host and reason.
 const GAPS_PER_HOST_AND_REASON: usize = 8;
+const NOT_EXPORTED: &str = "has not exported its visit, or its SDK dropped it";
 
 /// One thing missing.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,13 +116,6 @@ impl Case<'_> {
         let mut verdict = Verdict { openings: self.openings(&shape), ..Verdict::default() };
         verdict.has_outside_parent = shape.has_outside_parent;
         shape.visits.iter().filter(|visit| !visit.is_whole()).for_each(|visit| self.judge_visit(visit, &mut verdict));
-        // The records that a visit lacks may be calls, whose receivers nothing else names.
-        if verdict.findings.iter().any(|finding| finding.reason != GapReason::Running) {
-            (verdict.openings.audience, verdict.openings.suspects) = (Audience::Fleet, Audience::Fleet);
-            verdict.openings.expects_more = true;
-            verdict.openings.export_delay = verdict.openings.export_delay.max(self.fleet.export_delay(None));
-            verdict.openings.signature ^= 2;
-        }
         if verdict.findings.is_empty() && verdict.openings.audience.is_empty() {
             self.judge_cut_streams(&mut verdict);
             return verdict;
@@ -151,6 +145,18 @@ impl Case<'_> {
                 finding.reason = GapReason::Crashed;
                 finding.detail = Text::const_new("lost its pool, and some of this request with it");
             }
+        }
+        // The records that a host lacks, or has yet to get from an exporter, may be calls to any other.
+        let may_hide_calls = |finding: &Finding| match finding.reason {
+            GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable => true,
+            GapReason::Running => finding.host.is_some_and(|host| self.fleet[host].info.export_delay_ms > 0),
+            GapReason::Unanswered | GapReason::Unverified => false,
+        };
+        if verdict.findings.iter().any(may_hide_calls) {
+            let openings = &mut verdict.openings;
+            (openings.audience, openings.suspects, openings.expects_more) = (Audience::Fleet, Audience::Fleet, true);
+            openings.export_delay = openings.export_delay.max(self.fleet.export_delay(None));
+            openings.signature ^= 2;
         }
         verdict
     }
@@ -289,12 +295,11 @@ impl Case<'_> {
             let dropped = host.lost_at >= if matches!(role, Absent::Caller) { LONG_AGO + 1 } else { self.born };
             let (reason, detail) = match role {
                 Absent::Dialled => return false,
-                Absent::Replier if !dropped && host.info.export_delay_ms == 0 => {
-                    (GapReason::Running, "answered a call after it was last asked")
-                }
+                Absent::Replier if !dropped && host.info.export_delay_ms > 0 => (GapReason::Running, NOT_EXPORTED),
+                Absent::Replier if !dropped => (GapReason::Running, "answered a call after it was last asked"),
                 Absent::Replier => (GapReason::Evicted, "answered a call, but has no record of it"),
                 Absent::Caller if dropped => (GapReason::Evicted, "made a call, but has no record of it"),
-                Absent::Caller if host.info.export_delay_ms > 0 => (GapReason::Running, "has not exported its visit"),
+                Absent::Caller if host.info.export_delay_ms > 0 => (GapReason::Running, NOT_EXPORTED),
                 Absent::Caller if self.evidence.has_host(host.id) => {
                     (GapReason::Running, "made a call after it was last asked")
                 }
@@ -371,6 +376,12 @@ impl Case<'_> {
                 self.unreachable(asked.host, verdict);
             } else if self.has_forgotten(asked) && !self.evidence.has_host(host.id) {
                 verdict.add(Some(asked.host), GapReason::Evicted, "served this request, but has no record of it");
+            } else if host.info.export_delay_ms > 0
+                && self.has_served(asked)
+                && !self.evidence.has_host(host.id)
+                && !asked.has_claimed
+            {
+                verdict.add(Some(asked.host), GapReason::Running, NOT_EXPORTED).hope_until = NEVER;
             }
         }
         evicted

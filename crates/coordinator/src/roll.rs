@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use backtrail_model::{Fingerprint, Ticket};
+use backtrail_model::{Fingerprint, Ticket, TraceId};
 use backtrail_wire::link::ToAgent;
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -71,12 +71,12 @@ impl Audience {
 
 #[derive(Debug, Default)]
 struct Section {
-    tickets: Vec<Ticket>,
+    tickets: Vec<(Ticket, TraceId)>,
     fingerprints: Vec<u8>,
 }
 
 impl Section {
-    fn push(&mut self, ticket: Ticket, fingerprint: Fingerprint) {
+    fn push(&mut self, ticket: (Ticket, TraceId), fingerprint: Fingerprint) {
         self.tickets.push(ticket);
         fingerprint.append_to(&mut self.fingerprints);
     }
@@ -119,7 +119,7 @@ impl Round {
         ToAgent::RollCall { round: number, watched: watched as u32, fingerprints }
     }
 
-    fn ticket(&self, services: &[ServiceId], mut place: usize) -> Option<Ticket> {
+    fn ticket(&self, services: &[ServiceId], mut place: usize) -> Option<(Ticket, TraceId)> {
         self.sections(services).chain([&self.watched, &self.unwatched]).find_map(|section| {
             let found = section.tickets.get(place).copied();
             place = place.saturating_sub(section.tickets.len());
@@ -146,9 +146,15 @@ pub(crate) enum RoundState<'a> {
 
 impl Rolls {
     /// Adds a trace to the next round, and returns that round's number.
-    pub(crate) fn call(&mut self, ticket: Ticket, fingerprint: Fingerprint, audience: &Audience, watch: bool) -> u64 {
+    pub(crate) fn call(
+        &mut self,
+        ticket: (Ticket, TraceId),
+        fingerprint: Fingerprint,
+        audience: &Audience,
+        watch: bool,
+    ) -> u64 {
         let round = &mut self.filling;
-        round.members.push(ticket);
+        round.members.push(ticket.0);
         match audience {
             Audience::Fleet if watch => round.watched.push(ticket, fingerprint),
             Audience::Fleet => round.unwatched.push(ticket, fingerprint),
@@ -218,7 +224,13 @@ impl Rolls {
     }
 
     /// Takes a host's answer, and returns the traces that it holds.
-    pub(crate) fn answer(&mut self, fleet: &mut Fleet, host: HostIndex, number: u64, hits: &[u32]) -> Vec<Ticket> {
+    pub(crate) fn answer(
+        &mut self,
+        fleet: &mut Fleet,
+        host: HostIndex,
+        number: u64,
+        hits: &[u32],
+    ) -> Vec<(Ticket, TraceId)> {
         let round = number.checked_sub(self.first).and_then(|place| self.sent.get_mut(place as usize));
         let Some(round) = round else { return Vec::new() };
         let Some(Some(services)) = round.awaiting.get(&host).cloned() else { return Vec::new() };
