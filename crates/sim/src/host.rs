@@ -1,8 +1,10 @@
 //! One host's agent: the real core, fed as its shell would feed it.
 
 use backtrail_agent::{Agent, Batch, Feed, Fired, Memory, Now, Settings};
+use backtrail_model::record::records;
 use backtrail_model::{Cause, Source};
 use backtrail_rules::Rules;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::agenda::{MS, NEVER, Time};
 use crate::application::{EXPORT_DELAY, Machine};
@@ -30,6 +32,16 @@ pub struct Host {
 
 pub fn clocks(machine: &Machine, now: Time) -> Now {
     Now { ms: now / MS, unix_us: machine.unix_us + now }
+}
+
+/// A process's threads write to different chunks, so one drain keeps no order between their records.
+fn arrival_order(written: Vec<u8>, scenario: &Scenario) -> Vec<u8> {
+    if !scenario.workload.is_threaded {
+        return written;
+    }
+    let mut each: Vec<&[u8]> = records(&written).flatten().map(|(_, bytes)| bytes).collect();
+    each.sort_by_key(|bytes| xxh3_64(bytes));
+    each.concat()
 }
 
 impl Host {
@@ -73,17 +85,17 @@ impl Host {
     }
 
     /// Hands the agent whatever the applications have written.
-    pub fn drain(&mut self, machine: &mut Machine, time: Time) {
+    pub fn drain(&mut self, machine: &mut Machine, scenario: &Scenario, time: Time) {
         let (Some(agent), now) = (&mut self.agent, clocks(machine, time)) else { return };
         machine.staging.crumb = Some(agent.crumb());
         for ring in &mut machine.staging.rings {
-            let is_new = !ring.loose && !self.introduced.contains(&ring.id);
+            let is_new = !ring.exported && !self.introduced.contains(&ring.id);
             let is_lossy = ring.dropped_records > 0 || ring.dropped_triggers != [0; 3];
             if ring.records.is_empty()
                 && ring.triggers.is_empty()
                 && !is_lossy
                 && !is_new
-                && (ring.loose || !ring.closed)
+                && (ring.exported || !ring.closed)
             {
                 continue;
             }
@@ -91,9 +103,9 @@ impl Host {
             let fired = |(trace, class)| Fired { trace, class, unix_us: now.unix_us, cause: Cause::default() };
             let delay_ms = (EXPORT_DELAY / MS) as u32 + 500;
             let batch = Batch {
-                feed: if ring.loose { Feed::Exporter { delay_ms } } else { Feed::Process(ring.id) },
+                feed: if ring.exported { Feed::Exporter { delay_ms } } else { Feed::Process(ring.id) },
                 sources: &[Source { service: service_name(ring.service).into(), ..Source::default() }],
-                records: &std::mem::take(&mut ring.records),
+                records: &arrival_order(std::mem::take(&mut ring.records), scenario),
                 triggers: &ring.triggers.drain(..).map(fired).collect::<Vec<_>>(),
                 dropped_records: std::mem::take(&mut ring.dropped_records),
                 dropped_triggers: std::mem::take(&mut ring.dropped_triggers),

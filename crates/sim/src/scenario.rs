@@ -112,11 +112,13 @@ impl Scenario {
         let mut sometimes = |value: f64| if rng.random_bool(0.3) { value } else { 0.0 };
         let [refired, late, long, endless, outside] = [0.5, 0.3, 0.05, 0.01, 0.3].map(&mut sometimes);
         let services = rng.random_range(1..=hosts.min(5));
-        let workload = Workload {
+        let mut workload = Workload {
             requests: if evicts || overloaded { rng.random_range(100..300) } else { rng.random_range(5..40) },
             period: *[200 * MS, 2 * SECOND, 8 * SECOND].choose(rng).expect("not empty"),
             services,
             loose_services: usize::from(services > 1 && rng.random_bool(0.15)),
+            plugged_services: 0,
+            is_threaded: false,
             is_warm: rng.random_bool(0.7),
             visits: (1, rng.random_range(2..14)),
             spans_per_visit: (1, if rng.random_bool(0.03) { 200 } else { 4 }),
@@ -150,15 +152,22 @@ impl Scenario {
             }
         };
         let faults = (0..count).map(fault).collect();
+        let (link_delay, store_delay, skew) = (
+            *[200, 2 * MS, 20 * MS].choose(rng).expect("not empty"),
+            *[5 * MS, 100 * MS].choose(rng).expect("not empty"),
+            if rng.random() { 300 * SECOND } else { 1 },
+        );
+        workload.plugged_services = usize::from(services > 1 + workload.loose_services && rng.random_bool(0.2));
+        workload.is_threaded = rng.random_bool(0.2);
         Self {
             seed,
             hosts,
             coordinators,
             pool_bytes: if evicts { 128 << 10 } else { 64 << 20 },
             overloaded,
-            link_delay: *[200, 2 * MS, 20 * MS].choose(rng).expect("not empty"),
-            store_delay: *[5 * MS, 100 * MS].choose(rng).expect("not empty"),
-            skew: if rng.random() { 300 * SECOND } else { 1 },
+            link_delay,
+            store_delay,
+            skew,
             workload,
             faults,
         }

@@ -7,7 +7,7 @@ use backtrail_model::{Class, Crumb, TraceId};
 pub struct Ring {
     pub id: u64,
     pub service: usize,
-    pub loose: bool,
+    pub exported: bool,
     pub records: Vec<u8>,
     pub triggers: Vec<(TraceId, Class)>,
     pub dropped_records: u64,

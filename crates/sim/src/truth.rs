@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use backtrail_model::{Class, Epoch, TraceId};
 
 use crate::agenda::{NEVER, Time};
+use crate::application::EXPORT_DELAY;
 use crate::workload::Hop;
 
 #[derive(Default)]
@@ -33,8 +34,10 @@ pub struct Visit {
     pub call: Option<usize>,
     /// From a stock SDK: no trails and no counts.
     pub loose: bool,
+    /// Its records wait in an OpenTelemetry SDK's queue.
+    pub exported: bool,
     pub begun: Time,
-    /// When its last record was handed to the host.
+    /// When it made its last record.
     pub ended: Time,
     /// When its process died under it.
     pub died: Time,
@@ -75,8 +78,15 @@ pub struct HostHistory {
     pub first_drop: Option<Time>,
     /// When its pool first evicted.
     pub first_eviction: Option<Time>,
-    /// When a stock SDK first exported to it.
-    pub first_loose: Option<Time>,
+    /// When an OpenTelemetry SDK first exported to it.
+    pub first_export: Option<Time>,
+}
+
+impl Visit {
+    /// When the host had been given all that it would get of the visit.
+    pub fn handed_over(&self) -> Time {
+        self.ended + if self.exported { EXPORT_DELAY } else { 0 }
+    }
 }
 
 impl HostHistory {

@@ -58,7 +58,11 @@ pub struct Workload {
     pub services: usize,
     /// The last few services use a stock SDK.
     pub loose_services: usize,
-    /// Those SDKs have exported before the first request, so the fleet knows of them.
+    /// The first few use an OpenTelemetry SDK with the plug-in, which adds trails and counts.
+    pub plugged_services: usize,
+    /// Records reach the agent out of order.
+    pub is_threaded: bool,
+    /// OpenTelemetry SDKs have exported before the first request, so the fleet knows of them.
     pub is_warm: bool,
     /// A request has this many visits, before hops that double some.
     pub visits: (usize, usize),
@@ -100,6 +104,10 @@ pub struct Step {
 impl Workload {
     pub fn is_loose(&self, service: usize) -> bool {
         service + self.loose_services >= self.services
+    }
+
+    pub fn is_exported(&self, service: usize) -> bool {
+        service < self.plugged_services || self.is_loose(service)
     }
 
     /// A tree whose root is the first step.

@@ -16,7 +16,7 @@ use crate::staging::{Ring, Staging};
 use crate::truth::{self, Truth};
 use crate::workload::{Step, Workload};
 
-/// How long a stock SDK holds a span at most.
+/// How long an OpenTelemetry SDK holds a span at most.
 pub const EXPORT_DELAY: Time = 2 * SECOND;
 
 pub struct Applications {
@@ -43,7 +43,7 @@ pub struct Machine {
 }
 
 pub enum Event {
-    /// An unflagged request to a stock SDK, before the others.
+    /// An unflagged request to an OpenTelemetry SDK, before the others.
     WarmUp(usize),
     Request,
     Arrive {
@@ -60,7 +60,7 @@ pub enum Event {
     },
     Export {
         visit: usize,
-        span: Vec<u8>,
+        record: Vec<u8>,
     },
     Fire {
         visit: usize,
@@ -87,6 +87,7 @@ struct Visit {
     host: usize,
     process: u64,
     loose: bool,
+    exported: bool,
     top_span: u64,
     begun: Time,
     inbound: Inbound,
@@ -146,8 +147,8 @@ impl Applications {
     pub fn attach(&mut self, host: usize) {
         let (id, machine) = (self.new_id(), &mut self.hosts[host]);
         if machine.process.is_some() {
-            let (service, loose) = (machine.service, self.workload.is_loose(machine.service));
-            machine.staging.rings.push(Ring { id, service, loose, ..Ring::default() });
+            let (service, exported) = (machine.service, self.workload.is_exported(machine.service));
+            machine.staging.rings.push(Ring { id, service, exported, ..Ring::default() });
             machine.staging.crumb = None;
         }
     }
@@ -157,7 +158,10 @@ impl Applications {
         if let Some(ring) = self.hosts[host].staging.live() {
             ring.closed = true;
         }
-        for visit in self.visits.iter().filter(|visit| visit.process == process) {
+        for (number, visit) in self.visits.iter().enumerate().filter(|(_, visit)| visit.process == process) {
+            if visit.exported && truth.traces[visit.trace].visits[visit.place].handed_over() >= now {
+                self.lose_record(number, now, truth);
+            }
             let trace = &mut truth.traces[visit.trace];
             if trace.visits[visit.place].ended == NEVER || trace.visits[visit.place].dropped != NEVER {
                 trace.visits[visit.place].died = now;
@@ -175,7 +179,7 @@ impl Applications {
             Event::Arrive { host, trace, step, inbound } => return self.begin(host, trace, step, inbound, now, truth),
             Event::StillOpen(visit) => {
                 let (fact, trace) = (self.fact(visit, truth), self.visits[visit].trace);
-                if fact.ended == NEVER || fact.dropped != NEVER {
+                if fact.handed_over() > now || fact.dropped != NEVER {
                     truth.traces[trace].flagged = truth.traces[trace].flagged.min(now);
                 }
                 return None;
@@ -185,14 +189,12 @@ impl Applications {
         };
         let host = self.visits[visit].host;
         if self.hosts[host].process != Some(self.visits[visit].process) {
-            let fact = self.fact(visit, truth);
-            fact.dropped = fact.dropped.min(if matches!(event, Event::Export { .. }) { 0 } else { NEVER });
             return None;
         }
         match event {
             Event::Worked(_) => self.worked(visit, now, truth),
             Event::Answer { call, marks } => self.answered(call, marks, now, truth),
-            Event::Export { span, .. } => self.write(visit, 0, Body::Span(&span), now, truth),
+            Event::Export { record, .. } => self.hand_over(visit, &record, now, truth),
             Event::Fire { class, .. } => self.fire(visit, class, now, truth),
             Event::WarmUp(_) | Event::Request | Event::Arrive { .. } | Event::StillOpen(_) => {}
         }
@@ -208,10 +210,11 @@ impl Applications {
     }
 
     fn warm_up(&mut self, host: usize, now: Time, truth: &mut Truth) -> Option<usize> {
-        let header = Header { trace: u128::MAX.into(), visit: LOOSE_VISIT, source: 0, flags: flag::REPEATABLE };
-        let ring = self.hosts[host].staging.live().filter(|ring| ring.loose)?;
+        let ring = self.hosts[host].staging.live().filter(|ring| ring.exported)?;
+        let visit = if self.workload.is_loose(ring.service) { LOOSE_VISIT } else { 1 };
+        let header = Header { trace: u128::MAX.into(), visit, source: 0, flags: flag::REPEATABLE };
         Record { header, body: Body::Span(&[]) }.append_to(&mut ring.records);
-        truth.hosts[host].first_loose = Some(now);
+        truth.hosts[host].first_export = Some(now);
         Some(host)
     }
 
@@ -250,6 +253,7 @@ impl Applications {
             return None;
         };
         let (visit, loose) = (self.visits.len(), self.workload.is_loose(plan.service));
+        let exported = self.workload.is_exported(plan.service);
         if plan.work != NEVER {
             self.agenda.add(now + plan.work, Event::Worked(visit));
         }
@@ -262,6 +266,7 @@ impl Applications {
             host,
             call,
             loose,
+            exported,
             begun: now,
             ended: NEVER,
             died: NEVER,
@@ -278,6 +283,7 @@ impl Applications {
             host,
             process,
             loose,
+            exported,
             top_span,
             begun: now,
             inbound,

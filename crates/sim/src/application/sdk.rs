@@ -29,45 +29,65 @@ impl Applications {
     pub(super) fn write(&mut self, number: usize, flags: u8, body: Body<'_>, now: Time, truth: &mut Truth) {
         let visit = &mut self.visits[number];
         visit.records += u32::from(!matches!(body, Body::Begin { .. } | Body::End { .. }));
-        let (trace, staging) = (&mut truth.traces[visit.trace], &mut self.hosts[visit.host].staging);
-        let is_lost = staging.is_full || visit.loose && (staging.agent_is_away || self.rng.random_bool(0.02));
+        let (id, flags) = match (visit.loose, visit.exported) {
+            (true, _) => (LOOSE_VISIT, flag::REPEATABLE),
+            (false, true) => (visit.top_span, flags | flag::REPEATABLE),
+            (false, false) => (visit.top_span, flags),
+        };
+        let (header, mut record) =
+            (Header { trace: truth.traces[visit.trace].id, visit: id, source: 0, flags }, Vec::new());
+        Record { header, body }.append_to(&mut record);
+        if !visit.exported {
+            return self.hand_over(number, &record, now, truth);
+        }
+        // Each host's exporter has its own beat, and now and then sends a record twice.
+        let phase = visit.host as Time * MS;
+        let export = (now + 1 + phase).next_multiple_of(EXPORT_DELAY) - phase;
+        if self.rng.random_bool(0.05) {
+            self.agenda.add(export + 100 * MS, Event::Export { visit: number, record: record.clone() });
+        }
+        self.agenda.add(export, Event::Export { visit: number, record });
+    }
+
+    /// A ring counts what it drops. An exporter does not.
+    pub(super) fn hand_over(&mut self, number: usize, record: &[u8], now: Time, truth: &mut Truth) {
+        let Visit { host, exported, .. } = self.visits[number];
+        let staging = &mut self.hosts[host].staging;
+        let is_lost = staging.is_full || exported && (staging.agent_is_away || self.rng.random_bool(0.02));
         let ring = staging.live().expect("a live process has a ring");
         if is_lost {
-            ring.dropped_records += u64::from(!visit.loose);
-            trace.visits[visit.place].dropped = trace.visits[visit.place].dropped.min(now);
-            truth.hosts[visit.host].first_drop.get_or_insert(now);
+            ring.dropped_records += u64::from(!exported);
+            self.lose_record(number, now, truth);
         } else {
-            if visit.loose {
-                truth.hosts[visit.host].first_loose.get_or_insert(now);
+            ring.records.extend_from_slice(record);
+            if exported {
+                truth.hosts[host].first_export.get_or_insert(now);
             }
-            let (id, flags) = if visit.loose { (LOOSE_VISIT, flag::REPEATABLE) } else { (visit.top_span, flags) };
-            Record { header: Header { trace: trace.id, visit: id, source: 0, flags }, body }
-                .append_to(&mut ring.records);
         }
     }
 
+    pub(super) fn lose_record(&self, visit: usize, time: Time, truth: &mut Truth) {
+        let fact = self.fact(visit, truth);
+        fact.dropped = fact.dropped.min(time);
+        let first = &mut truth.hosts[self.visits[visit].host].first_drop;
+        *first = Some(first.unwrap_or(time).min(time));
+    }
+
     pub(super) fn write_span(&mut self, visit: usize, id: u64, now: Time, truth: &mut Truth) {
-        let Visit { host, begun, top_span, loose, ref inbound, .. } = self.visits[visit];
+        let Visit { host, begun, top_span, ref inbound, .. } = self.visits[visit];
         let (parent, flags) =
             if id == top_span { (inbound.parent_span, self.top_flags(visit) | flag::TOP) } else { (top_span, 0) };
         let times = (self.unix_ns(host, begun), self.unix_ns(host, now));
         let span = recording::span(id, parent, times, self.workload.span_noise, &mut self.rng);
         self.fact(visit, truth).spans.push((id, xxh3_64_with_seed(&span, HostId::of(&host_name(host)).0)));
-        if !loose {
-            return self.write(visit, flags, Body::Span(&span), now, truth);
-        }
-        let export = (now + 1 + host as Time * MS).next_multiple_of(EXPORT_DELAY) - host as Time * MS;
-        if self.rng.random_bool(0.05) {
-            self.agenda.add(export + 100 * MS, Event::Export { visit, span: span.clone() });
-        }
-        self.agenda.add(export, Event::Export { visit, span });
+        self.write(visit, flags, Body::Span(&span), now, truth);
     }
 
     pub(super) fn fire(&mut self, visit: usize, class: Class, now: Time, truth: &mut Truth) {
-        let Visit { host, trace, loose, .. } = self.visits[visit];
+        let Visit { host, trace, exported, .. } = self.visits[visit];
         let (machine, trace) = (&mut self.hosts[host], &mut truth.traces[trace]);
         let is_full = machine.staging.is_full && self.rng.random_bool(0.3);
-        let Some(ring) = machine.staging.live().filter(|_| !loose) else { return };
+        let Some(ring) = machine.staging.live().filter(|_| !exported) else { return };
         trace.add_trigger(truth::Trigger { at: now, class, origin: Some((host, machine.epoch)), dropped: is_full });
         if is_full {
             ring.dropped_triggers[class as usize] += 1;

@@ -8,7 +8,7 @@ use super::{Check, Oracle};
 use crate::agenda::{NEVER, SECOND, Time};
 use crate::host_name;
 use crate::scenario::{FaultKind, HORIZON, Scenario};
-use crate::truth::{Trace, Trigger, Truth};
+use crate::truth::{Trace, Trigger, Truth, Visit};
 use crate::workload::Hop;
 
 const PIN_LIMIT: Time = 2 * SECOND;
@@ -70,7 +70,7 @@ impl Oracle {
         let truth = end.truth;
         if let Some(trigger) = trace.triggers.iter().find(|trigger| end.could_travel(trigger, PIN_LIMIT)) {
             let limit = trigger.at + PIN_LIMIT;
-            for visit in trace.visits.iter().filter(|visit| !visit.loose && visit.begun < trace.flagged) {
+            for visit in trace.visits.iter().filter(|visit| !visit.exported && visit.begun < trace.flagged) {
                 let is_live = !truth.hosts[visit.host].troubled.touch(trace.flagged, limit);
                 let pinned = self.pinned.get(&(trace.id, visit.host)).copied();
                 if is_live && truth.is_intact(visit, limit) && pinned.is_none_or(|pinned| pinned > limit) {
@@ -100,12 +100,12 @@ impl Oracle {
     /// A system that called everything partial would keep promise 1 and be useless.
     fn check_needless_gaps(&mut self, trace: &Trace, end: &Aftermath<'_>) {
         let workload = &end.scenario.workload;
-        let is_provable = workload.loose_services == 0
+        let is_provable = workload.loose_services + workload.plugged_services == 0
             && workload.outside == 0.0
             && !workload.hops.iter().any(|hop| matches!(hop, Hop::Untraced | Hop::Stripped))
             && trace.visits.iter().all(|visit| visit.ended < trace.flagged + HORIZON / 2);
         let gaps = self.revisions[&trace.id].last().map_or(&[][..], |revision| &revision.gaps);
-        let has_ended = trace.visits.iter().all(|visit| visit.ended < NEVER);
+        let has_ended = trace.visits.iter().all(|visit| visit.ended < NEVER && visit.dropped == NEVER);
         if is_provable && !gaps.is_empty() || has_ended && gaps.iter().any(|gap| gap.reason == GapReason::Running) {
             self.report(Check::NeedlessGap, trace.id, format!("the last revision has {gaps:?}"));
         }
@@ -181,10 +181,11 @@ impl Oracle {
     }
 
     fn check_rest(&mut self, end: &Aftermath<'_>) {
+        let is_open = |visit: &Visit| visit.ended.min(visit.died) == NEVER;
         for (host, pins) in end.pins.iter().enumerate() {
             for &id in pins.iter().flatten() {
                 let visits = end.truth.trace(id).map_or(&[][..], |trace| &trace.visits);
-                if !visits.iter().any(|visit| visit.host == host && visit.ended.min(visit.died) == NEVER) {
+                if !visits.iter().any(|visit| visit.host == host && is_open(visit)) {
                     self.report(Check::NeverEnds, id, format!("still pinned on {}", host_name(host)));
                 }
             }

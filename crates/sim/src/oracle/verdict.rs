@@ -45,11 +45,11 @@ impl Case<'_> {
             || self.revisions.iter().any(|revision| self.truth.coordinators[revision.sealer].touch(from, to))
     }
 
-    /// Whether the visit's stock SDK had never exported, so that nothing could know to wait for it.
+    /// Whether the visit's SDK had never exported, so that nothing could know to wait for it.
     fn is_stranger(&self, visit: &Visit) -> bool {
         let history = &self.truth.hosts[visit.host];
-        let first = history.first_loose.filter(|&first| !history.lost_pool(first, self.revision().sealed));
-        visit.loose && first.is_none_or(|first| first + SECOND > self.trace.flagged)
+        let first = history.first_export.filter(|&first| !history.lost_pool(first, self.revision().sealed));
+        visit.exported && first.is_none_or(|first| first + SECOND > self.trace.flagged)
     }
 
     /// Whether a record that the coordinator surely has shows that the visit took place, and where.
@@ -62,6 +62,7 @@ impl Case<'_> {
                 let dialled_it = call(missing).is_some_and(|call| call.visit == other && call.hop == Hop::Direct);
                 let was_called = call(visit).is_some_and(|call| call.visit == place && call.is_signed);
                 let is_sure = self.is_whole(visit)
+                    && visit.handed_over() <= self.revision().sealed
                     && self.truth.is_intact(visit, self.revision().sealed)
                     && !self.was_troubled(visit.host);
                 is_sure && visit.names.contains(&missing.host) && (is_only || dialled_it || was_called)
@@ -81,10 +82,12 @@ impl Case<'_> {
         for (place, visit) in trace.visits.iter().enumerate() {
             // A verdict covers the visits begun before the trigger, those that it shows, and their callers.
             let caused = |callee: &Visit| callee.call.is_some_and(|call| trace.calls[call].visit == place);
-            let is_covered = visit.begun < trace.flagged && !self.is_stranger(visit)
-                || self.held(visit) > 0
-                || !self.is_stranger(visit)
-                    && trace.visits.iter().any(|callee| caused(callee) && self.held(callee) > 0);
+            let has_shown_callee = trace.visits.iter().any(|callee| caused(callee) && self.held(callee) > 0);
+            // A plug-in's visit that is lost whole can be missed only through its neighbours' records.
+            let has_vanished =
+                visit.exported && !visit.loose && visit.dropped <= revision.sealed && !self.is_in_evidence(place);
+            let is_knowable = !self.is_stranger(visit) && !has_vanished;
+            let is_covered = self.held(visit) > 0 || is_knowable && (visit.begun < trace.flagged || has_shown_callee);
             if is_covered && !self.is_whole(visit) {
                 self.check_declared(place, visit)?;
             }
@@ -98,6 +101,8 @@ impl Case<'_> {
     fn check_declared(&self, place: usize, visit: &Visit) -> Result<(), Violation> {
         let (revision, name) = (self.revision(), host_name(visit.host));
         let named = |gap: &&Gap| gap.host.as_deref() == Some(&name);
+        // Nothing names an exporter's host before it exports.
+        let may_be_unexported = visit.exported && visit.ended >= self.trace.flagged;
         let lacks = format!("it lacks some of visit {place} on {name}");
         if revision.gaps.is_empty() {
             self.violation(Check::FalseComplete, lacks)
@@ -108,8 +113,7 @@ impl Case<'_> {
             self.violation(Check::HostNotNamed, format!("{lacks}, which the evidence names"))
         } else if !self.was_troubled(visit.host)
             && self.truth.is_intact(visit, revision.sealed)
- // Nothing names a stock SDK's host before it exports.
- && (!visit.loose || visit.ended < self.trace.flagged)
+            && !may_be_unexported
             && !revision.gaps.iter().any(|gap| named(&gap))
         {
             self.violation(Check::HostNotNamed, format!("{lacks}, which was there to be asked"))
@@ -154,11 +158,16 @@ impl Case<'_> {
             GapReason::Crashed => history.lost_pool(0, sealed) || visits.any(|visit| visit.died <= sealed),
             GapReason::Evicted => lost_records,
             GapReason::Unreachable => self.was_troubled(host),
-            GapReason::Running => visits
-                .any(|visit| visit.ended >= trace.flagged || visit.dropped <= sealed && history.lost_pool(0, sealed)),
+            GapReason::Running => visits.any(|visit| {
+                visit.handed_over() >= trace.flagged
+                    || visit.dropped <= sealed && (visit.exported || history.lost_pool(0, sealed))
+            }),
             GapReason::Unanswered => true,
             GapReason::Unverified => {
-                lost_records || history.first_loose.is_some() || self.was_troubled(host) || history.lost_pool(0, sealed)
+                lost_records
+                    || history.first_export.is_some()
+                    || self.was_troubled(host)
+                    || history.lost_pool(0, sealed)
             }
         };
         if is_true {

@@ -49,7 +49,7 @@ impl World<'_> {
         let machine = &mut self.applications.hosts[host];
         let fired: Vec<TraceId> =
             machine.staging.rings.iter().flat_map(|ring| &ring.triggers).map(|fired| fired.0).collect();
-        self.hosts[host].drain(machine, self.now);
+        self.hosts[host].drain(machine, self.scenario, self.now);
         fired.into_iter().for_each(|trace| self.note_pin(host, trace));
     }
 

@@ -107,7 +107,9 @@ pub fn run(scenario: &Scenario, bug: Option<Bug>, follow: Option<TraceId>) -> Ou
     let play = || {
         world.run_until(world.last_fault_end());
         world.run_while(|world| world.applications.agenda.next_time() < NEVER);
-        world.run_until(world.now + SETTLING);
+        // An agent waits five horizons for an End that an exporter may have dropped.
+        let longer = if scenario.workload.plugged_services > 0 { 4 * HORIZON } else { 0 };
+        world.run_until(world.now + SETTLING + longer);
         world.judge();
     };
     if let Err(panic) = catch_unwind(AssertUnwindSafe(play)) {
