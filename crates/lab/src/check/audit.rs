@@ -135,7 +135,8 @@ impl Audit {
                 tokio::time::sleep(RETRY).await;
             }
         }
-        audited.is_whole = pages_begun == self.watched.book.pages.len();
+        let is_readable = !audited.findings.kinds.contains_key(&(Promise::Durable, "unreadable"));
+        audited.is_whole = is_readable && pages_begun == self.watched.book.pages.len();
         audited.outcomes.sort_unstable_by_key(|outcome| outcome.key);
         if let Err(error) = self.untracked(&mut audited).await {
             audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}"));
@@ -162,7 +163,10 @@ impl Audit {
         match self.examine(&keys, &cases, turn, compare, is_last).await {
             Ok(examined) => audited = examined,
             Err(error) if is_last => audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}")),
-            Err(_) => audited.unsettled = keys,
+            Err(error) => {
+                eprintln!("Reading {} traces again: {error:#}", keys.len());
+                audited.unsettled = keys;
+            }
         }
         audited
     }
@@ -174,7 +178,8 @@ impl Audit {
         }
         let (store, traces) = (&self.stores[store % self.stores.len()], cases.iter().map(|case| case.request.trace));
         let mut frames = self.subject.store_api.traces(store, revision, traces.collect()).await?;
-        while let Some(frame) = frames.next().await? {
+        let place = |read: usize| format!("{store}, revision {revision}, after {read} traces");
+        while let Some(frame) = frames.next().await.with_context(|| place(revisions.len()))? {
             match frame {
                 Frame::Head(head) => {
                     let case = cases.get(revisions.len()).context("more traces than were asked for")?;

@@ -10,6 +10,7 @@ use crate::truth::{NEVER, TriggerFact, VisitFact};
 
 /// How long after a host's return it may still be called unreachable, while its agent dials again.
 const RECONNECT_MS: u32 = 10_000;
+const MAX_GAPS_SHOWN: usize = 16;
 
 /// One request, and what it did.
 pub struct Case<'a> {
@@ -157,9 +158,11 @@ impl<'a> Case<'a> {
     fn explained(&self, revision: &Revision<'_>, mut findings: Vec<Finding>) -> Vec<Finding> {
         let Head { revision: number, latest_revision, gaps, .. } = &revision.head;
         for Finding { detail, .. } in &mut findings {
-            let (trace, fired, gaps) = (self.request.trace, self.first_trigger_ms(), &gaps[..gaps.len().min(4)]);
+            let (trace, fired) = (self.request.trace, self.first_trigger_ms());
+            let brief = |gap: &Gap| format!("{} {}", gap.host.as_deref().unwrap_or("(no host)"), gap.reason);
+            let gaps = gaps.iter().take(MAX_GAPS_SHOWN).map(brief).collect::<Vec<_>>().join(", ");
             *detail = format!(
-                "{trace} revision {number} of {latest_revision}: {detail}; fired at {fired:?} ms; gaps {gaps:?}"
+                "{trace} revision {number} of {latest_revision}: {detail}; fired at {fired:?} ms; gaps: {gaps}"
             );
         }
         findings

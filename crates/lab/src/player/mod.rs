@@ -18,7 +18,9 @@ use self::stage::Stage;
 use crate::load::Load;
 use crate::truth::{Clock, Facts};
 
-const MIN_RING_BYTES: u64 = 1 << 20;
+const MIN_RING_BYTES: u64 = 2 << 20;
+/// Every ring has the usual size if they then take no more than this in all.
+const RINGS_BUDGET: u64 = 2 << 30;
 /// The SDK's default.
 pub const USUAL_RING_BYTES: u64 = 16 << 20;
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -61,11 +63,13 @@ pub struct Performance {
 }
 
 impl Player {
-    /// Makes a ring for each process, with room for about two seconds of its spans.
+    /// Makes a ring for each process, with room for at least two seconds of its spans.
     pub fn new(setup: Setup) -> Result<Self> {
+        let own = setup.load.cast().processes.iter().filter(|process| setup.data_dirs[process.host as usize].is_some());
+        let least = (RINGS_BUDGET / (own.count() as u64).next_power_of_two()).clamp(MIN_RING_BYTES, USUAL_RING_BYTES);
         let recorder = |(process, peak): (&crate::load::Process, u64)| {
             let Some(data_dir) = &setup.data_dirs[process.host as usize] else { return Ok(Recorder::default()) };
-            let ring_bytes = peak.saturating_mul(2).clamp(MIN_RING_BYTES, setup.max_ring_bytes).next_power_of_two();
+            let ring_bytes = peak.saturating_mul(2).clamp(least, setup.max_ring_bytes).next_power_of_two();
             let builder = Recorder::builder(&process.service).data_dir(data_dir).ring_bytes(ring_bytes as usize);
             let built = builder.automatic_triggers(setup.automatic_triggers).build();
             built.with_context(|| format!("cannot make a ring in {}", data_dir.display()))
