@@ -16,6 +16,8 @@ use cluster::Cluster;
 use measure::{cpu_seconds, summary};
 use services::{Sdk, Service};
 
+type Start = fn(&Cluster, Sdk, &[(&str, &str)]) -> Service;
+
 const ROUNDS: usize = 7;
 const ROUND: Duration = Duration::from_secs(5);
 
@@ -40,12 +42,19 @@ async fn run(rust: &str, service: &Service, rate: u32) -> (f64, f64, String) {
 async fn main() {
     let cluster = Cluster::up(&[]);
     let rust = services::rust(&cluster).await;
-    let settings = [("OTEL_TRACES_EXPORTER", "otlp")];
-    let languages: [(_, fn(&_, _, &_) -> _, _); 2] = [("Flask", Service::flask, 100), ("Node", Service::node, 400)];
+    let languages: [(_, Start, _); 2] = [("Flask", Service::flask, 100), ("Node", Service::node, 250)];
     for (language, start, rate) in languages {
-        // The second stock service shows how much of a difference is noise.
-        let kinds = [("stock", Sdk::Stock), ("plug-in", Sdk::WithPlugin), ("stock again", Sdk::Stock)];
-        let mut runs = kinds.map(|(name, sdk)| (name, sdk, start(&cluster, sdk, &settings[..]), Vec::new()));
+        // The second stock service shows the noise, and the third what the plug-in's export delay alone costs.
+        let kinds = [
+            ("plug-in", Sdk::WithPlugin, "200"),
+            ("stock", Sdk::Stock, "5000"),
+            ("stock again", Sdk::Stock, "5000"),
+            ("stock, 200 ms delay", Sdk::Stock, "200"),
+        ];
+        let mut runs = kinds.map(|(name, sdk, delay)| {
+            let settings = [("OTEL_TRACES_EXPORTER", "otlp"), ("OTEL_BSP_SCHEDULE_DELAY", delay)];
+            (name, sdk, start(&cluster, sdk, &settings[..]), Vec::new())
+        });
         for round in 0..=ROUNDS {
             // All at once, so that each sees the same machine.
             futures::future::join_all(runs.iter_mut().map(async |(_, sdk, service, costs)| {

@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, Request, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use backtrail_sdk::Recorder;
 use backtrail_sdk::tower::{ClientLayer, ServerLayer};
+use http_body_util::BodyExt;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use tower::{Layer, ServiceExt};
@@ -115,7 +116,7 @@ pub async fn rust(cluster: &Cluster) -> String {
         }
         let client = ClientLayer::new().layer(Client::builder(TokioExecutor::new()).build_http());
         let answer = client.oneshot(Request::get(format!("http:/{uri}")).body(Body::empty()).unwrap()).await.unwrap();
-        (answer.status(), Body::new(answer.into_body())).into_response()
+        (answer.status(), answer.into_body().collect().await.unwrap().to_bytes()).into_response()
     }
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
