@@ -15,7 +15,7 @@ use crate::head::Head;
 use crate::json::{self, time_us};
 use crate::otlp::Protobuf;
 use crate::params::Params;
-use crate::reader::Opened;
+use crate::reader::{Opened, ahead};
 use crate::spans::{self, Pieces, Window};
 use crate::traces::{JSON, wanted};
 use crate::{Api, Revision, Unavailable};
@@ -85,7 +85,7 @@ pub(crate) async fn traces(
         let reader = reader.clone();
         async move { reader.choose(trace, revisions?, wanted).await }
     });
-    let frames = opened.buffered(TRACES_AHEAD).then(move |opened| frames(api.clone(), opened)).flatten();
+    let frames = opened.map(ahead).buffered(TRACES_AHEAD).then(move |opened| frames(api.clone(), opened)).flatten();
     Ok((BINARY, spans::body(frames).await?).into_response())
 }
 

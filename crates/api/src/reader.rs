@@ -13,6 +13,8 @@ use futures::stream::{self, BoxStream, Stream, StreamExt};
 use sbbf_rs_safe::Filter;
 use serde_json::json;
 use tokio::sync::OnceCell;
+use tokio::task::JoinError;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Failure;
 use crate::{Absence, Revision, Store, Stored, Unavailable};
@@ -186,7 +188,9 @@ impl Opened {
                 filter.is_none_or(|filter| hashes.iter().any(|&hash| filter.contains_hash(hash))).then_some(entry)
             }
         };
-        self.contents_of(stream::iter(self.earlier_entries()).map(check).buffered(NOTES_AT_ONCE).filter_map(ready))
+        self.contents_of(
+            stream::iter(self.earlier_entries()).map(check).map(ahead).buffered(NOTES_AT_ONCE).filter_map(ready),
+        )
     }
 
     fn earlier_entries(&self) -> Vec<Stored> {
@@ -197,8 +201,7 @@ impl Opened {
         let (reader, trace) = (self.reader.clone(), self.trace);
         let load = move |entry| {
             let reader = reader.clone();
-            let task = tokio::spawn(async move { reader.content(trace, entry).await });
-            async { task.await.unwrap_or_else(|error| Err(Unavailable(error.to_string()))) }
+            ahead(async move { reader.content(trace, entry).await })
         };
         earlier.map(load).buffered(ENTRIES_AHEAD).chain(stream::iter([Ok(self.seal.clone())])).boxed()
     }
@@ -218,7 +221,20 @@ pub(crate) async fn offload<T: Send + 'static>(bytes: usize, work: impl FnOnce()
 }
 
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+    joined(tokio::task::spawn_blocking(work).await).await
+}
+
+/// Starts work whose result is wanted later. It must be a task: a future that waits its turn in a stream is not
+/// polled, and would stall everyone who needs a block that it has begun to load.
+pub(crate) fn ahead<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    work: F,
+) -> impl Future<Output = T> + Send {
+    let task = AbortOnDropHandle::new(tokio::spawn(work));
+    async { joined(task.await).await }
+}
+
+async fn joined<T>(result: Result<T, JoinError>) -> T {
+    match result.map_err(JoinError::try_into_panic) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and will drop this task too.

@@ -12,7 +12,7 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
 use crate::error::Failure;
 use crate::params::Params;
-use crate::reader::{Opened, Wanted};
+use crate::reader::{Opened, Wanted, ahead};
 use crate::search::{Bounds, MAX_LIMIT, Page, Terms};
 use crate::spans::{self, Render, Window};
 use crate::traces::JSON;
@@ -104,7 +104,7 @@ impl Api {
                 }
             }
         };
-        stream::iter(traces).map(open).buffered(TRACES_AHEAD).filter_map(std::future::ready)
+        stream::iter(traces).map(open).map(ahead).buffered(TRACES_AHEAD).filter_map(std::future::ready)
     }
 
     /// A JSON answer of `before`, what `render` makes of each trace, and `after`. Commas go between the traces.

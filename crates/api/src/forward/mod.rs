@@ -28,6 +28,7 @@ use tokio::sync::Semaphore;
 
 use crate::otlp::bytes_of;
 use crate::params::now_unix_ns;
+use crate::reader::ahead;
 use crate::spans::{self, Window};
 use crate::{Api, Commit, Replica, Revision, Unavailable};
 
@@ -92,7 +93,7 @@ impl Forwarder {
     pub async fn run(self: Arc<Self>, api: &Api) {
         let spawn = |shard| {
             let (forwarder, api) = (self.clone(), api.clone());
-            tokio_util::task::AbortOnDropHandle::new(tokio::spawn(async move { forwarder.follow(&api, shard).await }))
+            ahead(async move { forwarder.follow(&api, shard).await })
         };
         join_all((0..api.store.shards()).map(spawn)).await;
     }
@@ -177,7 +178,7 @@ impl Forwarder {
             }
         };
         let found = api.reader().revisions(&traces).await;
-        let mut opened = stream::iter(seals.into_iter().zip(found)).map(open).buffered(TRACES_AHEAD).boxed();
+        let mut opened = stream::iter(seals.into_iter().zip(found)).map(open).map(ahead).buffered(TRACES_AHEAD).boxed();
         while let Some(opened) = opened.try_next().await? {
             let Some(opened) = opened else { continue };
             let earlier = &opened.revisions[..opened.revision() - 1];

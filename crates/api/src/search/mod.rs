@@ -24,12 +24,11 @@ pub(crate) use query::{Bounds, Terms};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shard::{Candidate, Candidates, Key, Question, Seek};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Failure;
 use crate::head::Summary;
 use crate::params::Params;
-use crate::reader::{Opened, Reader};
+use crate::reader::{Opened, Reader, ahead};
 use crate::{Api, Revision, Unavailable};
 
 const DEFAULT_LIMIT: usize = 50;
@@ -124,16 +123,16 @@ impl Api {
                 let confirm = |(candidate, revisions): (Candidate, Result<Vec<Revision>, Unavailable>)| {
                     let (reader, terms) = (reader.clone(), terms.clone());
                     let through = page.through[&candidate.key.trace.shard(shards)];
-                    AbortOnDropHandle::new(tokio::spawn(async move {
+                    ahead(async move {
                         let opened = confirm(&reader, &terms, candidate, revisions?, through).await?;
                         Ok(opened.as_ref().map(keep))
-                    }))
+                    })
                 };
                 let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
                 let mut outcomes = stream::iter(lookups).map(confirm).buffered(READS_AT_ONCE).boxed();
                 for (place, candidate) in batch.iter().enumerate() {
                     let Some(outcome) = outcomes.next().await else { break };
-                    match outcome.unwrap_or_else(|error| Err(Unavailable(error.to_string()))) {
+                    match outcome {
                         Ok(kept) => found.extend(kept),
                         Err(error) => drop(unreachable.0.insert(candidate.key.trace.shard(shards), error)),
                     }

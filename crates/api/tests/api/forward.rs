@@ -27,8 +27,14 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
         assert_eq!([&headers["x-token"], &headers["content-type"]], ["secret", "application/x-protobuf"]);
         let (mut backend, mut spans) = (shared.lock().unwrap(), Vec::new());
         for resource in TracesData::decode(body).unwrap().resource_spans {
-            let attributes = resource.resource.unwrap().attributes;
-            spans.extend(resource.scope_spans[0].spans.iter().map(|span| (span.name.clone(), attributes.clone())));
+            let attributes = resource.resource.unwrap_or_default().attributes;
+            spans.extend(
+                resource
+                    .scope_spans
+                    .iter()
+                    .flat_map(|scope| &scope.spans)
+                    .map(|span| (span.name.clone(), attributes.clone())),
+            );
         }
         let poisoned = spans.iter().any(|(name, _)| name == "poison").then_some(StatusCode::BAD_REQUEST);
         backend.failing_with.or(poisoned).unwrap_or_else(|| {

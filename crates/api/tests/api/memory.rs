@@ -20,6 +20,8 @@ pub struct State {
     pub down: BTreeSet<u32>,
     /// The positions of packs that cannot be read.
     pub lost: BTreeSet<u64>,
+    /// The position of a pack whose reads take a while.
+    pub slow: u64,
     pub lacks_quorum: bool,
     pub is_follower: bool,
     pub forwarded: [u64; SHARDS as usize],
@@ -115,6 +117,10 @@ impl Store for Memory {
     }
 
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
+        tokio::task::yield_now().await;
+        if self.state().slow == position {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
         let mut state = self.reach(shard)?;
         state.bytes_read += extent.range().len();
         let pack = state.packs.get(&(shard, position)).filter(|_| !state.lost.contains(&position));

@@ -197,3 +197,15 @@ async fn bulk_reads_answer_for_each_id_in_order() {
     }
     assert_eq!(frames, ["1 null", "the pack is lost", "null \"unknown\"", "2 null", "a", "b", "1 null", "a"]);
 }
+
+#[tokio::test]
+async fn a_block_that_is_being_read_ahead_does_not_stall_an_earlier_trace() {
+    let node = Node::start().await;
+    let same_shard: Vec<u64> = (1..).filter(|&id| TraceId::from(u128::from(id)).shard(SHARDS) == 0).take(2).collect();
+    let shared = node.put(&same_shard.iter().map(|&id| seal(id, 0, vec![named("h", &[(1, "a")])])).collect::<Vec<_>>());
+    node.put(&[seal(same_shard[0], 1, Vec::new())]);
+    node.store.state().slow = shared;
+    let ids: Vec<u8> = same_shard.iter().flat_map(|&id| u128::from(id).to_be_bytes()).collect();
+    let request = node.client.post(format!("{}/api/v1/bulk/traces?revision=latest", node.url)).body(ids);
+    assert_eq!(request.timeout(std::time::Duration::from_secs(20)).send().await.unwrap().status(), 200);
+}
