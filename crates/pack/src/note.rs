@@ -10,7 +10,7 @@ use crate::{Extent, Item, term};
 
 /// The bytes in one block of a split-block Bloom filter, as Parquet specifies it.
 pub const FILTER_BLOCK: usize = 32;
-const BITS_PER_TERM: usize = 16;
+const BITS_PER_TERM: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

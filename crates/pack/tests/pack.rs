@@ -158,8 +158,8 @@ fn random_ids_are_stored_at_two_digits_a_byte() {
     };
     let bytes: Vec<u8> = (0..1000).flat_map(&mut span).collect();
     let seal = seal(1, vec![SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into() }]);
-    // 16 bytes for each ID, and 2 for its place in the filter.
-    assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 19);
+    // 16 bytes for each ID, and under 3 for its place in the filter.
+    assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 20);
 }
 
 #[test]
