@@ -20,6 +20,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use support::{AgentProcess, Seen};
 
+/// As in the `backtrail` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const FLEET: usize = 2_000;
 const OPERATIONS: u64 = 30;
 /// Visits overlap, as on an async server.

@@ -138,6 +138,7 @@ impl Agent {
                     let unflagged = outcome == Outcome::Unflagged;
                     pin.hold_ms = now_ms + if unflagged { UNFLAGGED_RETRY_MS } else { LATER_RETRY_MS };
                     if unflagged && std::mem::replace(&mut pin.unflagged, true) {
+                        self.doubt_ending(hash);
                         self.end_pin(hash);
                     }
                 }

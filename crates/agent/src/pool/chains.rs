@@ -17,6 +17,15 @@ pub fn fingerprint(hash: u64) -> Fingerprint {
     Fingerprint(hash >> 24)
 }
 
+/// Appends, growing by an eighth where a queue would double: one that turns over touches all of its capacity.
+#[inline]
+pub fn push_thriftily<T>(queue: &mut VecDeque<T>, entry: T) {
+    if queue.len() == queue.capacity() {
+        queue.reserve_exact(if queue.len() < SPARSE_UP_TO { queue.len().max(64) } else { queue.len() / 8 });
+    }
+    queue.push_back(entry);
+}
+
 /// Entries are numbered from the first ever pushed. Their owner keeps their hashes.
 #[derive(Debug, Default)]
 pub struct Chains {
@@ -55,7 +64,7 @@ impl Chains {
     fn link(&mut self, hash: u64) {
         let (bucket, number, len) = (self.bucket(fingerprint(hash)), self.end() as u32, self.steps.len());
         let step = number.wrapping_sub(std::mem::replace(&mut self.heads[bucket], number));
-        self.steps.push_back(if step as usize <= len { step } else { 0 });
+        push_thriftily(&mut self.steps, if step as usize <= len { step } else { 0 });
     }
 
     #[cold]

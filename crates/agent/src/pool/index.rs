@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use backtrail_model::Fingerprint;
 
-use super::chains::{Chains, fingerprint};
+use super::chains::{Chains, fingerprint, push_thriftily};
 
 /// An extent grows over at most this many bytes of other traces' records, which a reader must then step over.
 const LONGEST_GAP: usize = 8 << 10;
@@ -92,12 +92,15 @@ impl Index {
         if (number - self.chains.end()) as usize >= LINKED_TOGETHER {
             self.link();
         }
-        self.extents.push_back(Extent {
-            hash,
-            block: block & !STRUCTURAL | if structural { STRUCTURAL } else { 0 },
-            start: range.start as u16,
-            end: range.end.try_into().unwrap_or(u16::MAX),
-        });
+        push_thriftily(
+            &mut self.extents,
+            Extent {
+                hash,
+                block: block & !STRUCTURAL | if structural { STRUCTURAL } else { 0 },
+                start: range.start as u16,
+                end: range.end.try_into().unwrap_or(u16::MAX),
+            },
+        );
         number
     }
 
