@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use backtrail_model::record::{Body, Record};
+use backtrail_model::record::kind;
 use backtrail_model::{Ledger, Source, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 
@@ -131,15 +131,15 @@ impl Agent {
             hashes.recover(&pool.memory)?;
         }
         let (visits, sources) = (&mut self.visits, &self.sources);
-        pool.log.recover(&mut pool.memory, key, committed, |&Record { header, body }, came_ms| {
-            match body {
-                Body::Begin { .. } => {
-                    visits.begin(&header, sources.get(header.source).and_then(|held| held.process), came_ms);
+        pool.log.recover(&mut pool.memory, key, committed, |header, kind, came_ms| {
+            match kind {
+                kind::BEGIN => {
+                    visits.begin(header, sources.get(header.source).and_then(|held| held.process), came_ms);
                 }
-                Body::End { .. } => visits.end(&header, came_ms),
+                kind::END => visits.end(header, came_ms),
                 _ => {}
             }
-            !matches!(body, Body::Begin { .. } | Body::Span(_)) || sources.get(header.source).is_some()
+            !matches!(kind, kind::BEGIN | kind::SPAN) || sources.get(header.source).is_some()
         })?;
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);

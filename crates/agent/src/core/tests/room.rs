@@ -45,6 +45,14 @@ fn a_piece_larger_than_the_pool_is_kept_whole_if_it_compresses_to_half_of_it() {
 }
 
 #[test]
+fn a_long_log_comes_back_in_order_after_a_restart() {
+    let mut rig = Rig::new(32 << 20);
+    let spans: Vec<_> = (0..10_000).map(|number| span(1, number, 4_000)).collect();
+    rig.record(&spans);
+    assert!(rig.restart().pull(0, 1) == (spans.concat(), false));
+}
+
+#[test]
 fn a_trace_that_never_ends_loses_its_oldest_records_and_says_so_and_spares_the_others() {
     let mut rig = Rig::new(1 << 20);
     rig.record(&[span(2, 0, 468)]);

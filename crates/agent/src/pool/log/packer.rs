@@ -13,11 +13,27 @@ use crate::pool::{Memory, Region, Unusable};
 
 const SLOTS: usize = 4;
 
+/// Where the slots are.
+#[derive(Clone, Copy, Debug)]
+pub struct Dictionaries {
+    at: usize,
+    slot_len: usize,
+}
+
+impl Dictionaries {
+    fn start(self, slot: u8) -> usize {
+        self.at + usize::from(slot) * self.slot_len
+    }
+
+    pub fn get(self, memory: &Memory, slot: u8) -> Option<&[u8]> {
+        (usize::from(slot) < SLOTS).then(|| memory.read(self.start(slot), self.slot_len))
+    }
+}
+
 #[derive(Debug)]
 pub struct Packer {
     control: usize,
-    at: usize,
-    slot_len: usize,
+    dictionaries: Dictionaries,
     slot: u8,
     saved_len: usize,
     encoder: Encoder,
@@ -30,23 +46,25 @@ impl Packer {
 
     pub fn new(control: usize, region: Region) -> Self {
         let slot_len = region.len / SLOTS;
-        Self { control, at: region.at, slot_len, slot: 0, saved_len: 0, encoder: Encoder::new(slot_len) }
+        Self {
+            control,
+            dictionaries: Dictionaries { at: region.at, slot_len },
+            slot: 0,
+            saved_len: 0,
+            encoder: Encoder::new(slot_len),
+        }
     }
 
     pub fn recover(&mut self, memory: &Memory) -> Result<(), Unusable> {
         let word = memory.load(self.control);
         (self.slot, self.saved_len) = (word as u8, (word >> 8) as usize);
-        let dictionary = self.dictionary(memory, self.slot).and_then(|slot| slot.get(..self.saved_len));
+        let dictionary = self.dictionaries.get(memory, self.slot).and_then(|slot| slot.get(..self.saved_len));
         self.encoder.load(dictionary.filter(|bytes| bytes.len().is_multiple_of(8)).ok_or(Unusable::Corrupt)?.to_vec());
         Ok(())
     }
 
-    fn start(&self, slot: u8) -> usize {
-        self.at + usize::from(slot) * self.slot_len
-    }
-
-    pub fn dictionary<'a>(&self, memory: &'a Memory, slot: u8) -> Option<&'a [u8]> {
-        (usize::from(slot) < SLOTS).then(|| memory.read(self.start(slot), self.slot_len))
+    pub fn dictionaries(&self) -> Dictionaries {
+        self.dictionaries
     }
 
     /// `in_use` gives the dictionary of every block. Call it only while none is on its way into the ring.
@@ -71,7 +89,7 @@ impl Packer {
     pub fn save(&mut self, memory: &mut Memory) -> u8 {
         let dictionary = self.encoder.dictionary();
         if dictionary.len() > self.saved_len {
-            memory.write(self.start(self.slot) + self.saved_len, &dictionary[self.saved_len..]);
+            memory.write(self.dictionaries.start(self.slot) + self.saved_len, &dictionary[self.saved_len..]);
             self.saved_len = dictionary.len();
             memory.store(self.control, (self.saved_len as u64) << 8 | u64::from(self.slot));
         }

@@ -7,51 +7,57 @@ use backtrail_model::{Fingerprint, TraceId};
 use backtrail_wire::squeeze;
 
 use super::block::{Cold, HEADER_LEN, Head};
-use super::{Block, Log, Packer, Place};
+use super::packer::Dictionaries;
+use super::{Block, Log, Place};
 use crate::pool::Memory;
 use crate::pool::chains::fingerprint;
 use crate::pool::index::Extent;
 
 /// Traces that are flagged together ran together, so a few decompressed blocks serve many of them.
-const CACHED_BYTES: usize = 2 << 20;
 const CACHED_BLOCKS: usize = 32;
+const CACHED_BYTES: usize = 4 << 20;
+const POOL_BYTES_A_BLOCK: usize = 2 << 20;
 
 /// Decompressed blocks by their position in the cold ring, which is never used twice.
 #[derive(Debug, Default)]
 pub struct Cache {
     blocks: VecDeque<(u64, Vec<u8>)>,
-    joined: Vec<u8>,
+}
+
+impl Cold {
+    /// Replaces `raw` with the block at `position`. `None` if it is corrupt.
+    pub(super) fn unpack(
+        self,
+        memory: &Memory,
+        dictionaries: Dictionaries,
+        position: u64,
+        head: Head,
+        raw: &mut Vec<u8>,
+    ) -> Option<()> {
+        let mut joined = Vec::new();
+        let packed = self.read(memory, position + HEADER_LEN as u64, head.stored_len as usize, &mut joined);
+        squeeze::decode(packed, dictionaries.get(memory, head.dictionary)?, head.raw_len as usize, raw)?;
+        (head.valid_len <= head.raw_len).then(|| raw.truncate(head.valid_len as usize))
+    }
 }
 
 impl Cache {
-    /// `None` if the block is corrupt.
-    pub(super) fn get(
-        &mut self,
-        memory: &Memory,
-        cold: Cold,
-        packer: &Packer,
-        position: u64,
-        head: Head,
-    ) -> Option<&[u8]> {
-        let place = match self.blocks.iter().rposition(|&(cached, _)| cached == position) {
-            Some(place) => place,
-            None => {
-                let mut raw = Vec::new();
-                while self.blocks.len() >= CACHED_BLOCKS.min(1 + cold.0.len / CACHED_BYTES)
-                    || self.blocks.iter().map(|(_, raw)| raw.capacity()).sum::<usize>() > 2 * CACHED_BYTES
-                {
-                    raw = self.blocks.pop_front()?.1;
-                }
-                raw.clear();
-                raw.shrink_to(64 << 10);
-                let packed =
-                    cold.read(memory, position + HEADER_LEN as u64, head.stored_len as usize, &mut self.joined);
-                squeeze::decode(packed, packer.dictionary(memory, head.dictionary)?, head.raw_len as usize, &mut raw)?;
-                self.blocks.push_back((position, raw));
-                self.blocks.len() - 1
+    /// Keeps `most` blocks at most.
+    fn get(&mut self, position: u64, most: usize, unpack: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
+        let place = self.blocks.iter().rposition(|&(cached, _)| cached == position).unwrap_or_else(|| {
+            let mut raw = Vec::new();
+            while self.blocks.len() >= most
+                || self.blocks.iter().map(|(_, raw)| raw.capacity()).sum::<usize>() > CACHED_BYTES
+            {
+                raw = self.blocks.pop_front().expect("an empty cache is within its bounds").1;
             }
-        };
-        self.blocks[place].1.get(..head.valid_len as usize)
+            raw.clear();
+            raw.shrink_to(64 << 10);
+            unpack(&mut raw);
+            self.blocks.push_back((position, raw));
+            self.blocks.len() - 1
+        });
+        &self.blocks[place].1
     }
 }
 
@@ -103,9 +109,12 @@ impl Log {
         let &Block { head, place, .. } = self.block(number);
         match place {
             Place::Hot(slot) => memory.read(slot + HEADER_LEN, head.valid_len as usize),
-            // Blocks from before a restart were checked then, and later ones were written by this process.
             Place::Cold(position) => {
-                self.cache.get(memory, self.cold, &self.packer, position, head).expect("the block is sound")
+                let (cold, dictionaries) = (self.cold, self.packer.dictionaries());
+                // Blocks from before a restart were checked then, and later ones were written by this process.
+                let unpack =
+                    |raw: &mut _| cold.unpack(memory, dictionaries, position, head, raw).expect("the block is sound");
+                self.cache.get(position, (1 + cold.0.len / POOL_BYTES_A_BLOCK).min(CACHED_BLOCKS), unpack)
             }
             Place::Gone => unreachable!("an evicted extent is never handed out"),
         }
