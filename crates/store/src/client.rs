@@ -20,7 +20,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::protocol::Request;
 use crate::raft::Group;
-use crate::replica::beside;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
 use crate::view::{Peer, View};
 
@@ -254,31 +253,11 @@ impl Shared {
         let pack = Bytes::from(pack.await);
         drop(packer);
         self.pack_bytes.inc_by(pack.len() as u64);
-        let pack = if beside::is_on() { self.stage(shard, pack).await } else { pack };
         let results: Vec<SealResult> = self.insist(shard, Request::Write(shard), Some(pack)).await;
         self.packs_in_flight.dec();
         self.replies
             .send(receipts.into_iter().zip(results).map(|(receipt, result)| reply(receipt, result)).collect())
             .ok();
-    }
-
-    /// Sends the pack to every replica, and returns its directory once a majority has it.
-    async fn stage(&self, shard: Group, pack: Bytes) -> Bytes {
-        let nodes = self.view.wait_for_layout().await.places[shard as usize].clone();
-        let (done, mut synced) = mpsc::unbounded_channel();
-        for node in &nodes {
-            let (peer, done, message) =
-                (self.view.peer(node), done.clone(), Message::new(&Request::Stage(shard), [pack.clone()]));
-            self.spawn(async move {
-                if peer.bulk(shard).call::<()>(message, PATIENCE).await.is_ok() {
-                    done.send(()).ok();
-                }
-            });
-        }
-        for _ in 0..=nodes.len() / 2 {
-            synced.recv().await;
-        }
-        beside::directory(&pack)
     }
 
     async fn sync(self: Arc<Self>, fleet: Group, mut sync: Box<Sync>) {

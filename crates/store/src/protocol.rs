@@ -19,8 +19,6 @@ pub enum Request {
     Status { from: Option<String>, layout_version: u64 },
     /// With a pack: a `SealResult` for each of its entries.
     Write(Group),
-    /// With a pack: nothing, once it is synced.
-    Stage(Group),
     /// `Option<Prior>`.
     Prior(TraceId),
     /// `Synced`.

@@ -39,7 +39,6 @@ impl Context {
                 plain(self.status(layout_version))
             }
             Request::Write(shard) => plain(self.replica(shard)?.write(only(packs)?).await?),
-            Request::Stage(shard) => plain(self.replica(shard)?.stage(only(packs)?).await?),
             Request::Prior(trace) => plain(self.prior(trace).await?),
             Request::Sync(sync) => plain(self.sync(sync).await?),
             Request::Notes { refusals, thresholds } => {

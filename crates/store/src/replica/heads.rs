@@ -81,9 +81,6 @@ impl Replica {
                 entries =
                     self.entries(range).await.map_err(|_| self.problem(format!("cannot read position {next}")))?;
             }
-            for entry in &mut entries {
-                self.fill(entry).await;
-            }
             next += entries.len() as u64;
             commits.extend(entries.iter().filter_map(commit_of));
         }

@@ -63,8 +63,8 @@ impl Replica {
         if self.log.unwritten_bytes() > MAX_UNWRITTEN_BYTES {
             return Err(self.problem("is waiting for its disk"));
         }
-        let read = if self.beside.is_some() { Directory::parse } else { Directory::verify };
-        let entries = read(&pack).map_err(|error| self.problem(format!("refused a pack: {error}")))?.entries;
+        let entries =
+            Directory::verify(&pack).map_err(|error| self.problem(format!("refused a pack: {error}")))?.entries;
         let seals = entries.iter().filter(|entry| matches!(entry.part, Part::Seal { .. }));
         let claim = timeout(CLAIM_PATIENCE, self.claims.take(seals.map(|entry| entry.trace).collect())).await;
         let _claim = claim.map_err(|_| self.problem("is still committing an earlier seal"))?;

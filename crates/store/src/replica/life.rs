@@ -89,15 +89,12 @@ impl Replica {
             age: (context.retention / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
         };
         let log = Log::open(&context.group_dir(group), limits, context.lock.clone())?;
-        let packs = || Log::open(&context.group_dir(group).join("packs"), limits, context.lock.clone());
-        let packs = super::beside::is_on().then(packs).transpose()?;
         let (index, progress) = is_shard.then(|| open_index(&context, group)).transpose()?.unzip();
         let (progress, base): (Progress, _) = (progress.unwrap_or_default(), log.base());
         let indexed = progress.next.min(log.committed().next_index()).checked_sub(1).and_then(|last| log.log_id(last));
         let replica = Self {
             group,
             log,
-            beside: packs.map(|packs| super::beside::Beside { packs, places: <_>::default() }),
             context,
             index,
             fleet: <_>::default(),

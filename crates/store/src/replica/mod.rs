@@ -1,6 +1,5 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
-pub mod beside;
 mod heads;
 mod ingest;
 mod lead;
@@ -42,7 +41,6 @@ type Raft = openraft::Raft<Types, storage::Storage>;
 pub struct Replica {
     pub group: Group,
     pub log: Log,
-    beside: Option<beside::Beside>,
     context: Arc<Context>,
     /// A shard has an index, and the fleet's group has `fleet`.
     index: Option<Index>,
@@ -111,8 +109,7 @@ impl Replica {
                 let written = places.iter().filter_map(|&place| directory.entries.get(place as usize));
                 index.insert(written.map(|entry| (Key::of(entry), Placed::of(entry, position, command.unix_us))));
                 self.unsaved_bytes.fetch_add(directory.head_len() as u64, Relaxed);
-                let whole = self.staged(command);
-                self.heads.lock().push(heads::commit(whole.as_ref().unwrap_or(command), position, places, &directory));
+                self.heads.lock().push(heads::commit(command, position, places, &directory));
             }
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
@@ -215,10 +212,7 @@ impl Replica {
         if let Some(part) = part.filter(|part| is_intact(part)) {
             return Ok(part);
         }
-        let mut entries = self.entries(position..position + 1).await.unwrap_or_default();
-        for entry in &mut entries {
-            self.fill(entry).await;
-        }
+        let entries = self.entries(position..position + 1).await.unwrap_or_default();
         let part = entries.first().and_then(Command::of).and_then(|command| extent.of(&command.pack).ok());
         let part = part.filter(|part| is_intact(part)).map(Bytes::copy_from_slice);
         part.ok_or_else(|| self.problem(format!("has no intact copy of the pack at position {position}")))
