@@ -23,7 +23,7 @@ use crate::hearing::Testimony;
 use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len};
 
 /// A written entry stays in memory until it is applied and every follower has it, within these bounds.
-const RECENT_BYTES: usize = 12 << 20;
+const RECENT_BYTES: usize = 64 << 20;
 const RECENT_TIME: Duration = Duration::from_secs(2);
 /// One read returns about this much, or one entry.
 const READ_BYTES: u64 = 4 << 20;
@@ -232,11 +232,19 @@ impl Log {
         state.committed = state.committed.max(id);
     }
 
-    /// Lets go of the entries before `index`, once they are durable.
-    pub fn release(&self, index: u64) {
+    /// Lets go of durable entries that are applied, and that no follower is about to need. `followers` gives the next
+    /// index of each; one that needs entries from the disk anyway is not waited for.
+    pub fn release(&self, followers: &[u64]) {
         let mut state = self.shared.state.lock();
-        state.wanted_from = index;
+        let first = state.recent.front().map_or(0, |(entry, _)| entry.log_id.index);
+        state.wanted_from =
+            followers.iter().copied().filter(|&next| next >= first).fold(state.committed.next_index(), u64::min);
         state.trim_recent();
+    }
+
+    /// Whether a follower that falls any further behind would soon have to be served from the disk.
+    pub fn is_crowded(&self) -> bool {
+        self.shared.state.lock().recent_bytes > RECENT_BYTES / 2
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -13,8 +13,9 @@ use super::Replica;
 use crate::blocking;
 use crate::raft::{Command, Entry, Note};
 
-/// A shard keeps this much of its newest heads in memory: about half a second of a storm.
-const RECENT_BYTES: usize = 2 << 20;
+/// A shard keeps its newest heads in memory, within these bounds.
+const RECENT_BYTES: usize = 6 << 20;
+const RECENT_US: u64 = 3_000_000;
 const HEADS_A_READ: usize = 32;
 
 /// Every commit from the first one's position on.
@@ -27,8 +28,10 @@ pub struct Heads {
 impl Heads {
     pub fn push(&mut self, commit: Commit) {
         self.bytes += commit.head.len();
+        let oldest_us = commit.committed_unix_us.saturating_sub(RECENT_US);
         self.commits.push_back(commit);
-        while self.bytes > RECENT_BYTES {
+        while self.bytes > RECENT_BYTES || self.commits.front().is_some_and(|first| first.committed_unix_us < oldest_us)
+        {
             self.bytes -= self.commits.pop_front().map_or(0, |commit| commit.head.len());
         }
     }
@@ -75,7 +78,9 @@ impl Replica {
                 commits.extend(recent);
                 return Ok(commits);
             }
-            let range = next..end.min(next.saturating_add(wanted as u64));
+            let on_disk_end =
+                self.heads.lock().commits.front().map_or(end, |first| first.position.clamp(next + 1, end));
+            let range = next..on_disk_end.min(next.saturating_add(wanted as u64));
             let mut entries = self.read_heads(range.clone()).await;
             if entries.is_empty() {
                 entries =

@@ -130,12 +130,13 @@ impl Replica {
 
     /// Frees the memory of entries that are applied and, if this replica leads, that every follower has.
     pub(super) fn release_entries(&self) {
-        let slowest = self.raft.get().and_then(|raft| {
+        let followers = self.raft.get().and_then(|raft| {
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
-            metrics.replication.as_ref()?.values().map(LogIdOptionExt::next_index).min()
+            let others = metrics.replication.as_ref()?.iter().filter(|(id, _)| **id != self.context.id);
+            Some(others.map(|(_, matched)| matched.next_index()).collect::<Vec<_>>())
         });
-        self.log.release(self.applied().next_index().min(slowest.unwrap_or(u64::MAX)));
+        self.log.release(&followers.unwrap_or_default());
     }
 
     pub(super) fn sample_applied(&self) {
