@@ -285,3 +285,48 @@ async fn poll(view: Weak<View>, peer: Arc<Peer>, hurry: Arc<Notify>) {
         tokio::join!(sleep(HURRIED_POLL), async { timeout(POLL, hurry.notified()).await.ok() });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use backtrail_node::{Role, Security};
+    use backtrail_wire::store::Prior;
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        config: crate::Config,
+    }
+
+    #[tokio::test]
+    async fn a_relayed_request_is_answered_by_the_leader_but_gains_no_rights() {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = backtrail_node::certificates::Authority::open_or_create(dir.path()).unwrap();
+        let [store, coordinator] = [Role::Store, Role::Coordinator].map(|role| {
+            authority.issue(role, None, &[], &dir.path().join(role.name())).unwrap();
+            dir.path().join(role.name())
+        });
+        let address = std::net::TcpListener::bind("127.0.74.30:0").unwrap().local_addr().unwrap().to_string();
+        let (data, addresses) = (dir.path().join("data"), [address.clone()]);
+        crate::bootstrap(&data, &address, &addresses, 1).unwrap();
+        let (data, tls) = (data.to_str().unwrap(), store.to_str().unwrap());
+        let flags = ["store", "--listen", &address, "--http", "127.0.0.1:0", "--data-dir", data, "--tls-dir", tls];
+        tokio::spawn(crate::run(Flags::parse_from(flags).config, <_>::default()));
+
+        let security = Security::new(Some(&coordinator), Role::Coordinator).unwrap();
+        let (view, patience) = (View::start(Dialer { security, key: <_>::default() }, None, &addresses), POLL * 240);
+        let (prior, fleet) = (Request::Prior(1.into()), Request::from(crate::protocol::Inner::Fleet));
+        assert_eq!(view.call_leader::<Option<Prior>>(0, &prior, None, patience).await, Ok(None));
+        while view.relay(0).is_none() {
+            sleep(POLL).await;
+        }
+        let relayed = |request| Message::new(&Request::Relay(0), Message::new(request, []).into_parts());
+        let link = &view.relay(0).unwrap().control;
+        assert_eq!(link.call::<Option<Prior>>(relayed(&prior), patience).await, Ok((None, vec![])));
+        assert_eq!(link.call::<()>(relayed(&fleet), patience).await, Err(unavailable("cannot relay that")));
+        let refusal = link.call::<()>(Message::new(&fleet, []), patience).await.unwrap_err();
+        assert!(refusal.0.contains("certificate"), "{refusal}");
+    }
+}

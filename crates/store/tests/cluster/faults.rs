@@ -141,6 +141,19 @@ async fn a_bit_flipped_in_every_file_of_a_node_is_repaired_for_good() {
     cluster.check(&[0], &writer.stored).await;
 }
 
+#[tokio::test]
+async fn a_node_that_nobody_can_dial_gives_up_its_shards_and_never_denies_a_trace() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    for node in 0..3 {
+        cluster.cut(node, true);
+        writer.store(10).await;
+        cluster.check(&[node], &writer.stored).await;
+        cluster.cut(node, false);
+        cluster.settle().await;
+    }
+}
+
 /// Each round sends rival seals and, while they are under way, does one thing to one node, or crashes all three.
 async fn history(seed: u64) {
     let mut cluster = Cluster::start(3, |_| {}).await;
