@@ -144,6 +144,7 @@ pub struct Report {
     pub on_unharmed_hosts: Figures,
     pub gaps: BTreeMap<String, u64>,
     pub later_revisions: u64,
+    pub refusals: BTreeMap<String, u64>,
     pub ledger: Ledger,
     pub by_role: BTreeMap<&'static str, RoleCost>,
     pub load: LoadReport,
@@ -277,6 +278,7 @@ impl Report {
             on_unharmed_hosts: those(&|outcome| !outcome.is_harmed),
             gaps: audited.gaps.clone(),
             later_revisions: audited.later_revisions,
+            refusals: audited.refusals.clone(),
             ledger,
             by_role: ROLES.into_iter().zip((0..).map(role_cost)).collect(),
             load,
@@ -333,6 +335,9 @@ impl fmt::Display for Report {
             writeln!(f, "          ran on: {}", self.ran_on)?;
         }
         writeln!(f, "gaps      {:?} in first revisions; {} traces have later ones", self.gaps, self.later_revisions)?;
+        if self.figures.refused > 0 {
+            writeln!(f, "refusals  {:?}, as lookups gave them", self.refusals)?;
+        }
         let (pin, read, search) = (or_dash(self.pin_max_ms), or_dash(self.read_p99_ms), or_dash(self.search_p99_ms));
         writeln!(f, "times     slowest pin {pin} ms, read p99 {read} ms, search p99 {search} ms")?;
         for role in ROLES {

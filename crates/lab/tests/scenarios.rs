@@ -14,7 +14,7 @@ const AT_ONCE: usize = 6;
 /// The flags that make a scenario small, but still let its fault strike.
 fn short(scenario: &str) -> &'static str {
     match scenario {
-        "steady" | "soak" => "--hosts 8 --rps 300 --seconds 4 --flagged 0.05",
+        "steady" | "soak" | "storm-unthinned" => "--hosts 8 --rps 300 --seconds 4 --flagged 0.05",
         "walk" => "--hosts 12 --rps 200 --seconds 2",
         "overload-all" => "--hosts 6 --rps 10 --seconds 4",
         "giant" => "--hosts 6 --rps 20 --seconds 5",

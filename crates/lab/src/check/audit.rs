@@ -58,6 +58,8 @@ pub struct Audited {
     pub unflagged_checked: u64,
     /// The number of first revisions that have each reason.
     pub gaps: BTreeMap<String, u64>,
+    /// For each reason that a lookup gave, the number of refused traces. The store keeps only some of their IDs.
+    pub refusals: BTreeMap<String, u64>,
     /// Requests whose findings may yet go away.
     unsettled: Vec<Key>,
 }
@@ -71,6 +73,7 @@ impl Audited {
         self.spans_checked += other.spans_checked;
         self.compared_on_every_store += other.compared_on_every_store;
         other.gaps.into_iter().for_each(|(reason, count)| *self.gaps.entry(reason).or_default() += count);
+        other.refusals.into_iter().for_each(|(reason, count)| *self.refusals.entry(reason).or_default() += count);
         self.unsettled.extend(other.unsettled);
     }
 }
@@ -241,6 +244,9 @@ impl Audit {
 
     fn count(&self, audited: &mut Audited, key: Key, case: &Case<'_>, fate: Fate, latest: &Revision<'_>) {
         audited.traces_stored += u64::from(matches!(fate, Fate::Stored | Fate::Expired));
+        if let Some(reason) = latest.head.reason.as_ref().filter(|_| fate == Fate::Refused) {
+            *audited.refusals.entry(reason.clone()).or_default() += 1;
+        }
         audited.later_revisions += u64::from(latest.head.revision > 1);
         audited.spans_checked += latest.tally.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>();
         let first = case.triggers.iter().min_by_key(|trigger| trigger.at_us);
@@ -274,6 +280,7 @@ impl Audit {
                 (Fate::Expired, None)
             }
             _ if was_acknowledged => (Fate::Missing, Some((Promise::Durable, "acknowledged trace lost"))),
+            "refused" if head.reason.is_none() => (Fate::Refused, Some((Promise::Counted, "refused without a reason"))),
             "refused" if self.circumstances.refuses || !is_owed => (Fate::Refused, None),
             "refused" => (Fate::Refused, Some((Promise::Scenario, "refused"))),
             // Refused IDs are kept only within a budget. The ledger must still have counted this one.

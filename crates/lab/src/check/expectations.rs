@@ -34,6 +34,9 @@ impl Evidence<'_> {
                 findings.add(promise, "expectation not met", format!("{expect:?}: {detail}"));
             }
         }
+        if self.report.figures.refused > 100 && self.report.refusals.is_empty() {
+            findings.add(Promise::Counted, "no lookup tells of the refusals", String::new());
+        }
         if self.report.load.longest_header >= MAX_HEADER {
             findings.add(Promise::Scenario, "header too long", self.report.load.longest_header.to_string());
         }
@@ -56,7 +59,7 @@ impl Evidence<'_> {
                 unless(reasons.iter().any(|&reason| report.gaps.contains_key(reason)), format!("{:?}", report.gaps))
             }
             Expect::LaterRevisions => unless(report.later_revisions > 0, "there is none".into()),
-            Expect::Refusals => unless(report.figures.refused > 0, "there is none".into()),
+            Expect::Refusals => unless(!report.refusals.is_empty(), "no lookup says so".into()),
             Expect::Spared(name) => {
                 unless(self.stream(name).1.figures.refused == 0, self.stream(name).1.figures.to_string())
             }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use backtrail_model::Class;
 use backtrail_sdk::{Call, Inbound, Peer, Reason, Route, Span};
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::message::{CallId, Delivery, Message};
 use super::{Performance, Player};
@@ -306,12 +307,9 @@ impl<'a> Stage<'a> {
             Hop::Message { service_known: true } => stay.span.message(Peer { dialled: "", service: &process.service }),
             Hop::Message { service_known: false } => stay.span.message(Peer::default()),
         };
-        let mut delivery = Delivery { key, sent_us: self.now_us, ..Delivery::default() };
-        delivery.traceparent.extend_from_slice(call.traceparent().as_bytes());
-        if !plan.stripped {
-            delivery.tracestate.extend_from_slice(call.tracestate().as_bytes());
-        }
-        self.count_header(delivery.tracestate.len());
+        let (traceparent, tracestate) = (call.traceparent(), call.tracestate());
+        let tracestate = if plan.stripped { &[] } else { tracestate.as_bytes() };
+        self.count_header(tracestate.len());
         let mut reply_to = None;
         if !matches!(plan.hop, Hop::Message { .. }) {
             self.serial += 1;
@@ -330,8 +328,11 @@ impl<'a> Stage<'a> {
             }
         }
         for visit in request.deliveries(callee) {
-            let (plan, delivery) =
-                (&request.visits[visit as usize], Delivery { visit, reply_to: reply_to.take(), ..delivery.clone() });
+            let plan = &request.visits[visit as usize];
+            let (traceparent, tracestate) =
+                (SmallVec::from_slice(traceparent.as_bytes()), SmallVec::from_slice(tracestate));
+            let delivery =
+                Delivery { key, visit, traceparent, tracestate, reply_to: reply_to.take(), sent_us: self.now_us };
             self.stays[slot].next_call = plan.end;
             match self.machine_of(plan) {
                 Some(machine) => self.send(machine, Message::Call(delivery)),

@@ -3,7 +3,7 @@
 use backtrail_node::Role;
 
 use super::Expect::*;
-use super::{PEAK_SHARE, STORM, Scenario, Size};
+use super::{PEAK_SHARE, REAL_RPS_PER_HOST, STORM, STORM_SHARE, Scenario, Size};
 use crate::load::{Mix, Shape, Stream};
 
 const WHOLE: (f64, f64) = (0.0, 1.0);
@@ -55,6 +55,14 @@ pub const SCENARIOS: &[Scenario] = &[
         ..STORM
     },
     STORM,
+    Scenario {
+        name: "storm-unthinned",
+        about: "The storm amid all of a real host's unflagged requests, with pools that evict them",
+        rps_per_host: REAL_RPS_PER_HOST,
+        flagged: STORM_SHARE,
+        pool_size: "128MiB",
+        ..STORM
+    },
     Scenario {
         name: "storm-hot",
         about: "The storm, through the five hosts of one failing service",

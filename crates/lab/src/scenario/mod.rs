@@ -68,6 +68,7 @@ pub enum Expect {
     /// Some first revision has a gap with one of these reasons, which shows that the fault struck.
     Gap(&'static [&'static str]),
     LaterRevisions,
+    /// Some traces are refused, and a lookup says why.
     Refusals,
     /// Nothing of the stream is refused.
     Spared(&'static str),
