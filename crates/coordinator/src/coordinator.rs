@@ -113,6 +113,11 @@ impl Coordinator {
         self.set_time(now);
         let mut host = self.links.host(link);
         let Inbound { messages, mut facts } = inbound;
+        // A host that can send but not receive goes on offering and reporting, which is no sign that it will answer.
+        let is_answering = messages.iter().any(|message| {
+            use ToCoordinator::{Offer, Ping, Sketches, Status};
+            !matches!(message, Message::Other(Offer(_) | Ping | Sketches(_) | Status { .. }))
+        });
         for message in messages {
             match (message, host) {
                 (Message::Piece(digest), Some(host)) => self.handle_piece(host, digest, &mut facts),
@@ -128,7 +133,7 @@ impl Coordinator {
             }
         }
         let Shared { fleet, rolls, now, .. } = &mut self.shared;
-        if let Some(host) = host {
+        if let Some(host) = host.filter(|_| is_answering) {
             fleet[host].link.iter_mut().for_each(|link| link.heard_at = *now);
             rolls.catch_up(fleet, host, *now);
         }

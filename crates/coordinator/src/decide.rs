@@ -17,6 +17,8 @@ use crate::time::{ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, ROLL_AGAIN
 const IDLE_CHECK: Time = millis(1000);
 /// A parent that is not here may have begun this long before the oldest piece that is, and may end this long after.
 const PARENT_MARGIN: Time = millis(1000);
+/// Where the entry is lost, the request may have begun this long before the oldest piece that any host remembers.
+const LOST_ENTRY_MARGIN: Time = millis(60_000);
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
@@ -167,7 +169,11 @@ impl Collection {
         if let Some(rolled) = self.rolled.as_ref().filter(covers) {
             match shared.rolls.state(rolled.round) {
                 RoundState::Sent(round) if round.is_settled => {
-                    let margin = if verdict.has_outside_parent { PARENT_MARGIN } else { 0 };
+                    let margin = match (verdict.has_lost_entry, verdict.has_outside_parent) {
+                        (true, _) => LOST_ENTRY_MARGIN,
+                        (false, true) => PARENT_MARGIN,
+                        (false, false) => 0,
+                    };
                     let found = verdict.findings.len();
                     Case { born: self.born - margin, ..self.case(shared) }.judge_roll(round, verdict);
                     // A receiver that cannot answer may have called any host.

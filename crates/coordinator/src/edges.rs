@@ -11,6 +11,8 @@ pub(crate) struct Edge<'a> {
     pub sent: &'a Sent,
     /// Some visit or span came from this call.
     pub is_matched: bool,
+    /// It was matched by a parent span that other calls share.
+    pub is_guessed: bool,
     /// The host that replied has no visit from this call.
     pub missing_replier: Option<Crumb>,
     /// Crumbs prove that the call had exactly one receiver, and that its visit is here.
@@ -50,6 +52,7 @@ impl<'a> Shape<'a> {
                 call,
                 sent,
                 is_matched: false,
+                is_guessed: false,
                 missing_replier: call.reply.and_then(|reply| reply.replier),
                 is_closed: false,
                 reached_service: false,
@@ -121,7 +124,7 @@ impl<'a> Shape<'a> {
             // Answered calls take the receivers first: they are known to have had one.
             siblings.sort_by_key(|edge| edge.call.reply.is_none());
             for edge in siblings.iter_mut().filter(|edge| !edge.is_matched).take(run.len()) {
-                edge.is_matched = true;
+                (edge.is_matched, edge.is_guessed) = (true, count > 1);
                 edge.missing_replier.take_if(|replier| evidence.has_host(replier.host));
             }
             self.has_outside_parent |= count == 0 && spans.binary_search(&parent).is_err();

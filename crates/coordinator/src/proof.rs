@@ -46,6 +46,8 @@ pub(crate) struct Verdict {
     pub findings: Vec<Finding>,
     pub openings: Openings,
     pub has_outside_parent: bool,
+    /// The entry visit is missing and so is something else, so the trace's age is not known.
+    pub has_lost_entry: bool,
 }
 
 /// Everything that a verdict depends on, apart from the roll call.
@@ -133,6 +135,7 @@ impl Case<'_> {
                 nameless.push(edge);
             }
         }
+        shape.edges.iter().filter(|edge| edge.is_guessed).for_each(|edge| self.judge_guess(edge, &mut verdict));
         // A piece that is known to be evicted answers for one call whose receiver nothing else names.
         let evicted = self.judge_asked_hosts(&mut verdict);
         nameless.into_iter().skip(evicted).for_each(|edge| self.unanswered(edge, None, &mut verdict));
@@ -157,6 +160,7 @@ impl Case<'_> {
             (openings.audience, openings.suspects, openings.expects_more) = (Audience::Fleet, Audience::Fleet, true);
             openings.export_delay = openings.export_delay.max(self.fleet.export_delay(None));
             openings.signature ^= 2;
+            verdict.has_lost_entry = !shape.has_root;
         }
         verdict
     }
@@ -171,6 +175,16 @@ impl Case<'_> {
 
     /// Adds the hosts that could have received an open call and could not say whether they did.
     pub(crate) fn judge_roll(&self, round: &Round, verdict: &mut Verdict) {
+        let found = verdict.findings.len();
+        self.judge_suspects(round, verdict);
+        // Such a host may have called any other.
+        if verdict.findings.len() > found && verdict.openings.suspects != Audience::Fleet {
+            verdict.openings.suspects = Audience::Fleet;
+            self.judge_suspects(round, verdict);
+        }
+    }
+
+    fn judge_suspects(&self, round: &Round, verdict: &mut Verdict) {
         let named = verdict.blamed();
         let suspects = verdict.openings.suspects.clone();
         let is_suspect = |host: HostIndex| suspects.includes(self.fleet, host) && named.binary_search(&host).is_err();
@@ -210,6 +224,10 @@ impl Case<'_> {
             openings.signature ^= 1;
         }
         openings.export_delay = openings.suspects.export_delay(self.fleet);
+        // A receiver whose records wait in an SDK may have called any host.
+        if openings.export_delay > 0 {
+            openings.audience = Audience::Fleet;
+        }
         if awaits_stranger {
             openings.export_delay = openings.export_delay.max(self.default_export_delay);
         }
@@ -273,7 +291,7 @@ impl Case<'_> {
             _ if self.is_unreachable(index) => self.unreachable(index, verdict).parent_span = parent_span,
             End::Counted(_) => add(GapReason::Evicted, "no longer has all of the visit's records", exports_until),
             End::Open if self.has_evicted(index) => add(GapReason::Evicted, "evicted part of this request", NEVER),
-            End::Open if host.lost_at >= self.born && !host.lost_pool_since(self.born) => {
+            End::Open if host.dropped_at >= self.born => {
                 add(GapReason::Evicted, "dropped records during the visit, which may also still be running", NEVER);
             }
             End::Open => add(GapReason::Running, "the visit had not ended", NEVER),
@@ -325,6 +343,18 @@ impl Case<'_> {
         }
         verdict.findings.last_mut().expect("each branch adds one").parent_span = edge.sent.span;
         true
+    }
+
+    /// A match by parent span may be to a sibling's receiver, so it does not clear a dialled host that is in doubt.
+    fn judge_guess(&self, edge: &Edge<'_>, verdict: &mut Verdict) {
+        let Some(index) = self.fleet.dialled_by(edge.sent) else { return };
+        let host = &self.fleet[index];
+        if !self.evidence.has_host(host.id)
+            && !self.judge_absent(index, None, Absent::Dialled, verdict)
+            && host.lost_at >= self.born
+        {
+            self.unanswered(edge, Some(index), verdict);
+        }
     }
 
     fn unanswered(&self, edge: &Edge<'_>, host: Option<HostIndex>, verdict: &mut Verdict) {

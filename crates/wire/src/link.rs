@@ -109,7 +109,7 @@ pub struct Piece {
     /// Each is sent once.
     pub crumbs: Vec<Crumb>,
     /// The time since the trace's earliest record here was written, or zero. Where the host's clocks disagree, the
-    /// greater figure.
+    /// greater figure. Where records were evicted, an upper bound.
     pub age_ms: u64,
     /// The host has evicted some records of this trace, or left out some past its limit for one pin.
     pub evicted: bool,

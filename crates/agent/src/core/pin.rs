@@ -162,12 +162,16 @@ impl Pin {
         if let Body::Begin { start_unix_ns: start @ 1.., .. } = record.body {
             age_ms = age_ms.max((now.unix_us / 1_000).saturating_sub(start / 1_000_000));
         }
-        self.age = Some((age_ms.max(self.age_ms(now.ms)), now.ms));
+        self.raise_age(age_ms, now.ms);
         for crumb in record.crumbs() {
             if self.crumbs.len() < MOST_CRUMBS && !self.crumbs.contains(&crumb) {
                 self.crumbs.push(crumb);
             }
         }
+    }
+
+    pub fn raise_age(&mut self, age_ms: u64, now_ms: u64) {
+        self.age = Some((age_ms.max(self.age_ms(now_ms)), now_ms));
     }
 
     pub fn age_ms(&self, now_ms: u64) -> u64 {

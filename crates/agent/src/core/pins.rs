@@ -255,7 +255,10 @@ impl Agent {
         let (mut pin, pool) = (Box::new(Pin::new(trace, self.now.ms)), &mut self.pool);
         pin.parts.extend(pool.log.extents(hash).map(|extent| Part { extent: Some(extent), carried: 0 }));
         pin.parts.reverse();
-        pin.evicted = pool.evicted.contains(&pool.memory, hash);
+        if let Some(earliest_ms) = pool.evicted.earliest_ms(&pool.memory, hash) {
+            pin.evicted = true;
+            pin.raise_age(self.now.ms.saturating_sub(earliest_ms.max(pool.created_ms)), self.now.ms);
+        }
         (pin.version, pin.unstored) = (pin.parts.len() as u64, !pin.parts.is_empty());
         for place in 0..pin.parts.len() {
             let Some(extent) = pin.parts[place].extent else { continue };

@@ -115,6 +115,14 @@ impl Hashes {
         hashes.filter(move |&hash| fingerprint(hash) == wanted)
     }
 
+    /// If the hash is here, a time no later than that of its oldest entry. It is zero where nothing is older.
+    pub fn earliest_ms(&self, memory: &Memory, hash: u64) -> Option<u64> {
+        let is_match = |&number: &u64| memory.load(self.entries.place(number)) == hash;
+        let oldest = self.chains.candidates(fingerprint(hash)).filter(is_match).last()?;
+        let before = oldest.checked_sub(self.entries.per_segment()).filter(|&before| before >= self.chains.first());
+        Some(memory.load(before.map_or(self.control + FORGOTTEN, |before| self.time_at(before))))
+    }
+
     pub fn contains(&self, memory: &Memory, hash: u64) -> bool {
         self.matches(memory, fingerprint(hash)).any(|held| held == hash)
     }
