@@ -117,6 +117,7 @@ impl Scenario {
             period: *[200 * MS, 2 * SECOND, 8 * SECOND].choose(rng).expect("not empty"),
             services,
             loose_services: usize::from(services > 1 && rng.random_bool(0.15)),
+            busy_hosts: 0,
             plugged_services: 0,
             is_threaded: false,
             is_warm: rng.random_bool(0.7),
@@ -159,6 +160,7 @@ impl Scenario {
         );
         workload.plugged_services = usize::from(services > 1 + workload.loose_services && rng.random_bool(0.2));
         workload.is_threaded = rng.random_bool(0.2);
+        workload.busy_hosts = if evicts && rng.random() { rng.random_range(1..=hosts) } else { 0 };
         Self {
             seed,
             hosts,

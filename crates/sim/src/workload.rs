@@ -55,6 +55,8 @@ pub struct Workload {
     pub requests: usize,
     /// Requests begin at random times in this period.
     pub period: Time,
+    /// The first few hosts also serve many requests that are never flagged.
+    pub busy_hosts: usize,
     pub services: usize,
     /// The last few services use a stock SDK.
     pub loose_services: usize,

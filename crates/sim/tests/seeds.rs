@@ -6,8 +6,10 @@ use rayon::prelude::*;
 
 const SEEDS: u64 = 500;
 /// Each of these once found a bug in the product.
-const PAST_FAILURES: [u64; 18] =
-    [750, 835, 1649, 1776, 1782, 2984, 3456, 4647, 6019, 6376, 7354, 7651, 8966, 9941, 13412, 17617, 22504, 24350];
+const PAST_FAILURES: &[u64] = &[
+    750, 1649, 1776, 1782, 2984, 3456, 4632, 4647, 4712, 4779, 6019, 6376, 7354, 7651, 8966, 13412, 17286, 17617,
+    22504, 24350, 36840, 41829, 51303, 53587, 67609,
+];
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
     run(&Scenario::of_seed(seed), bug, None)
@@ -22,7 +24,8 @@ fn every_promise_holds() {
         }
         outcome
     };
-    let outcomes: Vec<Outcome> = (0..SEEDS).into_par_iter().chain(PAST_FAILURES).map(check).collect();
+    let outcomes: Vec<Outcome> =
+        (0..SEEDS).into_par_iter().chain(PAST_FAILURES.par_iter().copied()).map(check).collect();
     for reason in 0..outcomes[0].gaps.len() {
         assert!(outcomes.iter().any(|outcome| outcome.gaps[reason] > 0), "no seed made gap reason {reason}");
     }

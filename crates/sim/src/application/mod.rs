@@ -45,6 +45,8 @@ pub struct Machine {
 pub enum Event {
     /// An unflagged request to an OpenTelemetry SDK, before the others.
     WarmUp(usize),
+    /// A burst of unflagged traces, which makes a small pool forget what it has evicted.
+    Background(usize),
     Request,
     Arrive {
         host: usize,
@@ -112,6 +114,9 @@ impl Applications {
         let (mut rng, mut agenda) = (SmallRng::seed_from_u64(seed), Agenda::default());
         (0..hosts).filter(|_| workload.is_warm).for_each(|host| agenda.add(start / 2, Event::WarmUp(host)));
         (0..workload.requests).for_each(|_| agenda.add(start + rng.random_range(0..workload.period), Event::Request));
+        for host in (0..hosts).take(workload.busy_hosts) {
+            (1..16).for_each(|second| agenda.add(start + second * SECOND, Event::Background(host)));
+        }
         let mut all = Self {
             hosts: (0..hosts).map(|_| Machine::default()).collect(),
             runs_on: vec![Vec::new(); workload.services],
@@ -175,6 +180,7 @@ impl Applications {
         let event = self.agenda.pop()?;
         let visit = match event {
             Event::WarmUp(host) => return self.warm_up(host, now, truth),
+            Event::Background(host) => return self.background(host),
             Event::Request => return self.request(now, truth),
             Event::Arrive { host, trace, step, inbound } => return self.begin(host, trace, step, inbound, now, truth),
             Event::StillOpen(visit) => {
@@ -196,7 +202,7 @@ impl Applications {
             Event::Answer { call, marks } => self.answered(call, marks, now, truth),
             Event::Export { record, .. } => self.hand_over(visit, &record, now, truth),
             Event::Fire { class, .. } => self.fire(visit, class, now, truth),
-            Event::WarmUp(_) | Event::Request | Event::Arrive { .. } | Event::StillOpen(_) => {}
+            Event::WarmUp(_) | Event::Background(_) | Event::Request | Event::Arrive { .. } | Event::StillOpen(_) => {}
         }
         Some(host)
     }
@@ -215,6 +221,16 @@ impl Applications {
         let header = Header { trace: u128::MAX.into(), visit, source: 0, flags: flag::REPEATABLE };
         Record { header, body: Body::Span(&[]) }.append_to(&mut ring.records);
         truth.hosts[host].first_export = Some(now);
+        Some(host)
+    }
+
+    fn background(&mut self, host: usize) -> Option<usize> {
+        let ring = self.hosts[host].staging.live().filter(|ring| !ring.exported)?;
+        for _ in 0..300 {
+            let header = Header { trace: self.rng.random::<u128>().into(), visit: 1, source: 0, flags: 0 };
+            Record { header, body: Body::Span(&recording::span(1, 0, (1, 1), 100, &mut self.rng)) }
+                .append_to(&mut ring.records);
+        }
         Some(host)
     }
 

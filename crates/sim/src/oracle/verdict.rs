@@ -45,11 +45,14 @@ impl Case<'_> {
             || self.revisions.iter().any(|revision| self.truth.coordinators[revision.sealer].touch(from, to))
     }
 
-    /// Whether the visit's SDK had never exported, so that nothing could know to wait for it.
+    /// Whether the fleet had never heard of the visit's SDK, so that nothing could know to wait for it.
     fn is_stranger(&self, visit: &Visit) -> bool {
         let history = &self.truth.hosts[visit.host];
         let first = history.first_export.filter(|&first| !history.lost_pool(first, self.revision().sealed));
-        visit.exported && first.is_none_or(|first| first + SECOND > self.trace.flagged)
+        visit.exported
+            && first.is_none_or(|first| {
+                first + SECOND > self.trace.flagged || history.troubled.touch(first, first + SECOND)
+            })
     }
 
     /// Whether a record that the coordinator surely has shows that the visit took place, and where.
@@ -79,6 +82,10 @@ impl Case<'_> {
         if trace.flagged > revision.sealed {
             return self.violation(Check::UnflaggedStored, "nothing flagged the trace".into());
         }
+        // An entry that an exporter lost passes for a parent from outside, which is taken to be a second old at most.
+        let (entry, shown) = (&trace.visits[0], trace.visits.iter().find(|visit| self.held(visit) > 0));
+        let is_entry_lost = entry.exported && entry.dropped <= revision.sealed && !self.is_in_evidence(0);
+        let oldest_knowable = shown.filter(|_| is_entry_lost).map_or(0, |visit| visit.begun - SECOND);
         for (place, visit) in trace.visits.iter().enumerate() {
             // A verdict covers the visits begun before the trigger, those that it shows, and their callers.
             let caused = |callee: &Visit| callee.call.is_some_and(|call| trace.calls[call].visit == place);
@@ -86,7 +93,7 @@ impl Case<'_> {
             // A plug-in's visit that is lost whole can be missed only through its neighbours' records.
             let has_vanished =
                 visit.exported && !visit.loose && visit.dropped <= revision.sealed && !self.is_in_evidence(place);
-            let is_knowable = !self.is_stranger(visit) && !has_vanished;
+            let is_knowable = !self.is_stranger(visit) && !has_vanished && visit.begun >= oldest_knowable;
             let is_covered = self.held(visit) > 0 || is_knowable && (visit.begun < trace.flagged || has_shown_callee);
             if is_covered && !self.is_whole(visit) {
                 self.check_declared(place, visit)?;
@@ -101,8 +108,9 @@ impl Case<'_> {
     fn check_declared(&self, place: usize, visit: &Visit) -> Result<(), Violation> {
         let (revision, name) = (self.revision(), host_name(visit.host));
         let named = |gap: &&Gap| gap.host.as_deref() == Some(&name);
-        // Nothing names an exporter's host before it exports.
-        let may_be_unexported = visit.exported && visit.ended >= self.trace.flagged;
+        // A host knows nothing of records that an exporter still holds or has dropped.
+        let is_unexported = visit.exported && (visit.ended >= self.trace.flagged || visit.dropped <= revision.sealed);
+        let could_tell = !is_unexported && !self.was_troubled(visit.host);
         let lacks = format!("it lacks some of visit {place} on {name}");
         if revision.gaps.is_empty() {
             self.violation(Check::FalseComplete, lacks)
@@ -111,11 +119,7 @@ impl Case<'_> {
                 return Ok(());
             }
             self.violation(Check::HostNotNamed, format!("{lacks}, which the evidence names"))
-        } else if !self.was_troubled(visit.host)
-            && self.truth.is_intact(visit, revision.sealed)
-            && !may_be_unexported
-            && !revision.gaps.iter().any(|gap| named(&gap))
-        {
+        } else if could_tell && !revision.gaps.iter().any(|gap| named(&gap)) {
             self.violation(Check::HostNotNamed, format!("{lacks}, which was there to be asked"))
         } else {
             Ok(())
