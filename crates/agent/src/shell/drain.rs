@@ -9,16 +9,15 @@ use crate::{Agent, Batch, Feed, Now};
 
 /// Drains aim to find no ring fuller than this, which leaves room for a burst and for a late wake-up.
 const TARGET_FULLNESS: f32 = 1.0 / 24.0;
-/// The longest that a trigger waits in its ring on a host with traffic.
-const ACTIVE_MS: u64 = 40;
-/// The same on a host that has had none for [`IDLE_AFTER_MS`].
-const IDLE_MS: u64 = 100;
-const IDLE_AFTER_MS: u64 = 2_000;
+/// The longest that a trigger waits in its ring. It does not grow on an idle host: a burst of 100 MB/s must fit in a
+/// default ring for this long, and then for as long as the drain takes.
+const LONGEST_MS: u64 = 50;
+/// How often a host with no ring looks for one.
+const NO_RINGS_MS: u64 = 100;
 
 pub struct Drain {
     rings: Rings,
     last_ms: u64,
-    active_ms: u64,
     interval_ms: u64,
     pub bytes: u64,
 }
@@ -30,7 +29,7 @@ impl Drain {
         for process in agent.processes().into_iter().filter(|&process| !rings.contains(RingId(process))) {
             agent.ingest(now, &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(process)) });
         }
-        Ok(Self { rings, last_ms: now.ms, active_ms: 0, interval_ms: 0, bytes: 0 })
+        Ok(Self { rings, last_ms: now.ms, interval_ms: 0, bytes: 0 })
     }
 
     pub fn rings(&self) -> usize {
@@ -47,10 +46,7 @@ impl Drain {
         if drained.again {
             self.once(agent, now);
         }
-        if drained.bytes > 0 {
-            self.active_ms = now.ms;
-        }
-        let longest_ms = if now.ms < self.active_ms + IDLE_AFTER_MS { ACTIVE_MS } else { IDLE_MS };
+        let longest_ms = if self.rings.is_empty() { NO_RINGS_MS } else { LONGEST_MS };
         let wanted_ms = ((now.ms - self.last_ms).max(1) as f32 * TARGET_FULLNESS / drained.fullest) as u64;
         // It speeds up at once and slows down by steps, since bursts come in groups.
         self.interval_ms = wanted_ms.min(2 * self.interval_ms + 1).clamp(1, longest_ms);
