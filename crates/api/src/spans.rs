@@ -132,6 +132,8 @@ pub(crate) async fn render<R: Render>(
         };
         let bytes = content.size();
         let write = move || {
+            // JSON is nearly twice the size of protobuf.
+            out.reserve(2 * bytes);
             writer.write(&content, &mut out);
             (writer, out)
         };

@@ -72,6 +72,13 @@ impl Cluster {
         drop(self.room.acquire_many(WRITES_IN_FLIGHT).await.expect("every write commits"));
     }
 
+    /// The CPU time that the first node has used.
+    pub fn cpu(&self) -> Duration {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.children[0].id().unwrap())).unwrap();
+        let user_and_system = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+        Duration::from_millis(10) * user_and_system.map(|ticks| ticks.parse::<u32>().unwrap()).sum::<u32>()
+    }
+
     /// The first node's resident memory.
     pub fn resident_mib(&self) -> u64 {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.children[0].id().unwrap())).unwrap();

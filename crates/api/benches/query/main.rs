@@ -78,6 +78,7 @@ async fn main() {
     let started = Instant::now();
     let facts = load(&cluster, seed, options.traces).await;
     println!("seed {seed}; {} traces on {} nodes in {:.1?}", facts.len(), options.stores, started.elapsed());
+    println!("the first node used {:.1?} of CPU a trace", cluster.cpu().div_f64(facts.len() as f64));
 
     let (started, written) = (Instant::now(), Arc::new(AtomicU64::new(0)));
     let spawn = |_| tokio::spawn(ingest(cluster.clone(), seed, options.traces, options.rate, written.clone()));
