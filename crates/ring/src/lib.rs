@@ -4,6 +4,7 @@
 //! start, stop or be killed first. `layout` describes the file, and `cursor` the protocol between the two sides.
 
 mod cursor;
+mod dead;
 mod fired;
 mod layout;
 mod mapping;

@@ -11,12 +11,12 @@ use std::time::{Duration, Instant};
 use backtrail_model::trail::{CRUMB_LEN, UNKNOWN_CRUMB};
 use backtrail_model::{Source, record};
 
-use crate::RINGS_FOLDER;
 use crate::fired::{self, Firing};
-use crate::layout::{CHUNKS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, SOURCES_CAPACITY};
+use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, SOURCES_CAPACITY};
 use crate::mapping::{Mapping, lock_for_reading};
 use crate::reader::{Harvest, Reader, RingId};
 use crate::rings::{UNFINISHED_EXTENSION, make_folder, ring_path};
+use crate::{RINGS_FOLDER, dead};
 
 /// How long a replaced ring is kept, for threads that were about to append to it.
 const RETIRED_FOR: Duration = Duration::from_secs(10);
@@ -81,11 +81,13 @@ impl Writer {
             mappings: Vec::new(),
         };
         upkeep.add_source(source)?;
-        Ok(Self {
+        let writer = Self {
             current: AtomicPtr::new(upkeep.make_ring()?),
             max_append: geometry.place(CHUNKS - 1).1.min(record::MAX_LEN),
             upkeep: Mutex::new(upkeep),
-        })
+        };
+        writer.count_drops(dead::remove_surplus(&data_dir.join(RINGS_FOLDER)));
+        Ok(writer)
     }
 
     #[inline]
@@ -205,7 +207,11 @@ impl Writer {
             });
         }
         harvest.dropped[DROPPED_RECORDS] += u64::from(harvest.corrupt);
-        for (counter, dropped) in self.ring().header().dropped.0.iter().zip(harvest.dropped) {
+        self.count_drops(harvest.dropped);
+    }
+
+    fn count_drops(&self, dropped: [u64; COUNTERS]) {
+        for (counter, dropped) in self.ring().header().dropped.0.iter().zip(dropped) {
             counter.fetch_add(dropped, Ordering::Relaxed);
         }
     }

@@ -298,3 +298,16 @@ fn files_that_are_no_rings_are_reported_once_and_removed() {
     assert_eq!(agent.audit(), Seen { corrupt: true, closed: 2, ..Seen::default() });
     assert_eq!((agent.audit(), ring_files(folder.path()).len()), (Seen::default(), 2));
 }
+
+#[test]
+fn a_crash_loop_without_an_agent_leaves_few_rings_and_counts_the_rest() {
+    let folder = tempdir().unwrap();
+    for number in 0..100 {
+        let writer = writer(folder.path(), 64 << 10);
+        append(&writer, &mut Lane::default(), number, 10);
+        fire(&writer, Class::Error, number);
+    }
+    let seen = Agent::new(folder.path(), 1, 0).audit();
+    assert_eq!((seen.closed, seen.records.len(), seen.triggers.len()), (33, 33, 33));
+    assert_eq!((seen.dropped, seen.dropped_triggers), (67, [0, 67, 0]));
+}

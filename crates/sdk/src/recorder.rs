@@ -17,7 +17,7 @@ use crate::visit::{self, Inbound};
 
 /// Where the agent keeps its pool and rings, unless `BACKTRAIL_DATA_DIR` says otherwise.
 pub const DEFAULT_DATA_DIR: &str = "/dev/shm/backtrail";
-const DEFAULT_RING_BYTES: usize = 16 << 20;
+const DEFAULT_RING_BYTES: usize = 32 << 20;
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Records one service's requests. Clones share one ring.
@@ -156,7 +156,7 @@ impl Builder {
         self
     }
 
-    /// The ring's memory: a power of two from 64 KiB to 1 GiB, by default 16 MiB. A span can take a quarter of it.
+    /// The ring's memory: a power of two from 64 KiB to 1 GiB, by default 32 MiB. A span can take a quarter of it.
     pub fn ring_bytes(mut self, ring_bytes: usize) -> Self {
         self.ring_bytes = ring_bytes;
         self

@@ -76,19 +76,27 @@ fn quantile(rounds: &[&Round], side: usize, share: f64) -> f64 {
     f64::from(*all.select_nth_unstable(place).1)
 }
 
-/// How much slower than untraced, with a 95% interval from resampling whole rounds.
-fn compare(rounds: &[&Round], side: usize, share: f64) -> String {
-    let percent = |rounds: &[&Round]| 100.0 * (quantile(rounds, side, share) / quantile(rounds, OFF, share) - 1.0);
+/// How much slower than untraced, over all requests.
+fn pooled(rounds: &[&Round], side: usize, share: f64) -> f64 {
+    100.0 * (quantile(rounds, side, share) / quantile(rounds, OFF, share) - 1.0)
+}
+
+/// A statistic of `samples` in percent, with a 95% interval from resampling them.
+fn with_interval<T: Copy>(samples: &[T], statistic: impl Fn(&mut [T]) -> f64) -> String {
     let random = &mut rand::rng();
-    let mut resample = || rounds.iter().filter_map(|_| rounds.choose(random).copied()).collect::<Vec<_>>();
-    let mut percents: Vec<f64> = (0..RESAMPLES).map(|_| percent(&resample())).collect();
-    percents.sort_by(f64::total_cmp);
-    format!(
-        "{:+.2}% ({:+.2} to {:+.2})",
-        percent(rounds),
-        percents[RESAMPLES / 40],
-        percents[RESAMPLES - RESAMPLES / 40]
-    )
+    let mut resample = || samples.iter().filter_map(|_| samples.choose(random).copied()).collect::<Vec<_>>();
+    let mut all: Vec<f64> = (0..RESAMPLES).map(|_| statistic(&mut resample())).collect();
+    all.sort_by(f64::total_cmp);
+    let (low, high) = (all[RESAMPLES / 40], all[RESAMPLES - RESAMPLES / 40]);
+    format!("{:+.2}% ({low:+.2} to {high:+.2})", statistic(&mut samples.to_vec()))
+}
+
+fn compare(rounds: &[&Round], side: usize, share: f64) -> String {
+    // One stall of the machine can decide a pooled p99, but not that of the median round.
+    let by_round: Vec<f64> = rounds.iter().map(|&round| pooled(&[round], side, share)).collect();
+    let median = |percents: &mut [f64]| *percents.select_nth_unstable_by(percents.len() / 2, f64::total_cmp).1;
+    let all = with_interval(rounds, |rounds| pooled(rounds, side, share));
+    format!("{all}, median round {}", with_interval(&by_round, median))
 }
 
 fn run(arguments: &Arguments, scenario: Scenario) {
@@ -123,9 +131,18 @@ fn run(arguments: &Arguments, scenario: Scenario) {
         cpu_ns(OFF) / requests as f64 / 1e3,
         (cpu_ns(ON) - cpu_ns(OFF)) / requests as f64 / 1e3,
     );
+    let stalled =
+        |side: usize| rounds.iter().filter(|round| round[side].latencies_ns.iter().any(|&ns| ns > 50_000_000)).count();
+    println!(
+        "  seconds with a request over 50 ms, untraced, control and traced: {:?}",
+        [OFF, CONTROL, ON].map(stalled)
+    );
     for (name, share) in [("p50", 0.5), ("p99", 0.99)] {
         let (traced, control) = (compare(&rounds, ON, share), compare(&rounds, CONTROL, share));
-        println!("  {name} {:.3} ms untraced; traced {traced}; control {control}", quantile(&rounds, OFF, share) / 1e6);
+        println!(
+            "  {name} {:.3} ms untraced\n    traced {traced}\n    control {control}",
+            quantile(&rounds, OFF, share) / 1e6
+        );
     }
 }
 

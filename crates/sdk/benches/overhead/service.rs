@@ -47,6 +47,7 @@ pub fn client() -> Client<HttpConnector, Body> {
 pub async fn serve(place: usize, data_dir: &str, callee: &[String]) {
     let recorder = Recorder::builder(SERVICES[place]).data_dir(data_dir).build().unwrap();
     let workload = &*Box::leak(Box::new(Workload::new(rand::random())));
+    let many_cores = crate::cluster::cores().len() > 1;
     let mut addresses = Vec::new();
     for side in 0..3 {
         let (callee, plain) = (callee.get(side).cloned(), client());
@@ -55,7 +56,12 @@ pub async fn serve(place: usize, data_dir: &str, callee: &[String]) {
             // With the layers' own, a visit has 3.67 spans on average.
             for name in ["parse", "compute"] {
                 let mut span = (side == ON).then(|| span(name));
-                let result = work(numbers[place] / 2) ^ numbers[place] ^ rand::random::<u64>();
+                let steps = if name == "compute" { numbers[place] } else { 0 };
+                // While a worker computes, tokio may leave its sockets unpolled though other cores are idle.
+                let result = match steps > 0 && many_cores {
+                    true => tokio::task::spawn_blocking(move || work(steps)).await.unwrap(),
+                    false => work(steps),
+                } ^ rand::random::<u64>();
                 span.iter_mut().for_each(|span| fill(span, workload.values(result as usize)));
             }
             let Some(callee) = callee else { return StatusCode::from_u16(numbers[3] as u16).unwrap() };

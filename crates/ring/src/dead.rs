@@ -1,0 +1,44 @@
+//! Bounds the memory that dead rings hold on a host whose agent is not running, where a service in a crash loop
+//! would otherwise leave one behind at every start.
+
+use std::fs;
+use std::path::Path;
+
+use backtrail_model::record;
+
+use crate::layout::{COUNTERS, DROPPED_RECORDS};
+use crate::mapping::{Mapping, lock_for_reading};
+use crate::reader::{Harvest, Reader};
+use crate::rings::{RING_EXTENSION, open_ring, writer_is_gone};
+
+const MAX_DEAD_RINGS: usize = 32;
+
+/// Removes the oldest dead rings beyond the limit, and returns what was lost with them, by drop counter.
+pub fn remove_surplus(folder: &Path) -> [u64; COUNTERS] {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut dead: Vec<_> = paths
+        .filter(|path| path.extension().is_some_and(|extension| extension == RING_EXTENSION))
+        .filter_map(|path| {
+            let file = open_ring(&path).ok().filter(writer_is_gone)?;
+            Some((file.metadata().and_then(|file| file.modified()).ok()?, path))
+        })
+        .collect();
+    dead.sort_unstable();
+    let mut lost = [0; COUNTERS];
+    for (_, path) in &dead[..dead.len().saturating_sub(MAX_DEAD_RINGS)] {
+        // A ring that an agent has open is the agent's to finish.
+        let Some(file) = open_ring(path).ok().filter(lock_for_reading) else { continue };
+        if fs::remove_file(path).is_err() {
+            continue;
+        }
+        let mut harvest = Harvest::default();
+        match Mapping::open(&file) {
+            Ok(mapping) if mapping.is_intact() => Reader::new(&mapping).read(&mapping, false, &mut harvest),
+            _ => harvest.corrupt = true,
+        }
+        lost = std::array::from_fn(|counter| lost[counter] + harvest.dropped[counter]);
+        lost[DROPPED_RECORDS] += record::records(&harvest.records).count() as u64 + u64::from(harvest.corrupt);
+        harvest.triggers.iter().for_each(|fired| lost[fired.class as usize] += 1);
+    }
+    lost
+}
