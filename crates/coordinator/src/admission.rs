@@ -12,10 +12,10 @@ use crate::time::{Time, millis};
 
 const WINDOW: Time = millis(250);
 /// Shedding starts when the backlog has been over this many seconds of work for [`PERSISTENCE`].
-const START_AT_SECONDS: f64 = 3.0;
+const START_AT_SECONDS: f64 = 2.5;
 const PERSISTENCE: Time = millis(1000);
 /// It then steers the backlog to this many seconds, correcting the difference over [`STEER_SECONDS`].
-const TARGET_SECONDS: f64 = 1.5;
+const TARGET_SECONDS: f64 = 1.2;
 const STEER_SECONDS: f64 = 4.0;
 /// A smaller backlog is never a reason to shed.
 const SMALL_BACKLOG: f64 = 500.0;

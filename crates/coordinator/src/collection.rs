@@ -34,6 +34,17 @@ pub(crate) enum Phase {
     Sealing,
 }
 
+/// What a collection counts as when new ones are admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// It waits for its request or its hosts.
+    Waiting,
+    /// It waits for the collection tier.
+    Backlog,
+    /// It is work on a trace that is already stored, which is never a reason to refuse a new one.
+    Late,
+}
+
 /// The latest stored revision.
 #[derive(Debug)]
 pub(crate) struct Base {
@@ -102,7 +113,7 @@ pub(crate) struct Collection {
     pub sealed: Sealed,
     pub wake_at: Time,
     pub is_dirty: bool,
-    pub is_backlog: bool,
+    standing: Standing,
 }
 
 impl Collection {
@@ -134,7 +145,14 @@ impl Collection {
             sealed: Sealed::default(),
             wake_at: NEVER,
             is_dirty: false,
-            is_backlog: false,
+            standing: Standing::Waiting,
+        }
+    }
+
+    pub(crate) fn set_standing(&mut self, standing: Standing, shared: &mut Shared) {
+        let (former, stats) = (std::mem::replace(&mut self.standing, standing), &mut shared.stats);
+        for (count, counted) in [(&mut stats.backlog, Standing::Backlog), (&mut stats.late_work, Standing::Late)] {
+            *count = *count + u64::from(standing == counted) - u64::from(former == counted);
         }
     }
 

@@ -8,7 +8,7 @@ use backtrail_wire::store::StoreRequest;
 
 use crate::collection::{Collection, Phase, Rolled, Sealed};
 use crate::proof::{Case, Finding, Openings, Verdict};
-use crate::roll::{Audience, RoundState};
+use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Skeleton, Suspect};
 use crate::time::{ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, ROLL_AGAIN, SILENCE, Time, WALK_LIMIT, millis};
@@ -169,6 +169,13 @@ impl Collection {
         if let Some(rolled) = self.rolled.as_ref().filter(covers) {
             match shared.rolls.state(rolled.round) {
                 RoundState::Sent(round) if round.is_settled => {
+                    // Listing the hosts in doubt is dear in a large fleet, and no use while one is still waited for.
+                    if rolled.audience == Audience::Fleet
+                        && now < last_call
+                        && let Some(until) = self.case(shared).hope_for_answer(round, verdict)
+                    {
+                        return Some(Next::Wait(until.min(last_call).min(now + IDLE_CHECK)));
+                    }
                     let margin = match (verdict.has_lost_entry, verdict.has_outside_parent) {
                         (true, _) => LOST_ENTRY_MARGIN,
                         (false, true) => PARENT_MARGIN,
@@ -236,6 +243,7 @@ impl Collection {
         }
         // A trace that the backlog has already made late gains nothing by giving up on a host that just fell silent.
         let limit = if now > self.start + DEADLINE + IDLE_CHECK { Time::MAX } else { self.start + DEADLINE };
+        let limit = limit.max(self.rolled.as_ref().map_or(LONG_AGO, |rolled| rolled.at + ROUND_LIMIT));
         let silent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
         wait(silent.map(|finding| finding.hope_until).max().unwrap_or(LONG_AGO).min(limit))
     }

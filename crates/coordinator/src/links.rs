@@ -30,6 +30,8 @@ pub(crate) struct Links {
     pub actions: Vec<(LinkId, LinkAction)>,
     /// Some host has a new link since this was last cleared.
     pub has_news: bool,
+    /// The hosts that the last flush pinged.
+    pinged: Vec<HostIndex>,
     next_flush: Time,
     next_lazy_flush: Time,
 }
@@ -98,6 +100,15 @@ impl Links {
         }
     }
 
+    /// A busy tick's output leaves well after the time that the tick was given, so silence counts from the next one.
+    pub(crate) fn stamp_pings(&mut self, shared: &mut Shared) {
+        for host in self.pinged.drain(..) {
+            if let Some(sent) = shared.fleet[host].link.as_mut().and_then(|link| link.pings.back_mut()) {
+                *sent = shared.now;
+            }
+        }
+    }
+
     pub(crate) fn flush(&mut self, shared: &mut Shared) {
         let now = shared.now;
         if now < self.next_flush {
@@ -125,6 +136,7 @@ impl Links {
                     messages.retain(|message| !matches!(message, ToAgent::Ping));
                     messages.push(ToAgent::Ping);
                     link.pings.push_back(now);
+                    self.pinged.push(index);
                 }
                 link.urgent = false;
                 self.actions.push((link.id, LinkAction::Send(messages)));

@@ -184,6 +184,12 @@ impl Case<'_> {
         }
     }
 
+    /// A time until which some host that could have received an open call may still answer the round.
+    pub(crate) fn hope_for_answer(&self, round: &Round, verdict: &Verdict) -> Option<Time> {
+        let suspects = round.awaiting().filter(|&host| verdict.openings.suspects.includes(self.fleet, host));
+        suspects.map(|host| self.patience(host, PATIENCE_UNNAMED)).find(|&until| until > self.now)
+    }
+
     fn judge_suspects(&self, round: &Round, verdict: &mut Verdict) {
         let named = verdict.blamed();
         let suspects = verdict.openings.suspects.clone();

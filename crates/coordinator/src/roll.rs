@@ -20,6 +20,8 @@ use crate::time::{DEADLINE, PATIENCE_UNNAMED, Time, millis};
 const ROUND_LIFE: Time = DEADLINE + millis(3000);
 /// Below this many traces a second, hosts watch every trace of a round; above it, only those that expect more.
 const WATCH_ALL_BELOW_PER_S: i64 = 2000;
+/// After this long, a host that answers but lags holds up only the traces that it could have had a part in.
+pub(crate) const ROUND_LIMIT: Time = millis(1000);
 /// Rounds are held back from a host that has been quiet for this long, so that its queue stays short.
 const HOLD_BACK: Time = millis(1000);
 
@@ -95,7 +97,7 @@ pub(crate) struct Round {
     by_service: BTreeMap<ServiceId, Section>,
     /// The hosts that have not answered, each with the services that it was asked for, if it was asked.
     awaiting: BTreeMap<HostIndex, Option<Arc<[ServiceId]>>>,
-    /// Every host has answered or been silent.
+    /// Every host has answered or been silent, or the round is past its limit.
     pub is_settled: bool,
     /// Every host has answered, or been silent for longer than a seal waits.
     is_final: bool,
@@ -197,7 +199,9 @@ impl Rolls {
         for round in self.sent.iter_mut().filter(|round| !round.is_final) {
             let is_given_up = |host| fleet[host].quiet_since().is_some_and(|since| now - since >= PATIENCE_UNNAMED);
             let is_final = round.awaiting().all(is_given_up);
-            if is_final || (!round.is_settled && round.awaiting().all(|host| fleet[host].is_silent(now))) {
+            let has_settled =
+                || now - round.sent_at >= ROUND_LIMIT || round.awaiting().all(|host| fleet[host].is_silent(now));
+            if is_final || (!round.is_settled && has_settled()) {
                 (round.is_settled, round.is_final) = (true, is_final);
                 woken.extend(&round.members);
             }

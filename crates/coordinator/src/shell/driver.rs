@@ -16,6 +16,8 @@ use crate::{Coordinator, Inbound, LinkAction, LinkId, MAX_TICK_INTERVAL};
 
 /// While there is work, input gathers for this long between ticks, so that no message costs a thread's wake-up.
 const BUSY_TICK: Duration = Duration::from_millis(1);
+/// A core that has not taken its input for this long is stuck, and its agents should turn to another coordinator.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// A stopping coordinator abandons what is left after this long. Agents offer it to another.
 const DRAIN_LIMIT: Duration = Duration::from_secs(9);
 
@@ -33,6 +35,8 @@ pub(super) struct Inbox {
     /// The events, and whether the core is asleep until the next.
     state: Mutex<(Vec<Event>, bool)>,
     arrival: Condvar,
+    /// When the core last took its input.
+    emptied_at: Mutex<Option<Instant>>,
 }
 
 impl Inbox {
@@ -44,6 +48,11 @@ impl Inbox {
         }
     }
 
+    /// Whether the core is at work, however far behind.
+    pub(super) fn is_attended(&self) -> bool {
+        self.emptied_at.lock().unwrap_or_else(PoisonError::into_inner).is_some_and(|at| at.elapsed() < STUCK_AFTER)
+    }
+
     fn swap(&self, events: &mut Vec<Event>, wait: bool) {
         let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
         if wait && state.0.is_empty() {
@@ -52,6 +61,7 @@ impl Inbox {
             state.1 = false;
         }
         std::mem::swap(&mut state.0, events);
+        *self.emptied_at.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());
     }
 }
 
@@ -83,8 +93,9 @@ impl Driver {
             self.inbox.swap(&mut events, self.core.is_idle());
             let woke = Instant::now();
             events.drain(..).for_each(|event| self.handle(woke - began, event));
-            self.core.tick(began.elapsed());
-            self.send(began.elapsed());
+            // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
+            self.core.tick(woke - began);
+            self.send(woke - began);
             let busy = woke.elapsed();
             metrics.update(self.core.stats(), busy);
             self.node.set_ready(self.core.is_ready());

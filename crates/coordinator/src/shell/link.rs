@@ -47,10 +47,11 @@ pub(super) async fn serve(incoming: Incoming, id: LinkId, inbox: Arc<Inbox>, tra
         Err(error) => return throttled!(warn, %error, "refused a connection"),
     };
     let (sender, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
+    let pongs = sender.downgrade();
     inbox.push(Event::Opened(id, sender));
     let (reader, writer) = tokio::io::split(stream);
     let result = tokio::select! {
-        result = read(reader, id, &peer, &inbox, &traffic.received) => result,
+        result = read(reader, id, &peer, &inbox, pongs, &traffic.received) => result,
         result = write(writer, batches, &traffic.sent) => result,
     };
     inbox.push(Event::Closed(id));
@@ -64,6 +65,7 @@ async fn read(
     id: LinkId,
     peer: &Peer,
     inbox: &Inbox,
+    pongs: mpsc::WeakSender<Vec<ToAgent>>,
     bytes: &IntCounter,
 ) -> anyhow::Result<()> {
     let (mut intake, mut receiver, mut buffer) = (Intake::default(), Receiver::default(), Vec::new());
@@ -77,6 +79,13 @@ async fn read(
         let mut messages = Vec::with_capacity(USUAL_MESSAGES);
         let used = CODEC.with_borrow_mut(|codec| receiver.decode(codec, &buffer, |message| messages.push(message)))?;
         messages.iter().try_for_each(|message| check_name(message, peer))?;
+        // Pings are answered here: if a busy core looked dead, its load would fall on the others and on itself twice.
+        if let Some(ping) = messages.iter().position(|message| matches!(message, ToCoordinator::Ping))
+            && inbox.is_attended()
+            && pongs.upgrade().is_some_and(|sender| sender.try_send(vec![ToAgent::Pong]).is_ok())
+        {
+            messages.remove(ping);
+        }
         buffer.drain(..used);
         if buffer.is_empty() && buffer.capacity() > KEEP_BYTES {
             buffer = Vec::new();

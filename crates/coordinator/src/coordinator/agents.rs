@@ -1,0 +1,207 @@
+//! What agents send: registrations, offers, pieces and answers to roll calls.
+
+use std::time::Duration;
+
+use backtrail_model::{Cause, RefusalReason, Text, Ticket, TraceId, Trigger};
+use backtrail_wire::link::{Offer, OfferReason, Outcome, RollAnswer, ToAgent, ToCoordinator};
+
+use crate::collection::{Phase, Standing};
+use crate::fleet::{HostIndex, LinkId};
+use crate::intake::{Digest, Facts, Inbound, Message};
+use crate::roll::RoundState;
+use crate::shared::Shared;
+use crate::time::{Time, millis};
+
+use super::Coordinator;
+
+/// Further work on traces that are already stored waits while this many such traces are being worked on.
+const MAX_LATE_WORK: u64 = 2000;
+
+impl Coordinator {
+    pub fn handle_link_closed(&mut self, now: Duration, link: LinkId) {
+        self.set_time(now);
+        self.links.forget(link, &mut self.shared);
+    }
+
+    /// Takes messages from one link, in order. A link begins with its first `Hello`.
+    pub fn handle_agent(&mut self, now: Duration, link: LinkId, inbound: Inbound) {
+        self.set_time(now);
+        let mut host = self.links.host(link);
+        let Inbound { messages, mut facts } = inbound;
+        // A host that can send but not receive goes on offering and reporting, which is no sign that it will answer.
+        let is_answering = messages.iter().any(|message| {
+            use ToCoordinator::{Offer, Ping, Sketches, Status};
+            !matches!(message, Message::Other(Offer(_) | Ping | Sketches(_) | Status { .. }))
+        });
+        for message in messages {
+            match (message, host) {
+                (Message::Piece(digest), Some(host)) => self.handle_piece(host, digest, &mut facts),
+                (Message::Other(ToCoordinator::Hello { info, key_check, pool_age_ms }), _) => {
+                    let pool_born = self.shared.now - millis(pool_age_ms);
+                    if let Some(new) = self.links.hello(link, *info, key_check, pool_born, &mut self.shared) {
+                        self.welcome(new);
+                    }
+                    host = self.links.host(link);
+                }
+                (Message::Other(message), Some(host)) => self.handle_message(host, message),
+                (_, None) => {}
+            }
+        }
+        let Shared { fleet, rolls, now, .. } = &mut self.shared;
+        if let Some(host) = host.filter(|_| is_answering) {
+            fleet[host].link.iter_mut().for_each(|link| link.heard_at = *now);
+            rolls.catch_up(fleet, host, *now);
+        }
+    }
+
+    fn welcome(&mut self, host: HostIndex) {
+        // The ping tells the agent that it was accepted.
+        self.shared.fleet.send(host, if self.is_draining { ToAgent::Draining } else { ToAgent::Ping });
+        if self.admission.is_shedding() {
+            self.shared.fleet.send(host, ToAgent::Shed(Box::new(self.admission.advertised.clone())));
+        }
+    }
+
+    fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
+        let Shared { fleet, now, .. } = &mut self.shared;
+        match message {
+            ToCoordinator::Offer(offer) => self.handle_offer(host, *offer),
+            ToCoordinator::RollAnswer(answer) => self.handle_roll_answer(host, &answer),
+            ToCoordinator::GaveUp { ticket } => match self.table.get(ticket) {
+                Some(collection) if collection.phase == Phase::Sealing => {
+                    collection.has_lost_pin = true;
+                    collection.walk.entry(host).taken = 0;
+                }
+                _ => self.refuse(ticket, RefusalReason::PinSpace),
+            },
+            ToCoordinator::Status { status, refusals } => {
+                self.report.add_status(fleet[host].id, fleet[host].info.epoch, *status, refusals);
+            }
+            ToCoordinator::Sketches(sketches) => {
+                let thresholds = self.merger.merge(&sketches, *now as u64 / 1000);
+                if !thresholds.is_empty() {
+                    fleet.send(host, ToAgent::Thresholds(thresholds));
+                }
+            }
+            ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
+            ToCoordinator::Pong => {
+                if let Some(link) = &mut fleet[host].link {
+                    link.pings.pop_front();
+                }
+            }
+            ToCoordinator::Goodbye => {
+                fleet[host].departed = true;
+                self.report.departed.push(fleet[host].id);
+            }
+            ToCoordinator::Hello { .. } | ToCoordinator::Source { .. } | ToCoordinator::Piece(_) => {}
+        }
+    }
+
+    fn note_loss(&mut self, host: HostIndex, loss_ms_ago: Option<u64>) {
+        if let Some(ago) = loss_ms_ago {
+            let time = self.shared.now - millis(ago);
+            self.shared.fleet[host].dropped_at = time;
+            self.shared.fleet.note_loss(host, time);
+        }
+    }
+
+    fn handle_piece(&mut self, host: HostIndex, digest: Digest, facts: &mut Facts) {
+        self.note_loss(host, digest.piece.loss_ms_ago);
+        let shared = &mut self.shared;
+        shared.stats.pieces += 1;
+        shared.stats.record_bytes += u64::from(digest.record_bytes);
+        match self.table.touch(digest.piece.ticket) {
+            Some(collection) => collection.add_piece(host, digest, facts, shared),
+            None => shared.credit.received(&mut shared.fleet, host, digest.record_bytes, None, shared.now),
+        }
+    }
+
+    fn handle_roll_answer(&mut self, host: HostIndex, answer: &RollAnswer) {
+        self.note_loss(host, answer.loss_ms_ago);
+        let shared = &mut self.shared;
+        let is_late = matches!(shared.rolls.state(answer.round), RoundState::Sent(round) if round.is_settled);
+        for (ticket, trace) in shared.rolls.answer(&mut shared.fleet, host, answer.round, &answer.hits) {
+            if let Some(collection) = self.table.touch(ticket) {
+                collection.refresh(host, shared);
+                collection.walk.entry(host).claim();
+            } else if is_late {
+                // The trace was sealed without this host, which nothing led it to suspect.
+                self.returns.remember(host, trace, true);
+            }
+        }
+    }
+
+    fn handle_offer(&mut self, host: HostIndex, offer: Offer) {
+        self.shared.stats.offers += 1;
+        let Offer { trace, reason, waited_ms, crumbs } = offer;
+        let (trigger, cause) = match reason {
+            OfferReason::Fired { trigger, cause } => (Some(trigger), cause),
+            OfferReason::Orphaned { trigger } => (Some(trigger), Cause::default()),
+            OfferReason::Late => (None, Cause::default()),
+        };
+        let ticket = match self.find_or_admit(trace, trigger, waited_ms) {
+            Ok(ticket) => ticket,
+            Err(outcome) => return self.shared.fleet.send(host, ToAgent::Release { trace, ticket: None, outcome }),
+        };
+        let shared = &mut self.shared;
+        let collection = self.table.touch(ticket).expect("it was just found or opened");
+        match (trigger, &mut collection.rolled) {
+            (Some(trigger), _) => {
+                let origin = shared.fleet.find(trigger.id.host).map(|origin| shared.fleet[origin].info.name.clone());
+                collection.add_trigger(trigger, origin.unwrap_or(Text::const_new("api")), cause);
+            }
+            // What began after the roll call may have company.
+            (None, Some(rolled)) => rolled.signature = None,
+            (None, None) => {}
+        }
+        // An ask that is still on its way answers this offer. Another would keep a slow host owing for ever.
+        if !collection.walk.get(host).is_some_and(|asked| asked.is_ask_on_its_way(&shared.fleet[host])) {
+            collection.ask(host, shared);
+        }
+        collection.walk.entry(host).claim();
+        if collection.phase != Phase::Reading {
+            collection.follow(&crumbs, shared);
+        }
+    }
+
+    /// The trace's collection, or the answer to an offer that gets none.
+    pub(super) fn find_or_admit(
+        &mut self,
+        trace: TraceId,
+        trigger: Option<Trigger>,
+        waited_ms: u32,
+    ) -> Result<Ticket, Outcome> {
+        if let Some(ticket) = self.table.ticket_of(trace) {
+            return Ok(ticket);
+        }
+        let (load, is_stored) = (self.load(), self.recently_stored.contains(trace));
+        if let Some(Trigger { class, kind, .. }) = trigger {
+            let is_admitted =
+                if is_stored { load.fullness < 1.0 } else { self.admission.admit(trace, class, kind, load) };
+            if !is_admitted {
+                self.shared.stats.refused[class as usize] += 1;
+                return Err(Outcome::Refused { class, reason: RefusalReason::Overload });
+            }
+        } else if !self.has_room_for_late_work() {
+            return Err(Outcome::Later);
+        }
+        let reads_first = is_stored || trigger.is_none();
+        let waited = if reads_first { 0 } else { millis(waited_ms.into()) };
+        Ok(self.open(trace, waited, reads_first))
+    }
+
+    pub(super) fn has_room_for_late_work(&self) -> bool {
+        let is_busy = self.admission.is_shedding() || self.load().fullness >= 0.5;
+        !is_busy && self.shared.stats.late_work < MAX_LATE_WORK && self.shared.fleet.roster_version != 0
+    }
+
+    pub(super) fn open(&mut self, trace: TraceId, waited: Time, reads_first: bool) -> Ticket {
+        let ticket = self.table.open(trace, self.shared.settings.sealer, self.shared.now - waited);
+        let collection = self.table.touch(ticket).expect("it was just opened");
+        if reads_first {
+            collection.read_store(&mut self.shared);
+            collection.set_standing(Standing::Late, &mut self.shared);
+        }
+        ticket
+    }
+}
