@@ -1,6 +1,7 @@
 //! The `backtrail` program: every node, a local cluster, and on-call's commands.
 
 mod demo;
+mod heap;
 mod init;
 mod oncall;
 mod process;
@@ -16,6 +17,7 @@ use backtrail_store::admin;
 use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::Builder;
 
+use crate::heap::Warmed;
 use crate::settings::NodeArgs;
 
 #[global_allocator]
@@ -47,9 +49,9 @@ enum Command {
     /// Run a host's agent, which keeps the host's recent spans in memory
     Agent(NodeArgs<backtrail_agent::Config>),
     /// Run a coordinator, which collects flagged traces from the agents
-    Coordinator(NodeArgs<backtrail_coordinator::Config>),
+    Coordinator(NodeArgs<Warmed<backtrail_coordinator::Config>>),
     /// Run a store node, which keeps traces and serves the API and the web page
-    Store(NodeArgs<backtrail_store::Config>),
+    Store(NodeArgs<Warmed<backtrail_store::Config>>),
     /// Change which store nodes make up the cluster
     Stores {
         /// A store node's settings, to take its peers, cluster key and certificate from
@@ -87,7 +89,7 @@ fn parse(arguments: Vec<OsString>) -> Command {
 }
 
 fn act_as_store(command: &mut admin::Command, file: PathBuf) {
-    let Command::Store(NodeArgs { role: store, .. }) =
+    let Command::Store(NodeArgs { role: Warmed { config: store, .. }, .. }) =
         parse(vec!["backtrail".into(), "store".into(), "--config".into(), file.into()])
     else {
         unreachable!("the subcommand is `store`")
@@ -111,13 +113,13 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Agent(args) => process::run_node(args, one_thread(), backtrail_agent::run),
         Command::Coordinator(args) => {
             let mut runtime = all_cores();
-            runtime.worker_threads(args.role.worker_threads());
-            process::run_node(args, runtime, backtrail_coordinator::run)
+            runtime.worker_threads(args.role.config.worker_threads());
+            process::run_node(args, runtime, async |role, stop| backtrail_coordinator::run(role.start(), stop).await)
         }
         Command::Store(args) => {
             let mut runtime = all_cores();
-            runtime.worker_threads(args.role.threads.get());
-            process::run_node(args, runtime, backtrail_store::run)
+            runtime.worker_threads(args.role.config.threads.get());
+            process::run_node(args, runtime, async |role, stop| backtrail_store::run(role.start(), stop).await)
         }
         Command::Stores { settings, mut command } => {
             if let Some(file) = settings {

@@ -15,6 +15,9 @@ use super::manifest::{Entry, Manifest, read_json, write_json};
 use super::ports::Ports;
 use crate::demo::{self, Service};
 
+/// A small cluster's coordinators and store nodes need less warm memory than the default.
+const WARM_KIB_PER_HOST: u64 = 512;
+
 const IDENTITY_FILE: &str = "identity.json";
 const IDENTITY_VERSION: u32 = 1;
 const DEFAULT_STORES: u16 = 3;
@@ -131,6 +134,8 @@ impl<'a> Planner<'a> {
         let tls_dir = self.dir.join("tls").join(role.name()).display().to_string();
         let mut all: Vec<(&str, &dyn Display)> = vec![("--name", &name), ("--cluster-key", &self.identity.cluster_key)];
         all.extend(self.args.tls.then_some(("--tls-dir", &tls_dir as _)));
+        let warm_memory = format!("{}KiB", u64::from(self.args.hosts) * WARM_KIB_PER_HOST);
+        all.extend((role != Role::Agent).then_some(("--warm-memory", &warm_memory as _)));
         let mut node = self.process(role.name(), &name, http, &[&all, flags].concat());
         let extra = [&self.args.agent_flags, &self.args.coordinator_flags, &self.args.store_flags][role as usize];
         node.command.extend(extra.iter().flat_map(|words| &words.0).cloned());
