@@ -30,5 +30,7 @@ in all (release build, 32 cores shared with other work at a load average near 32
 
 - The first stop sent SIGTERM to the demo's services, and the next `up` in that folder showed a trace flagged "the process
   died". The product was right: a request had been in flight. The services now finish their requests.
+- An application that outlives `up` makes its ring again, folders and all. The sweep of abandoned folders passed those over,
+  because they lacked the link that `up` writes, and ten had piled up within the hour. It now goes by name, owner and lock.
 - `init` first named nodes by their place in the list. Dropping one store node from the list would have handed each later node
   its neighbour's address, which is its identity. Names now stay with addresses.

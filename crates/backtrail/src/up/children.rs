@@ -57,7 +57,9 @@ impl Children {
     fn spawn(&mut self, entry: &mut Entry) -> std::io::Result<()> {
         let mut command = Command::new(&entry.command[0]);
         command.args(&entry.command[1..]).stdin(Stdio::null()).stdout(Stdio::null());
-        command.stderr(File::options().create(true).append(true).open(&entry.log)?);
+        let log = File::options().create(true).append(true).open(&entry.log)?;
+        entry.log_start = log.metadata()?.len() as usize;
+        command.stderr(log);
         // A node's command alone must start it again as it was.
         for (variable, _) in std::env::vars_os() {
             let name = variable.to_string_lossy();
@@ -119,6 +121,6 @@ async fn ready(client: &reqwest::Client, entry: &Entry) {
 
 fn last_words(entry: &Entry) -> String {
     let log = std::fs::read_to_string(&entry.log).unwrap_or_default();
-    let lines: Vec<_> = log.lines().collect();
+    let lines: Vec<_> = log.get(entry.log_start..).unwrap_or(&log).lines().collect();
     format!("The end of {}:\n{}", entry.log.display(), lines[lines.len().saturating_sub(10)..].join("\n"))
 }

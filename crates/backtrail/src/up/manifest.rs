@@ -26,6 +26,9 @@ pub struct Entry {
     pub command: Vec<String>,
     pub http: String,
     pub log: PathBuf,
+    /// The log's length before this run.
+    #[serde(skip)]
+    pub log_start: usize,
     /// Where other nodes dial it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub listen: Option<String>,

@@ -18,7 +18,8 @@ pub struct MemoryFolder {
 }
 
 impl MemoryFolder {
-    /// Also frees the memory of this user's earlier clusters whose `up` was killed.
+    /// Also frees the memory of this user's earlier clusters: those whose `up` was killed, and those that an
+    /// application outlived, which makes its ring again.
     pub fn create(cluster_dir: &Path) -> anyhow::Result<Self> {
         for abandoned in own_folders().filter(|path| is_abandoned(path)) {
             fs::remove_dir_all(abandoned).ok();
@@ -52,12 +53,13 @@ pub fn running_clusters() -> Vec<PathBuf> {
 fn own_folders() -> impl Iterator<Item = PathBuf> {
     let is_own = |entry: &fs::DirEntry| {
         let user = rustix::process::geteuid().as_raw();
-        entry.file_name().to_string_lossy().starts_with(PREFIX)
+        let is_id = |id: &str| id.len() == 12 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
+        entry.file_name().to_string_lossy().strip_prefix(PREFIX).is_some_and(is_id)
             && entry.metadata().is_ok_and(|folder| folder.is_dir() && folder.uid() == user)
     };
     fs::read_dir(ROOT).into_iter().flatten().flatten().filter(is_own).map(|entry| entry.path())
 }
 
 fn is_abandoned(folder: &Path) -> bool {
-    folder.join(LINK).is_symlink() && File::open(folder).is_ok_and(|folder| folder.try_lock_shared().is_ok())
+    File::open(folder).is_ok_and(|folder| folder.try_lock_shared().is_ok())
 }

@@ -42,9 +42,12 @@ fn clusters_run_side_by_side_and_one_that_is_killed_leaves_nothing_for_long() {
 
     killed.process.stop(Signal::KILL);
     eventually(|| holds(!killed.processes().any(is_alive), "a node outlived up"));
+    // As an application that outlives its cluster would.
+    let remade = PathBuf::from(format!("/dev/shm/backtrail-up-{:012x}/host-0/rings", std::process::id()));
+    std::fs::create_dir_all(&remade).ok();
     let refusal = output(backtrail(&["up", "--stores", "2", "--dir"]).arg(&killed.dir)).unwrap_err();
     assert!(refusal.contains("holds a cluster of 1 store"), "{refusal}");
-    assert!(!Path::new(text(&killed.named("host-0")["data_dir"])).exists());
+    assert!(!Path::new(text(&killed.named("host-0")["data_dir"])).exists() && !remade.exists());
     assert!(Path::new(text(&other.named("host-0")["data_dir"])).exists());
     other.ask(&["status"]).unwrap();
 }
@@ -52,9 +55,12 @@ fn clusters_run_side_by_side_and_one_that_is_killed_leaves_nothing_for_long() {
 #[test]
 fn a_node_that_cannot_start_stops_the_cluster_with_its_own_words() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    std::fs::create_dir(dir.path().join("logs")).unwrap();
+    std::fs::write(dir.path().join("logs/store-0.log"), "an earlier run\n").unwrap();
     let mut up = backtrail(&["up", "--store-flags", "--retention soon", "--dir"]);
     let refusal = output(up.arg(dir.path()).args(SMALL)).unwrap_err();
     assert!(refusal.contains("store-0 ended") && refusal.contains(r#"--retention: "soon" is not valid"#), "{refusal}");
+    assert!(!refusal.contains("an earlier run"), "{refusal}");
 }
 
 #[test]
