@@ -202,9 +202,10 @@ impl Cluster {
     }
 
     pub fn writer(&self) -> Writer {
-        let node = Node::new(&NodeConfig::default(), Role::Coordinator).unwrap();
-        let (client, replies) = StoreClient::start(&self.addresses(), &node);
-        Writer { client, replies, unread: Vec::new(), next: 1, stored: BTreeMap::new() }
+        let start =
+            || StoreClient::start(&self.addresses(), &Node::new(&NodeConfig::default(), Role::Coordinator).unwrap());
+        let ((client, replies), (rival, rival_replies)) = (start(), start());
+        Writer { client, replies, rival, rival_replies, unread: Vec::new(), next: 1, stored: BTreeMap::new() }
     }
 }
 
@@ -278,6 +279,9 @@ pub fn spans(name: &str, random_bytes: usize) -> Vec<SpanGroup> {
 pub struct Writer {
     pub client: StoreClient,
     replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
+    /// A second coordinator, so that rival seals race in different packs.
+    rival: StoreClient,
+    rival_replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
     unread: Vec<StoreReply>,
     next: u64,
     /// Each acknowledged trace, and the name of the span that won.
@@ -302,12 +306,19 @@ impl Writer {
         }
     }
 
+    async fn batch(&mut self) -> Vec<StoreReply> {
+        tokio::select! {
+            batch = self.replies.recv() => batch.unwrap(),
+            batch = self.rival_replies.recv() => batch.unwrap(),
+        }
+    }
+
     pub async fn reply(&mut self) -> StoreReply {
         loop {
             match self.unread.pop() {
                 Some(StoreReply::IsPending { .. }) => {}
                 Some(reply) => return reply,
-                None => self.unread = timeout(PATIENCE, self.replies.recv()).await.expect("the store answers").unwrap(),
+                None => self.unread = timeout(PATIENCE, self.batch()).await.expect("the store answers"),
             }
         }
     }
@@ -327,9 +338,9 @@ impl Writer {
         let mut sent = BTreeMap::new();
         for _ in 0..count {
             let first = self.seal();
-            for seal in [Seal { trace: first.trace, ..self.seal() }, first] {
+            for (seal, client) in [(Seal { trace: first.trace, ..self.seal() }, &self.rival), (first, &self.client)] {
                 sent.insert(seal.attempt.ticket, seal.trace);
-                self.client.send(StoreRequest::Seal(seal.into()));
+                client.send(StoreRequest::Seal(seal.into()));
             }
         }
         sent
