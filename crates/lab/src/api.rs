@@ -71,7 +71,7 @@ impl Api {
     pub const MAX_BULK: usize = 4096;
 
     pub fn new(client: reqwest::ClientBuilder, token: Option<String>) -> Result<Self> {
-        let client = client.no_proxy().connect_timeout(QUICK).read_timeout(PATIENT).pool_idle_timeout(QUICK);
+        let client = client.no_proxy().connect_timeout(QUICK).read_timeout(PATIENT).pool_idle_timeout(PATIENT);
         Ok(Self { client: client.build()?, token })
     }
 

@@ -86,20 +86,28 @@ async fn serve(mut connection: Connection, run: u64, deliver: &impl Fn(Packet)) 
 pub struct Links {
     addresses: Arc<[String]>,
     run: u64,
+    /// After a write, the next waits this long and takes all that has gathered.
+    pause: Duration,
     runtime: tokio::runtime::Handle,
     queues: Arc<Mutex<HashMap<u32, mpsc::Sender<Packet>>>>,
 }
 
 impl Links {
-    pub fn new(addresses: &[String], run: u64) -> Self {
-        Self { addresses: addresses.into(), run, runtime: tokio::runtime::Handle::current(), queues: Arc::default() }
+    pub fn new(addresses: &[String], run: u64, pause: Duration) -> Self {
+        Self {
+            addresses: addresses.into(),
+            run,
+            pause,
+            runtime: tokio::runtime::Handle::current(),
+            queues: Arc::default(),
+        }
     }
 
     fn queue(&self, machine: u32) -> mpsc::Sender<Packet> {
         let mut queues = self.queues.lock().unwrap_or_else(PoisonError::into_inner);
         let dial = || {
             let (queue, packets) = mpsc::channel(QUEUE);
-            self.runtime.spawn(carry(self.addresses[machine as usize].clone(), self.run, packets));
+            self.runtime.spawn(carry(self.addresses[machine as usize].clone(), self.run, self.pause, packets));
             queue
         };
         queues.entry(machine).or_insert_with(dial).clone()
@@ -115,16 +123,20 @@ impl Links {
     }
 }
 
-async fn carry(address: String, run: u64, mut packets: mpsc::Receiver<Packet>) {
+async fn carry(address: String, run: u64, pause: Duration, mut packets: mpsc::Receiver<Packet>) {
     let mut batch = Vec::new();
     let mut session = async || {
         let mut connection = framed(tokio::time::timeout(DIAL_TIMEOUT, TcpStream::connect(&address)).await??);
+        connection.set_backpressure_boundary(64 << 10);
         connection.send(greeting(run)).await?;
-        while packets.recv_many(&mut batch, 256).await > 0 {
+        while packets.recv_many(&mut batch, QUEUE).await > 0 {
             for packet in batch.drain(..) {
                 connection.feed(Bytes::from(postcard::to_stdvec(&packet)?)).await?;
             }
             SinkExt::<Bytes>::flush(&mut connection).await?;
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
+            }
         }
         anyhow::Ok(())
     };

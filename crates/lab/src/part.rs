@@ -30,6 +30,8 @@ pub struct Script {
     /// Where each process listens. The first is the checker.
     pub addresses: Vec<String>,
     pub stop_s: f64,
+    /// The longest that a call or reply waits for others to share its packet.
+    pub batch_us: u64,
 }
 
 impl Script {
@@ -82,12 +84,13 @@ impl Part {
         bulletins: B,
     ) -> impl Future<Output = Result<()>> + use<B> {
         let (script, run) = (&self.script, self.script.digest(clock));
-        let links = Links::new(&script.addresses, run);
+        let links = Links::new(&script.addresses, run, Duration::from_micros(script.batch_us));
         let is_playing = script.placement.contains(&self.machine);
         script.placement.iter().filter(|&&of| is_playing && of != self.machine).for_each(|&of| links.open(of));
         let remote = (script.addresses.len() > 1).then(|| Remote {
             placement: script.placement.clone(),
             own: self.machine,
+            hop_us: script.batch_us,
             send: Box::new(move |machine, message| links.send(machine, Packet::Load(message))),
         });
         let stop_us = (script.stop_s * 1e6) as u64;
@@ -110,16 +113,16 @@ impl Part {
     ) -> Result<()> {
         let (sender, mut facts) = unbounded_channel();
         let played = self.play(player, clock, listener, sender, drop);
-        let links = Links::new(&self.script.addresses, self.script.digest(clock));
+        let links = Links::new(&self.script.addresses, self.script.digest(clock), Duration::ZERO);
         let (mut sequence, mut sent_ms) = (0, None);
         loop {
             let mut bulletin = Bulletin { machine: self.machine, sequence, ..Bulletin::default() };
             if self.is_mortal {
                 tokio::time::timeout(BULLETIN_INTERVAL, facts.recv_many(&mut bulletin.facts, 1)).await.ok();
             } else {
-                // The checker takes at most ten thousand bulletins a second.
+                // The checker takes at most two thousand bulletins a second.
                 tokio::time::sleep(
-                    BULLETIN_INTERVAL.max(Duration::from_micros(100) * self.script.addresses.len() as u32),
+                    BULLETIN_INTERVAL.max(Duration::from_micros(500) * self.script.addresses.len() as u32),
                 )
                 .await;
             }

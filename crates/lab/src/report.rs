@@ -52,6 +52,7 @@ pub struct Figures {
     pub stored_p50_ms: Option<u32>,
     pub stored_p99_ms: Option<u32>,
     pub stored_max_ms: Option<u32>,
+    pub stored_after_end_p99_ms: Option<u32>,
     pub waits_sampled: usize,
 }
 
@@ -176,6 +177,7 @@ impl Figures {
     /// Requests that ran on count toward `complete_in_10s` and the waits only where `ran_on` is set, and alone.
     fn of<'a>(audit: &Audit, outcomes: impl Iterator<Item = &'a Outcome>, ran_on: bool) -> Self {
         let (mut figures, mut waits, mut timed, mut in_time) = (Self::default(), Vec::new(), 0u64, 0u64);
+        let mut waits_after_end = Vec::new();
         for outcome in outcomes {
             figures.flagged += 1;
             figures.stored += u64::from(matches!(outcome.fate, Fate::Stored | Fate::Expired));
@@ -187,12 +189,21 @@ impl Figures {
                 let stream = &audit.subject.schedule.streams[outcome.key.stream()];
                 if sighting.readable_ms != NEVER && is_finely_polled(stream, outcome.key) {
                     waits.push(sighting.readable_ms.saturating_sub(sighting.fired_ms));
+                    waits_after_end.push(sighting.readable_ms.saturating_sub(sighting.fired_ms.max(outcome.ended_ms)));
                 }
             }
         }
         let [stored_p50_ms, stored_p99_ms, stored_max_ms] = [0.5, 0.99, 1.0].map(|share| percentile(&mut waits, share));
         let complete_in_10s = (timed > 0).then(|| in_time as f64 / timed as f64);
-        Self { complete_in_10s, stored_p50_ms, stored_p99_ms, stored_max_ms, waits_sampled: waits.len(), ..figures }
+        Self {
+            complete_in_10s,
+            stored_p50_ms,
+            stored_p99_ms,
+            stored_max_ms,
+            stored_after_end_p99_ms: percentile(&mut waits_after_end, 0.99),
+            waits_sampled: waits.len(),
+            ..figures
+        }
     }
 }
 
@@ -313,7 +324,11 @@ impl fmt::Display for Figures {
         let share = or_dash(self.complete_in_10s.map(|share| format!("{:.3}%", (share * 1e5).floor() / 1e3)));
         let [p50, p99, max] = [self.stored_p50_ms, self.stored_p99_ms, self.stored_max_ms].map(or_dash);
         write!(f, "{} flagged, {} refused, {share} complete in 10 s; ", self.flagged, self.refused)?;
-        write!(f, "stored after p50 {p50}, p99 {p99}, max {max} ms")
+        write!(
+            f,
+            "stored after p50 {p50}, p99 {p99}, max {max} ms (p99 {} from the request's end)",
+            or_dash(self.stored_after_end_p99_ms)
+        )
     }
 }
 

@@ -61,6 +61,18 @@ impl Topology {
         self.host_of(self.gateways + Self::skewed(random, self.spreads[1], self.services - self.gateways), random)
     }
 
+    /// The visits that the host gets for each usual request.
+    pub fn popularity(&self, host: u32) -> f64 {
+        const INNER_VISITS: f64 = 11.5;
+        let service = host % self.services;
+        let (rank, visits) = match service.checked_sub(self.gateways) {
+            None => (service, 1.0 / self.spreads[0]),
+            Some(rank) => (rank, INNER_VISITS / self.spreads[1]),
+        };
+        visits * (1.0 + 1.0 / (f64::from(rank) + OFFSET)).ln()
+            / f64::from((self.hosts - service).div_ceil(self.services))
+    }
+
     /// Any host that runs the same service as `host`.
     pub fn peer_of(&self, host: u32, random: &mut Random) -> u32 {
         self.host_of(host % self.services, random)

@@ -1,5 +1,7 @@
 //! Which machine does what, and on which ports.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::str::FromStr;
@@ -7,7 +9,7 @@ use std::str::FromStr;
 use anyhow::{Result, ensure};
 use backtrail_node::Role;
 
-use crate::random::mix;
+use crate::load::Topology;
 
 const USUAL_PORT: u16 = 7400;
 /// Counted from a machine's own port, on which the lab listens. Its agents serve HTTP from `HTTP_PORT` up.
@@ -76,12 +78,19 @@ impl Layout {
             addresses.iter().all(|at| u32::from(at.port) + last_port <= 65_535),
             "a port is too high for its agents"
         );
-        // Shuffled, so that a service's hosts do not share a machine.
-        let mut order: Vec<u32> = (0..hosts).collect();
-        order.sort_by_key(|&host| mix(host.into(), 0));
+        // The busiest hosts first, each to the machine that has the fewest visits and still has room.
+        let (topology, mut order) = (Topology::new(hosts), Vec::from_iter(0..hosts));
+        order.sort_by(|&a, &b| topology.popularity(b).total_cmp(&topology.popularity(a)));
         let (mut placement, mut seats) = (vec![0; order.len()], vec![0; order.len()]);
-        for (turn, host) in (0..).zip(order) {
-            (placement[host as usize], seats[host as usize]) = (players.start + turn % count, (turn / count) as u16);
+        let mut open: BinaryHeap<_> = players.clone().map(|machine| Reverse((0u64, machine, 0))).collect();
+        for host in order {
+            let Reverse((visits, machine, seat)) = open.pop().expect("there is room for every host");
+            (placement[host as usize], seats[host as usize]) = (machine, seat as u16);
+            let room = hosts / count + u32::from(players.end - machine <= hosts % count);
+            open.extend(
+                (seat + 1 < room)
+                    .then(|| Reverse((visits + (1e9 * topology.popularity(host)) as u64, machine, seat + 1))),
+            );
         }
         Ok(Self { addresses, placement, seats, machines: [players.clone(), 1 + stores..players.start, 1..1 + stores] })
     }
@@ -106,5 +115,21 @@ impl Layout {
     /// The host's machine, and its agent's HTTP port there.
     pub fn agent(&self, host: u32) -> (&Address, u16) {
         (&self.addresses[self.placement[host as usize] as usize], HTTP_PORT + self.seats[host as usize])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn machines_get_equally_many_hosts_and_about_equally_many_visits() {
+        let layout = Layout::new(vec!["machine".parse().unwrap(); 102], 3, 2, 2000).unwrap();
+        let topology = Topology::new(2000);
+        for machine in layout.machines(Role::Agent) {
+            let hosts: Vec<u32> = (0..2000).filter(|&host| layout.placement[host as usize] == machine).collect();
+            let visits: f64 = hosts.iter().map(|&host| topology.popularity(host)).sum();
+            assert!((20..=21).contains(&hosts.len()) && visits < 1.5 * 12.5 / 96.0, "{machine}: {visits} on {hosts:?}");
+        }
     }
 }

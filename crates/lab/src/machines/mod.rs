@@ -27,8 +27,10 @@ use crate::usage::Meter;
 use crate::verdict::Checking;
 
 /// After the last request begins: time for it to end, even if every call behind it is lost.
-const TAIL_S: f64 = 8.0;
-const REQUESTS_PER_THREAD: f64 = 15_000.0;
+const TAIL_S: f64 = 12.0;
+const REQUESTS_PER_THREAD: f64 = 4_000.0;
+/// Keeps a machine under 7,000 writes a second however many peers it has.
+const BATCH_US_PER_MACHINE: u64 = 150;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -84,6 +86,11 @@ pub struct Args {
     /// Decides the traffic [default: the start time]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+
+    /// The least time between two writes to a peer's lab, which lengthens flagged requests [default: 0.15 ms for
+    /// each machine with hosts]
+    #[arg(long, value_name = "N")]
+    batch_ms: Option<u8>,
 
     /// The size of each agent's pool
     #[arg(long, value_name = "SIZE", default_value = "384MiB", value_parser = parse::size)]
@@ -191,6 +198,7 @@ pub async fn run(args: Args) -> Result<bool> {
         placement: layout.placement.clone(),
         addresses: layout.addresses.iter().map(|address| address.dialled(0)).collect(),
         stop_s: args.seconds() + TAIL_S,
+        batch_us: args.batch_ms.map_or(BATCH_US_PER_MACHINE * players.len() as u64, |ms| 1000 * u64::from(ms)),
     };
     let rps = args.rps() * (args.storm + args.unflagged).min(1.0) / players.len() as f64;
     let part = Part {

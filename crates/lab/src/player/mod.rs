@@ -30,6 +30,8 @@ pub struct Remote {
     /// For each host, the lab process that plays it.
     pub placement: Vec<u32>,
     pub own: u32,
+    /// The longest that a message is held back.
+    pub hop_us: u64,
     pub send: Box<dyn Fn(u32, Message) + Send + Sync>,
 }
 

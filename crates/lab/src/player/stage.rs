@@ -321,7 +321,9 @@ impl<'a> Stage<'a> {
             let patience = || {
                 let behind = &request.visits[callee as usize..plan.end as usize];
                 let planned_us: u64 = behind.iter().map(|visit| visit.work_us + visit.delay_us).sum();
-                planned_us + REMOTE_PATIENCE_US / 2 + REMOTE_PATIENCE_US / 40 * behind.len().min(20) as u64
+                let hops_us =
+                    self.performance.remote.as_ref().map_or(0, |remote| 2 * remote.hop_us) * behind.len() as u64;
+                planned_us + hops_us + REMOTE_PATIENCE_US / 2 + REMOTE_PATIENCE_US / 40 * behind.len().min(20) as u64
             };
             if let Some(timeout_us) = plan.timeout_us.or_else(|| self.machine_of(&plan).map(|_| patience())) {
                 self.after(timeout_us, Event::GiveUp { slot: awaited, serial });

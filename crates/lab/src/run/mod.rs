@@ -73,7 +73,7 @@ pub struct Args {
     #[command(flatten)]
     checking: Checking,
 
-    /// The player's threads [default: one for each 12,000 requests a second]
+    /// The player's threads [default: one for each 8,000 requests a second]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
 
@@ -187,6 +187,7 @@ impl Run<'_> {
             streams,
             placement: (0..self.size.hosts).map(place).collect(),
             addresses: std::iter::once(own_address).chain(victims_address).collect(),
+            batch_us: 0,
             stop_s: self.size.seconds + (self.scenario.tail_s)(&self.size),
         };
         Ok(Part {
@@ -194,7 +195,7 @@ impl Run<'_> {
             machine: CHECKER,
             untracked: Some((0, 1)),
             data_dirs: agents.iter().map(|agent| agent.data_dir.clone().unwrap_or_default()).collect(),
-            threads: self.args.threads.map_or((peak_rps / 12_000.0).ceil() as usize, usize::from),
+            threads: self.args.threads.map_or((peak_rps / 8_000.0).ceil() as usize, usize::from),
             automatic_triggers: false,
             is_mortal: false,
         })

@@ -15,13 +15,17 @@ use super::Subject;
 use super::pins::{self, PinProbe};
 use super::readers::{self, Reads};
 use crate::api::{Api, Status};
-use crate::load::{Key, Stream};
+use crate::load::{Key, Load, Stream};
 use crate::random::mix;
 use crate::truth::{Book, Facts, NEVER};
 
 const TICK_MS: u32 = 20;
 const FINELY_POLLED_PER_S: f64 = 1000.0;
-const COARSE_AGES_MS: [u32; 6] = [1000, 2000, 4000, 7500, 9000, 9700];
+const COARSE_AGES_MS: [u32; 2] = [2500, 9600];
+/// A request that plans to take this long is polled on, since its deadline counts from its end.
+const LONG_REQUEST_US: u64 = 2_000_000;
+const LONG_REQUEST_POLL_MS: u32 = 2000;
+const RETRY_MS: u32 = 100;
 const MAX_POLLS_AT_ONCE: usize = 64;
 /// Pins are probed for one trace each tick from its trigger on, and for this many that are overdue.
 const OVERDUE_PROBES_PER_TICK: usize = 2;
@@ -159,12 +163,20 @@ impl Poller {
         let Sighting { fired_ms, readable_ms, .. } = *self.sighting(key);
         let age_ms = now_ms.saturating_sub(fired_ms);
         let coarse = COARSE_AGES_MS.into_iter().find(|&coarse| coarse > age_ms);
-        let next_age_ms = if is_finely_polled(&self.subject.schedule.streams[key.stream()], key) {
-            (age_ms + (age_ms / 25).min(500)).min(coarse.unwrap_or(NEVER))
-        } else if coarse.is_none() && readable_ms != NEVER {
-            return;
-        } else {
-            coarse.unwrap_or(age_ms * 3 / 2)
+        let schedule = &self.subject.schedule;
+        let is_long = || {
+            schedule.request(key).visits.iter().map(|visit| visit.work_us + visit.delay_us).sum::<u64>()
+                > LONG_REQUEST_US
+        };
+        let next_age_ms = match coarse {
+            // Past its deadline a trace that is stored is a miss, and one that is not still has a wait to measure.
+            None if readable_ms != NEVER && is_long() => age_ms + LONG_REQUEST_POLL_MS,
+            None if readable_ms != NEVER => return,
+            _ if is_finely_polled(&schedule.streams[key.stream()], key) => {
+                (age_ms + (age_ms / 25).min(500)).min(coarse.unwrap_or(NEVER))
+            }
+            Some(coarse) => coarse,
+            None => return,
         };
         self.due.push(Reverse((fired_ms + next_age_ms, key)));
     }
@@ -188,7 +200,7 @@ impl Poller {
 
     fn answered(&mut self, (keys, statuses, at_ms): Poll) {
         let Some(statuses) = statuses else {
-            return self.due.extend(keys.into_iter().map(|key| Reverse((at_ms, key))));
+            return self.due.extend(keys.into_iter().map(|key| Reverse((at_ms + RETRY_MS, key))));
         };
         for (key, status) in keys.into_iter().zip(statuses) {
             let sighting = self.sighting(key);
