@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::{Arc, Mutex};
 
-use backtrail_model::{Class, HostId, TraceId};
+use backtrail_model::{Class, HostId, Text, TraceId};
 use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline};
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures::future::join_all;
+use futures::future::{FutureExt, join_all};
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use sbbf_rs_safe::Filter;
 use serde_json::json;
@@ -68,37 +68,68 @@ impl Reader {
         Self { store, cache: Arc::default() }
     }
 
-    /// Each trace's revisions, with one call for each shard.
+    /// Asks one question of each shard's traces, and gives the answers in the traces' order.
+    async fn by_shard<T, F>(&self, traces: &[TraceId], ask: impl Fn(u32, Vec<TraceId>) -> F) -> Vec<T>
+    where
+        F: Future<Output = Vec<T>>,
+    {
+        let (shards, mut by_shard) = (self.store.shards(), BTreeMap::<u32, Vec<TraceId>>::new());
+        traces.iter().for_each(|&trace| by_shard.entry(trace.shard(shards)).or_default().push(trace));
+        let asking =
+            by_shard.into_iter().map(|(shard, traces)| ask(shard, traces).map(move |all| (shard, all.into_iter())));
+        let mut answers: BTreeMap<_, _> = join_all(asking).await.into_iter().collect();
+        traces.iter().filter_map(|trace| answers.get_mut(&trace.shard(shards))?.next()).collect()
+    }
+
     pub async fn revisions(&self, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
-        let mut by_shard = BTreeMap::<u32, (Vec<usize>, Vec<TraceId>)>::new();
-        for (place, &trace) in traces.iter().enumerate() {
-            let (places, traces) = by_shard.entry(trace.shard(self.store.shards())).or_default();
-            places.push(place);
-            traces.push(trace);
+        self.by_shard(traces, |shard, traces| async move { self.store.revisions(shard, &traces).await }).await
+    }
+
+    /// Each trace's revisions, or why it has none.
+    pub async fn look_up(&self, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Failure>> {
+        self.by_shard(traces, |shard, traces| self.look_up_in(shard, traces)).await
+    }
+
+    async fn look_up_in(&self, shard: u32, traces: Vec<TraceId>) -> Vec<Result<Vec<Revision>, Failure>> {
+        let found = self.store.revisions(shard, &traces).await;
+        let mut found: Vec<_> = found.into_iter().map(|one| one.map_err(Failure::from)).collect();
+        let places: Vec<_> =
+            (0..traces.len()).filter(|&place| found[place].as_ref().is_ok_and(Vec::is_empty)).collect();
+        if places.is_empty() {
+            return found;
         }
-        let found = join_all(by_shard.iter().map(|(&shard, (_, traces))| self.store.revisions(shard, traces))).await;
-        let mut all: Vec<_> = traces.iter().map(|_| Err(Unavailable(String::new()))).collect();
-        for ((places, _), found) in by_shard.values().zip(found) {
-            places.iter().zip(found).for_each(|(&place, revisions)| all[place] = revisions);
+        let absent: Vec<_> = places.iter().map(|&place| traces[place]).collect();
+        let absences = self.store.absences(shard, &absent).await;
+        // A trace that commits between the two questions is no longer pending, and must not pass for unknown.
+        let again = self.store.revisions(shard, &absent);
+        let (again, names) = tokio::join!(again, self.refusers(absences.as_deref().unwrap_or_default()));
+        for (nth, (place, revisions)) in places.into_iter().zip(again).enumerate() {
+            found[place] = match (revisions, &absences) {
+                (Ok(all), _) if !all.is_empty() => Ok(all),
+                (Ok(_), Ok(absences)) => Err(explain(traces[place], &absences[nth], &names)),
+                (Ok(_), Err(problem)) => Err(problem.clone().into()),
+                (Err(problem), _) => Err(problem.into()),
+            };
         }
-        all
+        found
+    }
+
+    /// The names of the hosts whose triggers were refused, as far as they can be had.
+    async fn refusers(&self, absences: &[Absence]) -> HashMap<HostId, Text> {
+        let host = |absence: &Absence| if let Absence::Refused(refusal) = absence { Some(refusal.host) } else { None };
+        let hosts: Vec<_> = absences.iter().filter_map(host).filter(|&host| host != HostId::API).collect();
+        let names = if hosts.is_empty() { Ok(Vec::new()) } else { self.store.host_names(hosts.clone()).await };
+        let named = hosts.into_iter().zip(names.unwrap_or_default()).filter_map(|(host, name)| Some((host, name?)));
+        named.chain([(HostId::API, "api".into())]).collect()
     }
 
     pub async fn find(&self, trace: TraceId, wanted: Wanted) -> Result<Opened, Failure> {
-        let revisions = self.revisions(&[trace]).await.remove(0)?;
+        let revisions = self.look_up(&[trace]).await.remove(0)?;
         self.choose(trace, revisions, wanted).await
     }
 
-    /// Opens one of a trace's revisions, or says why there is none.
+    /// Opens one of a stored trace's revisions, or says that there is no such one.
     pub async fn choose(&self, trace: TraceId, mut all: Vec<Revision>, wanted: Wanted) -> Result<Opened, Failure> {
-        if all.is_empty() {
-            let absence = self.store.absence(trace).await;
-            // A trace that commits between the two questions is no longer pending, and must not pass for unknown.
-            all = self.revisions(&[trace]).await.remove(0)?;
-            if all.is_empty() {
-                return Err(self.explain(trace, absence?).await);
-            }
-        }
         if matches!(wanted, Wanted::Number(number) if number > all.len()) {
             all = self.store.current_revisions(trace).await?;
         }
@@ -111,25 +142,6 @@ impl Reader {
             Wanted::Latest => {
                 let number = all.len();
                 Ok(self.open(trace, all, number).await?)
-            }
-        }
-    }
-
-    async fn explain(&self, trace: TraceId, absence: Absence) -> Failure {
-        match absence {
-            Absence::Unknown => Failure::absent(trace, "unknown", "no trigger for it is known", json!({})),
-            Absence::Pending => Failure::absent(trace, "pending", "it is still being collected", json!({})),
-            Absence::Expired => Failure::absent(trace, "expired", "it is past retention", json!({})),
-            Absence::Refused(refusal) => {
-                let host = if refusal.host == HostId::API {
-                    Some("api".into())
-                } else {
-                    let hosts = self.store.fleet().await.unwrap_or_default().hosts;
-                    hosts.into_iter().map(|host| host.entry.info.name).find(|name| HostId::of(name) == refusal.host)
-                };
-                let why = format!("its trigger was refused ({})", refusal.reason.name());
-                let fields = json!({"reason": refusal.reason, "class": refusal.class, "host": host});
-                Failure::absent(trace, "refused", &why, fields)
             }
         }
     }
@@ -164,6 +176,19 @@ impl Reader {
             Ok::<_, Unavailable>(block)
         };
         Ok(cell.get_or_try_init(load).await?.entry(location.slot)?)
+    }
+}
+
+fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> Failure {
+    match absence {
+        Absence::Unknown => Failure::absent(trace, "unknown", "no trigger for it is known", json!({})),
+        Absence::Pending => Failure::absent(trace, "pending", "it is still being collected", json!({})),
+        Absence::Expired => Failure::absent(trace, "expired", "it is past retention", json!({})),
+        Absence::Refused(refusal) => {
+            let why = format!("its trigger was refused ({})", refusal.reason.name());
+            let fields = json!({"reason": refusal.reason, "class": refusal.class, "host": names.get(&refusal.host)});
+            Failure::absent(trace, "refused", &why, fields)
+        }
     }
 }
 

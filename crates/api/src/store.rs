@@ -1,7 +1,7 @@
 //! What the API needs of a store node.
 
 use async_trait::async_trait;
-use backtrail_model::{HostStatus, Ledger, Refusal, RosterEntry, Threshold, TraceId};
+use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, Threshold, TraceId};
 use backtrail_pack::{Extent, Location};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -113,8 +113,11 @@ pub trait Store: Send + Sync + 'static {
     /// A trace's revisions from a replica known to be current, so that no later one exists.
     async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable>;
 
-    /// Why a trace has no revision.
-    async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable>;
+    /// For each of these traces of one shard, why it has no revision.
+    async fn absences(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable>;
+
+    /// For each host, its name if the roster has it.
+    async fn host_names(&self, hosts: Vec<HostId>) -> Result<Vec<Option<Text>>, Unavailable>;
 
     /// A note or block that passes [`backtrail_pack::is_intact`], from another replica if this one's does not.
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable>;

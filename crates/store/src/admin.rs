@@ -60,7 +60,7 @@ pub enum Action {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let security = Security::new(command.tls_dir.as_deref(), Role::Store).context("--tls-dir")?;
-    let view = View::start(Dialer { security, key: command.cluster_key }, None, &command.stores);
+    let view = View::start(Dialer::new(security, command.cluster_key), None, &command.stores);
     while !view.peers().iter().all(|peer| peer.seen().was_tried) {
         sleep(Duration::from_millis(20)).await;
     }

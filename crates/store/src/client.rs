@@ -62,7 +62,7 @@ impl StoreClient {
     pub fn start(stores: &[String], node: &Node) -> (Self, mpsc::UnboundedReceiver<Vec<StoreReply>>) {
         let (replies, receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
-            view: View::start(Dialer { security: node.security.clone(), key: node.cluster_key }, None, stores),
+            view: View::start(Dialer::new(node.security.clone(), node.cluster_key), None, stores),
             inbox: Mutex::default(),
             wake: Notify::new(),
             replies,

@@ -47,7 +47,7 @@ pub struct Config {
     #[arg(value_parser = at_least_a_second)]
     pub rebuild_after: Duration,
 
-    /// Threads for the network, Raft and the API. Disk work and searches have threads of their own
+    /// Threads for Raft and ingest. The API has as many again, and disk work has its own
     #[arg(long, env = "BACKTRAIL_THREADS", value_name = "COUNT", default_value = "4")]
     pub threads: std::num::NonZeroUsize,
 

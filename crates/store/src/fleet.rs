@@ -174,8 +174,13 @@ impl Fleet {
     }
 
     /// Whether a manual trigger for the trace has no outcome yet.
-    pub fn is_pending(&self, trace: TraceId) -> bool {
-        self.pending.values().any(|(pending, _)| *pending == trace)
+    /// The traces that have a manual trigger pending.
+    pub fn triggered(&self) -> impl Iterator<Item = TraceId> + '_ {
+        self.pending.values().map(|(trace, _)| *trace)
+    }
+
+    pub fn host_name(&self, id: HostId) -> Option<Text> {
+        self.hosts.get(&id).map(|host| host.info.name.clone())
     }
 
     /// The fleet as the API shows it, without thresholds.

@@ -1,6 +1,6 @@
 //! What store nodes are asked, by coordinators and by each other. Each request's comment names its answer.
 
-use backtrail_model::{Class, Refusal, Text, Threshold, TraceId};
+use backtrail_model::{Class, HostId, Refusal, Text, Threshold, TraceId};
 use backtrail_pack::Extent;
 use backtrail_wire::store::Sync;
 use openraft::raft::{
@@ -64,8 +64,10 @@ pub enum Inner {
         trace: TraceId,
         sequence: u64,
     },
-    /// Whether a manual trigger for the trace is pending.
-    IsTriggered(TraceId),
+    /// For each trace, whether a manual trigger for it is pending.
+    AreTriggered(Vec<TraceId>),
+    /// For each host, its name if the roster has it.
+    HostNames(Vec<HostId>),
     /// `backtrail_api::Fleet`.
     Fleet,
     Bootstrap {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! greeting  "BTS", version: u8, the cluster key's check: u64 LE        from each side
+//! purpose   1 if the calls are readers', and otherwise 0: u8           from the caller
 //! frame     call: u64 LE, parts: u32 LE, each part's length: u32 LE, the parts
 //! ```
 //!
@@ -20,19 +21,22 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::unavailable;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 pub const MAX_FRAME: usize = 256 << 20;
 const MAX_PARTS: usize = 4096;
 /// A connection is not read while this many of its calls are being answered, and a caller waits while this many of
 /// its frames are unsent.
 const MAX_CALLS: usize = 1024;
 const BUFFER: usize = 32 << 10;
+const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A request or its result, and then any packs that go with it.
 #[derive(Clone, Debug)]
@@ -113,7 +117,7 @@ async fn greet(stream: &mut Stream, key: ClusterKey) -> io::Result<()> {
     stream.write_all(&ours).await?;
     stream.flush().await?;
     let mut theirs = [0; 12];
-    timeout(Duration::from_secs(10), stream.read_exact(&mut theirs)).await??;
+    timeout(GREETING_PATIENCE, stream.read_exact(&mut theirs)).await??;
     let problem = match theirs {
         _ if theirs[..] == ours => return Ok(()),
         [b'B', b'T', b'S', VERSION, ..] => "the peer has another --cluster-key".into(),
@@ -123,12 +127,27 @@ async fn greet(stream: &mut Stream, key: ClusterKey) -> io::Result<()> {
     Err(io::Error::new(ErrorKind::InvalidData, problem))
 }
 
-/// Answers a connection's calls, each in its own task, which runs to its end even if the connection breaks.
-pub async fn serve<F>(mut stream: Stream, key: ClusterKey, answer: impl Fn(Message) -> F) -> io::Result<()>
+/// Answers a connection's calls, on the threads of `readers` if that is its purpose.
+pub async fn serve<F>(
+    mut stream: Stream,
+    key: ClusterKey,
+    readers: &Handle,
+    answer: impl Fn(Message) -> F + Send + Sync + 'static,
+) -> io::Result<()>
 where
     F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
 {
     greet(&mut stream, key).await?;
+    let is_for_readers = timeout(GREETING_PATIENCE, stream.read_u8()).await?? == 1;
+    let answering = answer_calls(stream, answer);
+    if is_for_readers { AbortOnDropHandle::new(readers.spawn(answering)).await? } else { answering.await }
+}
+
+/// Each call has its own task, which runs to its end even if the connection breaks.
+async fn answer_calls<F>(stream: Stream, answer: impl Fn(Message) -> F) -> io::Result<()>
+where
+    F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
+{
     let (input, output) = tokio::io::split(stream);
     let (answers, frames) = mpsc::channel(MAX_CALLS);
     let read = async {
@@ -152,8 +171,29 @@ where
 
 #[derive(Clone, Debug)]
 pub struct Dialer {
-    pub security: Security,
-    pub key: ClusterKey,
+    security: Security,
+    key: ClusterKey,
+    /// Where its connections run, whichever thread first needs them.
+    pub runtime: Handle,
+    is_for_readers: bool,
+}
+
+impl Dialer {
+    pub fn new(security: Security, key: ClusterKey) -> Self {
+        Self { security, key, runtime: Handle::current(), is_for_readers: false }
+    }
+
+    pub fn for_readers(&self, runtime: Handle) -> Self {
+        Self { runtime, is_for_readers: true, ..self.clone() }
+    }
+
+    async fn dial(self, address: String) -> io::Result<Stream> {
+        let mut stream = self.security.connect(&address, Role::Store).await?;
+        greet(&mut stream, self.key).await?;
+        stream.write_u8(self.is_for_readers.into()).await?;
+        stream.flush().await?;
+        Ok(stream)
+    }
 }
 
 /// A connection to a store node that is dialled when it is needed.
@@ -230,11 +270,11 @@ impl Link {
         if let Some(connection) = open() {
             return Ok(connection);
         }
-        let mut stream = self.dialer.security.connect(&self.address, Role::Store).await?;
-        greet(&mut stream, self.dialer.key).await?;
+        let runtime = &self.dialer.runtime;
+        let stream = AbortOnDropHandle::new(runtime.spawn(self.dialer.clone().dial(self.address.clone()))).await??;
         let (frames, queue) = mpsc::channel(MAX_CALLS);
         let connection = Arc::new(Connection { frames, calls: Mutex::default(), closed: CancellationToken::new() });
-        tokio::spawn(connection.clone().run(stream, queue));
+        runtime.spawn(connection.clone().run(stream, queue));
         Ok(self.connection.lock().insert(connection).clone())
     }
 }

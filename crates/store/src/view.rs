@@ -11,6 +11,7 @@ use backtrail_node::throttled;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -37,6 +38,9 @@ pub struct Peer {
     /// For small calls, which never wait behind a pack.
     pub control: Link,
     bulk: [Link; BULK_LINKS],
+    /// For the API's questions, and for the bytes that it reads.
+    pub questions: Link,
+    pub extents: Link,
     seen: Mutex<Seen>,
 }
 
@@ -75,6 +79,7 @@ impl Peer {
 
 pub struct View {
     dialer: Dialer,
+    readers_dialer: Dialer,
     /// This process's advertised address, if it is a store node.
     own: Option<String>,
     seeds: Vec<String>,
@@ -86,9 +91,11 @@ pub struct View {
 }
 
 impl View {
-    /// Polls until the view is dropped.
-    pub fn start(dialer: Dialer, own: Option<String>, seeds: &[String]) -> Arc<Self> {
+    /// Polls until the view is dropped. A store node gives its address, and its readers' threads.
+    pub fn start(dialer: Dialer, own: Option<(String, Handle)>, seeds: &[String]) -> Arc<Self> {
+        let (own, readers) = own.unzip();
         let view = Arc::new_cyclic(|this| Self {
+            readers_dialer: dialer.for_readers(readers.unwrap_or_else(Handle::current)),
             dialer,
             seeds: seeds.iter().chain(&own).cloned().collect(),
             own,
@@ -116,8 +123,10 @@ impl View {
         }
         let link = || Link::new(address, &self.dialer);
         let seen = Seen { status: None, asked: Instant::now(), refused: None, was_tried: false, is_down: false }.into();
-        let peer = Arc::new(Peer { address: address.into(), control: link(), bulk: [(); _].map(|()| link()), seen });
-        tokio::spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
+        let [questions, extents] = [(); _].map(|()| Link::new(address, &self.readers_dialer));
+        let (control, bulk) = (link(), [(); _].map(|()| link()));
+        let peer = Arc::new(Peer { address: address.into(), control, bulk, questions, extents, seen });
+        self.dialer.runtime.spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
         peers.insert(address.into(), peer.clone());
         peer
     }
@@ -200,6 +209,7 @@ impl View {
         pack: Option<Bytes>,
         patience: Duration,
     ) -> Result<T, Unavailable> {
+        let is_question = matches!(request, Request::Inner(_));
         let (is_bulk, request) = (pack.is_some(), Message::new(request, pack));
         let mut problem = None;
         let calling = async {
@@ -207,7 +217,8 @@ impl View {
                 let relayed = || Message::new(&Request::Relay(group), request.clone().into_parts());
                 let direct = self.leader(group).map(|peer| (peer, request.clone()));
                 if let Some((peer, request)) = direct.or_else(|| Some((self.relay(group)?, relayed()))) {
-                    let link = if is_bulk { peer.bulk(group) } else { &peer.control };
+                    let small = if is_question { &peer.questions } else { &peer.control };
+                    let link = if is_bulk { peer.bulk(group) } else { small };
                     let mut leaders = self.leaders.subscribe();
                     let is_replaced = |leaders: &Vec<Option<String>>| {
                         leaders
@@ -257,7 +268,7 @@ impl View {
                 if let (Some(error), Some(ErrorKind::InvalidData | ErrorKind::PermissionDenied)) = (&error, kind) {
                     throttled!(warn, store = peer.address, %error, "cannot talk to a store node");
                 }
-                peer.bulk.iter().chain([&peer.control]).for_each(Link::reset);
+                peer.bulk.iter().chain([&peer.control, &peer.questions, &peer.extents]).for_each(Link::reset);
                 let mut seen = peer.seen.lock();
                 seen.refused = (kind == Some(ErrorKind::ConnectionRefused)).then(|| seen.refused.unwrap_or(asked));
                 seen.was_tried = true;
@@ -316,7 +327,7 @@ mod tests {
         tokio::spawn(crate::run(Flags::parse_from(flags).config, <_>::default()));
 
         let security = Security::new(Some(&coordinator), Role::Coordinator).unwrap();
-        let (view, patience) = (View::start(Dialer { security, key: <_>::default() }, None, &addresses), POLL * 240);
+        let (view, patience) = (View::start(Dialer::new(security, <_>::default()), None, &addresses), POLL * 240);
         let (prior, fleet) = (Request::Prior(1.into()), Request::from(crate::protocol::Inner::Fleet));
         assert_eq!(view.call_leader::<Option<Prior>>(0, &prior, None, patience).await, Ok(None));
         while view.relay(0).is_none() {

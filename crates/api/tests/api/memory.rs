@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use async_trait::async_trait;
 use backtrail_api::{Absence, Api, Commit, Fleet, Replica, Revision, Store, Stored, Unavailable};
-use backtrail_model::{Attempt, TraceId};
+use backtrail_model::{Attempt, HostId, Text, TraceId};
 use backtrail_pack::{Directory, Effort, Extent, Item, Packer, Part};
 use bytes::Bytes;
 
@@ -112,8 +112,13 @@ impl Store for Memory {
         self.revisions(trace.shard(SHARDS), &[trace]).await.remove(0)
     }
 
-    async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable> {
-        Ok(self.state().absences.get(&trace).cloned().unwrap_or(Absence::Unknown))
+    async fn absences(&self, _: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable> {
+        Ok(traces.iter().map(|trace| self.state().absences.get(trace).cloned().unwrap_or(Absence::Unknown)).collect())
+    }
+
+    async fn host_names(&self, hosts: Vec<HostId>) -> Result<Vec<Option<Text>>, Unavailable> {
+        let names: Vec<_> = self.fleet().await?.hosts.into_iter().map(|host| host.entry.info.name).collect();
+        Ok(hosts.into_iter().map(|host| names.iter().find(|name| HostId::of(name) == host).cloned()).collect())
     }
 
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {

@@ -8,6 +8,7 @@ use backtrail_model::TraceId;
 use backtrail_pack::{Content, Evidence};
 use backtrail_wire::store::{Prior, Sync, Synced};
 use bytes::Bytes;
+use foldhash::HashSet;
 
 use super::Context;
 use crate::layout::{REPLICAS, Standing};
@@ -93,10 +94,16 @@ impl Context {
                 }
                 plain(replica.propose(&Note::Trigger { trace, sequence }).await?)
             }
-            Inner::IsTriggered(trace) => {
+            Inner::AreTriggered(traces) => {
                 let replica = self.fleet_replica()?;
                 replica.leadership()?;
-                plain(replica.fleet.lock().fleet.is_pending(trace))
+                let triggered: HashSet<_> = replica.fleet.lock().fleet.triggered().collect();
+                plain(traces.iter().map(|trace| triggered.contains(trace)).collect::<Vec<_>>())
+            }
+            Inner::HostNames(hosts) => {
+                let replica = self.fleet_replica()?;
+                let state = replica.fleet.lock();
+                plain(hosts.into_iter().map(|host| state.fleet.host_name(host)).collect::<Vec<_>>())
             }
             Inner::Fleet => {
                 let replica = self.fleet_replica()?;

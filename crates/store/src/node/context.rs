@@ -10,6 +10,7 @@ use backtrail_api::{Api, Unavailable};
 use backtrail_model::ClusterKey;
 use backtrail_node::Node;
 use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::Metrics;
@@ -58,12 +59,12 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(config: &Config, node: &Node, address: String, lock: Arc<File>) -> Arc<Self> {
-        let dialer = Dialer { security: node.security.clone(), key: node.cluster_key };
+    pub fn new(config: &Config, node: &Node, address: String, lock: Arc<File>, readers: &Handle) -> Arc<Self> {
+        let dialer = Dialer::new(node.security.clone(), node.cluster_key);
         Arc::new(Self {
             name: node.name.clone(),
             id: node_id(&address),
-            view: View::start(dialer, Some(address.clone()), &config.peers),
+            view: View::start(dialer, Some((address.clone(), readers.clone())), &config.peers),
             address,
             key: node.cluster_key,
             data_dir: config.data_dir.clone(),

@@ -4,6 +4,7 @@ mod answer;
 mod context;
 mod metrics;
 mod notes;
+mod readers;
 mod store;
 mod upkeep;
 
@@ -19,6 +20,7 @@ use backtrail_node::{Listener, Node, Role, throttled};
 pub use context::Context;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -96,12 +98,14 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     if let Some(Cluster { address: owner, .. }) = saved.as_ref().filter(|saved| saved.address != address) {
         bail!("{} belongs to the node at {owner}: advertise that address, or empty it", config.data_dir.display());
     }
-    let context = Context::new(&config, &node, address, lock);
+    let threads = readers::Readers::start(config.threads.get())?;
+    let readers = threads.handle();
+    let context = Context::new(&config, &node, address, lock, readers);
     saved.iter().for_each(|saved| context.view.offer(&saved.layout));
 
     let stop = CancellationToken::new();
     let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone(), readers.clone())));
     let joining = async {
         while tokio::time::timeout(Duration::from_secs(5), context.view.wait_for_layout()).await.is_err() {
             let advice = "check --peers, or for a new cluster run `backtrail stores bootstrap`";
@@ -120,10 +124,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     tracing::info!(address = context.address, shards = layout.shards(), "the store node is starting");
     let api = Api::new(context.clone(), config.api, &config.data_dir.join("search"))?;
     api.export_metrics(&node.metrics);
-    let http = node.serve_http(api.router(), shutdown.clone())?;
+    let http = {
+        let _on_their_threads = readers.enter();
+        node.serve_http(api.router(), shutdown.clone())?
+    };
     *context.api.lock() = Some(api.clone());
     let mut chores = JoinSet::new();
-    chores.spawn(api.run(shutdown.clone()));
+    chores.spawn_on(api.run(shutdown.clone()), readers);
     chores.spawn(upkeep::run(context.clone(), node, shutdown.clone()));
     let keep = |group| {
         let keeping = tokio::spawn(replica::keep(context.clone(), group, stop.clone()));
@@ -151,15 +158,16 @@ impl Drop for Untangle {
     }
 }
 
-async fn accept(listener: Listener, context: Arc<Context>) {
+async fn accept(listener: Listener, context: Arc<Context>, readers: Handle) {
     let mut connections = JoinSet::new();
     loop {
-        let (incoming, context) = (listener.accept().await, context.clone());
+        let (incoming, context, readers) = (listener.accept().await, context.clone(), readers.clone());
         while connections.try_join_next().is_some() {}
         connections.spawn(async move {
             let Ok((stream, peer)) = incoming.handshake().await else { return };
-            let is_store = peer.may_act_as(Role::Store);
-            let served = rpc::serve(stream, context.key, |request| context.clone().answer(request, is_store)).await;
+            let (is_store, key) = (peer.may_act_as(Role::Store), context.key);
+            let served =
+                rpc::serve(stream, key, &readers, move |request| context.clone().answer(request, is_store)).await;
             if let Some(error) = served.err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData) {
                 throttled!(warn, address = %peer.address, %error, "refused a connection");
             }

@@ -1,5 +1,7 @@
 //! What a node knows from coordinators without consensus: refused traces, thresholds, and what is being collected.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -27,7 +29,8 @@ pub struct Notes {
     refusals: Mutex<[Refusals; 2]>,
     pub thresholds: Mutex<Vec<Threshold>>,
     coordinators: Mutex<HashMap<u64, Coordinator>>,
-    waiting: Mutex<HashMap<u64, mpsc::UnboundedSender<bool>>>,
+    /// By the first of a run of queries.
+    waiting: Mutex<BTreeMap<u64, mpsc::UnboundedSender<(u64, bool)>>>,
 }
 
 struct Coordinator {
@@ -37,12 +40,12 @@ struct Coordinator {
     wake: Arc<Notify>,
 }
 
-/// Forgets a query when its asker stops waiting.
-struct Query<'a>(&'a Notes, u64);
+/// Forgets a run of queries when their asker stops waiting.
+struct Queries<'a>(&'a Notes, Range<u64>);
 
-impl Drop for Query<'_> {
+impl Drop for Queries<'_> {
     fn drop(&mut self) {
-        self.0.waiting.lock().remove(&self.1);
+        self.0.waiting.lock().remove(&self.1.start);
     }
 }
 
@@ -86,30 +89,37 @@ impl Notes {
     pub fn take_answers(&self, answers: Vec<(u64, bool)>) {
         let waiting = self.waiting.lock();
         for (query, pending) in answers {
-            waiting.get(&query).map(|asker| asker.send(pending));
+            waiting.range(..=query).next_back().map(|(first, asker)| asker.send((query - first, pending)));
         }
     }
 
-    /// Whether a coordinator that answers in time is collecting the trace.
-    pub async fn is_collected(&self, trace: TraceId) -> bool {
-        let ((sender, mut answers), query) = (mpsc::unbounded_channel(), Query(self, rand::random()));
-        self.waiting.lock().insert(query.1, sender);
+    /// For each trace, whether a coordinator that answers in time is collecting it.
+    pub async fn are_collected(&self, traces: &[TraceId]) -> Vec<bool> {
+        let ((sender, mut answers), first) = (mpsc::unbounded_channel(), rand::random::<u64>() / 2);
+        let queries = Queries(self, first..first + traces.len() as u64);
+        self.waiting.lock().insert(first, sender);
         let mut asked = 0;
         for coordinator in self.coordinators.lock().values_mut() {
             if coordinator.called.elapsed() < GONE && coordinator.queries.len() < MAX_QUERIES {
-                coordinator.queries.push((query.1, trace));
+                coordinator.queries.extend(queries.1.clone().zip(traces.iter().copied()));
                 coordinator.wake.notify_one();
                 asked += 1;
             }
         }
-        let any = async {
-            for _ in 0..asked {
-                if answers.recv().await == Some(true) {
-                    return true;
+        let (mut collected, mut awaited) = (vec![false; traces.len()], vec![asked; traces.len()]);
+        let mut open = if asked == 0 { 0 } else { traces.len() };
+        let all = async {
+            while open > 0
+                && let Some((place, pending)) = answers.recv().await
+            {
+                if let Some(left) = awaited.get_mut(place as usize).filter(|left| **left > 0) {
+                    collected[place as usize] = pending;
+                    *left = if pending { 0 } else { *left - 1 };
+                    open -= usize::from(*left == 0);
                 }
             }
-            false
         };
-        timeout(ANSWER_PATIENCE, any).await.unwrap_or(false)
+        timeout(ANSWER_PATIENCE, all).await.ok();
+        collected
     }
 }

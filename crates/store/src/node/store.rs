@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use backtrail_api::{Absence, Commit, Fleet, Replica, Revision, Store, Unavailable};
-use backtrail_model::{Class, TraceId};
+use backtrail_model::{Class, HostId, Text, TraceId};
 use backtrail_pack::Extent;
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
@@ -42,6 +42,15 @@ impl Context {
     }
 
     async fn current(&self, shard: Group, traces: &[TraceId], patience: Duration) -> Result<Vec<History>, Unavailable> {
+        let own = async {
+            let replica = self.replica(shard).ok()?;
+            replica.leadership().ok()?;
+            timeout(SHORT_PATIENCE, replica.barrier()).await.ok()?.ok()?;
+            replica.histories(traces.into()).await.ok()
+        };
+        if let Some(histories) = own.await {
+            return Ok(histories);
+        }
         let request = Inner::Histories { shard, traces: traces.into(), current: true };
         self.view.call_leader(shard, &request.into(), None, patience).await
     }
@@ -50,7 +59,8 @@ impl Context {
     async fn committed(&self, shard: Group, traces: &[TraceId]) -> Vec<Vec<Revision>> {
         let request = Inner::Histories { shard, traces: traces.into(), current: false };
         let (request, live) = (Message::new(&Request::from(request), []), self.view.live());
-        let calls = live.iter().map(|(peer, _)| peer.control.call::<Vec<History>>(request.clone(), SHORT_PATIENCE));
+        let holders = live.iter().filter(|(_, status)| status.replica(shard).is_none_or(|one| one.applied.is_some()));
+        let calls = holders.map(|(peer, _)| peer.questions.call::<Vec<History>>(request.clone(), SHORT_PATIENCE));
         let mut most = vec![Vec::new(); traces.len()];
         for (histories, _) in futures::future::join_all(calls).await.into_iter().flatten() {
             for (most, history) in most.iter_mut().zip(histories) {
@@ -72,7 +82,7 @@ impl Context {
         mut problem: Unavailable,
     ) -> Result<Bytes, Unavailable> {
         for peer in self.others(shard) {
-            match peer.bulk(shard).call::<()>(request.clone(), patience).await {
+            match peer.extents.call::<()>(request.clone(), patience).await {
                 Ok(((), mut parts)) => return Ok(parts.pop().unwrap_or_default()),
                 Err(error) => problem = error,
             }
@@ -125,20 +135,28 @@ impl Store for Context {
         Ok(self.current(trace.shard(self.shards()), &[trace], PATIENCE).await?.pop().map(revisions).unwrap_or_default())
     }
 
-    async fn absence(&self, trace: TraceId) -> Result<Absence, Unavailable> {
-        let layout = self.layout()?;
-        let triggered = Request::from(Inner::IsTriggered(trace));
-        let triggered = self.view.call_leader(layout.fleet_group(), &triggered, None, SHORT_PATIENCE);
-        if let (true, _) | (_, Ok(true)) = tokio::join!(self.notes.is_collected(trace), triggered) {
-            return Ok(Absence::Pending);
+    async fn absences(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable> {
+        let fleet = self.layout()?.fleet_group();
+        let request = Request::from(Inner::AreTriggered(traces.into()));
+        let triggered = self.view.call_leader::<Vec<bool>>(fleet, &request, None, SHORT_PATIENCE);
+        let (mut pending, triggered) = tokio::join!(self.notes.are_collected(traces), triggered);
+        pending.iter_mut().zip(triggered.unwrap_or_default()).for_each(|(pending, triggered)| *pending |= triggered);
+        if pending.iter().all(|pending| *pending) {
+            return Ok(vec![Absence::Pending; traces.len()]);
         }
-        // It may have been stored since the caller looked, which is why it is no longer being collected.
-        let history = self.current(trace.shard(layout.shards()), &[trace], PATIENCE).await?.pop();
-        Ok(match history {
-            Some(History::Expired) => Absence::Expired,
-            Some(History::Revisions(revisions)) if !revisions.is_empty() => Absence::Pending,
+        // One may have been stored since the caller looked, which is why it is no longer being collected.
+        let histories = self.current(shard, traces, PATIENCE).await?;
+        let explain = |((&trace, pending), history)| match history {
+            _ if pending => Absence::Pending,
+            History::Expired => Absence::Expired,
+            History::Revisions(revisions) if !revisions.is_empty() => Absence::Pending,
             _ => self.notes.refusal(trace).map_or(Absence::Unknown, Absence::Refused),
-        })
+        };
+        Ok(traces.iter().zip(pending).zip(histories).map(explain).collect())
+    }
+
+    async fn host_names(&self, hosts: Vec<HostId>) -> Result<Vec<Option<Text>>, Unavailable> {
+        self.at_leader(self.layout()?.fleet_group(), Inner::HostNames(hosts)).await
     }
 
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {

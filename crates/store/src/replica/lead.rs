@@ -27,6 +27,8 @@ const GONE_REFUSED: Duration = Duration::from_secs(2);
 const GONE_SILENT: Duration = Duration::from_secs(30);
 /// A leader whose disk is this far behind its followers' resigns.
 const DISK_STALL: Duration = Duration::from_secs(2);
+/// Barriers begin at least this far apart, which bounds the work that readers give Raft.
+const BARRIER_GAP: Duration = Duration::from_millis(3);
 const STEADY_UPTIME_MS: u64 = 10_000;
 const STEP_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -74,6 +76,9 @@ impl Replica {
             return Ok(id);
         }
         self.leadership()?;
+        if let Some(pause) = last.and_then(|(began, _)| BARRIER_GAP.checked_sub(began.elapsed())) {
+            tokio::time::sleep(pause).await;
+        }
         let began = Instant::now();
         let confirmed = timeout(QUORUM_SILENCE, self.raft()?.ensure_linearizable(ReadPolicy::ReadIndex)).await;
         let id = *confirmed.ok().and_then(Result::ok).ok_or_else(|| self.problem("has no quorum"))?.log_id();
