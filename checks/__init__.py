@@ -1,0 +1,1 @@
+"""A black-box check of recorded client histories against the promises of Backtrail."""

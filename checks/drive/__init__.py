@@ -1,0 +1,1 @@
+"""Runs a cluster under load and faults, and records what its clients see. Nothing here judges."""

@@ -1,0 +1,61 @@
+"""Reduces the JSON of a stored trace to what a history keeps of it."""
+
+import hashlib
+import json
+from datetime import datetime
+from typing import Any
+
+from checks.events import Body, Gap, Listed, Span
+
+
+def digest(data: bytes) -> str:
+    return hashlib.blake2b(data, digest_size=8).hexdigest()
+
+
+def span_digest(span: dict[str, Any]) -> str:
+    return digest(json.dumps(span, sort_keys=True).encode())
+
+
+def parse(key: str, trace: dict[str, Any]) -> Body:
+    spans = [
+        _span(_attributes(group["resource"]), span)
+        for group in trace["resourceSpans"]
+        for scope in group["scopeSpans"]
+        for span in scope["spans"]
+    ]
+    return Body(
+        key,
+        trace["trace_id"],
+        trace["revision"],
+        _seconds(trace["stored_at"]),
+        trace["complete"],
+        trace["verdict"],
+        trace["span_count"],
+        [Gap(gap["host"], gap["reason"], gap["detail"]) for gap in trace["gaps"]],
+        [Listed(fired["host"], fired["class"], _seconds(fired["time"])) for fired in trace["triggers"]],
+        spans,
+    )
+
+
+def _span(resource: dict[str, Any], span: dict[str, Any]) -> Span:
+    attributes = _attributes(span)
+    return Span(
+        span["traceId"],
+        resource.get("host.name", ""),
+        resource.get("service.name", ""),
+        int(attributes.get("lab.visit", -1)),
+        int(attributes.get("lab.span", -1)),
+        span["spanId"],
+        span.get("parentSpanId", ""),
+        int(span["startTimeUnixNano"]) / 1e9,
+        int(span["endTimeUnixNano"]) / 1e9,
+        span_digest(span),
+    )
+
+
+def _attributes(owner: dict[str, Any]) -> dict[str, Any]:
+    return {pair["key"]: next(iter(pair["value"].values()), None) for pair in owner.get("attributes", ())}
+
+
+def _seconds(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()

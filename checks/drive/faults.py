@@ -1,0 +1,93 @@
+"""Injects faults. It never takes a second store node's data before the first has said that it is ready again."""
+
+import random
+import shutil
+import signal
+import threading
+import time
+
+from checks.drive.cluster import Cluster, Node
+from checks.events import Fault, Mishap
+from checks.history import Recorder
+
+_LENGTHS = (0.05, 0.5, 1.5, 3, 5, 9, 12)
+
+
+class Injector:
+    def __init__(self, cluster: Cluster, recorder: Recorder) -> None:
+        self._cluster, self._recorder = cluster, recorder
+        self._lock = threading.Lock()
+        self._busy: set[Node] = set()
+        self._rebuilding: Node | None = None
+        self.over = threading.Event()
+
+    def run_lane(self, faults: tuple[str, ...], rng: random.Random) -> None:
+        """Each fault is `ROLE-HOW`, or `ROLEs-kill[-LOSS]` for all nodes of the role, of which one loses its data."""
+        while not self.over.wait(rng.uniform(0.3, 4)):
+            whom, *how = rng.choice(faults).split("-")
+            nodes = self._cluster.role(whom.removesuffix("s"))
+            nodes = rng.sample(nodes, len(nodes) if whom.endswith("s") else 1)
+            kinds = [how[-1]] + [how[0]] * (len(nodes) - 1)
+            lengths = sorted(rng.choice(_LENGTHS) * rng.uniform(0.7, 1) / len(nodes) for _ in nodes)
+            if self._claim(nodes, kinds[0]):
+                self._inject(list(zip(nodes, kinds, strict=True)), lengths, rng)
+                with self._lock:
+                    self._busy -= set(nodes)
+
+    def note_exit(self, node: Node) -> bool:
+        exited = node.exits_within(0)
+        if exited:
+            self._recorder.add(Mishap(node.name, "exited by itself", time.time()))
+        return exited
+
+    def _claim(self, nodes: list[Node], kind: str) -> bool:
+        with self._lock:
+            if self._busy & set(nodes):
+                return False
+            if nodes[0].role == "store" and kind in ("wipe", "rollback"):
+                earlier = self._rebuilding
+                if earlier and (earlier in self._busy or not earlier.is_ready()):
+                    return False
+                self._rebuilding = nodes[0]
+            self._busy |= set(nodes)
+            return True
+
+    def _inject(self, victims: list[tuple[Node, str]], lengths: list[float], rng: random.Random) -> None:
+        for node, kind in victims:
+            if self.note_exit(node):
+                node.start()
+            if kind == "rollback":
+                self._copy_disk(node)
+                time.sleep(rng.uniform(1, 5))
+        begin = time.time()
+        for node, kind in victims:
+            node.signal({"pause": signal.SIGSTOP, "term": signal.SIGTERM}.get(kind, signal.SIGKILL))
+        for node, kind in victims:
+            if kind != "pause":
+                self._bury(node, kind)
+        for (node, kind), length in zip(rng.sample(victims, len(victims)), lengths, strict=True):
+            time.sleep(length)
+            if kind == "pause":
+                node.signal(signal.SIGCONT)
+            else:
+                node.start()
+            self._recorder.add(Fault(node.name, kind, begin, time.time()))
+
+    def _copy_disk(self, node: Node) -> None:
+        """The copy is what a crash at this moment would have left."""
+        begin = time.time()
+        node.signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        shutil.copytree(node.data_dir, node.data_dir.with_suffix(".old"))
+        node.signal(signal.SIGCONT)
+        self._recorder.add(Fault(node.name, "pause", begin, time.time()))
+
+    def _bury(self, node: Node, kind: str) -> None:
+        if not node.exits_within(40):
+            self._recorder.add(Mishap(node.name, "ignored SIGTERM for 40 s", time.time()))
+        node.kill()
+        if kind in ("wipe", "rollback"):
+            # Renamed first, because a running application makes an agent's folder again.
+            shutil.rmtree(node.data_dir.rename(node.data_dir.with_suffix(".gone")))
+        if kind == "rollback":
+            node.data_dir.with_suffix(".old").rename(node.data_dir)

@@ -1,0 +1,69 @@
+"""Plays requests as a stock OpenTelemetry SDK would export them: no trails, no counts, and some batches sent twice."""
+
+import json
+import random
+import time
+from typing import Any
+
+from checks.drive.bodies import digest, span_digest
+from checks.drive.cluster import Cluster
+from checks.drive.http import Endpoint
+from checks.events import Export, Request, Trigger
+from checks.history import Recorder
+
+
+class Exporter:
+    def __init__(self, cluster: Cluster, recorder: Recorder) -> None:
+        self._endpoints = {node.name: Endpoint(node.otlp, 3) for node in cluster.role("agent")}
+        self._recorder = recorder
+
+    async def play(self, request: Request, fails: bool, rng: random.Random) -> Trigger | None:
+        """Callees export before their callers, so the entry, which may fire the trigger, goes last."""
+        start_ns = time.time_ns()
+        for place in reversed(range(len(request.visits))):
+            spans = [_span(request, place, number, start_ns) for number in range(request.visits[place].spans)]
+            if place == 0 and fails:
+                spans[0]["status"] = {"code": 2}
+            export = await self._send(request, place, spans)
+            if place and rng.random() < 0.3:
+                await self._send(request, place, rng.sample(spans, rng.randint(1, len(spans))))
+        if not fails:
+            return None
+        host = request.visits[0].host
+        trigger = Trigger(request.trace, host, "error", export.sent, export.received, export.status == 200)
+        self._recorder.add(trigger)
+        return trigger
+
+    async def _send(self, request: Request, place: int, spans: list[dict[str, Any]]) -> Export:
+        visit = request.visits[place]
+        names = {"service.name": visit.service, "host.name": visit.host}
+        resource = {"attributes": [{"key": key, "value": {"stringValue": value}} for key, value in names.items()]}
+        batch = {"resourceSpans": [{"resource": resource, "scopeSpans": [{"spans": spans}]}]}
+        answer = await self._endpoints[visit.host].ask("/v1/traces", json.dumps(batch).encode())
+        digests = [span_digest(span) for span in spans]
+        export = Export(request.trace, place, digests, answer.sent, answer.received, answer.status)
+        self._recorder.add(export)
+        return export
+
+
+def _span(request: Request, place: int, number: int, start_ns: int) -> dict[str, Any]:
+    """Every span lasts equally long, so that none is slow."""
+
+    def span_id(place: int, number: int) -> str:
+        return digest(f"{request.trace} {place} {number}".encode())
+
+    span: dict[str, Any] = {
+        "traceId": request.trace,
+        "spanId": span_id(place, number),
+        "name": 'stock é "op"',
+        "kind": 1 if number else 2,
+        "startTimeUnixNano": str(start_ns - 1_000_000),
+        "endTimeUnixNano": str(start_ns),
+        "attributes": [
+            {"key": "lab.visit", "value": {"intValue": str(place)}},
+            {"key": "lab.span", "value": {"intValue": str(number)}},
+        ],
+    }
+    if number or place:
+        span["parentSpanId"] = span_id(place if number else request.visits[place].parent, 0)
+    return span

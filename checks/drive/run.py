@@ -1,0 +1,107 @@
+"""One run from start to end. It leaves a history in `FOLDER/history`."""
+
+import asyncio
+import multiprocessing
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
+
+from checks.drive import probe, replay, sweep
+from checks.drive.client import Client
+from checks.drive.cluster import Cluster
+from checks.drive.faults import Injector
+from checks.drive.traffic import Traffic
+from checks.drive.workload import generate
+from checks.events import Mishap, Setup, Start
+from checks.history import Recorder
+from checks.profiles import Profile
+
+_CLIENTS = 3
+_FORK = multiprocessing.get_context("fork")
+
+
+class Run:
+    def __init__(self, name: str, profile: Profile, seed: int, programs: Path, folder: Path) -> None:
+        self._profile, self._seed, self._programs, self._folder = profile, seed, programs, folder
+        self._history = folder / "history"
+        self._history.mkdir(parents=True)
+        self._workload = generate(profile, seed)
+        self._cleanup = ExitStack()
+        replay.write_files(folder, self._workload)
+        with closing(Recorder(self._history, "plan")) as plan:
+            plan.add(Setup(name, seed, profile.coordinators, profile.evicts, profile.overloads))
+            for request in self._workload.requests:
+                plan.add(request)
+
+    def record(self) -> None:
+        with self._cleanup as cleanup:
+            cluster = cleanup.enter_context(closing(Cluster(self._programs, self._folder / "cluster", self._profile)))
+            recorder = cleanup.enter_context(closing(Recorder(self._history, "main")))
+            injector, stop = Injector(cluster, recorder), _FORK.Event()
+            recorder.add(Start(time.time()))
+            players, logs = replay.start(self._programs, self._folder), replay.TriggerLogs(self._folder)
+            for player in players:
+                cleanup.callback(player.kill)
+            while not logs.have_begun() and all(player.poll() is None for player in players):
+                time.sleep(0.01)
+            start = time.time()
+
+            def load(share: int) -> None:
+                with closing(Recorder(self._history, f"client-{share}")) as own:
+                    requests = self._workload.requests[share::_CLIENTS]
+                    traffic = Traffic(cluster, self._profile, requests, own, f"{self._seed} client {share}")
+                    asyncio.run(traffic.run(self._workload, logs, start, stop))
+
+            def read_back(share: int) -> None:
+                with closing(Recorder(self._history, f"sweep-{share}")) as own:
+                    requests = self._workload.requests[share::_CLIENTS]
+                    asyncio.run(sweep.read_back(Client(cluster, own, final=True), requests))
+
+            clients = [partial(load, share) for share in range(_CLIENTS)]
+            join = self._fork([partial(probe.run, self._folder, stop), *clients])
+            self._inject(injector)
+            if any([player.wait() for player in players]):
+                raise RuntimeError(f"the replay failed:\n{(self._folder / 'replay.log').read_text()}")
+            for trigger in logs.new():
+                recorder.add(trigger)
+            time.sleep(max(0, start + max(self._workload.manual)[0] - time.time()))
+            asyncio.run(sweep.settle(Client(cluster, recorder)))
+            stop.set()
+            join()
+            for node in cluster.nodes:
+                if not injector.note_exit(node) and not node.is_ready():
+                    recorder.add(Mishap(node.name, "is not ready after the faults", time.time()))
+            self._fork([partial(read_back, share) for share in range(_CLIENTS)])()
+            asyncio.run(sweep.list_all(Client(cluster, recorder, final=True)))
+
+    def _inject(self, injector: Injector) -> None:
+        with ThreadPoolExecutor(len(self._profile.lanes) + 1) as pool:
+            lanes = [
+                pool.submit(injector.run_lane, faults, random.Random(f"{self._seed} lane {number}"))
+                for number, faults in enumerate(self._profile.lanes)
+            ]
+            try:
+                time.sleep(self._profile.seconds)
+            finally:
+                injector.over.set()
+            for lane in lanes:
+                lane.result()
+
+    def _fork(self, jobs: list[Callable[[], None]]) -> Callable[[], None]:
+        """Starts a process for each job, and returns a function that waits for them all."""
+        processes = [_FORK.Process(target=job) for job in jobs]
+        for process in processes:
+            process.start()
+            self._cleanup.callback(process.kill)
+
+        def join() -> None:
+            for process in processes:
+                process.join()
+                if process.exitcode:
+                    raise RuntimeError("a client of the check failed")
+
+        return join

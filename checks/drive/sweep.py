@@ -1,0 +1,46 @@
+"""What the clients do once the faults are over: wait for the cluster to settle, then read everything back."""
+
+import asyncio
+import time
+
+from checks.drive.client import Client
+from checks.events import Request
+
+QUIET_SECONDS = 12
+PATIENCE_SECONDS = 60
+
+
+async def settle(client: Client) -> None:
+    """Waits for longer than any promised delay, and then until no trigger is pending."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    await asyncio.sleep(QUIET_SECONDS)
+    while time.monotonic() < deadline:
+        ledger = await client.ledger(client.stores[0])
+        if ledger and not any(counts["pending"] for counts in ledger.counts.values()):
+            return
+        await asyncio.sleep(1)
+
+
+async def read_back(client: Client, share: list[Request]) -> None:
+    """Reads each revision of each stored trace from every node, and looks up every other request on one."""
+    queue = enumerate(share)
+
+    async def work() -> None:
+        for number, request in queue:
+            first, *others = client.stores[number % len(client.stores) :] + client.stores[: number % len(client.stores)]
+            read = await client.read(first, request.trace)
+            if read.state == "unknown":
+                continue
+            for node in others:
+                await client.read(node, request.trace)
+            for revision in range(2, read.latest + 1):
+                for node in client.stores:
+                    await client.read(node, request.trace, str(revision))
+
+    await asyncio.gather(*(work() for _ in range(8)))
+
+
+async def list_all(client: Client) -> None:
+    for node in client.stores:
+        await client.ledger(node)
+        await client.search(node, {"limit": "1000"}, "*")

@@ -1,0 +1,178 @@
+"""What a history is made of. Times are Unix seconds on the one clock that every process shares."""
+
+from typing import NamedTuple
+
+CLASSES = ("manual", "error", "slow")
+
+
+class Setup(NamedTuple):
+    """What the run was built to provoke, which decides the gaps and refusals that can be true."""
+
+    profile: str
+    seed: int
+    coordinators: int
+    evicts: bool
+    overloads: bool
+
+
+class Visit(NamedTuple):
+    """One planned visit. It cannot begin or end before `begin` and `end`, in seconds from the start of the load."""
+
+    parent: int  # -1 at the entry
+    host: str
+    service: str
+    spans: int
+    dialled: bool  # its caller knows this host
+    replies: bool  # its caller waits for it to the end
+    begin: float
+    end: float
+
+
+class Request(NamedTuple):
+    """A planned request, with its visits in pre-order. One with no visits never happens."""
+
+    trace: str
+    via: str  # "direct", "proxied" or "otlp"
+    visits: list[Visit]
+
+
+class Start(NamedTuple):
+    """The load began no earlier than this."""
+
+    at: float
+
+
+class Trigger(NamedTuple):
+    """A trigger fired between `sent` and `received`. Unless it is `certain`, it may not have fired at all."""
+
+    trace: str
+    host: str  # "api" for a manual trigger through a store node
+    cls: str
+    sent: float
+    received: float
+    certain: bool
+
+
+class Export(NamedTuple):
+    """The spans of one visit, sent by OTLP."""
+
+    trace: str
+    visit: int
+    digests: list[str]
+    sent: float
+    received: float
+    status: int
+
+
+class Fault(NamedTuple):
+    """A node was stopped or paused from `begin` until it was started or woken at `end`."""
+
+    node: str
+    kind: str  # "kill", "term", "pause", "wipe" or "rollback"
+    begin: float
+    end: float
+
+
+class Mishap(NamedTuple):
+    """Something that nobody ordered: a node exited, or did not become ready."""
+
+    node: str
+    what: str
+    at: float
+
+
+class Stall(NamedTuple):
+    """The checker's own probe waited this long for a CPU or for the disk."""
+
+    resource: str
+    begin: float
+    end: float
+
+
+class Span(NamedTuple):
+    trace: str
+    host: str
+    service: str
+    visit: int
+    number: int
+    id: str
+    parent: str
+    start: float
+    end: float
+    digest: str
+
+
+class Gap(NamedTuple):
+    host: str | None
+    reason: str
+    detail: str
+
+
+class Listed(NamedTuple):
+    """A trigger as a stored trace lists it."""
+
+    host: str | None
+    cls: str
+    at: float
+
+
+class Body(NamedTuple):
+    """The content of a 200 for a trace. It is recorded once, and reads refer to it by `key`."""
+
+    key: str
+    trace: str
+    revision: int
+    stored_at: float
+    complete: bool
+    verdict: str
+    span_count: int
+    gaps: list[Gap]
+    triggers: list[Listed]
+    spans: list[Span]
+
+
+class Read(NamedTuple):
+    node: str
+    trace: str
+    asked: str  # "" for a plain read, "latest", or a number
+    sent: float
+    received: float
+    status: int  # 0 if no whole answer came
+    key: str = ""
+    latest: int = 0
+    state: str = ""
+    reason: str = ""
+    final: bool = False  # made after the faults had ended and the cluster had settled
+
+
+class Pin(NamedTuple):
+    host: str
+    trace: str
+    sent: float
+    received: float
+    status: int
+
+
+class Ledger(NamedTuple):
+    node: str
+    sent: float
+    received: float
+    counts: dict[str, dict[str, int]]
+    refusals: list[tuple[str, str, str | None, int]]  # class, reason, host, count
+    unknown: list[str]
+    final: bool
+
+
+class Search(NamedTuple):
+    """All the pages of one search. It is `whole` if each came, and none lacked a shard."""
+
+    node: str
+    query: dict[str, str]
+    sent: float
+    received: float
+    found: list[tuple[str, int]]  # trace, revision
+    whole: bool
+    sought: str  # a trace that had been read and fits the query, or "*" for every stored trace, or ""
+
+
+Event = Setup | Request | Start | Trigger | Export | Fault | Mishap | Stall | Body | Read | Pin | Ledger | Search

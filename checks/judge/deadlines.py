@@ -1,0 +1,46 @@
+"""Promise 2, and the main job's 10 s. A clock stands still only while the docs say that nothing can be done."""
+
+import math
+from collections.abc import Iterator
+
+from checks.judge.facts import Case, Facts, Finding
+from checks.judge.timeline import deadline
+
+PIN_SECONDS = 2.0
+STORE_SECONDS = 10.0
+
+
+def check(facts: Facts, case: Case) -> Iterator[Finding]:
+    # Under overload a trigger may be delayed or refused, and a client cannot see when it was admitted.
+    if not case.revisions or (facts.setup.overloads and len(case.triggers) > 1):
+        return
+    stored = case.revisions[0].stored_at
+    pins_due = _due(facts, case, PIN_SECONDS, needs_store=False)
+    for pin in case.pins:
+        # A pin ends when the trace is stored, so only an earlier answer counts.
+        if pin.status == 404 and pins_due <= pin.sent and pin.received < stored and _must_pin(facts, case, pin.host):
+            detail = f"{pin.host} had no pin {pin.sent - case.fired:.2f} s after the trigger"
+            yield case.finding("pin later than 2 s", detail, pin.received, late=True)
+            break
+    denied = max((read.sent for read in case.reads if read.status == 404 and read.asked == ""), default=0)
+    seen = max(stored, denied)
+    if seen > _due(facts, case, STORE_SECONDS, needs_store=True) and not facts.setup.overloads:
+        yield case.finding("stored later than 10 s", f"it took {seen - case.fired:.2f} s", seen, late=True)
+
+
+def _due(facts: Facts, case: Case, allowed: float, *, needs_store: bool) -> float:
+    timeline, due = facts.timeline, math.inf
+    for trigger in case.triggers:
+        if trigger.certain and not timeline.wiped(trigger.host, trigger.sent, math.inf):
+            outages = timeline.no_coordinator + timeline.absences(trigger.host)
+            if needs_store or trigger.host == "api":
+                outages += timeline.store_stalled
+            due = min(due, deadline(trigger.received, allowed, outages))
+    return due
+
+
+def _must_pin(facts: Facts, case: Case, host: str) -> bool:
+    """The host was live, and held a piece before the trigger that it had not evicted."""
+    began = (begin for place, (begin, _) in case.ran.items() if case.request.visits[place].host == host)
+    is_live = not facts.timeline.of(host, case.began, case.fired + PIN_SECONDS + 1)
+    return is_live and min(began, default=math.inf) < case.fired

@@ -1,0 +1,112 @@
+"""A history, arranged for judging."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any, NamedTuple
+
+from checks import events
+from checks.events import Body, Export, Pin, Read, Request, Trigger
+from checks.judge.timeline import Timeline
+
+
+class Finding(NamedTuple):
+    """A broken promise. A `late` one is a right answer that missed its deadline; any other is a wrong answer."""
+
+    kind: str
+    trace: str
+    detail: str
+    begin: float
+    end: float
+    late: bool = False
+
+
+@dataclass
+class Case:
+    """All that is known of one request."""
+
+    request: Request
+    start: float
+    triggers: list[Trigger] = field(default_factory=list)
+    exports: list[Export] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    pins: list[Pin] = field(default_factory=list)
+    bodies: dict[str, Body] = field(default_factory=dict)
+
+    @cached_property
+    def began(self) -> float:
+        """The request began no earlier."""
+        return self.start + (self.request.visits[0].begin if self.request.visits else 0)
+
+    @cached_property
+    def fired(self) -> float:
+        """Its first trigger fired no earlier."""
+        return min((trigger.sent for trigger in self.triggers), default=math.inf)
+
+    @cached_property
+    def hosts(self) -> set[str]:
+        return {visit.host for visit in self.request.visits}
+
+    @cached_property
+    def revisions(self) -> list[Body]:
+        return sorted(self.bodies.values(), key=lambda body: body.revision)
+
+    @cached_property
+    def final_reads(self) -> list[Read]:
+        return [read for read in self.reads if read.final]
+
+    @cached_property
+    def ran(self) -> dict[int, tuple[float, float]]:
+        """For each visit that left evidence, a time by which it had begun and one by which it had ended."""
+        times: dict[int, tuple[float, float]] = {}
+        for span in self.revisions[-1].spans if self.revisions and self.request.via != "otlp" else ():
+            begin, end = times.get(span.visit, (math.inf, math.inf))
+            times[span.visit] = (min(begin, span.start), end if span.number else span.end)
+        for export in self.exports:
+            if export.status == 200 and export.visit not in times and self.is_all_of_visit(export):
+                times[export.visit] = (export.received, export.received)
+        return times
+
+    def is_all_of_visit(self, export: Export) -> bool:
+        return len(export.digests) == self.request.visits[export.visit].spans
+
+    def lacking(self, body: Body) -> dict[int, int]:
+        """The visits that are not whole in a revision, each with the number of its spans that are there."""
+        held = Counter(visit for visit, _ in {(span.visit, span.number) for span in body.spans})
+        return {place: held[place] for place, visit in enumerate(self.request.visits) if held[place] < visit.spans}
+
+    def ancestors(self, place: int) -> list[int]:
+        found = []
+        while (place := self.request.visits[place].parent) >= 0:
+            found.append(place)
+        return found
+
+    def finding(self, kind: str, detail: str, end: float, *, late: bool = False) -> Finding:
+        return Finding(kind, self.request.trace, detail, min(self.fired, end), end, late)
+
+
+class Facts:
+    def __init__(self, history: Iterable[events.Event]) -> None:
+        of: dict[type, list[Any]] = defaultdict(list)
+        for event in history:
+            of[type(event)].append(event)
+        self.setup: events.Setup = of[events.Setup][0]
+        self.start: float = of[events.Start][0].at
+        self.timeline = Timeline(of[events.Fault], of[events.Stall], self.setup.coordinators)
+        self.mishaps: list[events.Mishap] = of[events.Mishap]
+        self.ledgers: list[events.Ledger] = of[events.Ledger]
+        self.searches: list[events.Search] = of[events.Search]
+        self.cases: dict[str, Case] = {request.trace: Case(request, self.start) for request in of[Request]}
+        for trigger in of[Trigger]:
+            self.cases[trigger.trace].triggers.append(trigger)
+        for export in of[Export]:
+            self.cases[export.trace].exports.append(export)
+        for pin in of[Pin]:
+            self.cases[pin.trace].pins.append(pin)
+        bodies: dict[str, Body] = {body.key: body for body in of[Body]}
+        for read in of[Read]:
+            self.cases[read.trace].reads.append(read)
+            if read.status == 200:
+                self.cases[read.trace].bodies[read.key] = bodies[read.key]

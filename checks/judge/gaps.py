@@ -1,0 +1,49 @@
+"""Promise 1, for what a revision declares: each gap's host and reason are true."""
+
+import math
+from collections.abc import Iterator
+
+from checks.events import Body, Gap
+from checks.judge.facts import Case, Facts, Finding
+
+# With no fault in the way, the news that a visit has ended reaches the store within this time.
+NEWS_SECONDS = 2.0
+
+
+def check(facts: Facts, case: Case) -> Iterator[Finding]:
+    for body in case.revisions:
+        untrue = {gap.reason: gap for gap in body.gaps if not _is_true(facts, case, body, gap)}
+        for reason, gap in untrue.items():
+            detail = f"revision {body.revision} of {case.revisions[-1].revision}: {gap.host}: {gap.detail}"
+            yield case.finding(f"untrue gap: {reason}", detail, body.stored_at)
+
+
+def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
+    timeline, host = facts.timeline, gap.host or ""
+    was_away = bool(timeline.of(host, case.fired, body.stored_at))
+    was_wiped = timeline.wiped(host, case.began, body.stored_at)
+    match gap.reason:
+        case "crashed":
+            return host in case.hosts and was_wiped
+        case "evicted":
+            return facts.setup.evicts and (host in case.hosts or not host)
+        case "unreachable":
+            return host in case.hosts and was_away
+        case "running":
+            return host in case.hosts and (was_away or _may_have_run_on(facts, case, body, host))
+        case "unanswered":
+            hosts = {case.request.visits[place].host for place in case.lacking(body)}
+            return host in hosts if host else bool(hosts)
+        case "unverified":
+            return was_away or was_wiped or facts.setup.evicts or case.request.via == "otlp"
+    return False
+
+
+def _may_have_run_on(facts: Facts, case: Case, body: Body, host: str) -> bool:
+    """The moment of a seal cannot be seen. It lies between the first trigger and the time that it was stored."""
+    is_delayed = facts.setup.overloads or any(
+        facts.timeline.of(role, case.fired, body.stored_at) for role in ("coordinator", "store")
+    )
+    sealed = case.fired if is_delayed else max(case.fired, body.stored_at - NEWS_SECONDS)
+    places = (place for place, visit in enumerate(case.request.visits) if visit.host == host)
+    return any(case.ran.get(place, (math.inf, math.inf))[1] >= sealed for place in places)

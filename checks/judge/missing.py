@@ -1,0 +1,89 @@
+"""Promise 1, for what a revision lacks: it says so, names the host, and a later revision brings what survived."""
+
+import math
+from collections.abc import Iterator
+
+from checks.events import Body
+from checks.judge.facts import Case, Facts, Finding
+
+
+def check(facts: Facts, case: Case) -> Iterator[Finding]:
+    for body in case.revisions:
+        for kind, detail in _faults_of(facts, case, body):
+            gaps = [(gap.host, gap.reason) for gap in body.gaps]
+            yield case.finding(kind, f"revision {body.revision}: {detail}; gaps {gaps}", body.stored_at)
+
+
+def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]]:
+    reasons, lacking = {gap.reason for gap in body.gaps}, case.lacking(body)
+    verdict = "partial" if reasons - {"unverified"} else "unverified" if reasons else "complete"
+    if (body.complete, body.verdict) != (not reasons, verdict):
+        yield "verdict against its gaps", f"complete is {body.complete}, verdict is {body.verdict}"
+    if body.complete and (lacking or case.request.via == "otlp"):
+        yield "false complete", f"it lacks visits {sorted(lacking)} of a request played by {case.request.via}"
+        return
+    is_last = body.revision == case.revisions[-1].revision
+    first: dict[str, str] = {}
+    for place, held in lacking.items():
+        visit = case.request.visits[place]
+        about = f"visit {place} on {visit.host} has {held} of {visit.spans} spans"
+        named = {gap.reason for gap in body.gaps if gap.host == visit.host}
+        if _was_within_reach(facts, case, body, place):
+            if not facts.setup.evicts:
+                first.setdefault("live host's spans left out", about)
+            elif not named & {"evicted", "unverified"}:
+                first.setdefault("evicted host not named", about)
+        elif not named and _is_identified(case, lacking, place):
+            first.setdefault("missing host not named", about)
+        elif verdict == "unverified" and visit.parent not in lacking and case.request.via != "otlp":
+            first.setdefault("known loss called unverified", about)
+        if is_last and _is_owed(facts, case, body, place):
+            first.setdefault("surviving spans never stored", about)
+    yield from first.items()
+    is_undisturbed = not facts.setup.evicts and not facts.timeline.of("host", case.began, math.inf)
+    if is_last and is_undisturbed and not lacking and reasons and case.request.via != "otlp":
+        yield "never complete", "it has every span, and no host was harmed"
+
+
+def _was_within_reach(facts: Facts, case: Case, body: Body, place: int) -> bool:
+    """The visit had ended before the first trigger, on a host that stayed live until the revision was stored."""
+    host, (_, ended) = case.request.visits[place].host, case.ran.get(place, (math.inf, math.inf))
+    if ended == math.inf and case.request.via != "otlp" and _has_replied_to_a_visit_that_ended(case, place):
+        ended = -math.inf
+    return ended < case.fired and not facts.timeline.of(host, case.began, body.stored_at)
+
+
+def _has_replied_to_a_visit_that_ended(case: Case, place: int) -> bool:
+    while case.request.visits[place].replies and (place := case.request.visits[place].parent) >= 0:
+        if case.ran.get(place, (math.inf, math.inf))[1] < case.fired:
+            return True
+    return False
+
+
+def _is_identified(case: Case, lacking: dict[int, int], place: int) -> bool:
+    """The revision's own spans, or the crumbs that came with them, say on which host the visit ran."""
+    visits = case.request.visits
+    visit = visits[place]
+    if case.request.via == "otlp":
+        return False
+    has_caller = place > 0 and visit.parent not in lacking and (visit.dialled or visit.replies)
+    present = (other for other in range(len(visits)) if other not in lacking)
+    return bool(lacking[place]) or has_caller or any(place in (0, visits[other].parent) for other in present)
+
+
+def _is_owed(facts: Facts, case: Case, body: Body, place: int) -> bool:
+    """Whether the documented causes of a later revision cover this visit."""
+    timeline, visits = facts.timeline, case.request.visits
+    host = visits[place].host
+    if facts.setup.evicts or timeline.wiped(host, case.began, math.inf):
+        return False
+    if case.request.via == "otlp" and place not in case.ran:
+        return False
+    chain = {host} | {visits[other].host for other in case.ancestors(place)}
+    away = {other for other in chain if timeline.of(other, case.began, body.stored_at)}
+    if not away:
+        return True
+    # A host that was away is collected if a gap names it and the coordinator that sealed the trace still runs.
+    is_named = away <= {gap.host for gap in body.gaps}
+    is_lost = any(timeline.wiped(other, case.began, math.inf) for other in chain)
+    return is_named and not is_lost and not timeline.restarted("coordinator", case.fired, math.inf)

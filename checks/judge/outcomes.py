@@ -1,0 +1,91 @@
+"""Promise 4, request by request: flagged ones are stored or refused for a true reason, and no others are stored."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+
+from checks.events import Read, Trigger
+from checks.judge.facts import Case, Facts, Finding
+
+# A refusal's ID is on its way to the store for this long, and dies with the node that holds it.
+REPORT_SECONDS = 5.0
+# Fewer triggers than this in a second give no share worth comparing.
+LEAST_SAMPLE = 20
+
+
+def check(facts: Facts, case: Case) -> Iterator[Finding]:
+    if not case.final_reads:
+        yield case.finding("never read back", "the history is incomplete", case.began)
+        return
+    end = case.final_reads[0].sent
+    if case.revisions and case.revisions[0].stored_at < case.fired:
+        yield case.finding("unflagged request stored", f"it lists {case.revisions[0].triggers}", end)
+    refusals = [read for read in case.reads if read.state == "refused"]
+    if untrue := next((read for read in refusals if not _is_true(facts, case, read)), None):
+        yield case.finding(f"untrue refusal: {untrue.reason}", str(untrue), untrue.received)
+    if case.revisions:
+        return
+    states = {read.state for read in case.final_reads}
+    owed = [trigger for trigger in case.triggers if trigger.certain and not may_be_lost(facts, trigger)]
+    if "pending" in states:
+        yield case.finding("pending for ever", str(case.triggers), end)
+    elif owed and states != {"refused"} and not _may_be_forgotten(facts, case):
+        yield case.finding("neither stored nor said to be refused", f"{sorted(states)} after {owed}", end)
+
+
+def may_be_lost(facts: Facts, trigger: Trigger) -> bool:
+    """Its host lost its pool before a cluster that was doing its job had to be finished with it."""
+    for fault in facts.timeline.of(trigger.host, trigger.sent, math.inf):
+        is_held_up = any(facts.timeline.of(role, trigger.sent, fault.begin) for role in ("coordinator", "store"))
+        was_away = len(facts.timeline.of(trigger.host, trigger.sent, fault.begin)) > 1
+        if fault.kind == "wipe" and (fault.begin < trigger.received + 10 or is_held_up or was_away):
+            return True
+    return False
+
+
+def _may_be_forgotten(facts: Facts, case: Case) -> bool:
+    """Refused IDs are kept in memory only. The ledger must count them all the same."""
+    timeline, end = facts.timeline, max(trigger.received for trigger in case.triggers) + REPORT_SECONDS
+    holders = {"coordinator"} | {trigger.host for trigger in case.triggers}
+    may_be_refused = facts.setup.overloads or facts.setup.evicts or _may_be_gone(facts, case)
+    return may_be_refused and (
+        timeline.restarted("store", case.fired, math.inf)
+        or any(timeline.restarted(who, case.fired, end) for who in holders)
+    )
+
+
+def _may_be_gone(facts: Facts, case: Case) -> bool:
+    return facts.setup.evicts or all(facts.timeline.wiped(host, case.began, math.inf) for host in case.hosts)
+
+
+def _is_true(facts: Facts, case: Case, read: Read) -> bool:
+    fired = [trigger for trigger in case.triggers if trigger.sent < read.received]
+    match read.reason:
+        case "overload":
+            return bool(fired) and facts.setup.overloads
+        case "pin_space":
+            return bool(fired) and (facts.setup.overloads or facts.setup.evicts)
+        case "origin_lost":
+            return any(facts.timeline.wiped(trigger.host, trigger.sent, read.received) for trigger in fired)
+        case "not_found":
+            return any(trigger.host == "api" for trigger in fired) and _may_be_gone(facts, case)
+    return False
+
+
+def check_favour(facts: Facts) -> Iterator[Finding]:
+    """In no second is a greater share of the failed requests refused than of the slow ones."""
+    fired: Counter[tuple[int, str]] = Counter()
+    refused: Counter[tuple[int, str]] = Counter()
+    for case in facts.cases.values():
+        if len(case.triggers) == 1 and not may_be_lost(facts, case.triggers[0]):
+            key = (int(case.fired), case.triggers[0].cls)
+            fired[key] += 1
+            refused[key] += not case.revisions
+    for second in sorted({second for second, _ in fired}):
+        error, slow = (second, "error"), (second, "slow")
+        if (
+            min(fired[error], fired[slow]) >= LEAST_SAMPLE
+            and refused[error] * fired[slow] > refused[slow] * fired[error]
+        ):
+            detail = f"{refused[error]} of {fired[error]} errors refused, and {refused[slow]} of {fired[slow]} slow"
+            yield Finding("errors not favoured", "", detail, second, second + 1)

@@ -1,0 +1,60 @@
+"""What befell the nodes and the machine, and when."""
+
+from collections import defaultdict
+from itertools import combinations
+
+from checks.events import Fault, Stall
+
+# A node that has been started or woken gets this long to be heard from again.
+RETURN_SECONDS = 2.0
+
+Period = tuple[float, float]
+
+
+class Timeline:
+    def __init__(self, faults: list[Fault], stalls: list[Stall], coordinators: int) -> None:
+        self.faults, self._stalls = sorted(faults, key=lambda fault: fault.begin), stalls
+        self._by_node: dict[str, list[Fault]] = defaultdict(list)
+        for fault in self.faults:
+            self._by_node[fault.node].append(fault)
+            self._by_node[fault.node.split("-")[0]].append(fault)
+        self.no_coordinator = self._together("coordinator", coordinators)
+        self.store_stalled = self._together("store", 2)
+
+    def of(self, who: str, begin: float, end: float) -> list[Fault]:
+        """The faults of a node, or of "host", "coordinator" or "store" nodes, whose effect reaches into a period."""
+        return [fault for fault in self._by_node[who] if fault.begin <= end and begin <= fault.end + RETURN_SECONDS]
+
+    def restarted(self, who: str, begin: float, end: float) -> bool:
+        return any(fault.kind != "pause" for fault in self.of(who, begin, end))
+
+    def wiped(self, host: str, begin: float, end: float) -> bool:
+        return any(fault.kind == "wipe" for fault in self.of(host, begin, end))
+
+    def absences(self, node: str) -> list[Period]:
+        return [(fault.begin, fault.end + RETURN_SECONDS) for fault in self._by_node[node]]
+
+    def longest_stall(self, resource: str, begin: float, end: float) -> float:
+        near = (stall for stall in self._stalls if stall.resource == resource and overlaps(stall[1:], begin, end))
+        return max((stall.end - stall.begin for stall in near), default=0.0)
+
+    def _together(self, role: str, count: int) -> list[Period]:
+        """The periods in which `count` nodes of a role were all away."""
+        periods = []
+        for faults in combinations(self._by_node[role], count):
+            begin, end = max(fault.begin for fault in faults), min(fault.end for fault in faults) + RETURN_SECONDS
+            if begin < end and len({fault.node for fault in faults}) == count:
+                periods.append((begin, end))
+        return periods
+
+
+def overlaps(period: Period, begin: float, end: float) -> bool:
+    return period[0] <= end and begin <= period[1]
+
+
+def deadline(start: float, allowed: float, outages: list[Period]) -> float:
+    """The end of the first `allowed` seconds from `start` that no outage interrupts."""
+    for begin, end in sorted(outages):
+        if begin <= start + allowed:
+            start = max(start, end)
+    return start + allowed

@@ -1,0 +1,76 @@
+"""The mixes of load and faults that can be run."""
+
+from dataclasses import dataclass, replace
+
+
+@dataclass(frozen=True)
+class Profile:
+    about: str
+    # Each lane injects one fault after another, drawn from its list. Lanes run at the same time.
+    lanes: tuple[tuple[str, ...], ...] = ()
+    hosts: int = 16
+    coordinators: int = 2
+    stores: int = 3
+    seconds: float = 40
+    rps: float = 500
+    flagged: float = 0.6
+    otlp_rps: float = 0
+    followed: float = 1  # the share of flagged traces that are polled during the load; all are read at the end
+    longest_trigger_delay: float = 3
+    span_bytes: int = 200
+    pool_size: str = "64MiB"
+    coordinator_flags: str = ""
+    evicts: bool = False
+    overloads: bool = False
+
+
+AGENTS = ("agent-kill", "agent-term", "agent-pause", "agent-wipe")
+COORDINATORS = ("coordinator-kill", "coordinator-term", "coordinator-pause", "coordinator-pause", "coordinators-kill")
+ONE_STORE = ("store-kill", "store-term", "store-pause", "store-wipe", "store-rollback")
+STORES = (*ONE_STORE, "stores-kill", "stores-kill-wipe", "stores-kill-rollback")
+
+_OVERLOAD = Profile(
+    "one coordinator with room for few traces, and far more triggers",
+    coordinators=1,
+    seconds=20,
+    rps=2000,
+    flagged=0.9,
+    followed=0.2,
+    span_bytes=100,
+    coordinator_flags="--threads 1 --max-traces 600",
+    overloads=True,
+)
+_EVICTION = Profile(
+    "pools of 1 MiB, and triggers that come after the spans have gone",
+    rps=1000,
+    flagged=0.05,
+    longest_trigger_delay=20,
+    span_bytes=500,
+    pool_size="1MiB",
+    evicts=True,
+)
+
+PROFILES = {
+    "calm": Profile("no faults", seconds=20, otlp_rps=10),
+    "agents": Profile("agents are killed, stopped, paused and wiped, three at a time", (AGENTS,) * 3),
+    "coordinators": Profile("coordinators are killed, stopped and paused, alone and all at once", (COORDINATORS,)),
+    "pauses": Profile("one coordinator at a time is paused", (("coordinator-pause",),)),
+    "store": Profile("one store node at a time is killed, paused, wiped or given an old disk", (ONE_STORE,)),
+    "stores": Profile("the same for several store nodes, and all at once", (STORES, ("store-kill", "store-pause"))),
+    "five-stores": Profile(
+        "the same with five store nodes", (STORES, ("store-kill", "store-pause")), stores=5, coordinators=3
+    ),
+    "otlp": Profile(
+        "stock OTLP beside the SDK, with agent and coordinator faults", (AGENTS, COORDINATORS), otlp_rps=50
+    ),
+    "everything": Profile("faults of every role together", (AGENTS, AGENTS, COORDINATORS, STORES), coordinators=3),
+    "eviction": _EVICTION,
+    "eviction-faults": replace(_EVICTION, about="the same, with faults", lanes=(AGENTS, COORDINATORS)),
+    "overload": _OVERLOAD,
+    "overload-faults": replace(
+        _OVERLOAD,
+        about="the same with two coordinators, and faults",
+        lanes=(AGENTS, COORDINATORS, ONE_STORE),
+        coordinators=2,
+    ),
+}

@@ -1,0 +1,1 @@
+"""Doctored histories that the judge must reject."""
