@@ -6,7 +6,8 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -42,6 +43,12 @@ struct Options {
     /// Flag one visit in this many
     #[arg(long, default_value_t = 1_000)]
     flag_every: u64,
+    /// Flag each visit up to this long after its end, as triggers on other hosts would
+    #[arg(long, default_value_t = 0)]
+    flag_after_ms: u64,
+    /// Fingerprints a second in roll calls
+    #[arg(long, default_value_t = 0)]
+    called: u64,
     /// The agent's default if absent
     #[arg(long)]
     pool_size: Option<String>,
@@ -74,6 +81,8 @@ struct Load {
     seed: u64,
     crumbs: Vec<String>,
     in_flight: VecDeque<(u64, Span, Call)>,
+    /// Visits, by the one with whose end they are flagged.
+    to_flag: BinaryHeap<Reverse<(u64, u64)>>,
     begun: u64,
     flagged: u64,
 }
@@ -95,7 +104,7 @@ impl Load {
     }
 
     /// Begins one visit, which has a trail and makes a call, and ends the oldest.
-    fn step(&mut self, flag_every: u64) {
+    fn step(&mut self, flag_every: u64, flag_lag: u64) {
         self.begun += 1;
         let (number, parent) = (self.begun, self.random.random::<u64>());
         let traceparent = format!("00-{}-{parent:016x}-01", trace_of(self.seed, number));
@@ -113,7 +122,11 @@ impl Load {
             (2..spans_of(number)).for_each(|place| self.describe(&mut visit.span("price the parcel"), number, place));
             visit.end();
             if number.is_multiple_of(flag_every) {
-                self.flag(number);
+                self.to_flag.push(Reverse((number + self.random.random_range(0..=flag_lag), number)));
+            }
+            while let Some(&Reverse((_, visit))) = self.to_flag.peek().filter(|next| next.0.0 <= number) {
+                self.to_flag.pop();
+                self.flag(visit);
             }
         }
     }
@@ -142,7 +155,7 @@ fn main() {
     let (options, seed) = (Options::parse(), rand::random());
     let (folder, checked) = (tempfile::tempdir_in("/dev/shm").unwrap(), Arc::new([0, 0].map(AtomicU64::new)));
     let counts = checked.clone();
-    let coordinator = support::coordinator(Duration::from_millis(10), move |event| {
+    let coordinator = support::coordinator(Duration::from_millis(10), options.called, move |event| {
         let Seen::Trace(trace, stream, evicted) = event else { return };
         let (mut spans, mut bytes, mut others) = (0, 0, 0);
         for (record, _) in records(stream).map(Result::unwrap) {
@@ -168,12 +181,13 @@ fn main() {
         seed,
         crumbs: (0..FLEET).map(|host| String::from_utf8_lossy(&crumb(host)).into()).collect(),
         in_flight: VecDeque::new(),
+        to_flag: BinaryHeap::new(),
         begun: 0,
         flagged: 0,
     };
     let mut bytes = 0.0;
     while load.begun < options.warm_up {
-        (0..2_000).for_each(|_| load.step(u64::MAX));
+        (0..2_000).for_each(|_| load.step(u64::MAX, 0));
         bytes += 2_000.0 * 1_667.0;
         support::eventually("the agent has caught up", || agent.metric("ring_bytes_total") >= bytes - 1e6);
         bytes = bytes.max(agent.metric("ring_bytes_total"));
@@ -182,7 +196,7 @@ fn main() {
     let (started, cpu_before, first) = (Instant::now(), cpu_seconds(&agent), load.begun);
     while started.elapsed().as_secs() < options.seconds {
         while load.begun - first < (started.elapsed().as_secs_f64() * options.rate as f64) as u64 {
-            load.step(options.flag_every);
+            load.step(options.flag_every, options.flag_after_ms * options.rate / 1_000);
         }
         std::thread::sleep(Duration::from_micros(500));
     }
@@ -190,7 +204,8 @@ fn main() {
         (started.elapsed().as_secs_f64(), cpu_seconds(&agent) - cpu_before, load.begun - first);
     let history = agent.metric("history_seconds");
     // The oldest visit that the agent claims to hold, less a margin for the ring.
-    load.flag(load.begun - (history.min(seconds) * 0.995 * options.rate as f64) as u64 + IN_FLIGHT as u64);
+    let oldest = load.begun - (history.min(seconds) * 0.995 * options.rate as f64) as u64 + IN_FLIGHT as u64;
+    load.flag(oldest + u64::from(oldest.is_multiple_of(options.flag_every)));
     support::eventually("every flagged trace was whole", || checked[0].load(Relaxed) >= load.flagged);
     assert_eq!(agent.metric("dropped_records_total") + agent.metric("triggers_refused_total"), 0.0);
     let span_bytes = checked[1].load(Relaxed) / checked[0].load(Relaxed);

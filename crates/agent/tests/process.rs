@@ -43,7 +43,7 @@ fn kills_at_random_moments_lose_and_duplicate_no_span_and_no_trigger() {
     const THIS_TEST: &[&str] = &["kills_at_random_moments"];
     let (folder, collected) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(HashMap::new())));
     let seen = collected.clone();
-    let coordinator = coordinator(Duration::from_millis(2), move |event| {
+    let coordinator = coordinator(Duration::from_millis(2), 0, move |event| {
         if let Seen::Trace(trace, stream, evicted) = event {
             seen.lock().unwrap().entry(trace).or_insert_with(Vec::new).push((spans(stream), evicted));
         }
@@ -86,7 +86,7 @@ fn a_stop_keeps_the_pool_and_only_leaving_says_goodbye() {
     become_agent_if_asked();
     const THIS_TEST: &[&str] = &["a_stop_keeps_the_pool"];
     let (folder, trace, (sender, events)) = (tempfile::tempdir().unwrap(), TraceId::from(7), mpsc::channel());
-    let coordinator = coordinator(Duration::ZERO, move |event| {
+    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
         sender
             .send(if let Seen::Trace(trace, stream, _) = event { Some((trace, spans(stream))) } else { None })
             .unwrap();
@@ -126,7 +126,7 @@ fn the_rules_file_is_reloaded_and_a_bad_one_leaves_the_old_rules() {
     become_agent_if_asked();
     const THIS_TEST: &[&str] = &["the_rules_file_is_reloaded"];
     let (folder, (sender, leaks)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-    let coordinator = coordinator(Duration::ZERO, move |event| {
+    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
         if let Seen::Trace(_, stream, _) = event {
             sender.send(stream.windows(6).any(|text| text == b"secret")).unwrap();
         }

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use backtrail_model::{Ticket, TraceId, Trigger};
+use backtrail_model::{Fingerprint, Ticket, TraceId, Trigger};
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{OfferReason, Outcome, ToAgent, ToCoordinator};
 use backtrail_wire::uplink::Receiver;
@@ -98,26 +98,34 @@ pub enum Seen<'a> {
     Goodbye,
 }
 
-/// Listens on loopback for the rest of the process's life, and answers once in each `flush` interval.
-pub fn coordinator(flush: Duration, seen: impl FnMut(Seen<'_>) + Send + 'static) -> SocketAddr {
+/// Listens on loopback for the rest of the process's life, and answers once in each `flush` interval. It calls
+/// the roll for `called` random traces a second, all to be watched.
+pub fn coordinator(flush: Duration, called: u64, seen: impl FnMut(Seen<'_>) + Send + 'static) -> SocketAddr {
     let (listener, seen) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(seen)));
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for socket in listener.incoming().flatten() {
             let seen = seen.clone();
-            std::thread::spawn(move || serve(socket, flush, |event| seen.lock().unwrap()(event)));
+            std::thread::spawn(move || serve(socket, flush, called, |event| seen.lock().unwrap()(event)));
         }
     });
     address
 }
 
-fn serve(mut socket: TcpStream, flush: Duration, mut seen: impl FnMut(Seen<'_>)) -> std::io::Result<()> {
+fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnMut(Seen<'_>)) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
     let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
     let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>)>::new();
     let mut receiver = Receiver::default();
     let (mut tickets, mut replies) = (0, vec![ToAgent::Credit(32 << 20)]);
+    let (started, mut round) = (Instant::now(), 0);
     loop {
+        if called > 0 {
+            let count = ((started.elapsed().as_secs_f64() * called as f64) as u64).saturating_sub(round).max(1);
+            let fingerprints = rand::random_iter().take(count as usize * Fingerprint::BYTES).collect();
+            round += count;
+            replies.push(ToAgent::RollCall { round, watched: count as u32, fingerprints });
+        }
         let mut output = Vec::new();
         codec.encode(&std::mem::take(&mut replies), false, &mut output);
         std::thread::sleep(flush);
