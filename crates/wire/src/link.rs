@@ -67,8 +67,8 @@ pub enum ToCoordinator {
 /// Asks the coordinator to collect a trace. It answers with an `Ask`, or with a `Release` that has no ticket.
 ///
 /// The agent has pinned the trace, and offers it until a `Release` ends the pin: to the live coordinator with the
-/// highest [`backtrail_model::rendezvous`] score, again if that one's link ends or goes silent, and again after a
-/// second with no answer. Offers may be repeated freely.
+/// highest [`backtrail_model::rendezvous`] score, again if that one's link ends or goes silent, and again after two
+/// seconds with no answer, doubling to 16. Offers may be repeated freely.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
     pub trace: TraceId,

@@ -6,9 +6,16 @@ use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 use super::Agent;
 use super::pin::Offered;
 
-const OFFER_RETRY_MS: u64 = 1_000;
+/// A link loses nothing, and pings find a dead coordinator, so one that is live and has not answered is most likely
+/// behind. A repeat only adds to its queue, and the wait for the next doubles.
+const FIRST_RETRY_MS: u64 = 2_000;
+const MOST_DOUBLINGS: u8 = 3;
 const ORPHAN_MS: u64 = 2_000;
 const LONGEST_LATE_MS: u64 = 15_000;
+
+fn retry_ms(offered: Offered) -> u64 {
+    offered.at_ms + (FIRST_RETRY_MS << offered.repeats.min(MOST_DOUBLINGS))
+}
 
 impl Agent {
     pub(super) fn review_pins(&mut self) {
@@ -61,11 +68,11 @@ impl Agent {
             link.is_live()
                 && match offered.answered {
                     true => pin.subscription(offered.link.into()).is_some(),
-                    false => now_ms < offered.at_ms + OFFER_RETRY_MS && !self.links.is_passed_over(link),
+                    false => now_ms < retry_ms(*offered) && !self.links.is_passed_over(link),
                 }
         });
         if let Some(offered) = standing.filter(|_| pin.pending.iter().all(|pending| pending.offered)) {
-            return (!offered.answered).then_some(offered.at_ms + OFFER_RETRY_MS);
+            return (!offered.answered).then_some(retry_ms(offered));
         }
         let Some(owner) = self.links.owner(pin.trace, now_ms).filter(|&owner| self.links[owner].is_live()) else {
             self.links.set_offered(pin, None, now_ms);
@@ -89,7 +96,10 @@ impl Agent {
             (true, None) => offer(OfferReason::Late, now_ms),
             (false, _) => {}
         }
-        self.links.set_offered(pin, Some(Offered { link: owner as u16, at_ms: now_ms, answered: false }), now_ms);
-        Some(now_ms + OFFER_RETRY_MS)
+        let unanswered = pin.offered.filter(|offered| !offered.answered && usize::from(offered.link) == owner);
+        let repeats = unanswered.map_or(0, |offered| offered.repeats.saturating_add(u8::from(!has_earlier)));
+        let offered = Offered { link: owner as u16, at_ms: now_ms, repeats, answered: false };
+        self.links.set_offered(pin, Some(offered), now_ms);
+        Some(retry_ms(offered))
     }
 }

@@ -59,6 +59,8 @@ pub struct Subscription {
 pub struct Offered {
     pub link: u16,
     pub at_ms: u64,
+    /// How often the offer has been made again to this coordinator for want of an answer.
+    pub repeats: u8,
     pub answered: bool,
 }
 

@@ -84,7 +84,7 @@ impl Agent {
         self.links[link].outstanding -= usize::from(ended.is_some());
         let other = self.links.live_subscriber(pin);
         // What is still pending waits for the other subscriber's release, and is otherwise offered afresh.
-        let waits_for = other.map(|link| Offered { link, at_ms: now_ms, answered: true });
+        let waits_for = other.map(|link| Offered { link, at_ms: now_ms, repeats: 0, answered: true });
         let was_late = pin.pending.is_empty() && pin.asked.is_none();
         pin.quiet_ms = now_ms;
         match outcome {

@@ -27,13 +27,13 @@ fn a_trigger_is_pinned_offered_to_its_owner_and_counted_once() {
 }
 
 #[test]
-fn an_unanswered_offer_is_repeated_each_second_and_an_answered_one_is_not() {
+fn an_unanswered_offer_is_repeated_ever_more_slowly_and_an_answered_one_is_not() {
     let mut rig = flagged(1, Class::Error);
-    rig.wait(2_100);
+    rig.wait(46_100);
     let waits: Vec<_> = rig.offers().iter().map(|(_, offer)| offer.waited_ms).collect();
-    assert_eq!(waits, [0, 1_000, 2_000]);
+    assert_eq!(waits, [0, 2_000, 6_000, 14_000, 30_000, 46_000]);
     rig.ask(owners(1)[0], 1, Class::Error);
-    rig.wait(10_000);
+    rig.wait(20_000);
     assert_eq!(rig.offers(), []);
 }
 
