@@ -52,11 +52,11 @@ impl Agent {
         self.links[link].owed = owed;
         self.trim_turns(link);
         for (round, watched, batch) in std::mem::take(&mut self.links[link].roll_calls) {
-            let hits = Fingerprint::read_all(&batch).zip(0..).filter(|&(called, _)| self.has_news(link, called));
-            let hits = hits.map(|(_, place)| place).collect();
+            let hits = self.pool.sift(&batch).into_iter().filter(|&(_, called)| self.has_news(link, called));
+            let hits = hits.map(|(place, _)| place).collect();
             let answer = RollAnswer { round, hits, loss_ms_ago: self.loss_ms_ago() };
             self.links[link].out.push(ToCoordinator::RollAnswer(answer));
-            self.watch(Fingerprint::read_all(&batch).take(watched as usize));
+            self.watch(&batch, watched as usize);
         }
         let link = &mut self.links[link];
         link.out.extend(std::iter::repeat_n(ToCoordinator::Pong, std::mem::take(&mut link.pings)));

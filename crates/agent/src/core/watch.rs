@@ -24,6 +24,8 @@ const ENDINGS: [Ending; 5] = [
     Ending::Closed,
 ];
 const ENDING_BITS: u64 = 7;
+/// The buckets of this many fingerprints stay in the nearest cache.
+const WATCHED_TOGETHER: usize = 256;
 
 impl Agent {
     pub(super) fn note_ending(&mut self, hash: u64, ending: Ending) {
@@ -45,9 +47,14 @@ impl Agent {
         }
     }
 
-    pub(super) fn watch(&mut self, fingerprints: impl Iterator<Item = Fingerprint>) {
-        let hashes = fingerprints.map(|fingerprint| fingerprint.0 << 24);
-        self.pool.called.extend(&mut self.pool.memory, hashes, self.now.ms);
+    /// Watches the first `count` fingerprints of a roll call's batch.
+    pub(super) fn watch(&mut self, batch: &[u8], count: usize) {
+        let watched = batch.get(..count * Fingerprint::BYTES).unwrap_or(batch);
+        for group in watched.chunks(WATCHED_TOGETHER * Fingerprint::BYTES) {
+            self.pool.called.warm(Fingerprint::read_all(group));
+            let hashes = Fingerprint::read_all(group).map(|fingerprint| fingerprint.0 << 24);
+            self.pool.called.extend(&mut self.pool.memory, hashes, self.now.ms);
+        }
     }
 
     /// Pins a watched trace for a `Late` offer, as its next record arrives. Returns whether it did.

@@ -86,6 +86,12 @@ impl Chains {
         fingerprint.0 as usize & self.heads.len().wrapping_sub(1)
     }
 
+    /// Reads these buckets in a loop so short that their cache misses overlap.
+    pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
+        let heads = fingerprints.filter_map(|fingerprint| self.heads.get(self.bucket(fingerprint)));
+        std::hint::black_box(heads.fold(0, |all, head| all ^ head));
+    }
+
     /// The entries that may have this fingerprint, newest first.
     #[inline]
     pub fn candidates(&self, fingerprint: Fingerprint) -> impl Iterator<Item = u64> {

@@ -4,6 +4,8 @@
 //! control words:  head    tail    forgotten time    the latest time in each segment
 //! ```
 
+use std::ops::Range;
+
 use backtrail_model::Fingerprint;
 
 use super::chains::{Chains, fingerprint};
@@ -59,6 +61,20 @@ impl Hashes {
 
     pub fn is_empty(&self) -> bool {
         self.chains.first() == self.chains.end()
+    }
+
+    pub fn numbers(&self) -> Range<u64> {
+        self.chains.first()..self.chains.end()
+    }
+
+    #[inline]
+    pub fn get(&self, memory: &Memory, number: u64) -> u64 {
+        memory.load(self.entries.place(number))
+    }
+
+    /// Fetches what adding these will touch.
+    pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
+        self.chains.warm(fingerprints);
     }
 
     fn time_at(&self, number: u64) -> usize {

@@ -61,6 +61,10 @@ impl Index {
         self.chains.first() + self.extents.len() as u64
     }
 
+    pub fn numbers(&self) -> Range<u64> {
+        self.chains.first()..self.end()
+    }
+
     #[inline]
     pub fn get(&self, number: u64) -> Extent {
         self.extents[(number - self.chains.first()) as usize]

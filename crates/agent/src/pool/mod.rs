@@ -13,18 +13,20 @@ pub mod index;
 pub mod journal;
 pub mod log;
 mod memory;
+mod sieve;
 
-use backtrail_model::Epoch;
+use backtrail_model::{Epoch, Fingerprint};
 use hashes::Hashes;
 use journal::Journal;
 use log::{Log, Packer};
 pub use memory::Memory;
+use sieve::Sieve;
 
 /// The smallest pool that has room for all its parts.
 pub const MIN_POOL_BYTES: usize = 128 << 10;
 
 /// "BTPOOL" and the format's version.
-const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL04");
+const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL05");
 const MAGIC_AT: usize = 0;
 const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;
@@ -70,6 +72,7 @@ pub struct Pool {
     pub stored: Hashes,
     /// The fingerprints that roll calls asked to have watched.
     pub called: Hashes,
+    sieve: Sieve,
 }
 
 fn header_checksum(memory: &Memory) -> u64 {
@@ -118,6 +121,15 @@ impl Pool {
         let cold_at = end.next_multiple_of(64);
         let log = Log::new(LOG_CONTROL_AT, packer, hot, Region { at: cold_at, len: (size - cold_at) / 8 * 8 });
         let (epoch, created_ms) = (Epoch(memory.load(EPOCH_AT)), memory.load(CREATED_AT));
-        Self { memory, epoch, created_ms, journal, log, evicted, stored, called }
+        Self { memory, epoch, created_ms, journal, log, evicted, stored, called, sieve: Sieve::default() }
+    }
+
+    /// The fingerprints of a batch that the log or the evicted set may have, and their places in it.
+    pub fn sift(&mut self, batch: &[u8]) -> Vec<(u32, Fingerprint)> {
+        let (index, evicted, memory) = (self.log.index(), &self.evicted, &self.memory);
+        let [extents, lost] = self.sieve.begin_update([index.numbers(), evicted.numbers()]);
+        self.sieve.extend(extents.map(|number| index.get(number).hash));
+        self.sieve.extend(lost.map(|number| evicted.get(memory, number)));
+        self.sieve.sift(Fingerprint::read_all(batch))
     }
 }

@@ -22,7 +22,7 @@ pub fn unpack_hex(packed: [u8; 8]) -> [u8; 16] {
     (half(0) | half(4) << 64).to_le_bytes()
 }
 
-/// Replaces `out` with the block's `len` bytes. `None` if the block is corrupt.
+/// Appends the block's `len` bytes. `None` if the block is corrupt.
 pub fn decode(packed: &[u8], dictionary: &[u8], len: usize, out: &mut Vec<u8>) -> Option<()> {
     let (header, rest) = packed.split_first_chunk::<HEADER_LEN>()?;
     let &[operations_len, text_len, high] = header.as_chunks().0 else { return None };
@@ -36,10 +36,10 @@ pub fn decode(packed: &[u8], dictionary: &[u8], len: usize, out: &mut Vec<u8>) -
         }
         _ => return None,
     };
-    out.clear();
+    let (start, end) = (out.len(), out.len() + len);
     out.reserve(len);
     while let Some(&code) = operations.split_off_first() {
-        if out.len() >= len {
+        if out.len() >= end {
             return None;
         }
         if code >= PHRASE {
@@ -66,10 +66,10 @@ pub fn decode(packed: &[u8], dictionary: &[u8], len: usize, out: &mut Vec<u8>) -
             code => {
                 debug_assert_eq!(code, COPY);
                 let distance = usize::from(u16::from_le_bytes(*operations.split_off(..2)?.first_chunk()?));
-                let from = out.len().checked_sub(distance).filter(|_| count <= distance)?;
+                let from = out.len().checked_sub(distance).filter(|&from| from >= start && count <= distance)?;
                 out.extend_from_within(from..from + count);
             }
         }
     }
-    (out.len() == len).then_some(())
+    (out.len() == end).then_some(())
 }

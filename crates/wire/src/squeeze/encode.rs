@@ -54,11 +54,22 @@ impl Encoder {
 
     /// Replaces `out`.
     pub fn encode(&mut self, raw: &[u8], out: &mut Vec<u8>) {
+        out.clear();
+        self.begin_group();
+        self.append(raw, out);
+    }
+
+    /// A field must turn up in several groups of blocks to enter the dictionary.
+    pub fn begin_group(&mut self) {
+        self.phrases.block = self.phrases.block.wrapping_add(1);
+    }
+
+    /// Appends a block of the present group. It decodes without the others.
+    pub fn append(&mut self, raw: &[u8], out: &mut Vec<u8>) {
         self.text.clear();
         self.text.shrink_to(KEPT_BYTES);
-        out.clear();
-        out.resize(HEADER_LEN, 0);
-        self.phrases.block = self.phrases.block.wrapping_add(1);
+        let (start, operations) = (out.len(), out.len() + HEADER_LEN);
+        out.resize(operations, 0);
         let mut pass = Pass { raw, done: 0, high: None, phrases: &mut self.phrases, out, text: &mut self.text };
         let mut at = 0;
         while let Some(end) = pass.record(at) {
@@ -74,15 +85,15 @@ impl Encoder {
             let packed = lz4_flex::block::compress_into(&self.text, &mut out[operations_end..]);
             out.truncate(operations_end + packed.expect("the buffer has room for the worst case"));
         }
-        if out.len() > raw.len() + OVERHEAD {
-            out.truncate(HEADER_LEN);
+        if out.len() - start > raw.len() + OVERHEAD {
+            out.truncate(operations);
             self.text.clear();
             operation(out, RAW, raw.len());
             out.extend_from_slice(raw);
             operations_end = out.len();
         }
-        let lengths = [operations_end - HEADER_LEN, self.text.len()].map(|len| (len as u32).to_le_bytes());
-        out[..HEADER_LEN].copy_from_slice([lengths[0], lengths[1], high].as_flattened());
+        let lengths = [operations_end - operations, self.text.len()].map(|len| (len as u32).to_le_bytes());
+        out[start..operations].copy_from_slice([lengths[0], lengths[1], high].as_flattened());
     }
 }
 

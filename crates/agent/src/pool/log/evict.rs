@@ -7,10 +7,9 @@ use std::ops::Range;
 
 use backtrail_model::TraceId;
 use backtrail_model::record::records;
-use backtrail_wire::squeeze;
 
 use super::block::{HEADER_LEN, Head};
-use super::{Block, Log, Place, Surroundings};
+use super::{Block, Log, Place, Surroundings, segments};
 use crate::pool::Memory;
 use crate::pool::index::Extent;
 
@@ -39,7 +38,7 @@ impl Log {
     /// The most weight that may be kept. It leaves room for a new block, for a copy, and for overshooting by a block,
     /// and it keeps the copying to three times the intake.
     pub fn most_carried(&self) -> usize {
-        let longest = self.longest_record() + squeeze::OVERHEAD + HEADER_LEN + 8;
+        let longest = self.longest_record() + segments::OVERHEAD + HEADER_LEN + 8;
         (self.capacity() / 4 * 3).min(self.capacity() - 3 * longest.max(2 * self.longest_ordinary()))
     }
 
@@ -117,7 +116,7 @@ impl Log {
         let mut head = self.block(number).head;
         let mut carried = std::mem::take(&mut self.carried);
         carried.clear();
-        let raw = self.raw(memory, number);
+        let raw = self.raw(memory, number, 0..head.valid_len as usize);
         // Records keep their order, so that those of an unfinished transaction stay at the end.
         let mut kept: Vec<(usize, &[u8], usize)> = Vec::new();
         for (place, extent) in leaving.iter().filter(|extent| extent.keep.is_some()).enumerate() {

@@ -6,12 +6,12 @@ mod evict;
 mod packer;
 mod read;
 mod recover;
+mod segments;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use backtrail_model::record::{self, kind};
-use backtrail_wire::squeeze;
 use block::{Bounds, Cold, HEADER_LEN, Head, Hot, LAST_WORD, SAFE_WORD, TRANSACTION_WORD, VALID_WORD};
 pub use evict::Keeper;
 pub use packer::Packer;
@@ -111,6 +111,10 @@ impl Log {
     /// The bytes in the cold ring.
     fn capacity(&self) -> usize {
         self.cold.0.len
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.index
     }
 
     pub fn longest_record(&self) -> usize {
@@ -218,6 +222,7 @@ impl Log {
     pub fn end_transaction(&mut self, memory: &mut Memory) -> u64 {
         self.sync(memory);
         self.index.link();
+        self.cache.clear();
         self.transaction += 1;
         self.transaction - 1
     }
@@ -288,6 +293,6 @@ impl Log {
     }
 
     fn longest_ordinary(&self) -> usize {
-        self.hot.room() + squeeze::OVERHEAD + HEADER_LEN + 8
+        self.hot.room() + segments::OVERHEAD + HEADER_LEN + 8
     }
 }

@@ -9,6 +9,7 @@
 
 use backtrail_wire::squeeze::{self, Encoder};
 
+use super::segments;
 use crate::pool::{Memory, Region, Unusable};
 
 const SLOTS: usize = 4;
@@ -82,7 +83,7 @@ impl Packer {
 
     /// Replaces `packed`. Call [`Packer::save`] before the block is written.
     pub fn pack(&mut self, raw: &[u8], packed: &mut Vec<u8>) {
-        self.encoder.encode(raw, packed);
+        segments::pack(&mut self.encoder, raw, packed);
     }
 
     /// Writes the phrases that packing has added, and returns the dictionary's slot.

@@ -1,63 +1,73 @@
 //! Finding and reading a trace's records.
 
-use std::collections::VecDeque;
+use std::ops::Range;
 
 use backtrail_model::record::{Record, records};
 use backtrail_model::{Fingerprint, TraceId};
-use backtrail_wire::squeeze;
 
 use super::block::{Cold, HEADER_LEN, Head};
 use super::packer::Dictionaries;
-use super::{Block, Log, Place};
+use super::{Block, Log, Place, segments};
 use crate::pool::Memory;
 use crate::pool::chains::fingerprint;
 use crate::pool::index::Extent;
 
-/// Traces that are flagged together ran together, so a few decompressed blocks serve many of them.
-const CACHED_BLOCKS: usize = 32;
-const CACHED_BYTES: usize = 4 << 20;
-const POOL_BYTES_A_BLOCK: usize = 2 << 20;
+/// A turn reads a piece for its pin and again to send it, so it keeps about this much of what it has decompressed.
+const CACHED_BYTES: usize = 512 << 10;
 
-/// Decompressed blocks by their position in the cold ring, which is never used twice.
+/// Decompressed runs of segments, end to end.
 #[derive(Debug, Default)]
 pub struct Cache {
-    blocks: VecDeque<(u64, Vec<u8>)>,
+    bytes: Vec<u8>,
+    runs: Vec<Run>,
+}
+
+#[derive(Debug)]
+struct Run {
+    /// Its block's position in the cold ring, which is never used twice.
+    position: u64,
+    in_block: Range<usize>,
+    at: usize,
 }
 
 impl Cold {
-    /// Replaces `raw` with the block at `position`. `None` if it is corrupt.
+    /// As [`segments::unpack`], for the block at `position`.
     pub(super) fn unpack(
         self,
         memory: &Memory,
         dictionaries: Dictionaries,
         position: u64,
         head: Head,
+        wanted: Range<usize>,
         raw: &mut Vec<u8>,
-    ) -> Option<()> {
+    ) -> Option<Range<usize>> {
         let mut joined = Vec::new();
         let packed = self.read(memory, position + HEADER_LEN as u64, head.stored_len as usize, &mut joined);
-        squeeze::decode(packed, dictionaries.get(memory, head.dictionary)?, head.raw_len as usize, raw)?;
-        (head.valid_len <= head.raw_len).then(|| raw.truncate(head.valid_len as usize))
+        segments::unpack(packed, dictionaries.get(memory, head.dictionary)?, head.raw_len as usize, wanted, raw)
     }
 }
 
 impl Cache {
-    /// Keeps `most` blocks at most.
-    fn get(&mut self, position: u64, most: usize, unpack: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
-        let place = self.blocks.iter().rposition(|&(cached, _)| cached == position).unwrap_or_else(|| {
-            let mut raw = Vec::new();
-            while self.blocks.len() >= most
-                || self.blocks.iter().map(|(_, raw)| raw.capacity()).sum::<usize>() > CACHED_BYTES
-            {
-                raw = self.blocks.pop_front().expect("an empty cache is within its bounds").1;
+    pub fn clear(&mut self) {
+        self.runs.clear();
+        self.bytes.clear();
+        self.bytes.shrink_to(2 * CACHED_BYTES);
+    }
+
+    fn get(&mut self, position: u64, wanted: Range<usize>, unpack: impl FnOnce(&mut Vec<u8>) -> Range<usize>) -> &[u8] {
+        let covers = |run: &Run| {
+            run.position == position && run.in_block.start <= wanted.start && wanted.end <= run.in_block.end
+        };
+        let place = self.runs.iter().rposition(covers).unwrap_or_else(|| {
+            if self.bytes.len() > CACHED_BYTES {
+                self.clear();
             }
-            raw.clear();
-            raw.shrink_to(64 << 10);
-            unpack(&mut raw);
-            self.blocks.push_back((position, raw));
-            self.blocks.len() - 1
+            let at = self.bytes.len();
+            self.runs.push(Run { position, at, in_block: unpack(&mut self.bytes) });
+            self.runs.len() - 1
         });
-        &self.blocks[place].1
+        let run = &self.runs[place];
+        &self.bytes[run.at + wanted.start - run.in_block.start..][..wanted.len()]
     }
 }
 
@@ -100,23 +110,25 @@ impl Log {
         trace: TraceId,
     ) -> impl Iterator<Item = (Record<'a>, &'a [u8])> {
         let extent = self.index.get(extent);
-        let raw = self.raw(memory, self.first_block.wrapping_add(extent.blocks_after(self.first_block) as u32));
-        let bytes = raw.get(extent.range(raw.len())).unwrap_or_default();
+        let number = self.first_block.wrapping_add(extent.blocks_after(self.first_block) as u32);
+        let bytes = self.raw(memory, number, extent.range(self.block(number).head.valid_len as usize));
         records(bytes).flatten().filter(move |(record, _)| record.header.trace == trace)
     }
 
-    pub(super) fn raw<'a>(&'a mut self, memory: &'a Memory, number: u32) -> &'a [u8] {
+    /// A range of a block's valid bytes.
+    pub(super) fn raw<'a>(&'a mut self, memory: &'a Memory, number: u32, wanted: Range<usize>) -> &'a [u8] {
         let &Block { head, place, .. } = self.block(number);
         match place {
-            Place::Hot(slot) => memory.read(slot + HEADER_LEN, head.valid_len as usize),
+            Place::Gone => unreachable!("an evicted extent is never handed out"),
+            _ if wanted.is_empty() => &[],
+            Place::Hot(slot) => memory.read(slot + HEADER_LEN + wanted.start, wanted.len()),
             Place::Cold(position) => {
                 let (cold, dictionaries) = (self.cold, self.packer.dictionaries());
                 // Blocks from before a restart were checked then, and later ones were written by this process.
-                let unpack =
-                    |raw: &mut _| cold.unpack(memory, dictionaries, position, head, raw).expect("the block is sound");
-                self.cache.get(position, (1 + cold.0.len / POOL_BYTES_A_BLOCK).min(CACHED_BLOCKS), unpack)
+                self.cache.get(position, wanted.clone(), |raw| {
+                    cold.unpack(memory, dictionaries, position, head, wanted, raw).expect("the block is sound")
+                })
             }
-            Place::Gone => unreachable!("an evicted extent is never handed out"),
         }
     }
 }

@@ -74,8 +74,9 @@ impl Log {
         }
         let (cold, dictionaries, shared) = (self.cold, self.packer.dictionaries(), &*memory);
         let read = |&(head, position): &(Head, u64), raw: &mut Vec<u8>| {
-            cold.unpack(shared, dictionaries, position, head, raw)?;
-            outline(raw, key)
+            raw.clear();
+            cold.unpack(shared, dictionaries, position, head, 0..head.raw_len as usize, raw)?;
+            outline(raw.get(..head.valid_len as usize)?, key)
         };
         in_order(&blocks, read, |&(head, position), outline| {
             let number = self.index_block(outline, head, &mut each)?;

@@ -1,0 +1,95 @@
+//! A Bloom filter in front of the index and the evicted set, so that a roll call's "no" costs one cache miss.
+//!
+//! Only roll calls bring it up to date, so a host that gets none pays nothing. It cannot forget, and is built again
+//! once it is full: after at least half as many new traces as it was built from.
+
+use std::ops::Range;
+
+use backtrail_model::Fingerprint;
+
+use super::chains::fingerprint;
+
+/// With four bits set for each, about 1 miss in 50 passes a full sieve.
+const TRACES_A_WORD: usize = 6;
+/// Words are read this many at a time before any is looked at, so that their cache misses overlap.
+const GROUP: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct Sieve {
+    words: Vec<u64>,
+    /// The traces that set a new bit.
+    traces: usize,
+    /// For each of the two queues that it covers, the number of the first entry that it lacks.
+    ends: [u64; 2],
+}
+
+impl Sieve {
+    /// Takes the numbers of each queue's entries, and returns those that the caller must now add.
+    pub fn begin_update(&mut self, mut queues: [Range<u64>; 2]) -> [Range<u64>; 2] {
+        let count = |queues: &[Range<u64>; 2]| queues.iter().map(|queue| queue.clone().count()).sum::<usize>();
+        let ends = std::mem::replace(&mut self.ends, [queues[0].end, queues[1].end]);
+        let new = [0, 1].map(|place| queues[place].start.max(ends[place])..queues[place].end);
+        if self.traces + count(&new) < self.words.len() * TRACES_A_WORD {
+            queues = new;
+        } else {
+            self.words.clear();
+            let len = (count(&queues) * 3 / 2 / TRACES_A_WORD).max(256);
+            self.words.reserve_exact(len);
+            self.words.resize(len, 0);
+            self.traces = 0;
+        }
+        queues
+    }
+
+    /// A fingerprint's word, and its bits there.
+    #[inline]
+    fn locate(&self, fingerprint: Fingerprint) -> (usize, u64) {
+        let mixed = fingerprint.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let bits = [0, 6, 12, 18].into_iter().fold(0, |bits, shift| bits | 1 << (fingerprint.0 >> shift & 63));
+        ((((mixed >> 32) * self.words.len() as u64) >> 32) as usize, bits)
+    }
+
+    pub fn extend(&mut self, hashes: impl Iterator<Item = u64>) {
+        for hash in hashes {
+            let (place, bits) = self.locate(fingerprint(hash));
+            self.traces += usize::from(self.words[place] & bits != bits);
+            self.words[place] |= bits;
+        }
+    }
+
+    /// Every fingerprint that was added, and a few that were not, with their places.
+    pub fn sift(&self, mut fingerprints: impl ExactSizeIterator<Item = Fingerprint>) -> Vec<(u32, Fingerprint)> {
+        let (mut passed, mut group) = (Vec::new(), [(Fingerprint(0), 0); GROUP]);
+        for first in (0..fingerprints.len() as u32).step_by(GROUP) {
+            let len = fingerprints.len().min(GROUP);
+            for (slot, fingerprint) in group.iter_mut().zip(&mut fingerprints) {
+                *slot = (fingerprint, self.words[self.locate(fingerprint).0]);
+            }
+            let is_set =
+                |&(_, &(fingerprint, word)): &(u32, &(Fingerprint, u64))| self.locate(fingerprint).1 & !word == 0;
+            passed.extend((first..).zip(&group[..len]).filter(is_set).map(|(place, slot)| (place, slot.0)));
+        }
+        passed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_passes_all_that_the_queues_hold_and_few_others_as_they_turn_over() {
+        let hash_of = |number: u64| xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes());
+        let (mut sieve, mut added) = (Sieve::default(), 0);
+        for end in (0..100_000_u64).step_by(777) {
+            let [oldest, evicted] = [12_000, 4_000].map(|age| end.saturating_sub(age));
+            for numbers in sieve.begin_update([evicted..end, oldest..evicted]) {
+                sieve.extend(numbers.inspect(|_| added += 1).map(hash_of));
+            }
+            let held: Vec<_> = (oldest..end).map(|number| fingerprint(hash_of(number))).collect();
+            assert!(sieve.sift(held.iter().copied()).into_iter().eq((0..).zip(held)));
+            assert!(sieve.sift((1_000_000..1_002_000_u32).map(|other| fingerprint(hash_of(other.into())))).len() < 70);
+        }
+        assert!(added < 500_000, "{added}");
+    }
+}
