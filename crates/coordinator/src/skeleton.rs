@@ -41,7 +41,8 @@ impl Skeleton {
         let evidence = if evidence.len() <= MAX_FACTS { evidence } else { &none };
         let mut bytes = Vec::with_capacity(128 + 64 * evidence.len());
         bytes.push(VERSION);
-        postcard::to_extend(&(self, evidence), bytes).expect("a skeleton is plain data and a Vec never fills")
+        backtrail_wire::frame::append(&(self, evidence), &mut bytes);
+        bytes
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<(Self, Evidence)> {
