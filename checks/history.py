@@ -14,6 +14,8 @@ _ROWS: dict[tuple[str, str], Any] = {
     ("Body", "gaps"): Gap,
     ("Body", "triggers"): Listed,
     ("Body", "spans"): Span,
+    ("Ledger", "refusals"): lambda *row: row,
+    ("Search", "found"): lambda *row: row,
 }
 
 

@@ -10,7 +10,7 @@ from checks.drive.cluster import Cluster, Node
 from checks.events import Fault, Mishap
 from checks.history import Recorder
 
-_LENGTHS = (0.05, 0.5, 1.5, 3, 5, 9, 12)
+_LENGTHS = (0.05, 0.5, 1, 1.5, 3, 5, 8, 12)
 
 
 class Injector:
@@ -23,7 +23,7 @@ class Injector:
 
     def run_lane(self, faults: tuple[str, ...], rng: random.Random) -> None:
         """Each fault is `ROLE-HOW`, or `ROLEs-kill[-LOSS]` for all nodes of the role, of which one loses its data."""
-        while not self.over.wait(rng.uniform(0.3, 4)):
+        while not self.over.wait(rng.uniform(0.2, 2.5)):
             whom, *how = rng.choice(faults).split("-")
             nodes = self._cluster.role(whom.removesuffix("s"))
             nodes = rng.sample(nodes, len(nodes) if whom.endswith("s") else 1)

@@ -34,7 +34,11 @@ def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
         case "unanswered":
             hosts = {case.request.visits[place].host for place in case.lacking(body)}
             return host in hosts if host else bool(hosts)
+        case "unverified" if not host and case.lacking(body):
+            return True
         case "unverified":
+            # Without its entry a trace's age is unknown, so no host that ever lost a pool can vouch for it.
+            was_wiped |= 0 in case.lacking(body) and timeline.wiped(host, 0, body.stored_at)
             return was_away or was_wiped or facts.setup.evicts or case.request.via == "otlp"
     return False
 

@@ -1,0 +1,146 @@
+"""Each test breaks the sample history in one way, and says exactly what the judge must find."""
+
+import tempfile
+import unittest
+from contextlib import closing
+from pathlib import Path
+
+from checks import history
+from checks.drive.workload import generate
+from checks.events import Body, Fault, Ledger, Listed, Mishap, Pin, Read, Request, Search, Setup, Trigger
+from checks.profiles import PROFILES
+from checks.tests.sample import BODY, END, FIRED, FLAGGED, SPANS, UNFLAGGED, VISITS, Sample, counts
+
+LEFT_OUT = ("live host's spans left out", "surviving spans never stored")
+
+
+def wiped(host: str) -> Sample:
+    return Sample().add(Fault(host, "wipe", 100.7, 100.8))
+
+
+class Doctored(unittest.TestCase):
+    def shows(self, sample: Sample, *kinds: str) -> None:
+        self.assertEqual(sample.findings(), set(kinds))
+
+    def test_honest_histories_pass(self) -> None:
+        self.shows(Sample())
+        self.shows(wiped("host-2").holding(SPANS[:4], ("host-2", "crashed")))
+        self.shows(Sample().unstored("refused", "overload"))
+
+    def test_silent_loss(self) -> None:
+        self.shows(Sample().holding(SPANS[:5]), "false complete")
+        self.shows(Sample().change(Request, via="otlp").holding([]), "false complete")
+        self.shows(Sample().change(Body, complete=False), "verdict against its gaps")
+        self.shows(wiped("host-2").holding(SPANS[:4], (None, "unanswered")), "missing host not named")
+        self.shows(wiped("host-0").holding(SPANS[2:], ("host-0", "unverified")), "known loss called unverified")
+
+    def test_a_live_host_behind_a_dead_one_is_owed(self) -> None:
+        self.shows(wiped("host-1").holding(SPANS[:2], ("host-1", "crashed")), "live host's spans left out")
+        self.shows(Sample().holding(SPANS[:4], ("host-2", "unanswered")), *LEFT_OUT)
+
+    def test_an_evicted_host_is_named(self) -> None:
+        self.shows(Sample().change(Setup, evicts=True).holding(SPANS[:4], ("host-2", "evicted")))
+        self.shows(Sample().change(Setup, evicts=True).holding(SPANS[:4], (None, "evicted")), "evicted host not named")
+
+    def test_a_host_that_comes_back_is_collected(self) -> None:
+        def paused() -> Sample:
+            return Sample().add(Fault("host-2", "pause", 100.7, 130)).holding(SPANS[:4], ("host-2", "unreachable"))
+
+        self.shows(paused().revised(SPANS))
+        self.shows(paused().add(Fault("coordinator-0", "kill", 110, 111)))
+        self.shows(paused(), "surviving spans never stored")
+
+    def test_untrue_reasons(self) -> None:
+        for reason in ("crashed", "evicted", "unreachable", "running", "unanswered", "unverified", "unheard of"):
+            self.shows(Sample().holding(SPANS, ("host-2", reason)), f"untrue gap: {reason}", "never complete")
+        restarted = Sample().add(Fault("host-2", "kill", 100.7, 130)).holding(SPANS[:4], ("host-2", "crashed"))
+        self.shows(restarted.revised(SPANS), "untrue gap: crashed")
+
+    def test_wrong_spans(self) -> None:
+        self.shows(Sample().holding([*SPANS, SPANS[0]]), "duplicate span")
+        self.shows(Sample().holding([SPANS[0]._replace(trace=UNFLAGGED), *SPANS[1:]]), "foreign span")
+        self.shows(Sample().holding([SPANS[0]._replace(host="host-9"), *SPANS[1:]]), "foreign span")
+        self.shows(Sample().holding([*SPANS[:5], SPANS[5]._replace(parent="0.0")]), "wrong parent")
+        self.shows(Sample().change(Body, span_count=5), "wrong span count")
+        self.shows(Sample().change(Body, triggers=[Listed("host-1", "error", FIRED)]), "listed trigger never fired")
+
+    def test_revisions_are_fixed_and_grow(self) -> None:
+        other = BODY._replace(key="other", spans=[SPANS[0]._replace(digest="flipped"), *SPANS[1:]])
+        self.shows(Sample().add(other, Read("store-2", FLAGGED, "", 130, 130, 200, "other", 1)), "revision changed")
+        self.shows(Sample().revised(SPANS[::-1]), "revision shrank")
+        stale = Read("store-2", FLAGGED, "latest", 170, 170, 200, "first", 1)
+        self.shows(Sample().revised(SPANS).add(stale), "latest revision went back")
+        self.shows(Sample().revised(SPANS).add(stale._replace(asked="", key="second", latest=2)), "wrong revision")
+
+    def test_an_acknowledged_trace_stays(self) -> None:
+        denial = Read("store-2", FLAGGED, "latest", 121, 121.1, 404, state="unknown")
+        self.shows(Sample().add(denial), "acknowledged trace not found")
+        self.shows(Sample().add(denial._replace(sent=120.05)))
+        self.shows(Sample().add(denial._replace(status=503)), "acknowledged trace unavailable")
+        self.shows(Sample().add(denial._replace(status=503, final=True)), "unreadable after the faults")
+        self.shows(Sample().add(denial._replace(status=500)), "unexpected answer")
+
+    def test_deadlines(self) -> None:
+        def slow(stored_at: float) -> Sample:
+            return Sample().change(Body, stored_at=stored_at)
+
+        unpinned = Pin("host-2", FLAGGED, FIRED + 2.01, FIRED + 2.02, 404)
+        self.shows(Sample().add(unpinned))
+        self.shows(slow(FIRED + 5).add(unpinned), "pin later than 2 s")
+        self.shows(slow(FIRED + 10.1), "stored later than 10 s")
+        self.shows(Sample().add(Read("store-0", FLAGGED, "", 112, 112, 404, state="pending")), "stored later than 10 s")
+        one, both = Fault("coordinator-0", "kill", 100, 105), Fault("coordinator-1", "kill", 100, 105)
+        self.shows(slow(FIRED + 12).add(one), "stored later than 10 s")
+        self.shows(slow(FIRED + 12).add(one, both))
+
+    def test_outcomes(self) -> None:
+        self.shows(Sample().unstored("unknown"), "neither stored nor said to be refused")
+        self.shows(Sample().unstored("pending"), "pending for ever")
+        self.shows(Sample().unstored("refused", "store_full"), "untrue refusal: store_full")
+        self.shows(Sample().change(Body, stored_at=FIRED - 0.3), "unflagged request stored")
+        self.shows(Sample().add(Mishap("store-0", "exited by itself", 110)), "node exited by itself")
+
+    def test_ledger(self) -> None:
+        def ledger(**error: int) -> Sample:
+            return Sample().change(Ledger, counts=counts(**error))
+
+        self.shows(ledger(fired=1), "ledger does not balance")
+        self.shows(ledger(), "ledger counts too few", "ledger staler than 5 s")
+        self.shows(ledger(fired=2, stored=1, pending=1), "ledger counts too many", "ledger pending for ever")
+        self.shows(ledger(fired=1, refused=1), "refusals not explained")
+        self.shows(Sample().change(Ledger, unknown=["host-1"]), "untrue loss in the ledger")
+        hidden = Sample().unstored("refused", "overload").change(Ledger, counts=counts(fired=1, merged=1), refusals=[])
+        self.shows(hidden, "ledger calls unstored traces stored", "refusals not counted")
+        lost = Sample().unstored("refused", "overload").change(Ledger, refusals=[("error", "origin_lost", "host-0", 1)])
+        self.shows(lost, "untrue refusal in the ledger")
+
+    def test_errors_are_favoured(self) -> None:
+        sample = Sample().change(Setup, overloads=True)
+        for number in range(40):
+            trace, cls = f"{number:032x}", ("error", "slow")[number % 2]
+            sample.add(Request(trace, "direct", VISITS), Trigger(trace, "host-0", cls, FIRED, FIRED, True))
+            if cls == "slow":
+                sample.add(BODY._replace(key=trace, trace=trace), Read("store-0", trace, "", END, END, 200, trace, 1))
+        self.assertIn("errors not favoured", sample.findings())
+
+    def test_search(self) -> None:
+        self.shows(Sample().change(Search, found=[]), "search misses a trace")
+        self.shows(Sample().change(Search, found=[], sought=FLAGGED), "search misses a trace")
+        self.shows(Sample().change(Search, found=[(FLAGGED, 1)] * 2), "search repeats a trace")
+        self.shows(Sample().change(Search, found=[(FLAGGED, 1), (UNFLAGGED, 1)]), "search finds what does not fit")
+        self.shows(Sample().change(Search, query={"service": "svc/9"}), "search finds what does not fit")
+
+
+class Plumbing(unittest.TestCase):
+    def test_a_history_is_read_as_it_was_written(self) -> None:
+        events = Sample().holding(SPANS[:4], ("host-2", "crashed")).events
+        with tempfile.TemporaryDirectory() as folder:
+            with closing(history.Recorder(Path(folder), "all")) as recorder:
+                for event in events:
+                    recorder.add(event)
+            self.assertEqual(repr(list(history.load(Path(folder)))), repr(events))
+
+    def test_a_seed_decides_the_load(self) -> None:
+        first, again, other = (generate(PROFILES["calm"], seed) for seed in (1, 1, 2))
+        self.assertEqual(first, again)
+        self.assertNotEqual(first.lines, other.lines)
