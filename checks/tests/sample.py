@@ -1,7 +1,7 @@
 """A small history in which every promise holds, with the means to doctor it."""
 
 from collections.abc import Callable
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from checks.events import (
     CLASSES,
@@ -66,9 +66,9 @@ class Sample:
         return self
 
     def change(self, kind: type[E], where: Callable[[E], bool] = lambda _: True, **fields: object) -> Self:
+        changes: dict[str, Any] = fields
         self.events = [
-            type(event)(**event._asdict() | fields) if isinstance(event, kind) and where(event) else event
-            for event in self.events
+            event._replace(**changes) if isinstance(event, kind) and where(event) else event for event in self.events
         ]
         return self
 
