@@ -77,7 +77,7 @@ def check_favour(facts: Facts) -> Iterator[Finding]:
     fired: Counter[tuple[int, str]] = Counter()
     refused: Counter[tuple[int, str]] = Counter()
     for case in facts.cases.values():
-        if len(case.triggers) == 1 and not may_be_lost(facts, case.triggers[0]):
+        if len(case.triggers) == 1 and case.triggers[0].certain and not may_be_lost(facts, case.triggers[0]):
             key = (int(case.fired), case.triggers[0].cls)
             fired[key] += 1
             refused[key] += not case.revisions
