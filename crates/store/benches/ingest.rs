@@ -3,7 +3,7 @@
 //! `cargo bench -p backtrail-store --bench ingest -- --rate 75000 --seconds 10 --dir DIR`
 
 use std::net::TcpListener;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use backtrail_lab::content::{Content, SpanSpec};
 use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
+use backtrail_node::certificates::Authority;
 use backtrail_node::{Node, NodeConfig, Role};
 use backtrail_store::{Config, DEFAULT_SHARDS, StoreClient};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
@@ -42,6 +43,9 @@ struct Options {
     /// Where the stores write [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Connects the nodes with mutual TLS, as they are off loopback
+    #[arg(long)]
+    tls: bool,
     /// Sends this signal, KILL or STOP, to one store halfway
     #[arg(long)]
     signal: Option<String>,
@@ -91,7 +95,13 @@ fn usage(pid: u32) -> anyhow::Result<(f64, u64)> {
     Ok((ticks.sum::<f64>() / 100.0, peak.unwrap_or(0u64) >> 10))
 }
 
-fn start_stores(dir: &std::path::Path) -> anyhow::Result<(Vec<Store>, Vec<String>)> {
+/// A folder of certificates for the role.
+fn issue(dir: &Path, role: Role) -> anyhow::Result<PathBuf> {
+    Authority::open_or_create(dir)?.issue(role, None, &[], &dir.join(role.name()))?;
+    Ok(dir.join(role.name()))
+}
+
+fn start_stores(dir: &Path, tls: Option<PathBuf>) -> anyhow::Result<(Vec<Store>, Vec<String>)> {
     let sockets = (0..6).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
     let mut addresses: Vec<_> =
         sockets.into_iter().flat_map(|socket| socket.local_addr()).map(|it| it.to_string()).collect();
@@ -100,7 +110,9 @@ fn start_stores(dir: &std::path::Path) -> anyhow::Result<(Vec<Store>, Vec<String
         let data = dir.join(address.replace(':', "-"));
         backtrail_store::bootstrap(&data, address, &addresses, DEFAULT_SHARDS)?;
         let arguments = ["store", "--listen", address, "--http", &http, "--data-dir"];
-        Ok(Store { process: Command::new(std::env::current_exe()?).args(arguments).arg(data).spawn()?, http })
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(arguments).arg(data).envs(tls.iter().map(|tls| ("BACKTRAIL_TLS_DIR", tls)));
+        Ok(Store { process: command.spawn()?, http })
     };
     Ok((addresses.iter().zip(https).map(start).collect::<anyhow::Result<_>>()?, addresses))
 }
@@ -122,7 +134,8 @@ fn main() -> anyhow::Result<()> {
 async fn drive() -> anyhow::Result<()> {
     let (options, seed) = (Options::parse(), rand::random::<u64>());
     let dir = tempfile::tempdir_in(options.dir.clone().unwrap_or_else(std::env::temp_dir))?;
-    let (stores, addresses) = start_stores(dir.path())?;
+    let tls = |role| options.tls.then(|| issue(dir.path(), role)).transpose();
+    let (stores, addresses) = start_stores(dir.path(), tls(Role::Store)?)?;
     let mut content = Content::default();
     let samples: Vec<_> =
         (0..SAMPLES).map(|place| sample(seed.wrapping_add(place), options.spans, &mut content)).collect();
@@ -132,7 +145,8 @@ async fn drive() -> anyhow::Result<()> {
             sleep(Duration::from_millis(50)).await;
         }
     }
-    let nodes = (0..options.clients).map(|_| Node::new(&NodeConfig::default(), Role::Coordinator));
+    let config = NodeConfig { tls_dir: tls(Role::Coordinator)?, ..NodeConfig::default() };
+    let nodes = (0..options.clients).map(|_| Node::new(&config, Role::Coordinator));
     let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
     let mut clients: Vec<_> = nodes.iter().map(|node| StoreClient::start(&addresses, node)).collect();
     sleep(Duration::from_millis(500)).await;
@@ -197,7 +211,7 @@ async fn drive() -> anyhow::Result<()> {
     let at = |sorted: &[f64], share: f64| sorted[((sorted.len() - 1) as f64 * share) as usize];
     println!(
         "{:.0} traces/s, {:.0} MB/s a replica; wait p50 {:.0} p99 {:.0} max {:.0} ms; read p50 {:.1} p99 {:.1} ms; \
-         clients {:.2} cores, stores {:.2} cores, {} MiB a store",
+         clients {:.2} cores, stores {:.2} cores, {} MiB a store; µs a trace: clients {:.1}, stores {:.1}",
         total as f64 / seconds,
         packed / seconds / 1e6,
         at(&waits_ms, 0.5),
@@ -208,6 +222,8 @@ async fn drive() -> anyhow::Result<()> {
         cores[3],
         cores[..3].iter().sum::<f64>(),
         after[1].1,
+        cores[3] * seconds * 1e6 / total as f64,
+        cores[..3].iter().sum::<f64>() * seconds * 1e6 / total as f64,
     );
     Ok(())
 }
