@@ -29,6 +29,20 @@ impl TryFrom<f64> for Micros {
     }
 }
 
+/// Tables that hold numbers as floats write 4 as `4.0`.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "f64")]
+struct Count(u32);
+
+impl TryFrom<f64> for Count {
+    type Error = String;
+
+    fn try_from(number: f64) -> Result<Self, String> {
+        let count = (f64::from(number as u32) == number).then_some(Self(number as u32));
+        count.ok_or_else(|| format!("{number} is not a whole number from 0 to {}", u32::MAX))
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(expecting = "a request: an object with at_us, trace_id and call")]
 struct Line {
@@ -40,11 +54,11 @@ struct Line {
 #[derive(Deserialize)]
 #[serde(expecting = "a call: an object with host, service, op, spans and span_bytes")]
 struct Call {
-    host: u32,
+    host: Count,
     service: String,
     op: String,
-    spans: u32,
-    span_bytes: u32,
+    spans: Count,
+    span_bytes: Count,
     work_us: Option<Micros>,
     error: Option<bool>,
     trigger: Option<Class>,
@@ -146,17 +160,18 @@ impl Reader {
     }
 
     fn visit(&mut self, parent: u32, call: &Call) -> Result<Visit> {
-        ensure!(call.host < self.hosts, "host is {}, but the cluster has {} hosts, from 0", call.host, self.hosts);
-        ensure!(call.spans > 0, "spans is 0, but a visit has at least its own span");
-        ensure!(call.span_bytes <= MAX_SPAN_BYTES, "span_bytes is {}, over {MAX_SPAN_BYTES}", call.span_bytes);
+        let (Count(host), Count(spans), Count(span_bytes)) = (call.host, call.spans, call.span_bytes);
+        ensure!(host < self.hosts, "host is {host}, but the cluster has {} hosts, from 0", self.hosts);
+        ensure!(spans > 0, "spans is 0, but a visit has at least its own span");
+        ensure!(span_bytes <= MAX_SPAN_BYTES, "span_bytes is {span_bytes}, over {MAX_SPAN_BYTES}");
 
         let cast = &mut self.file.cast;
         Ok(Visit {
-            process: intern(&mut self.processes, &mut cast.processes, Process::new(call.host, call.service.clone())),
+            process: intern(&mut self.processes, &mut cast.processes, Process::new(host, call.service.clone())),
             operation: intern(&mut self.operations, &mut cast.operations, call.op.clone()),
             parent,
-            spans: call.spans,
-            span_bytes: call.span_bytes,
+            spans,
+            span_bytes,
             work_us: call.work_us.unwrap_or_default().0,
             delay_us: call.delay_us.unwrap_or_default().0,
             timeout_us: call.timeout_us.map(|us| us.0),
@@ -214,7 +229,7 @@ mod tests {
     use super::*;
     use crate::random::Random;
 
-    const CALL: &str = r#"{"host":1,"service":"s","op":"o","spans":2,"span_bytes":400"#;
+    const CALL: &str = r#"{"host":1,"service":"s","op":"o","spans":2,"span_bytes":400.0"#;
 
     fn line(call: &str) -> String {
         format!(r#"{{"at_us":5.0,"trace_id":"ab","call":{call}}}"#)
@@ -230,6 +245,7 @@ mod tests {
         let file = read(&format!("\u{feff}{}\r\n\r\n", line(&call))).unwrap();
         let visits = &file.request(Key::new(0, 0)).visits;
         assert_eq!(visits.iter().map(|v| (v.parent, v.end)).collect::<Vec<_>>(), [(0, 4), (0, 3), (1, 3), (0, 4)]);
+        assert_eq!((visits[3].spans, visits[3].span_bytes), (2, 400));
         assert_eq!(visits[3].hop, Hop::Message { service_known: false });
         assert_eq!(file.ignored_fields, ["note".to_owned()].into());
     }
@@ -249,6 +265,8 @@ mod tests {
         for (from, to, expected) in [
             (r#""host":1"#, r#""host":4"#, "line 2: visit 0: host is 4"),
             (r#""spans":2"#, r#""spans":0"#, "line 2: visit 0: spans is 0"),
+            (r#""spans":2"#, r#""spans":2.5"#, "2.5 is not a whole number"),
+            (r#""host":1"#, r#""host":-1"#, "-1 is not a whole number"),
             (r#""op":"o","#, "", "missing field `op`"),
             (r#""op":"o""#, r#""op":"o","trigger":"eror""#, "unknown variant `eror`"),
             (r#""ab""#, r#""xy""#, r#"line 2: "xy" is not a trace ID"#),
