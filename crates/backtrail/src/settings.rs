@@ -106,6 +106,11 @@ impl Settings<'_> {
     fn read_file(&mut self, path: &Path) -> bool {
         let read = std::fs::read_to_string(path).map_err(|error| format!("cannot read {}: {error}", path.display()));
         let Ok(text) = read.map_err(|problem| self.problems.push(problem)) else { return false };
+        // A failed write leaves this, and the default pool size would discard an agent's pool.
+        if text.trim().is_empty() {
+            self.problems.push(format!("{} is empty; for the default settings, write a comment in it", path.display()));
+            return false;
+        }
         let parsed = DeTable::parse(&text).map_err(|error| format!("{}: {}", path.display(), error.to_string().trim()));
         let Ok(table) = parsed.map_err(|problem| self.problems.push(problem)) else { return false };
         let mut entries: Vec<_> = table.get_ref().iter().collect();
@@ -252,6 +257,12 @@ mod tests {
     fn a_flag_replaces_the_files_value_and_does_not_add_to_its_list() {
         let sample = load(GOOD, &["--peers", "c:3", "--pool-size=1MiB"]).unwrap();
         assert_eq!((sample.peers, sample.pool_size), (vec!["c:3".to_owned()], 1 << 20));
+    }
+
+    #[test]
+    fn an_empty_file_does_not_pass_for_the_defaults() {
+        assert!(load("\n", &["--peers", "c:3"]).unwrap_err().starts_with("/etc/node.toml is empty"));
+        assert_eq!(load("# Defaults", &["--peers", "c:3"]).unwrap().pool_size, 1024);
     }
 
     #[test]
