@@ -73,11 +73,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let left @ 1.. = heading.summary.span_count.saturating_sub(waterfall.spans.len() as u64) {
         writeln!(out, "  and {}: raise --limit, or open the web page", count(left, "more span"))?;
     }
-    let failed: Vec<_> = waterfall.spans.iter().enumerate().filter(|(_, span)| span.failed != 0).collect();
+    let failed = waterfall.failures();
     if !failed.is_empty() {
-        writeln!(out, "\nFailed spans:")?;
+        writeln!(out, "\nFailed spans, deepest first:")?;
     }
-    for (place, span) in failed.iter().take(FAILURES_SHOWN) {
+    for &place in failed.iter().take(FAILURES_SHOWN) {
+        let span = &waterfall.spans[place];
         let query =
             [("revision", heading.summary.revision.to_string()), ("offset", place.to_string()), ("limit", "1".into())];
         let whole: Value = client.read(&format!("traces/{}", args.id), &query).await?;

@@ -22,7 +22,7 @@ pub struct Span {
     _kind: i64,
     start_ns: Option<i128>,
     duration_ns: Option<u64>,
-    pub failed: u8,
+    failed: u8,
 }
 
 #[derive(Deserialize)]
@@ -63,6 +63,20 @@ impl Waterfall {
 
     pub fn host(&self, span: &Span) -> String {
         harmless(self.sources.get(span.source).map_or("", |source| &source.host))
+    }
+
+    /// The failed spans' places, with the likeliest cause first: the one under the most failed ancestors.
+    pub fn failures(&self) -> Vec<usize> {
+        let (mut failures, mut failed_down_to) = (Vec::new(), Vec::new());
+        for (place, depth) in self.in_tree_order() {
+            let has_failed = self.spans[place].failed != 0;
+            failed_down_to.truncate(depth);
+            let above = failed_down_to.last().copied().unwrap_or(0);
+            failed_down_to.push(above + usize::from(has_failed));
+            failures.extend(has_failed.then_some((above, place)));
+        }
+        failures.sort_by_key(|&(above, _)| std::cmp::Reverse(above));
+        failures.into_iter().map(|(_, place)| place).collect()
     }
 
     pub fn draw(&self) -> String {
@@ -132,9 +146,16 @@ mod tests {
 
     use super::*;
 
-    fn draw(spans: Value, gaps: Value) -> String {
+    fn waterfall(spans: Value, gaps: Value) -> Waterfall {
         let sources = json!([{"service": "gateway", "host": "host-0"}, {"service": "ra\u{1b}tes", "host": "host-1"}]);
-        serde_json::from_value::<Waterfall>(json!({"spans": spans, "gaps": gaps, "sources": sources})).unwrap().draw()
+        serde_json::from_value(json!({"spans": spans, "gaps": gaps, "sources": sources})).unwrap()
+    }
+
+    #[test]
+    fn the_failure_that_spread_comes_before_a_deeper_one_that_was_handled() {
+        let rows = [("a", "", 1), ("b", "a", 0), ("c", "b", 0), ("handled", "c", 1), ("d", "a", 1), ("cause", "d", 1)];
+        let spans = rows.map(|(id, parent, failed)| json!([id, parent, 0, "", 0, 0, 1, failed]));
+        assert_eq!(waterfall(json!(spans), json!([])).failures(), [5, 3, 4, 0]);
     }
 
     #[test]
@@ -151,7 +172,7 @@ mod tests {
 ✗   gateway call                                 host-0           18.0 µs                    ██████████████████
 !     [gap] host-7: crashed
 ";
-        assert_eq!(draw(spans, gaps), expected[1..]);
+        assert_eq!(waterfall(spans, gaps).draw(), expected[1..]);
     }
 
     #[test]
@@ -162,6 +183,6 @@ mod tests {
             ["c", "c", 9, "", 0, -7, u64::MAX, 0],
             ["c", "gone", 0, "", 0, u64::MAX, null, 0],
         ]);
-        assert_eq!(draw(spans, json!([])).lines().count(), 4);
+        assert_eq!(waterfall(spans, json!([])).draw().lines().count(), 4);
     }
 }
