@@ -1,6 +1,5 @@
 //! `backtrail init`, and what operators do to a running cluster.
 
-use std::net::TcpListener;
 use std::time::Duration;
 
 use backtrail_sdk::{Inbound, Recorder, TraceId};
@@ -34,32 +33,19 @@ fn a_rolling_restart_of_every_node_over_tls_loses_nothing() {
     });
 }
 
-/// A port that is free, as is the next.
-fn free_pair(held: &mut Vec<TcpListener>) -> u16 {
-    loop {
-        let first = TcpListener::bind("127.0.0.1:0").unwrap();
-        let port = first.local_addr().unwrap().port();
-        if let Ok(second) = TcpListener::bind(("127.0.0.1", port + 1)) {
-            held.extend([first, second]);
-            return port;
-        }
-    }
-}
-
 #[test]
 fn a_cluster_from_init_stores_a_trace_that_nothing_on_an_agents_host_can_read() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    let mut held = Vec::new();
-    let [store_port, coordinator_port] = [(); 2].map(|()| free_pair(&mut held));
-    let (store, coordinator) = (format!("127.0.0.1:{store_port}"), format!("127.0.0.1:{coordinator_port}"));
+    // A loopback address that no other test uses, so that the ports are free.
+    let host = format!("127.{}.{}.200", 1 + std::process::id() / 256 % 250, std::process::id() % 256);
+    let (store, coordinator) = (format!("{host}:15430"), format!("{host}:15420"));
     let command = |line: &str| {
         let mut command = backtrail(&line.split(' ').collect::<Vec<_>>());
-        command.current_dir(&dir).env("BACKTRAIL_LOG", "error");
+        command.current_dir(&dir).env("BACKTRAIL_LOG", "error").env("BACKTRAIL_WARM_MEMORY", "0");
         command
     };
     let init = format!("init --dir . --stores {store} --coordinators {coordinator}");
     output(&mut command(&init)).unwrap();
-    drop(held);
     let _store = Process::start(command("store --config store-0/store.toml").env("BACKTRAIL_DATA_DIR", "data"));
     let _coordinator = Process::start(&mut command("coordinator --config coordinator-0/coordinator.toml"));
     eventually(|| output(&mut command("stores bootstrap --config store-0/store.toml")));
@@ -74,7 +60,7 @@ fn a_cluster_from_init_stores_a_trace_that_nothing_on_an_agents_host_can_read() 
     let id = TraceId::from(7);
     recorder.visit("pay", Inbound::root(id)).fail("declined");
 
-    let url = format!("http://127.0.0.1:{}", store_port + 1);
+    let url = format!("http://{host}:15431");
     let shown = eventually(|| output(&mut command(&format!("trace {id} --url {url} --credentials oncall"))));
     assert!(shown.contains("till pay on till-7: declined"), "{shown}");
     assert!(output(&mut command(&format!("trace {id} --url {url}"))).unwrap_err().contains("needs its token"));
