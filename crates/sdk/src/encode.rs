@@ -1,6 +1,10 @@
 //! Writing OTLP protobuf straight into a record.
 
+use std::ops::Range;
+
 use backtrail_model::proto::{self, Fields, Value as Field};
+use bytemuck::Pod;
+use wide::u8x16;
 
 use crate::value::{Attributes, Value};
 
@@ -14,7 +18,7 @@ const SHORT: usize = 128;
 const SHORT_OVERHEAD: usize = 7;
 const SHORT_TEXT: usize = 64;
 /// A quick attribute's lengths fit in two bytes.
-const MAX_QUICK_BYTES: usize = 1 << 14;
+const MAX_QUICK_TEXT: usize = (1 << 14) - 2 * SHORT;
 /// A buffer grows by this much more than it must.
 pub const SPARE_BYTES: usize = 512;
 const MAX_VARINT_LEN: usize = 10;
@@ -60,18 +64,28 @@ impl Buffer {
         self.len = self.len.min(len);
     }
 
+    /// The place of the next `len` bytes. No buffer nears 4 GiB, and the cast tells the compiler that the sum cannot
+    /// overflow, which saves a check on every write.
+    #[inline(always)]
+    fn next(&self, len: usize) -> Range<usize> {
+        let start = self.len as u32 as usize;
+        start..start + len
+    }
+
     /// The next `len` bytes, which do not count as written yet.
     #[inline(always)]
     fn room(&mut self, len: usize) -> &mut [u8] {
-        if self.bytes.len() < self.len + len {
-            self.grow(len);
+        let next = self.next(len);
+        if self.bytes.len() < next.end {
+            return self.grow(len);
         }
-        &mut self.bytes[self.len..self.len + len]
+        &mut self.bytes[next]
     }
 
     #[cold]
-    fn grow(&mut self, len: usize) {
+    fn grow(&mut self, len: usize) -> &mut [u8] {
         self.bytes.resize(self.len + len + SPARE_BYTES, 0);
+        &mut self.bytes[self.len..][..len]
     }
 
     /// Makes room for quick attributes.
@@ -82,24 +96,25 @@ impl Buffer {
     /// Appends `N` bytes for the caller to fill.
     #[inline(always)]
     pub fn block<const N: usize>(&mut self) -> &mut [u8; N] {
-        if self.bytes.get(self.len..).is_none_or(|room| room.len() < N) {
+        let next = self.next(N);
+        if self.bytes.len() < next.end {
             self.grow(N);
         }
-        let at = self.len;
-        self.len += N;
-        self.at(at)
+        self.len = next.end;
+        self.bytes[next].first_chunk_mut().expect("the range has this length")
     }
 
     /// Bytes that were written before.
     #[inline(always)]
     pub fn at<const N: usize>(&mut self, offset: usize) -> &mut [u8; N] {
-        self.bytes[offset..].first_chunk_mut().expect("the bytes were written")
+        self.bytes[offset..offset + N].first_chunk_mut().expect("the bytes were written")
     }
 
     #[inline(always)]
     pub fn push(&mut self, bytes: &[u8]) {
-        copy(self.room(bytes.len()), bytes);
-        self.len += bytes.len();
+        let end = self.len + bytes.len();
+        copy(&mut self.room(bytes.len())[..bytes.len()], bytes);
+        self.len = end;
     }
 
     #[inline]
@@ -146,9 +161,8 @@ impl Buffer {
         if SHORT_OVERHEAD + key.len() + most >= SHORT {
             return false;
         }
-        let Some(room) = self.bytes.get_mut(self.len..).and_then(<[u8]>::first_chunk_mut::<SHORT>) else {
-            return false;
-        };
+        let next = self.next(SHORT);
+        let Some(room) = self.bytes.get_mut(next.clone()) else { return false };
         let (head, content) = room.split_at_mut(SHORT_OVERHEAD + key.len());
         let (tag, len) = match value {
             Value::Text(text) => {
@@ -165,10 +179,12 @@ impl Buffer {
             _ => return false,
         };
         let total = head.len() + len;
-        head[..4].copy_from_slice(&[number << 3 | 2, total as u8 - 2, 1 << 3 | 2, key.len() as u8]);
+        // As words, because the compiler would store arrays a byte at a time.
+        let start = u32::from_le_bytes([number << 3 | 2, head.len() as u8 - 2, 1 << 3 | 2, key.len() as u8]);
+        head[..4].copy_from_slice(&(start + ((len as u32) << 8)).to_le_bytes());
         copy(&mut head[4..4 + key.len()], key.as_bytes());
         head[4 + key.len()..].copy_from_slice(&[2 << 3 | 2, len as u8 + 1, tag]);
-        self.len += total;
+        self.len = next.start + total;
         true
     }
 
@@ -176,8 +192,11 @@ impl Buffer {
     #[inline(always)]
     fn text_attribute(&mut self, number: u8, key: &str, text: &str) -> bool {
         let total = SHORT_OVERHEAD + 4 + key.len() + text.len();
-        let room = self.bytes.get_mut(self.len..).and_then(|room| room.get_mut(..total));
-        let Some(room) = room.filter(|_| key.len() < SHORT && total < MAX_QUICK_BYTES) else { return false };
+        if key.len() >= SHORT || text.len() >= MAX_QUICK_TEXT {
+            return false;
+        }
+        let next = self.next(total);
+        let Some(room) = self.bytes.get_mut(next.clone()) else { return false };
         let open = |number: u8, len: usize| [number << 3 | 2, len as u8 | 0x80, (len >> 7) as u8];
         let (head, content) = room.split_at_mut(total - text.len());
         let (start, rest) = head.split_at_mut(5);
@@ -185,8 +204,8 @@ impl Buffer {
         start[3..].copy_from_slice(&[1 << 3 | 2, key.len() as u8]);
         copy(&mut rest[..key.len()], key.as_bytes());
         rest[key.len()..].copy_from_slice([open(2, text.len() + 3), open(1, text.len())].as_flattened());
-        copy(content, text.as_bytes());
-        self.len += total;
+        content.copy_from_slice(text.as_bytes());
+        self.len = next.end;
         true
     }
 
@@ -283,15 +302,20 @@ fn varint_len(value: u64) -> usize {
 /// `out` has room for the longest varint.
 #[inline(always)]
 fn put_varint(out: &mut [u8], value: u64) -> usize {
-    const CONTINUED: [u64; 6] = [0, 0, 0x80, 0x8080, 0x80_8080, 0x8080_8080];
-    if value >> 35 != 0 {
-        return put_long_varint(out, value);
-    }
-    // Each term moves the groups above it one bit further up.
-    let groups = value + (value & !0x7f) + 2 * (value & !0x3fff) + 4 * (value & !0x1f_ffff) + 8 * (value & !0xfff_ffff);
-    let len = varint_len(value);
-    out[..8].copy_from_slice(&(groups | CONTINUED[len]).to_le_bytes());
-    len
+    /// By the place of the highest bit: the length, and the bits that say that a byte is not the last.
+    const SHAPES: [(u32, u32); 35] = {
+        let (mut shapes, mut bit) = ([(0, 0); _], 0);
+        while bit < shapes.len() {
+            shapes[bit] = (bit as u32 / 7 + 1, (0x8080_8080u64 >> (32 - bit / 7 * 8)) as u32);
+            bit += 1;
+        }
+        shapes
+    };
+    let Some(&(len, continued)) = SHAPES.get((value | 1).ilog2() as usize) else { return put_long_varint(out, value) };
+    // Each step moves the groups above one of them a bit further up.
+    let groups = [7, 15, 23, 31].into_iter().fold(value, |groups, bit| groups + (groups & (!0 << bit)));
+    out[..8].copy_from_slice(&(groups | u64::from(continued)).to_le_bytes());
+    len as usize
 }
 
 #[inline(never)]
@@ -307,19 +331,24 @@ fn put_long_varint(out: &mut [u8], value: u64) -> usize {
 /// Copies short text with two overlapping moves, which is faster than calling `memcpy`.
 #[inline(always)]
 fn copy(to: &mut [u8], from: &[u8]) {
+    /// As arrays the ends would pass through the stack, and as slices all sizes would share one call of `memcpy`.
     #[inline(always)]
-    fn both_ends<const N: usize>(to: &mut [u8], from: &[u8]) {
-        if let (Some(&first), Some(&last)) = (from.first_chunk::<N>(), from.last_chunk::<N>()) {
-            *to.first_chunk_mut().expect("the lengths are equal") = first;
-            *to.last_chunk_mut().expect("the lengths are equal") = last;
+    fn both_ends<Word: Pod>(to: &mut [u8], from: &[u8]) {
+        for start in [0, from.len() - size_of::<Word>()] {
+            let word: Word = bytemuck::pod_read_unaligned(&from[start..][..size_of::<Word>()]);
+            to[start..][..size_of::<Word>()].copy_from_slice(bytemuck::bytes_of(&word));
         }
     }
     match from.len() {
         65.. => to.copy_from_slice(from),
-        32.. => both_ends::<32>(to, from),
-        16.. => both_ends::<16>(to, from),
-        8.. => both_ends::<8>(to, from),
-        4.. => both_ends::<4>(to, from),
+        33.. => {
+            let last = from.len() - 32;
+            both_ends::<u8x16>(&mut to[..32], &from[..32]);
+            both_ends::<u8x16>(&mut to[last..][..32], &from[last..][..32]);
+        }
+        16.. => both_ends::<u8x16>(to, from),
+        8.. => both_ends::<u64>(to, from),
+        4.. => both_ends::<u32>(to, from),
         _ => to.copy_from_slice(from),
     }
 }

@@ -92,6 +92,7 @@ impl Draft {
         (self.keys, self.dropped, self.source, self.flags, self.has_status) = ([0; 4], [0; 3], 0, flags, false);
         // In OTLP's span flags, bit 8 says that bit 9 is known, and bit 9 that the parent is remote.
         let remote = if flags & flag::TOP != 0 && parent != 0 { 3 } else { 1 };
+        self.buffer.truncate(0);
         let fixed = self.buffer.block::<{ PARENT_AT + 8 }>();
         fixed[START_AT - 1] = field::START << 3 | 1;
         fixed[START_AT..][..8].copy_from_slice(&start.to_le_bytes());
@@ -101,9 +102,7 @@ impl Draft {
         fixed[ID_AT..][..8].copy_from_slice(&id.to_be_bytes());
         fixed[PARENT_AT - 2..PARENT_AT].copy_from_slice(&[field::PARENT << 3 | 2, 8]);
         fixed[PARENT_AT..].copy_from_slice(&parent.to_be_bytes());
-        if parent == 0 {
-            self.buffer.truncate(PARENT_AT - 2);
-        }
+        self.buffer.truncate(if parent == 0 { PARENT_AT - 2 } else { PARENT_AT + 8 });
         self.buffer.bytes_field(field::NAME, name);
         if let [b',', others @ ..] = visit.others.as_slice() {
             self.buffer.bytes_field(field::TRACE_STATE, others);
@@ -116,13 +115,20 @@ impl Draft {
         let before = self.keys[word];
         self.keys[word] = before | bits;
         if before & bits == bits || !self.buffer.quick_attribute(field::ATTRIBUTES, key, value) {
-            self.slow_attribute(key, value, before & bits == bits);
+            // A whole value would be written to the stack for this call even where the call is not made.
+            let may_exist = before & bits == bits;
+            match value {
+                Value::Text(text) => self.slow_attribute(key, text, may_exist),
+                Value::Int(number) => self.slow_attribute(key, number, may_exist),
+                _ => self.slow_attribute(key, value, may_exist),
+            }
         }
     }
 
     #[cold]
     #[inline(never)]
-    fn slow_attribute(&mut self, key: &str, value: Value<'_>, may_exist: bool) {
+    fn slow_attribute<'a>(&mut self, key: &str, value: impl Into<Value<'a>>, may_exist: bool) {
+        let value = value.into();
         if may_exist {
             self.buffer.remove_field(HEADER_LEN, field::ATTRIBUTES, |pair| key_of(pair) == Some(key.as_bytes()));
         }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use arrayvec::ArrayVec;
-use wide::u8x16;
+use wide::{i16x8, u8x16};
 
 /// The value of a header, in printable ASCII.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -63,15 +63,12 @@ pub fn to_hex(value: u64) -> [u8; 16] {
 
 #[inline(always)]
 pub fn from_hex(digits: &[u8; 16]) -> Option<u64> {
-    let word = |mut nibbles: u64| {
-        nibbles = (nibbles | nibbles >> 4) & 0x00ff_00ff_00ff_00ff;
-        nibbles = (nibbles | nibbles >> 8) & 0x0000_ffff_0000_ffff;
-        (nibbles | nibbles >> 16) & 0xffff_ffff
-    };
     let text = u8x16::new(*digits);
     let nibbles = (text & u8x16::splat(15)) + (in_range(text, HEX[1]) & u8x16::splat(9));
-    let nibbles = u128::from_be_bytes(nibbles.to_array());
-    only(digits, HEX).then(|| word((nibbles >> 64) as u64) << 32 | word(nibbles as u64))
+    let pairs: i16x8 = bytemuck::cast(nibbles);
+    let bytes = (pairs << 4_u8 | pairs >> 8_u8) & i16x8::splat(0xff);
+    let [value, _]: [[u8; 8]; 2] = bytemuck::cast(u8x16::narrow_i16x8(bytes, bytes));
+    only(digits, HEX).then_some(u64::from_be_bytes(value))
 }
 
 #[inline(always)]
@@ -80,25 +77,25 @@ fn in_range(bytes: u8x16, (first, last): (u8, u8)) -> u8x16 {
     offsets.min(u8x16::splat(last - first)).cmp_eq(offsets)
 }
 
+#[inline(always)]
+fn among<const N: usize>(block: &[u8; 16], characters: Characters<N>) -> u8x16 {
+    let mut good = u8x16::splat(0);
+    for range in characters {
+        good |= in_range(u8x16::new(*block), range);
+    }
+    good
+}
+
 /// Whether `text` has no characters but these.
 #[inline(always)]
 pub fn only<const N: usize>(text: &[u8], characters: Characters<N>) -> bool {
-    let check = |block: &[u8; 16]| {
-        let mut good = u8x16::splat(0);
-        for range in characters {
-            good |= in_range(u8x16::new(*block), range);
-        }
-        good
-    };
     let mut good = match (text.last_chunk::<16>(), text.first_chunk(), text.last_chunk()) {
-        (Some(last), ..) => check(last),
-        (_, Some(&first), Some(&last)) => {
-            check(&(u128::from(u64::from_ne_bytes(first)) << 64 | u128::from(u64::from_ne_bytes(last))).to_ne_bytes())
-        }
+        (Some(last), ..) => among(last, characters),
+        (_, Some(&first), Some(&last)) => among(&bytemuck::cast::<[[u8; 8]; 2], _>([first, last]), characters),
         _ => return text.iter().all(|byte| characters.iter().any(|(first, last)| (first..=last).contains(&byte))),
     };
     for block in text[..text.len() - 1].as_chunks().0 {
-        good &= check(block);
+        good &= among(block, characters);
     }
-    good.to_array() == [0xff; 16]
+    good.all()
 }
