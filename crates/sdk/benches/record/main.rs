@@ -87,22 +87,22 @@ impl Row {
     /// The ticks of every burst, or with `by_operation` of every operation.
     fn run(&mut self, clock: &quanta::Clock, threads: usize, bursts: usize, by_operation: bool) -> Vec<u64> {
         let (started, finished, record) = (&AtomicUsize::new(0), &AtomicUsize::new(0), &self.record);
-        let wait = |counter: &AtomicUsize, count| {
-            while counter.load(Ordering::Acquire) < count {
-                thread::yield_now();
-            }
-        };
+        let collector = &thread::current();
         let work = move |thread: usize| {
             let mut ticks = Vec::with_capacity((WARM_BURSTS + bursts) * BURST);
             for burst in 0..WARM_BURSTS + bursts {
                 if burst == WARM_BURSTS {
                     ticks.clear();
                 }
-                wait(started, burst + 1);
+                while started.load(Ordering::Acquire) <= burst {
+                    thread::yield_now();
+                }
                 let (first, before) = ((burst + 7 * thread) * BURST, clock.raw());
                 record(&mut Burst { first, clock, laps: by_operation.then_some(&mut ticks) });
                 ticks.extend((!by_operation).then(|| clock.raw() - before));
-                finished.fetch_add(1, Ordering::Release);
+                if finished.fetch_add(1, Ordering::AcqRel) + 1 == (burst + 1) * threads {
+                    collector.unpark();
+                }
             }
             ticks
         };
@@ -111,7 +111,10 @@ impl Row {
             let workers: Vec<_> = (0..threads).map(|thread| scope.spawn(move || work(thread))).collect();
             for burst in 1..=WARM_BURSTS + bursts {
                 started.store(burst, Ordering::Release);
-                wait(finished, burst * threads);
+                // It sleeps, as an agent does. Spinning would slow a recorder on the same core's other thread.
+                while finished.load(Ordering::Acquire) < burst * threads {
+                    thread::park();
+                }
                 spans += (self.collect)();
             }
             workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()

@@ -77,6 +77,7 @@ pub fn rows(workload: &'static Workload) -> Vec<Row> {
         .map(|headers| [("traceparent", &headers.traceparent), ("tracestate", &headers.tracestate)])
         .map(|headers| HashMap::from(headers.map(|(name, value)| (name.to_owned(), value.clone()))))
         .collect();
+    let constants = &*Vec::from_iter((0..BURST).map(|span| properties(workload.values(span)))).leak();
     let local_span = |span| {
         drop(LocalSpan::enter_with_local_parent("look up tariff").with_properties(|| properties(workload.values(span))))
     };
@@ -85,6 +86,15 @@ pub fn rows(workload: &'static Workload) -> Vec<Row> {
             let root = fastrace::Span::root("GET /quote/{id}", SpanContext::random());
             let _parent = root.set_local_parent();
             burst.each(local_span);
+        }),
+        // Its best case, which only values that live for ever allow: nothing is copied or formatted.
+        Row::new("span: fastrace, 'static", BURST + 1, flushed, move |burst| {
+            let root = fastrace::Span::root("GET /quote/{id}", SpanContext::random());
+            let _parent = root.set_local_parent();
+            burst.each(|span| {
+                let properties = || constants[span % BURST].each_ref().map(|(key, value)| (*key, value.as_str()));
+                drop(LocalSpan::enter_with_local_parent("look up tariff").with_properties(properties));
+            });
         }),
         Row::new("visit: fastrace", BURST * 10 / 3, flushed, move |burst| {
             burst.each(|number| {
