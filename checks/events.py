@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 CLASSES = ("manual", "error", "slow")
+RESTARTS = ("kill", "term", "wipe", "rollback")
 
 
 class Setup(NamedTuple):
@@ -65,10 +66,10 @@ class Export(NamedTuple):
 
 
 class Fault(NamedTuple):
-    """A node was stopped or paused from `begin` until it was started or woken at `end`."""
+    """A node was stopped, paused or cut off from `begin` until that was undone at `end`."""
 
     node: str
-    kind: str  # "kill", "term", "pause", "wipe" or "rollback"
+    kind: str  # one of RESTARTS, "pause", or "cut" in both directions, "mute" or "deafen" in one
     begin: float
     end: float
 
@@ -114,6 +115,7 @@ class Listed(NamedTuple):
     host: str | None
     cls: str
     at: float
+    service: str = ""
 
 
 class Body(NamedTuple):

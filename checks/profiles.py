@@ -20,6 +20,7 @@ class Profile:
     span_bytes: int = 200
     pool_size: str = "64MiB"
     coordinator_flags: str = ""
+    relayed: bool = False  # links between nodes pass through a relay, which can cut them
     evicts: bool = False
     overloads: bool = False
 
@@ -28,6 +29,11 @@ AGENTS = ("agent-kill", "agent-term", "agent-pause", "agent-wipe")
 COORDINATORS = ("coordinator-kill", "coordinator-term", "coordinator-pause", "coordinator-pause", "coordinators-kill")
 ONE_STORE = ("store-kill", "store-term", "store-pause", "store-wipe", "store-rollback")
 STORES = (*ONE_STORE, "stores-kill", "stores-kill-wipe", "stores-kill-rollback")
+
+
+def _cuts(role: str) -> tuple[str, ...]:
+    return (f"{role}-cut", f"{role}-cut", f"{role}-mute", f"{role}-deafen")
+
 
 _OVERLOAD = Profile(
     "one coordinator with room for few traces, and far more triggers",
@@ -55,6 +61,13 @@ PROFILES = {
     "agents": Profile("agents are killed, stopped, paused and wiped, three at a time", (AGENTS,) * 3),
     "coordinators": Profile("coordinators are killed, stopped and paused, alone and all at once", (COORDINATORS,)),
     "pauses": Profile("one coordinator at a time is paused", (("coordinator-pause",),)),
+    "lone": Profile(
+        "the only coordinator is paused, under more load",
+        (("coordinator-pause",),),
+        coordinators=1,
+        rps=1500,
+        followed=0.2,
+    ),
     "store": Profile("one store node at a time is killed, paused, wiped or given an old disk", (ONE_STORE,)),
     "stores": Profile("the same for several store nodes, and all at once", (STORES, ("store-kill", "store-pause"))),
     "five-stores": Profile(
@@ -64,9 +77,21 @@ PROFILES = {
         "stock OTLP beside the SDK, with agent and coordinator faults", (AGENTS, COORDINATORS), otlp_rps=50
     ),
     "everything": Profile("faults of every role together", (AGENTS, AGENTS, COORDINATORS, STORES), coordinators=3),
+    "cuts": Profile(
+        "nodes of every role are cut off, in one direction or both",
+        (_cuts("agent"), _cuts("coordinator"), _cuts("store")),
+        rps=300,
+        relayed=True,
+    ),
+    "store-cuts": Profile(
+        "store nodes are cut off, killed and given old disks", (_cuts("store"), ONE_STORE), rps=300, relayed=True
+    ),
     "eviction": _EVICTION,
     "eviction-faults": replace(_EVICTION, about="the same, with faults", lanes=(AGENTS, COORDINATORS)),
     "overload": _OVERLOAD,
+    "overload-errors": replace(
+        _OVERLOAD, about="the same, with no room even for the errors", coordinator_flags="--threads 1 --max-traces 150"
+    ),
     "overload-faults": replace(
         _OVERLOAD,
         about="the same with two coordinators, and faults",

@@ -32,7 +32,10 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
         trace["verdict"],
         trace["span_count"],
         [Gap(gap["host"], gap["reason"], gap["detail"]) for gap in trace["gaps"]],
-        [Listed(fired["host"], fired["class"], _seconds(fired["time"])) for fired in trace["triggers"]],
+        [
+            Listed(fired["host"], fired["class"], _seconds(fired["time"]), fired["service"])
+            for fired in trace["triggers"]
+        ],
         spans,
     )
 

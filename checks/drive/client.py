@@ -18,7 +18,7 @@ class Client:
     def __init__(self, cluster: Cluster, recorder: Recorder, *, final: bool = False) -> None:
         self.recorder, self._final = recorder, final
         self.stores = [node.name for node in cluster.role("store")]
-        self._endpoints = {node.name: Endpoint(node.http, 30 if final else 3) for node in cluster.nodes}
+        self._endpoints = {node.name: Endpoint(node.http, 30 if final else 4) for node in cluster.nodes}
         self._recorded: set[str] = set()
         self.starts: dict[str, str] = {}  # when each trace that was read as complete began
 

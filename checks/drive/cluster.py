@@ -1,6 +1,7 @@
 """A `backtrail up` and its nodes, controlled through the pids and commands in cluster.json."""
 
 import json
+import multiprocessing
 import os
 import select
 import shutil
@@ -14,6 +15,8 @@ from typing import Any
 
 from checks.profiles import Profile
 
+_START_SECONDS = 120
+
 
 class Node:
     """Signals go through a pidfd, so none can reach another process that has been given the same pid."""
@@ -23,6 +26,9 @@ class Node:
         self.name: str = entry["name"]
         self.http: str = entry["http"]
         self.otlp: str = entry.get("otlp_http", "")
+        self.listen: str = entry.get("listen", "")
+        self.command: list[str] = entry["command"]
+        self.pid = multiprocessing.RawValue("i", entry["pid"])
         self._entry = entry
         self._pidfd = os.pidfd_open(entry["pid"])
         self._child: subprocess.Popen[bytes] | None = None
@@ -48,7 +54,8 @@ class Node:
 
     def start(self) -> None:
         with Path(self._entry["log"]).open("a") as log:
-            self._child = subprocess.Popen(self._entry["command"], stdout=log, stderr=log)
+            self._child = subprocess.Popen(self.command, stdout=log, stderr=log)
+        self.pid.value = self._child.pid
         os.close(self._pidfd)
         self._pidfd = os.pidfd_open(self._child.pid)
 
@@ -70,7 +77,7 @@ class Cluster:
         log_path, listing = folder.parent / "up.log", folder / "cluster.json"
         with log_path.open("w") as log:
             self._up = subprocess.Popen(command, stdout=log, stderr=log)
-        deadline = time.monotonic() + 120
+        deadline = time.monotonic() + _START_SECONDS
         while not listing.exists():
             if self._up.poll() is not None or time.monotonic() > deadline:
                 self._up.terminate()
@@ -80,6 +87,13 @@ class Cluster:
 
     def role(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
+
+    def await_ready(self) -> None:
+        deadline = time.monotonic() + _START_SECONDS
+        while waiting := [node.name for node in self.nodes if not node.is_ready()]:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"not ready: {waiting}")
+            time.sleep(0.1)
 
     def close(self) -> None:
         """Stops every node and removes its data. The logs stay."""

@@ -7,15 +7,16 @@ import threading
 import time
 
 from checks.drive.cluster import Cluster, Node
-from checks.events import Fault, Mishap
+from checks.drive.network import CUTS, Network
+from checks.events import RESTARTS, Fault, Mishap
 from checks.history import Recorder
 
 _LENGTHS = (0.05, 0.5, 1, 1.5, 3, 5, 8, 12)
 
 
 class Injector:
-    def __init__(self, cluster: Cluster, recorder: Recorder) -> None:
-        self._cluster, self._recorder = cluster, recorder
+    def __init__(self, cluster: Cluster, network: Network, recorder: Recorder) -> None:
+        self._cluster, self._network, self._recorder = cluster, network, recorder
         self._lock = threading.Lock()
         self._busy: set[Node] = set()
         self._rebuilding: Node | None = None
@@ -61,13 +62,18 @@ class Injector:
                 time.sleep(rng.uniform(1, 5))
         begin = time.time()
         for node, kind in victims:
-            node.signal({"pause": signal.SIGSTOP, "term": signal.SIGTERM}.get(kind, signal.SIGKILL))
+            if kind in CUTS:
+                self._network.set(node, CUTS[kind])
+            else:
+                node.signal({"pause": signal.SIGSTOP, "term": signal.SIGTERM}.get(kind, signal.SIGKILL))
         for node, kind in victims:
-            if kind != "pause":
+            if kind in RESTARTS:
                 self._bury(node, kind)
         for (node, kind), length in zip(rng.sample(victims, len(victims)), lengths, strict=True):
             time.sleep(length)
-            if kind == "pause":
+            if kind in CUTS:
+                self._network.set(node, 0)
+            elif kind == "pause":
                 node.signal(signal.SIGCONT)
             else:
                 node.start()

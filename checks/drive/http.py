@@ -17,7 +17,7 @@ class Endpoint:
     def __init__(self, url: str, timeout: float) -> None:
         self._address, self._timeout = urlsplit(url), timeout
         self._idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
-        self._slots = asyncio.Semaphore(32)
+        self._slots = asyncio.Semaphore(256)
 
     async def ask(self, path: str, json_body: bytes | None = None) -> Answer:
         head = f"{'GET' if json_body is None else 'POST'} {path} HTTP/1.1\r\nHost: {self._address.netloc}\r\n"

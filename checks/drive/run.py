@@ -14,6 +14,7 @@ from checks.drive import probe, replay, sweep
 from checks.drive.client import Client
 from checks.drive.cluster import Cluster
 from checks.drive.faults import Injector
+from checks.drive.network import Network
 from checks.drive.traffic import Traffic
 from checks.drive.workload import generate
 from checks.events import Mishap, Setup, Start
@@ -41,7 +42,12 @@ class Run:
         with self._cleanup as cleanup:
             cluster = cleanup.enter_context(closing(Cluster(self._programs, self._folder / "cluster", self._profile)))
             recorder = cleanup.enter_context(closing(Recorder(self._history, "main")))
-            injector, stop = Injector(cluster, recorder), _FORK.Event()
+            network = Network(cluster)
+            if self._profile.relayed:
+                network.move_listeners()
+                self._fork([network.relay])
+                cluster.await_ready()
+            injector, stop = Injector(cluster, network, recorder), _FORK.Event()
             recorder.add(Start(time.time()))
             players, logs = replay.start(self._programs, self._folder), replay.TriggerLogs(self._folder)
             for player in players:

@@ -74,7 +74,7 @@ class Traffic:
         self._notice(await self._client.trigger(self._store(), trace))
 
     async def _follow(self, request: Request, fired: float) -> None:
-        """Polls until the trace is there, asks another node at once, and comes back to it twice."""
+        """Polls until the trace is there, asks another node at once, and comes back: more often if it has gaps."""
         client, trace, rng = self._client, request.trace, self._rng
         for delay in _POLLS:
             await _until(fired + delay)
@@ -85,7 +85,10 @@ class Traffic:
                 break
         if rng.random() < 0.05 and trace in client.starts:
             await client.search(self._store(), _query_for(request, client.starts[trace], rng), trace)
-        for pause in (0, rng.expovariate(1 / 3), rng.expovariate(1 / 15)):
+        pauses = [0, rng.expovariate(1 / 3), rng.expovariate(1 / 15)]
+        if read.status == 200 and trace not in client.starts:
+            pauses[1:1] = [1, 0] * 4
+        for pause in pauses:
             await asyncio.sleep(pause)
             read = await client.read(self._store(), trace, rng.choice(("", "latest", str(max(read.latest, 1)))))
 

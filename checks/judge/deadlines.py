@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 
+from checks.events import Read
 from checks.judge.facts import Case, Facts, Finding
 from checks.judge.timeline import deadline
 
@@ -22,20 +23,31 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
             detail = f"{pin.host} had no pin {pin.sent - case.fired:.2f} s after the trigger"
             yield case.finding("pin later than 2 s", detail, pin.received, late=True)
             break
-    denied = max((read.sent for read in case.reads if read.status == 404 and read.asked == ""), default=0)
-    seen = max(stored, denied)
-    if seen > _due(facts, case, STORE_SECONDS, needs_store=True) and not facts.setup.overloads:
+    if facts.setup.overloads:
+        return
+    seen = max([stored] + [read.sent for read in case.reads if read.asked == "" and _is_denial(facts, read)])
+    if seen > _due(facts, case, STORE_SECONDS, needs_store=True):
         yield case.finding("stored later than 10 s", f"it took {seen - case.fired:.2f} s", seen, late=True)
+    elif whole := next((body for body in case.revisions if body.complete and body.revision > 1), None):
+        ended = max((end for _, end in case.ran.values()), default=math.inf)
+        is_late = whole.stored_at > _due(facts, case, STORE_SECONDS, needs_store=True, since=ended)
+        if is_late and not facts.timeline.of("host", case.began, whole.stored_at):
+            detail = f"it took {whole.stored_at - max(ended, case.fired):.2f} s from its end or trigger"
+            yield case.finding("complete later than 10 s", detail, whole.stored_at, late=True)
 
 
-def _due(facts: Facts, case: Case, allowed: float, *, needs_store: bool) -> float:
+def _is_denial(facts: Facts, read: Read) -> bool:
+    return read.status == 404 or (read.status == 503 and facts.timeline.can_answer(read))
+
+
+def _due(facts: Facts, case: Case, allowed: float, *, needs_store: bool, since: float = 0) -> float:
     timeline, due = facts.timeline, math.inf
     for trigger in case.triggers:
         if trigger.certain and not timeline.wiped(trigger.host, trigger.sent, math.inf):
             outages = timeline.no_coordinator + timeline.absences(trigger.host)
             if needs_store or trigger.host == "api":
                 outages += timeline.store_stalled
-            due = min(due, deadline(trigger.received, allowed, outages))
+            due = min(due, deadline(max(trigger.received, since), allowed, outages))
     return due
 
 

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 
 from checks.events import Read
 from checks.judge.facts import Case, Facts, Finding
-from checks.judge.timeline import overlaps
 
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
@@ -34,6 +33,5 @@ def _fault_of(facts: Facts, case: Case, read: Read, known: int) -> str | None:
         return "unexpected answer"
     if read.final:
         return "unreadable after the faults"
-    stalled = any(overlaps(period, read.sent, read.received) for period in facts.timeline.store_stalled)
-    is_up = not facts.timeline.of(read.node, read.sent, read.received)
-    return "acknowledged trace unavailable" if known and read.status == 503 and is_up and not stalled else None
+    is_owed = known and read.status == 503 and facts.timeline.can_answer(read)
+    return "acknowledged trace unavailable" if is_owed else None

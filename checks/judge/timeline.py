@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import combinations
 
-from checks.events import Fault, Stall
+from checks.events import RESTARTS, Fault, Read, Stall
 
 # A node that has been started or woken gets this long to be heard from again.
 RETURN_SECONDS = 2.0
@@ -26,13 +26,18 @@ class Timeline:
         return [fault for fault in self._by_node[who] if fault.begin <= end and begin <= fault.end + RETURN_SECONDS]
 
     def restarted(self, who: str, begin: float, end: float) -> bool:
-        return any(fault.kind != "pause" for fault in self.of(who, begin, end))
+        return any(fault.kind in RESTARTS for fault in self.of(who, begin, end))
 
     def wiped(self, host: str, begin: float, end: float) -> bool:
         return any(fault.kind == "wipe" for fault in self.of(host, begin, end))
 
     def absences(self, node: str) -> list[Period]:
         return [(fault.begin, fault.end + RETURN_SECONDS) for fault in self._by_node[node]]
+
+    def can_answer(self, read: Read) -> bool:
+        """Throughout the read its node was well, and at most one other store node was not."""
+        stalled = any(overlaps(period, read.sent, read.received) for period in self.store_stalled)
+        return not stalled and not self.of(read.node, read.sent, read.received)
 
     def longest_stall(self, resource: str, begin: float, end: float) -> float:
         near = (stall for stall in self._stalls if stall.resource == resource and overlaps(stall[1:], begin, end))

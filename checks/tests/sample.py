@@ -84,11 +84,11 @@ class Sample:
             verdict=verdict if gaps else "complete",
         )
 
-    def revised(self, spans: list[Span]) -> Self:
+    def revised(self, spans: list[Span], stored_at: float = 105) -> Self:
         """Adds a complete revision 2."""
         self.change(Read, lambda read: read.final and read.status == 200, latest=2)
         self.change(Search, found=[(FLAGGED, 2)])
-        later = BODY._replace(key="second", revision=2, stored_at=150, spans=spans, span_count=len(spans))
+        later = BODY._replace(key="second", revision=2, stored_at=stored_at, spans=spans, span_count=len(spans))
         return self.add(later, Read("store-0", FLAGGED, "2", 160, 160, 200, "second", 2))
 
     def unstored(self, state: str, reason: str = "") -> Self:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from checks import history
 from checks.drive.workload import generate
-from checks.events import Body, Fault, Ledger, Listed, Mishap, Pin, Read, Request, Search, Setup, Trigger
+from checks.events import Body, Fault, Gap, Ledger, Listed, Mishap, Pin, Read, Request, Search, Setup, Trigger
 from checks.profiles import PROFILES
 from checks.tests.sample import BODY, END, FIRED, FLAGGED, SPANS, UNFLAGGED, VISITS, Sample, counts
 
@@ -89,6 +89,10 @@ class Doctored(unittest.TestCase):
         self.shows(slow(FIRED + 5).add(unpinned), "pin later than 2 s")
         self.shows(slow(FIRED + 10.1), "stored later than 10 s")
         self.shows(Sample().add(Read("store-0", FLAGGED, "", 112, 112, 404, state="pending")), "stored later than 10 s")
+        running = Sample().add(Trigger(FLAGGED, "host-0", "slow", 100.55, 100.55, False)).revised(SPANS, 112)
+        running.change(Body, lambda body: body.revision == 1, gaps=[Gap("host-2", "running", "")], complete=False)
+        running.change(Body, lambda body: body.revision == 1, verdict="partial")
+        self.shows(running, "complete later than 10 s")
         one, both = Fault("coordinator-0", "kill", 100, 105), Fault("coordinator-1", "kill", 100, 105)
         self.shows(slow(FIRED + 12).add(one), "stored later than 10 s")
         self.shows(slow(FIRED + 12).add(one, both))

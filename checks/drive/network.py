@@ -1,0 +1,88 @@
+"""Relays every link between nodes, so that a node can be cut off while it runs on and serves HTTP.
+
+Each node that listens is moved to 127.0.0.2, and a relay takes its old address. A cut holds bytes back until it is
+healed, as TCP does.
+"""
+
+import asyncio
+import multiprocessing
+import os
+import socket
+import struct
+from contextlib import suppress
+from pathlib import Path
+
+from checks.drive.cluster import Cluster, Node
+
+_BEHIND = "127.0.0.2"
+_CANNOT_SEND, _CANNOT_HEAR = 1, 2
+CUTS = {"mute": _CANNOT_SEND, "deafen": _CANNOT_HEAR, "cut": _CANNOT_SEND | _CANNOT_HEAR}
+_NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY = 4, 20
+
+
+class Network:
+    def __init__(self, cluster: Cluster) -> None:
+        self._nodes = cluster.nodes
+        self._cuts = multiprocessing.RawArray("b", len(self._nodes))
+
+    def set(self, node: Node, cut: int) -> None:
+        self._cuts[self._nodes.index(node)] = cut
+
+    def move_listeners(self) -> None:
+        for node in self._nodes:
+            if node.listen:
+                node.kill()
+                node.command[node.command.index("--listen") + 1] = f"{_BEHIND}:{node.listen.split(':')[1]}"
+                node.start()
+
+    def relay(self) -> None:
+        """Runs until its process is killed."""
+
+        async def serve(place: int, host: str, port: str) -> None:
+            server = await asyncio.start_server(lambda *near: self._link(place, int(port), *near), host, int(port))
+            await server.serve_forever()
+
+        async def serve_all() -> None:
+            listeners = ((place, node.listen) for place, node in enumerate(self._nodes) if node.listen)
+            await asyncio.gather(*(serve(place, *address.split(":")) for place, address in listeners))
+
+        asyncio.run(serve_all())
+
+    async def _link(self, callee: int, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError, StopIteration):
+            name = f"socket:[{_inode(writer.get_extra_info('peername'), writer.get_extra_info('sockname'))}]"
+            caller = next(place for place, node in enumerate(self._nodes) if _has_open(node, name))
+            far_reader, far_writer = await asyncio.open_connection(_BEHIND, port)
+            await asyncio.gather(
+                self._pump(caller, callee, reader, far_writer), self._pump(callee, caller, far_reader, writer)
+            )
+        writer.close()
+
+    async def _pump(self, source: int, sink: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError):
+            data = b"."
+            while data:
+                data = await reader.read(1 << 18)
+                while source != sink and (self._cuts[source] & _CANNOT_SEND or self._cuts[sink] & _CANNOT_HEAR):
+                    await asyncio.sleep(0.02)
+                writer.write(data)
+                await writer.drain()
+        writer.close()
+
+
+def _inode(local: tuple[str, int], remote: tuple[str, int]) -> int:
+    """Asks the kernel for one TCP socket, as sock_diag(7) describes. Listing them all is slow on a busy machine."""
+    ends = struct.pack("!HH16s16s", local[1], remote[1], socket.inet_aton(local[0]), socket.inet_aton(remote[0]))
+    request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1) + ends + struct.pack("=iii", 0, -1, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("=IHHII", 16 + len(request), _SOCK_DIAG_BY_FAMILY, 1, 0, 0) + request)
+        return int(struct.unpack_from("=I", kernel.recv(4096), 84)[0])
+
+
+def _has_open(node: Node, name: str) -> bool:
+    with suppress(OSError):
+        for link in Path(f"/proc/{node.pid.value}/fd").iterdir():
+            with suppress(OSError):
+                if os.readlink(link) == name:
+                    return True
+    return False
