@@ -35,8 +35,13 @@ macro_rules! forward {
 }
 
 impl AsyncRead for Stream {
+    /// A peer that hangs up without TLS's farewell ends the stream as it would a plain one. Every message carries its
+    /// length, so one that was cut short is still noticed.
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        forward!(self.poll_read(cx, buf))
+        forward!(self.poll_read(cx, buf)).map(|read| match read {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
+            read => read,
+        })
     }
 }
 

@@ -34,7 +34,9 @@ async fn link(dialer: &Security, expects: Role, listener: &Security, allows: &'s
         assert_tuned(&stream);
         stream.write_u8(7).await?;
         stream.flush().await?;
-        stream.read_u8().await
+        let echo = stream.read_u8().await?;
+        assert!(echo != 7 || matches!(stream.read(&mut [0]).await, Ok(0)), "hanging up is no error");
+        io::Result::Ok(echo)
     };
     let (peer, echo) = tokio::join!(listen, dial);
     assert_eq!(peer.is_ok(), echo.is_ok_and(|byte| byte == 7), "both ends agree");
