@@ -18,7 +18,7 @@ use crate::params::Params;
 use crate::reader::{Opened, ahead};
 use crate::spans::{self, Pieces, Window};
 use crate::traces::{JSON, wanted};
-use crate::{Api, Revision, Unavailable};
+use crate::{Api, Glance, Revision, Unavailable};
 
 const MAX_TRACES: usize = 4096;
 const TRACES_AHEAD: usize = 32;
@@ -52,13 +52,18 @@ fn ids(headers: &HeaderMap, body: &[u8]) -> Result<Vec<TraceId>, Failure> {
 
 pub(crate) async fn status(api: State<Api>, headers: HeaderMap, body: Bytes) -> Result<Response, Failure> {
     let traces = ids(&headers, &body)?;
-    let found = api.reader().revisions(&traces).await;
     if is_json(&headers) {
+        let found = api.reader().revisions(&traces).await;
         let traces: Vec<Value> = traces.into_iter().zip(found).map(status_in_json).collect();
         return Ok(Json(json!({"traces": traces})).into_response());
     }
-    let bytes = found.into_iter().map(Result::unwrap_or_default).flat_map(|revisions| {
-        [revisions.len().min(255) as u8, revisions.last().is_some_and(|latest| latest.complete).into()]
+    // This form never claims that a trace is absent, so it needs no quorum.
+    let glances = api.store.glance(&traces).await;
+    let leaderless = traces.iter().zip(&glances).filter(|(_, glance)| glance.is_none()).map(|(&trace, _)| trace);
+    let mut others = api.reader().revisions(&leaderless.collect::<Vec<_>>()).await.into_iter();
+    let bytes = glances.into_iter().flat_map(|glance| {
+        let glance = glance.or_else(|| Some(Glance::of(&others.next()?.ok()?))).unwrap_or_default();
+        [glance.revisions.min(255) as u8, glance.complete.into()]
     });
     Ok((BINARY, bytes.collect::<Vec<u8>>()).into_response())
 }

@@ -25,7 +25,7 @@ use backtrail_node::Metrics;
 use bytes::Bytes;
 pub use forward::Config;
 use futures::future::OptionFuture;
-pub use store::{Absence, Commit, Fleet, FleetHost, Replica, Revision, Store, Stored, Unavailable};
+pub use store::{Absence, Commit, Fleet, FleetHost, Glance, Replica, Revision, Store, Stored, Unavailable};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 

@@ -43,6 +43,20 @@ impl Revision {
     }
 }
 
+/// The state of a trace, for those who poll it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Glance {
+    pub revisions: usize,
+    /// The latest revision is complete.
+    pub complete: bool,
+}
+
+impl Glance {
+    pub fn of(revisions: &[Revision]) -> Self {
+        Self { revisions: revisions.len(), complete: revisions.last().is_some_and(|latest| latest.complete) }
+    }
+}
+
 /// Why a trace has no revision.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Absence {
@@ -109,6 +123,10 @@ pub trait Store: Send + Sync + 'static {
     /// For each of these traces of one shard, its revisions from the first. Any replica may give revisions that it
     /// has, but only one known to be current may say that there are none.
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>>;
+
+    /// For traces of any shards, what their leaders have committed, without asking a quorum whether they still lead.
+    /// `None` where no leader answers.
+    async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>>;
 
     /// A trace's revisions from a replica known to be current, so that no later one exists.
     async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable>;

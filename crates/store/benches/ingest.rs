@@ -112,6 +112,8 @@ fn start_stores(dir: &Path, tls: Option<PathBuf>) -> anyhow::Result<(Vec<Store>,
         let arguments = ["store", "--listen", address, "--http", &http, "--data-dir"];
         let mut command = Command::new(std::env::current_exe()?);
         command.args(arguments).arg(data).envs(tls.iter().map(|tls| ("BACKTRAIL_TLS_DIR", tls)));
+        // As in `backtrail store`, freed memory is kept.
+        command.env("MIMALLOC_PURGE_DELAY", "-1");
         Ok(Store { process: command.spawn()?, http })
     };
     Ok((addresses.iter().zip(https).map(start).collect::<anyhow::Result<_>>()?, addresses))

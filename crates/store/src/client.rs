@@ -1,6 +1,5 @@
 //! The client through which a coordinator writes to the store.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,6 +11,7 @@ use backtrail_pack::{Effort, Item, Packer};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -51,7 +51,11 @@ struct Shared {
     replies: mpsc::UnboundedSender<Vec<StoreReply>>,
     /// Who asked each [`StoreReply::IsPending`] that has no answer yet.
     askers: Mutex<HashMap<u64, Arc<Peer>>>,
+    /// The last one used goes first, while its tables are still in the cache.
+    idle_packers: Mutex<Vec<Packer>>,
     packers: Semaphore,
+    /// Chunks need one of these too, so that seals never wait for a giant trace to be packed.
+    chunk_packers: Semaphore,
     stop: CancellationToken,
     pack_bytes: IntCounter,
     packs_in_flight: IntGauge,
@@ -61,13 +65,17 @@ impl StoreClient {
     /// Starts the client on the current runtime. `stores` need name only some of the store nodes.
     pub fn start(stores: &[String], node: &Node) -> (Self, mpsc::UnboundedReceiver<Vec<StoreReply>>) {
         let (replies, receiver) = mpsc::unbounded_channel();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let chunk_packers = cores.div_ceil(2).min(PACKS_IN_FLIGHT);
         let shared = Arc::new(Shared {
             view: View::start(Dialer::new(node.security.clone(), node.cluster_key), None, stores),
             inbox: Mutex::default(),
             wake: Notify::new(),
             replies,
             askers: Mutex::default(),
-            packers: Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            idle_packers: Mutex::default(),
+            packers: Semaphore::new(cores + chunk_packers),
+            chunk_packers: Semaphore::new(chunk_packers),
             stop: CancellationToken::new(),
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
@@ -218,9 +226,12 @@ impl Shared {
             }
             self.answer(answers);
 
-            let effort = Effort::for_rate(rate.bytes as u64);
             for ([seals, chunks], shard) in lanes.iter_mut().zip(0..) {
                 while let Some((writes, flight)) = seals.take(rate.wait()).or_else(|| chunks.take(Duration::ZERO)) {
+                    // Traces are spread evenly over the coordinators.
+                    let status = self.view.leader(shard).and_then(|leader| leader.fresh());
+                    let coordinators = status.map_or(1, |status| status.coordinators.max(1));
+                    let effort = Effort::for_rate(rate.bytes as u64 * coordinators as u64);
                     self.spawn(self.clone().write(shard, writes, effort, flight));
                 }
             }
@@ -240,24 +251,30 @@ impl Shared {
     }
 
     async fn write_pack(&self, shard: Group, writes: Vec<Write>, effort: Effort) {
-        thread_local!(static PACKER: RefCell<Packer> = RefCell::default());
         if writes.is_empty() {
             return;
         }
         self.packs_in_flight.inc();
         let receipts: Vec<_> = writes.iter().map(Write::receipt).collect();
-        let packer = self.packers.acquire().await;
-        let pack = crate::blocking(move || {
-            PACKER.with_borrow_mut(|packer| packer.pack(&writes.iter().map(Write::item).collect::<Vec<_>>(), effort))
-        });
-        let pack = Bytes::from(pack.await);
-        drop(packer);
+        let pack = self.pack(writes, effort).await;
         self.pack_bytes.inc_by(pack.len() as u64);
         let results: Vec<SealResult> = self.insist(shard, Request::Write(shard), Some(pack)).await;
         self.packs_in_flight.dec();
         self.replies
             .send(receipts.into_iter().zip(results).map(|(receipt, result)| reply(receipt, result)).collect())
             .ok();
+    }
+
+    async fn pack(&self, writes: Vec<Write>, effort: Effort) -> Bytes {
+        let is_giant = matches!(writes[0], Write::Chunk(_));
+        let _share = OptionFuture::from(is_giant.then(|| self.chunk_packers.acquire())).await;
+        let _turn = self.packers.acquire().await;
+        let mut packer = self.idle_packers.lock().pop().unwrap_or_default();
+        let (pack, packer) =
+            crate::blocking(move || (packer.pack(&writes.iter().map(Write::item).collect::<Vec<_>>(), effort), packer))
+                .await;
+        self.idle_packers.lock().push(packer);
+        pack.into()
     }
 
     async fn sync(self: Arc<Self>, fleet: Group, mut sync: Box<Sync>) {

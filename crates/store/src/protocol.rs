@@ -44,6 +44,10 @@ pub enum Inner {
         traces: Vec<TraceId>,
         current: bool,
     },
+    /// For each trace, a `Glance` if this node leads its shard.
+    Glance(Vec<TraceId>),
+    /// For each trace, the `Refusal` that this node was told of.
+    Refusals(Vec<TraceId>),
     /// The position that a replica must have applied to be current.
     Barrier(Group),
     /// A part of a committed pack.
@@ -130,6 +134,8 @@ pub struct Status {
     pub uptime_ms: u64,
     pub is_stopping: bool,
     pub disk: Disk,
+    /// How many are in touch.
+    pub coordinators: usize,
     /// Zero until the node is part of a cluster.
     pub layout_version: u64,
     /// Given if the caller's is older.

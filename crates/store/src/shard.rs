@@ -87,6 +87,13 @@ pub enum History {
     Expired,
 }
 
+impl History {
+    /// Those that can be read.
+    pub fn revisions(self) -> Vec<Revision> {
+        if let Self::Revisions(revisions) = self { revisions } else { Vec::new() }
+    }
+}
+
 pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Result<History, C::Error> {
     let mut revisions = Vec::<Revision>::new();
     while let Some(seal) = catalog.get(Key::Revision(trace, revisions.len() as u32 + 1))? {

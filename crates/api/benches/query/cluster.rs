@@ -31,6 +31,8 @@ impl Cluster {
             let (name, mut command) = (format!("store-{number}"), Command::new(std::env::current_exe().unwrap()));
             backtrail_store::bootstrap(&dir.join(&name), peer, peers, DEFAULT_SHARDS).unwrap();
             command.args(["store", "--name", &name, "--listen", peer, "--http", http, "--peers", &peers.join(",")]);
+            // As in `backtrail store`, freed memory is kept.
+            command.env("MIMALLOC_PURGE_DELAY", "-1");
             command.arg("--data-dir").arg(dir.join(name)).stdin(Stdio::null()).kill_on_drop(true).spawn().unwrap()
         };
         let children = peers.iter().zip(https).enumerate().map(start).collect();

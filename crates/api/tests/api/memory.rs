@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Mutex, MutexGuard};
 
 use async_trait::async_trait;
-use backtrail_api::{Absence, Api, Commit, Fleet, Replica, Revision, Store, Stored, Unavailable};
+use backtrail_api::{Absence, Api, Commit, Fleet, Glance, Replica, Revision, Store, Stored, Unavailable};
 use backtrail_model::{Attempt, HostId, Text, TraceId};
 use backtrail_pack::{Directory, Effort, Extent, Item, Packer, Part};
 use bytes::Bytes;
@@ -110,6 +110,17 @@ impl Store for Memory {
             return Err(Unavailable("no replica is known to be current".into()));
         }
         self.revisions(trace.shard(SHARDS), &[trace]).await.remove(0)
+    }
+
+    /// Odd shards have no leader.
+    async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>> {
+        let mut glances = Vec::new();
+        for &trace in traces {
+            let revisions =
+                self.current_revisions(trace).await.ok().filter(|_| trace.shard(self.shards()).is_multiple_of(2));
+            glances.push(revisions.map(|revisions| Glance::of(&revisions)));
+        }
+        glances
     }
 
     async fn absences(&self, _: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable> {

@@ -74,6 +74,8 @@ impl Context {
                 }
                 plain(replica.histories(traces).await?)
             }
+            Inner::Glance(traces) => plain(self.glance_here(traces).await),
+            Inner::Refusals(traces) => plain(self.notes.refusals(&traces)),
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),
             Inner::Extent { shard, position, extent } => {
                 Ok(Message::answer((), [self.replica(shard)?.extent(position, extent).await?]))

@@ -144,6 +144,7 @@ impl Context {
             uptime_ms: self.started.elapsed().as_millis() as u64,
             is_stopping: self.stopping.is_cancelled(),
             disk: self.disk(),
+            coordinators: self.notes.coordinators().len(),
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
             abandoned,

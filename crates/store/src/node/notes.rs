@@ -61,9 +61,13 @@ impl Notes {
         }
     }
 
-    pub fn refusal(&self, trace: TraceId) -> Option<Refusal> {
-        let (class, reason, host) = *self.refusals.lock().iter().find_map(|generation| generation.get(&trace))?;
-        Some(Refusal { trace, class, reason, host })
+    pub fn refusals(&self, traces: &[TraceId]) -> Vec<Option<Refusal>> {
+        let generations = self.refusals.lock();
+        let find = |&trace: &TraceId| {
+            let (class, reason, host) = *generations.iter().find_map(|generation| generation.get(&trace))?;
+            Some(Refusal { trace, class, reason, host })
+        };
+        traces.iter().map(find).collect()
     }
 
     /// The names of the coordinators that are in touch.

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use backtrail_api::{Absence, Commit, Fleet, Replica, Revision, Store, Unavailable};
-use backtrail_model::{Class, HostId, Text, TraceId};
+use backtrail_api::{Absence, Commit, Fleet, Glance, Replica, Revision, Store, Unavailable};
+use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
 use backtrail_pack::Extent;
 use bytes::Bytes;
+use foldhash::HashMap;
+use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -18,8 +20,8 @@ use crate::protocol::{Inner, Request};
 use crate::raft::Group;
 use crate::rpc::Message;
 use crate::shard::History;
-use crate::unavailable;
 use crate::view::Peer;
+use crate::{blocking, unavailable};
 
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_millis(2500);
@@ -62,7 +64,7 @@ impl Context {
         let holders = live.iter().filter(|(_, status)| status.replica(shard).is_none_or(|one| one.applied.is_some()));
         let calls = holders.map(|(peer, _)| peer.questions.call::<Vec<History>>(request.clone(), SHORT_PATIENCE));
         let mut most = vec![Vec::new(); traces.len()];
-        for (histories, _) in futures::future::join_all(calls).await.into_iter().flatten() {
+        for (histories, _) in join_all(calls).await.into_iter().flatten() {
             for (most, history) in most.iter_mut().zip(histories) {
                 match history {
                     History::Revisions(revisions) if revisions.len() > most.len() => *most = revisions,
@@ -90,6 +92,28 @@ impl Context {
         Err(problem)
     }
 
+    pub(super) async fn glance_here(&self, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
+        let shards = self.shards();
+        let led = (0..shards).map(|shard| self.replica(shard).ok().filter(|replica| replica.leadership().is_ok()));
+        let led: Vec<_> = led.collect();
+        let glance = move |trace: TraceId| led[trace.shard(shards) as usize].as_ref()?.glance(trace);
+        blocking(move || traces.into_iter().map(glance).collect()).await
+    }
+
+    /// A node misses the refusals from while it was away, so it asks the others for any that it lacks.
+    async fn refusals(&self, traces: Vec<TraceId>) -> HashMap<TraceId, Refusal> {
+        let keyed = |refusals: Vec<Option<Refusal>>| refusals.into_iter().flatten().map(|one| (one.trace, one));
+        let mut found: HashMap<_, _> = keyed(self.notes.refusals(&traces)).collect();
+        let lacking: Vec<_> = traces.into_iter().filter(|trace| !found.contains_key(trace)).collect();
+        if !lacking.is_empty() {
+            let (request, live) = (Message::new(&Request::from(Inner::Refusals(lacking)), []), self.view.live());
+            let others = live.iter().filter(|(_, status)| status.address != self.address);
+            let answers = join_all(others.map(|(peer, _)| peer.questions.call(request.clone(), SHORT_PATIENCE))).await;
+            found.extend(answers.into_iter().flatten().flat_map(|(refusals, _)| keyed(refusals)));
+        }
+        found
+    }
+
     pub(super) async fn ask_here(&self, shard: Group, question: Bytes) -> Result<Bytes, Unavailable> {
         let replica = self.replica(shard)?;
         let api = self.api.lock().clone().filter(|_| replica.is_member());
@@ -101,10 +125,6 @@ impl Context {
     }
 }
 
-fn revisions(history: History) -> Vec<Revision> {
-    if let History::Revisions(revisions) = history { revisions } else { Vec::new() }
-}
-
 #[async_trait]
 impl Store for Context {
     fn shards(&self) -> u32 {
@@ -112,7 +132,7 @@ impl Store for Context {
     }
 
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
-        let all_known = |histories: Vec<History>| histories.into_iter().map(revisions).map(Ok).collect();
+        let all_known = |histories: Vec<History>| histories.into_iter().map(History::revisions).map(Ok).collect();
         if self.view.leader(shard).is_some()
             && let Ok(histories) = self.current(shard, traces, SHORT_PATIENCE).await
         {
@@ -131,8 +151,36 @@ impl Store for Context {
         }
     }
 
+    async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>> {
+        let (shards, mut by_leader) = (self.shards(), HashMap::<&str, (&Peer, Vec<usize>)>::default());
+        let leaders: Vec<_> = (0..shards).map(|shard| self.view.leader(shard)).collect();
+        for (place, trace) in traces.iter().enumerate() {
+            if let Some(leader) = &leaders[trace.shard(shards) as usize] {
+                by_leader.entry(&leader.address).or_insert((leader, Vec::new())).1.push(place);
+            }
+        }
+        let asking = by_leader.values().map(|(leader, places)| async move {
+            let traces = places.iter().map(|&place| traces[place]).collect();
+            if leader.address == self.address {
+                return self.glance_here(traces).await;
+            }
+            let request = Message::new(&Request::from(Inner::Glance(traces)), []);
+            leader.questions.call(request, SHORT_PATIENCE).await.unwrap_or_default().0
+        });
+        let mut glances = vec![None; traces.len()];
+        for ((_, places), found) in by_leader.values().zip(join_all(asking).await) {
+            places.iter().zip(found).for_each(|(&place, glance)| glances[place] = glance);
+        }
+        glances
+    }
+
     async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable> {
-        Ok(self.current(trace.shard(self.shards()), &[trace], PATIENCE).await?.pop().map(revisions).unwrap_or_default())
+        Ok(self
+            .current(trace.shard(self.shards()), &[trace], PATIENCE)
+            .await?
+            .pop()
+            .map(History::revisions)
+            .unwrap_or_default())
     }
 
     async fn absences(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable> {
@@ -146,13 +194,19 @@ impl Store for Context {
         }
         // One may have been stored since the caller looked, which is why it is no longer being collected.
         let histories = self.current(shard, traces, PATIENCE).await?;
-        let explain = |((&trace, pending), history)| match history {
+        let explain = |(pending, history)| match history {
             _ if pending => Absence::Pending,
             History::Expired => Absence::Expired,
             History::Revisions(revisions) if !revisions.is_empty() => Absence::Pending,
-            _ => self.notes.refusal(trace).map_or(Absence::Unknown, Absence::Refused),
+            _ => Absence::Unknown,
         };
-        Ok(traces.iter().zip(pending).zip(histories).map(explain).collect())
+        let mut absences: Vec<_> = pending.into_iter().zip(histories).map(explain).collect();
+        let unknown: Vec<_> = absences.iter_mut().zip(traces).filter(|(one, _)| **one == Absence::Unknown).collect();
+        let refusals = self.refusals(unknown.iter().map(|(_, trace)| **trace).collect()).await;
+        for (absence, trace) in unknown {
+            *absence = refusals.get(trace).cloned().map_or(Absence::Unknown, Absence::Refused);
+        }
+        Ok(absences)
     }
 
     async fn host_names(&self, hosts: Vec<HostId>) -> Result<Vec<Option<Text>>, Unavailable> {

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use backtrail_api::Unavailable;
+use backtrail_api::{Glance, Unavailable};
 use backtrail_model::TraceId;
 use backtrail_node::throttled;
 use backtrail_pack::{Directory, Extent, is_intact};
@@ -145,11 +145,19 @@ impl Replica {
         read: impl FnOnce(&Index, Horizon) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Unavailable> {
         let replica = self.clone();
-        let result = blocking(move || Some(read(replica.index.as_ref()?, replica.horizon()))).await;
-        result.ok_or_else(|| self.problem("holds no traces"))?.map_err(|error| {
+        blocking(move || replica.read_index(read)).await
+    }
+
+    fn read_index<T>(&self, read: impl FnOnce(&Index, Horizon) -> io::Result<T>) -> Result<T, Unavailable> {
+        read(self.index.as_ref().ok_or_else(|| self.problem("holds no traces"))?, self.horizon()).map_err(|error| {
             self.index_damaged.cancel();
             self.problem(format!("has a damaged index, and is rebuilding it: {error}"))
         })
+    }
+
+    /// By what this replica has applied. It may wait for the disk.
+    pub fn glance(&self, trace: TraceId) -> Option<Glance> {
+        Some(Glance::of(&self.read_index(|index, horizon| shard::history(index, trace, horizon)).ok()?.revisions()))
     }
 
     /// By what this replica has applied, which may not be all that is committed.

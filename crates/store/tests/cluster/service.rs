@@ -88,6 +88,10 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
         .await;
     }
     assert_eq!(cluster.get(2, "/api/v1/ledger").await.1["manual"]["merged"], 1);
+    cluster.stop(1).await;
+    cluster.run(1);
+    cluster.settle().await;
+    assert_eq!(cluster.read(1, refused, "1").await, Err((404, "refused".into())), "the others remember it");
     let collecting = async {
         loop {
             writer.answer_query(true).await;
@@ -96,6 +100,27 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
     tokio::select! {
         () = until("it is pending", async || cluster.read(0, 3.into(), "1").await == Err((404, "pending".into()))) => {}
         () = collecting => {}
+    }
+}
+
+#[tokio::test]
+async fn every_node_gives_the_status_of_stored_and_absent_traces_with_a_node_down_too() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    let (mut ids, mut expected) = (Vec::new(), Vec::new());
+    for absent in u128::MAX - 30..u128::MAX {
+        let seal = writer.seal();
+        ids.extend([seal.trace.0, absent.to_be_bytes()].concat());
+        expected.extend([1, seal.gaps.is_empty().into(), 0, 0]);
+        assert_eq!(writer.commit(seal).await, SealResult::Committed);
+    }
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for crashed in [2, 1] {
+        for node in cluster.up() {
+            let answer = http.post(cluster.url(node, "/api/v1/bulk/status")).body(ids.clone()).send().await.unwrap();
+            assert_eq!(answer.bytes().await.unwrap(), expected);
+        }
+        cluster.crash(crashed).await;
     }
 }
 
