@@ -11,7 +11,9 @@ use crate::proof::{Case, Finding, Openings, Verdict};
 use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Skeleton, Suspect};
-use crate::time::{ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, ROLL_AGAIN, SILENCE, Time, WALK_LIMIT, millis};
+use crate::time::{
+    ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, Time, WALK_LIMIT, millis,
+};
 
 /// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
 const IDLE_CHECK: Time = millis(1000);
@@ -242,7 +244,8 @@ impl Collection {
             }
         }
         // A trace that the backlog has already made late gains nothing by giving up on a host that just fell silent.
-        let limit = if now > self.start + DEADLINE + IDLE_CHECK { Time::MAX } else { self.start + DEADLINE };
+        let is_late = self.confirmed_at.is_some_and(|at| at > self.start + PROMISE);
+        let limit = if is_late { Time::MAX } else { self.start + DEADLINE };
         let limit = limit.max(self.rolled.as_ref().map_or(LONG_AGO, |rolled| rolled.at + ROUND_LIMIT));
         let silent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
         wait(silent.map(|finding| finding.hope_until).max().unwrap_or(LONG_AGO).min(limit))
@@ -274,7 +277,12 @@ impl Collection {
                 self.read_store(shared);
                 return Next::Store;
             }
-            if verdict.findings.iter().all(|finding| finding.reason == GapReason::Unverified) {
+            // A silent host may have it all, so the trace is stored empty, to be revised when the host is back.
+            if verdict
+                .findings
+                .iter()
+                .all(|finding| finding.reason == GapReason::Unverified && !finding.is_for_silence())
+            {
                 return Next::Refuse(RefusalReason::NotFound);
             }
         }

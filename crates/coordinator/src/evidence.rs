@@ -150,7 +150,7 @@ impl Evidence {
     pub(crate) fn tidy(&mut self) {
         self.visits.sort_by_key(|visit| (visit.id, visit.stream));
         self.visits.dedup_by(|later, kept| {
-            let same = (later.id, later.stream) == (kept.id, kept.stream);
+            let same = (later.id, later.stream, later.epoch_tag) == (kept.id, kept.stream, kept.epoch_tag);
             if same {
                 kept.absorb(later, u32::saturating_add);
             }
@@ -172,7 +172,7 @@ impl Evidence {
     /// Each visit once, in order: the most that any stream shows, with its marks counted in.
     pub(crate) fn best_visits(&self) -> impl Iterator<Item = Visit> + '_ {
         self.visits.chunk_by(|a, b| a.id == b.id).map(|streams| {
-            let mut best = streams[streams.len() - 1];
+            let mut best = streams[0];
             streams.iter().for_each(|other| best.absorb(other, u32::max));
             let first = self.marks.partition_point(|mark| mark.visit < best.id);
             for mark in self.marks[first..].iter().take_while(|mark| mark.visit == best.id) {
@@ -201,7 +201,10 @@ impl Evidence {
     }
 
     pub(crate) fn spans(&self) -> u64 {
-        self.best_visits().map(|visit| u64::from(visit.spans)).sum::<u64>() + self.loose().count() as u64
+        // A visit that outlives its host's pool has different spans in each pool.
+        let pools = self.visits.chunk_by(|a, b| (a.id, a.epoch_tag) == (b.id, b.epoch_tag));
+        let counted = pools.filter_map(|streams| streams.iter().map(|visit| u64::from(visit.spans)).max());
+        counted.sum::<u64>() + self.marks.iter().filter(|mark| mark.span != 0).count() as u64
     }
 
     pub(crate) fn hosts(&self) -> usize {
@@ -215,7 +218,7 @@ impl Evidence {
     /// Makes facts that were read from a skeleton one stream, without adding up the streams that they came by.
     pub(crate) fn join_stored_streams(&mut self) {
         self.visits.dedup_by(|later, kept| {
-            let same = later.id == kept.id;
+            let same = (later.id, later.epoch_tag) == (kept.id, kept.epoch_tag);
             if same {
                 kept.absorb(later, u32::max);
             }

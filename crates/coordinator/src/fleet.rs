@@ -81,6 +81,11 @@ impl Host {
         !self.lost_epochs.is_empty() && self.pool_born >= time
     }
 
+    /// A new pool counts the rings that it finds cut short as dropped, which is part of the same loss.
+    pub(crate) fn has_dropped_from_this_pool(&self) -> bool {
+        self.dropped_at > self.pool_born + millis(1000)
+    }
+
     pub(crate) fn runs(&self, service: ServiceId) -> bool {
         self.services.binary_search(&service).is_ok()
     }

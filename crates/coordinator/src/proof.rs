@@ -48,6 +48,8 @@ pub(crate) struct Verdict {
     pub has_outside_parent: bool,
     /// The entry visit is missing and so is something else, so the trace's age is not known.
     pub has_lost_entry: bool,
+    /// A trail shows that a caller is missing, and does not say where it ran.
+    has_nameless_caller: bool,
 }
 
 /// Everything that a verdict depends on, apart from the roll call.
@@ -129,6 +131,8 @@ impl Case<'_> {
                 self.judge_absent(host, Some(crumb), Absent::Caller, &mut verdict);
             }
         }
+        verdict.has_nameless_caller =
+            shape.orphans.iter().any(|orphan| orphan.call.is_some() && orphan.caller.is_none());
         let mut nameless = Vec::new();
         for edge in shape.edges.iter().filter(|edge| !edge.is_matched || edge.missing_replier.is_some()) {
             if !self.judge_named_callee(edge, &mut verdict) {
@@ -168,7 +172,7 @@ impl Case<'_> {
     /// Whether a lost pool is the one thing that can explain records missing from the host.
     fn has_lost_only_a_pool(&self, index: HostIndex) -> bool {
         let host = &self.fleet[index];
-        let has_no_other_loss = host.dropped_at == LONG_AGO && host.info.export_delay_ms == 0;
+        let has_no_other_loss = !host.has_dropped_from_this_pool() && host.info.export_delay_ms == 0;
         let is_in_time = host.lost_pool_since(self.born) && host.dropped_at < self.born;
         !self.has_evicted(index) && !host.lost_epochs.is_empty() && (has_no_other_loss || is_in_time)
     }
@@ -181,6 +185,14 @@ impl Case<'_> {
         if verdict.findings.len() > found && verdict.openings.suspects != Audience::Fleet {
             verdict.openings.suspects = Audience::Fleet;
             self.judge_suspects(round, verdict);
+        }
+        if let Some(suspect) = verdict.findings.get(found).filter(|_| verdict.has_nameless_caller && found == 0) {
+            let reason = match suspect.host {
+                _ if suspect.is_for_silence() => GapReason::Unreachable,
+                Some(host) if self.has_lost_only_a_pool(host) => GapReason::Crashed,
+                _ => GapReason::Evicted,
+            };
+            verdict.add(None, reason, "a caller is missing, and may have run on any host that is unverified");
         }
     }
 
@@ -199,7 +211,8 @@ impl Case<'_> {
             verdict.add(Some(host), GapReason::Unverified, detail).hope_until = self.patience(host, PATIENCE_UNNAMED);
         }
         for host in self.fleet.lossy_since(self.born).filter(|&host| is_suspect(host) && !self.fleet[host].departed) {
-            let detail = "lost records while this request ran; nothing shows that they were part of it";
+            let detail =
+                "has lost records from about the time of this request; nothing shows that they were part of it";
             verdict.add(Some(host), GapReason::Unverified, detail);
         }
     }
@@ -377,7 +390,11 @@ impl Case<'_> {
             (service, dialled) => compact_str::format_compact!(" to {service} at {dialled}"),
         };
         let finding = verdict.add(host, GapReason::Unanswered, "");
-        finding.detail = compact_str::format_compact!("{caller} sent {sort}{target}, and no host that answered has it");
+        // A visit that has lost its beginning does not say which call it came from.
+        let has_stray_visit = self.evidence.best_visits().any(|visit| visit.begin.is_none());
+        let what = if has_stray_visit { "the beginning of its visit" } else { "it" };
+        finding.detail =
+            compact_str::format_compact!("{caller} sent {sort}{target}, and no host that answered has {what}");
         finding.parent_span = edge.sent.span;
         finding.hope_until = if edge.call.reply.is_none() { NEVER } else { LONG_AGO };
     }
@@ -452,6 +469,11 @@ impl Case<'_> {
         hosts.dedup();
         for &host in &hosts {
             verdict.add(self.fleet.find(host), GapReason::Unverified, "its SDK keeps no counts");
+        }
+        // The missing parent may be in a later visit to a host whose earlier ones are stored.
+        for asked in self.walk.iter().filter(|asked| asked.evicted_stored && shape.has_outside_parent && shape.has_root)
+        {
+            verdict.add(Some(asked.host), GapReason::Unverified, "evicted this request, perhaps with a later visit");
         }
         let may_hide_stock_sdk = shape.has_outside_parent || shape.has_blind_hop;
         // A request that began here has no parent outside, and a hop between two visits is never outside.

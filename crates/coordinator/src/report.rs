@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use backtrail_model::{Epoch, HostId, HostStatus, Refusal, Threshold, TraceId, Trigger, TriggerId};
-use backtrail_wire::store::{ManualOutcome, StoreRequest, Sync};
+use backtrail_model::{Epoch, HostId, HostStatus, Refusal, Threshold, TriggerId};
+use backtrail_wire::store::{Manual, ManualOutcome, StoreRequest, Sync};
 
 use crate::shared::Shared;
 use crate::time::{Time, millis};
@@ -69,10 +69,10 @@ impl Report {
     }
 
     /// Takes the store's answer, and returns the API triggers that are new.
-    pub(crate) fn synced(&mut self, mut manual: Vec<(TraceId, Trigger)>) -> Vec<(TraceId, Trigger)> {
+    pub(crate) fn synced(&mut self, mut manual: Vec<Manual>) -> Vec<Manual> {
         self.is_in_flight = false;
-        let taken = std::mem::replace(&mut self.manual_taken, manual.iter().map(|(_, trigger)| trigger.id).collect());
-        manual.retain(|(_, trigger)| !taken.contains(&trigger.id));
+        let taken = std::mem::replace(&mut self.manual_taken, manual.iter().map(|manual| manual.trigger.id).collect());
+        manual.retain(|manual| !taken.contains(&manual.trigger.id));
         manual
     }
 }

@@ -25,5 +25,7 @@ pub(crate) const PATIENCE_NAMED: Time = millis(6000);
 pub(crate) const LAST_CALL: Time = millis(6400);
 /// Silent hosts are not waited for after this, which leaves time for a store failover.
 pub(crate) const DEADLINE: Time = millis(7000);
+/// A trace should be readable by then.
+pub(crate) const PROMISE: Time = millis(10_000);
 /// A host that answers pings but not an ask is given up on after this long.
 pub(crate) const ANSWER_LIMIT: Time = millis(30_000);

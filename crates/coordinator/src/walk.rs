@@ -32,6 +32,7 @@ pub(crate) struct Asked {
     has_news: bool,
     /// An earlier revision has this host's piece, so its eviction since then loses nothing.
     pub is_stored: bool,
+    pub evicted_stored: bool,
     /// Record bytes received on this stream, and those that the seal covers.
     pub received: u64,
     pub taken: u64,
@@ -94,6 +95,7 @@ impl Asked {
             self.has_news &= self.drained != self.asks;
         }
         self.evicted |= piece.evicted && !self.is_stored;
+        self.evicted_stored |= piece.evicted && self.is_stored;
         self.received += u64::from(bytes);
     }
 }

@@ -9,7 +9,7 @@ use backtrail_api::FleetHost;
 use backtrail_model::{
     Class, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RosterEntry, Text, TraceId, Trigger, TriggerId,
 };
-use backtrail_wire::store::{ManualOutcome, Sync, Synced};
+use backtrail_wire::store::{Manual, ManualOutcome, Sync, Synced};
 use serde::{Deserialize, Serialize};
 
 /// A host that is silent for this long has departed, and its pending triggers count as `origin_lost`.
@@ -225,7 +225,8 @@ fn add(mut sum: Ledger, more: Ledger) -> Ledger {
 #[derive(Clone, Debug, Default)]
 pub struct Dispatcher {
     synced_ms: BTreeMap<Text, u64>,
-    owners: BTreeMap<u64, Text>,
+    /// Each trigger's coordinator, and when the first one got it.
+    owners: BTreeMap<u64, (Text, u64)>,
 }
 
 impl Dispatcher {
@@ -233,15 +234,21 @@ impl Dispatcher {
     pub fn answer(&mut self, fleet: &Fleet, sync: &Sync, now_ms: u64) -> Synced {
         self.synced_ms.insert(sync.coordinator.clone(), now_ms);
         self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < HANDOVER_MS);
-        self.owners
-            .retain(|sequence, owner| fleet.pending.contains_key(sequence) && self.synced_ms.contains_key(owner));
-        let mut is_its =
-            |sequence| *self.owners.entry(sequence).or_insert(sync.coordinator.clone()) == sync.coordinator;
+        self.owners.retain(|sequence, _| fleet.pending.contains_key(sequence));
+        let hand_out = |&(trace, trigger): &(TraceId, Trigger)| {
+            let (owner, since_ms) =
+                self.owners.entry(trigger.id.sequence).or_insert((sync.coordinator.clone(), now_ms));
+            if !self.synced_ms.contains_key(owner) {
+                owner.clone_from(&sync.coordinator);
+            }
+            let waited_ms = now_ms.saturating_sub(*since_ms).try_into().unwrap_or(u32::MAX);
+            (*owner == sync.coordinator).then_some(Manual { trace, trigger, waited_ms })
+        };
         let version = fleet.roster_changes + 1;
         Synced {
             roster: (sync.roster_version != version)
                 .then(|| (version, fleet.hosts.values().map(Host::entry).collect())),
-            manual: fleet.pending.values().filter(|(_, trigger)| is_its(trigger.id.sequence)).copied().collect(),
+            manual: fleet.pending.values().filter_map(hand_out).collect(),
         }
     }
 }

@@ -108,5 +108,13 @@ pub struct Synced {
     pub roster: Option<(u64, Vec<RosterEntry>)>,
     /// Pending API triggers, whose host is [`HostId::API`]. Each goes to one coordinator, in every answer until it
     /// has an outcome, and moves to another when that one has not synced for 700 ms.
-    pub manual: Vec<(TraceId, Trigger)>,
+    pub manual: Vec<Manual>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manual {
+    pub trace: TraceId,
+    pub trigger: Trigger,
+    /// Since a coordinator first had it. The seal's deadline counts from then.
+    pub waited_ms: u32,
 }

@@ -28,11 +28,15 @@ impl Coordinator {
         self.set_time(now);
         let mut host = self.links.host(link);
         let Inbound { messages, mut facts } = inbound;
-        // A host that can send but not receive goes on offering and reporting, which is no sign that it will answer.
-        let is_answering = messages.iter().any(|message| {
-            use ToCoordinator::{Offer, Ping, Sketches, Status};
-            !matches!(message, Message::Other(Offer(_) | Ping | Sketches(_) | Status { .. }))
-        });
+        // A host that can send but not receive goes on offering, reporting and streaming, which is no sign that it will
+        // answer. An answer may be queued behind bulk, though, and credit bounds that.
+        let is_answering = messages.is_empty()
+            || messages.iter().any(|message| match message {
+                Message::Piece(digest) => digest.piece.more,
+                Message::Other(message) => {
+                    matches!(message, ToCoordinator::Pong | ToCoordinator::RollAnswer(_) | ToCoordinator::Hello { .. })
+                }
+            });
         for message in messages {
             match (message, host) {
                 (Message::Piece(digest), Some(host)) => self.handle_piece(host, digest, &mut facts),

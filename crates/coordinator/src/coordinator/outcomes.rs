@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use backtrail_model::{Cause, Class, HostId, Refusal, RefusalReason, Text, Ticket, TraceId, Trigger};
+use backtrail_model::{Cause, Class, HostId, Refusal, RefusalReason, Text, Ticket};
 use backtrail_wire::link::{Outcome, ToAgent};
-use backtrail_wire::store::{ManualOutcome, Prior, SealResult, StoreReply, StoreRequest};
+use backtrail_wire::store::{Manual, ManualOutcome, Prior, SealResult, StoreReply, StoreRequest};
 
 use crate::collection::{Collection, Phase, Standing};
 
 use super::Coordinator;
 
 impl Coordinator {
-    fn handle_manual(&mut self, trace: TraceId, trigger: Trigger) {
-        let ticket = match self.find_or_admit(trace, Some(trigger), 0) {
+    fn handle_manual(&mut self, Manual { trace, trigger, waited_ms }: Manual) {
+        let ticket = match self.find_or_admit(trace, Some(trigger), waited_ms) {
             Ok(ticket) => ticket,
             Err(_) => {
                 let reason = RefusalReason::Overload;
@@ -46,8 +46,8 @@ impl Coordinator {
                 if let Some((version, roster)) = synced.roster {
                     shared.fleet.load_roster(version, roster, shared.now);
                 }
-                for (trace, trigger) in self.report.synced(synced.manual) {
-                    self.handle_manual(trace, trigger);
+                for manual in self.report.synced(synced.manual) {
+                    self.handle_manual(manual);
                 }
             }
             StoreReply::IsPending { query, trace } => {

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use backtrail_model::Class;
+use backtrail_node::prometheus::Counter;
 use backtrail_node::{Metrics, throttled};
 
 use crate::Stats;
@@ -39,7 +40,8 @@ impl CoreMetrics {
         let sealed = metrics.counter_vec("revisions_total", "Revisions committed.", &["verdict"]);
         let refused =
             metrics.counter_vec("refused_total", "Offers and traces that this coordinator refused.", &["class"]);
-        let busy = metrics.counter("core_busy_milliseconds_total", "Time that the deciding thread has been busy.");
+        let busy =
+            metrics.register(Counter::new("core_busy_seconds_total", "Time that the deciding thread has been busy."));
         let source = Arc::clone(&latest);
         metrics.on_scrape(move || {
             let (stats, busy_for) = *source.lock().unwrap_or_else(PoisonError::into_inner);
@@ -53,7 +55,7 @@ impl CoreMetrics {
             for class in Class::ALL {
                 Metrics::advance(&refused.with_label_values(&[class.name()]), stats.refused[class as usize]);
             }
-            Metrics::advance(&busy, busy_for.as_millis() as u64);
+            busy.inc_by((busy_for.as_secs_f64() - busy.get()).max(0.0));
         });
         Self(latest)
     }

@@ -33,7 +33,7 @@ pub struct Config {
     #[arg(long, env = "BACKTRAIL_THREADS")]
     pub threads: Option<std::num::NonZeroUsize>,
     /// Span bytes to hold before pulls are delayed. The process needs about twice this at its busiest.
-    #[arg(long, env = "BACKTRAIL_MEMORY", default_value = "2GiB", value_parser = parse::size)]
+    #[arg(long, env = "BACKTRAIL_MEMORY", default_value = "2GiB", value_parser = memory)]
     pub memory: u64,
     /// Traces to collect at once, at about 3 kB each. Slow traces are refused at 70% of this, and errors at 95%.
     #[arg(long, env = "BACKTRAIL_MAX_TRACES", default_value_t = 500_000, value_parser = clap::value_parser!(u32).range(1..=524_288))]
@@ -43,6 +43,10 @@ pub struct Config {
     pub export_delay: Duration,
     #[command(flatten)]
     pub merger: MergerConfig,
+}
+
+fn memory(text: &str) -> Result<u64, String> {
+    Some(parse::size(text)?).filter(|&bytes| bytes >= 1 << 20).ok_or_else(|| "give at least 1MiB".into())
 }
 
 impl Config {

@@ -136,6 +136,45 @@ fn a_stripped_or_forged_trail_costs_only_a_roll_call() {
 }
 
 #[test]
+fn a_missing_caller_that_no_crumb_names_is_still_declared() {
+    let mut rig = Rig::new(4);
+    let child = rig.begin(1, 7, "100000000000000070.AAAAAAAAAAAA");
+    rig.end(&[child], 0);
+    rig.kill(0);
+    rig.fire(1, Class::Error);
+    rig.run(7100);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unreachable, host-0 unverified"]);
+}
+
+#[test]
+fn a_trace_that_only_a_silent_host_may_have_is_not_refused_as_not_found() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(1, 0, "");
+    rig.end(&[entry], 0);
+    rig.kill(1);
+    assert_eq!(collect(&mut rig, 7100), ["0 spans, ? unverified, host-1 unverified"]);
+    rig.start(1);
+    rig.run(500);
+    assert_eq!(rig.verdicts()[1..], ["1 spans"]);
+}
+
+#[test]
+fn a_visit_that_begins_as_the_seal_is_due_starts_no_new_wait_for_a_silent_host() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    collect(&mut rig, 6300);
+    rig.hosts[2].is_paused = true;
+    rig.run(950);
+    let consumer = rig.begin(1, entry, &trail);
+    rig.end(&[consumer], 0);
+    rig.offer(1, OfferReason::Late);
+    rig.run(1300);
+    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified"]);
+}
+
+#[test]
 fn only_a_higher_class_makes_a_revision_of_the_same_spans() {
     let mut rig = chain(Via::Direct);
     for class in [Class::Slow, Class::Slow, Class::Error] {

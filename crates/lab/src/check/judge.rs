@@ -125,7 +125,7 @@ impl<'a> Case<'a> {
             let may_be_it = |gap: &Gap| match gap.reason.as_str() {
                 "evicted" if gap.names(name) => true,
                 // It has forgotten even that it evicted the piece.
-                "evicted" | "unverified" => self.circumstances.evicts && (gap.names(name) || gap.host.is_none()),
+                "unverified" => self.circumstances.evicts && gap.names(name),
                 _ => false,
             };
             let evicted = revision.head.gaps.iter().any(may_be_it);
@@ -227,12 +227,9 @@ impl<'a> Case<'a> {
         let left_no_sign = is_absent(place)
             && !is_dialled
             && (may_be_later || self.harm(place).loses_data() || self.harm(place).silent);
-        // Past its memory of evictions a host cannot tell, and then only its caller's records could name it.
-        let is_forgotten =
-            self.circumstances.evicts && is_absent(place) && !is_dialled && gaps.iter().any(|gap| gap.host.is_none());
         let kind = match gaps.iter().any(|gap| gap.names(&self.process(place).host_name)) {
             _ if gaps.is_empty() => "false complete",
-            false if !left_no_sign && !is_forgotten => "missing host not named",
+            false if !left_no_sign => "missing host not named",
             _ => return None,
         };
         Some(finding(Promise::Declared, kind, self.describe(revision, place)))
@@ -255,7 +252,7 @@ impl<'a> Case<'a> {
         let lost_records = harm.ring_lost || self.circumstances.evicts;
         match gap.reason.as_str() {
             "crashed" => harm.application_died || harm.pool_lost,
-            "evicted" => lost_records && (gap.host.is_none() || on_host.next().is_some()),
+            "evicted" => lost_records && on_host.next().is_some(),
             "unreachable" => was_silent,
             "running" => {
                 on_host.any(|place| harm.loses_data() || self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms))

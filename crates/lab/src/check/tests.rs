@@ -178,13 +178,13 @@ fn a_missing_host_must_be_named_with_the_true_reason() {
 }
 
 #[test]
-fn an_evicted_host_is_named_unless_nothing_is_left_to_name_it() {
+fn an_evicted_host_is_named() {
     let evicted = |visit| World::new().edit(|world| world.circumstances.evicts = true).without(visit);
     let nameless = |world: &mut World| world.gaps.push(Gap { reason: "evicted".into(), ..Gap::default() });
     evicted(1).gap(1, "evicted").shows(&[]);
-    evicted(1).edit(nameless).shows(&["missing host not named"]);
+    evicted(1).edit(nameless).shows(&["missing host not named", "untrue gap"]);
     evicted(1).without(2).gap(1, "evicted").shows(&["missing host not named"]);
-    assert_eq!(evicted(1).without(2).gap(1, "evicted").edit(nameless).judged(), [[""; 0]; 2]);
+    evicted(1).without(2).gap(1, "evicted").edit(nameless).shows(&["missing host not named", "untrue gap"]);
     assert_eq!(evicted(1).without(2).gap(1, "evicted").gap(2, "unverified").judged(), [[""; 0]; 2]);
 }
 

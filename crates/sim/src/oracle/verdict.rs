@@ -40,7 +40,8 @@ impl Case<'_> {
 
     /// Whether anything came between the host and a coordinator that sealed the trace.
     fn was_troubled(&self, host: usize) -> bool {
-        let (from, to) = (self.trace.visits[0].begun, self.revision().sealed);
+        let (from, to) =
+            (self.trace.visits.first().map_or(self.trace.flagged, |entry| entry.begun), self.revision().sealed);
         self.truth.hosts[host].troubled.touch(from, to)
             || self.revisions.iter().any(|revision| self.truth.coordinators[revision.sealer].touch(from, to))
     }
@@ -81,6 +82,17 @@ impl Case<'_> {
         }
         if trace.flagged > revision.sealed {
             return self.violation(Check::UnflaggedStored, "nothing flagged the trace".into());
+        }
+        // A manual trigger for a request that never was is stored only to name the silent hosts that may have it.
+        if trace.visits.is_empty() {
+            let is_silent = |gap: &Gap| {
+                let is_it = |host: usize| gap.host.as_deref() == Some(&host_name(host)) && self.was_troubled(host);
+                (0..self.truth.hosts.len()).any(is_it)
+            };
+            if !revision.gaps.iter().any(is_silent) {
+                return self.violation(Check::WrongReason, "it is empty, and names no silent host".into());
+            }
+            return revision.gaps.iter().try_for_each(|gap| self.check_reason(gap));
         }
         // An entry that an exporter lost passes for a parent from outside, which is taken to be a second old at most.
         let (entry, shown) = (&trace.visits[0], trace.visits.iter().find(|visit| self.held(visit) > 0));
