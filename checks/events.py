@@ -83,7 +83,7 @@ class Mishap(NamedTuple):
 
 
 class Stall(NamedTuple):
-    """The checker's own probe waited this long for a CPU or for the disk."""
+    """The checker's own probe waited this long for the "cpu", the "disk" or the "relay" of links."""
 
     resource: str
     begin: float

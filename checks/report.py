@@ -33,8 +33,7 @@ def summary(facts: Facts, findings: list[Finding]) -> dict[str, Any]:
         "gaps": Counter(reason for case in stored for reason in {gap.reason for gap in case.revisions[0].gaps}),
         "refused": refused,
         "longest_wait_s": round(waits[-1], 2),
-        "longest_cpu_stall_s": round(facts.timeline.longest_stall("cpu", 0, math.inf), 2),
-        "longest_disk_stall_s": round(facts.timeline.longest_stall("disk", 0, math.inf), 2),
+        "longest_stall_s": _stalls(facts, 0, math.inf),
         "wrong": Counter(finding.kind for finding in findings if not finding.late),
         "late": Counter(finding.kind for finding in findings if finding.late),
     }
@@ -49,9 +48,8 @@ def examples(facts: Facts, findings: list[Finding]) -> Iterator[str]:
         yield f"{'LATE' if found[0].late else 'WRONG'}: {kind} ({len(found)})"
         for finding in found[:: math.ceil(len(found) / _EXAMPLES)]:
             begin, end = finding.begin, finding.end
-            cpu, disk = (facts.timeline.longest_stall(resource, begin, end) for resource in ("cpu", "disk"))
             yield f"  {begin - facts.start:.2f}..{end - facts.start:.2f} {finding.trace} {finding.detail[:400]}"
-            yield f"    stalls: cpu {cpu:.2f} s, disk {disk:.2f} s; faults: {_faults(facts, begin - 3, end)}"
+            yield f"    stalls: {_stalls(facts, begin, end)}; faults: {_faults(facts, begin - 3, end)}"
 
 
 def story(facts: Facts, trace: str) -> Iterator[str]:
@@ -79,6 +77,10 @@ def story(facts: Facts, trace: str) -> Iterator[str]:
         rows.append((body.stored_at, f"revision {body.revision} stored, lacking {sorted(case.lacking(body))}{gaps}"))
     for at, text in sorted(rows):
         yield f"{at - zero:8.3f} {text}"
+
+
+def _stalls(facts: Facts, begin: float, end: float) -> dict[str, float]:
+    return {what: round(facts.timeline.longest_stall(what, begin, end), 2) for what in ("cpu", "disk", "relay")}
 
 
 def _faults(facts: Facts, begin: float, end: float) -> str:

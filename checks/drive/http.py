@@ -5,6 +5,8 @@ import time
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+_MOST_IDLE = 16
+
 
 class Answer(NamedTuple):
     sent: float
@@ -17,7 +19,7 @@ class Endpoint:
     def __init__(self, url: str, timeout: float) -> None:
         self._address, self._timeout = urlsplit(url), timeout
         self._idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
-        self._slots = asyncio.Semaphore(256)
+        self._slots = asyncio.Semaphore(128)
 
     async def ask(self, path: str, json_body: bytes | None = None) -> Answer:
         head = f"{'GET' if json_body is None else 'POST'} {path} HTTP/1.1\r\nHost: {self._address.netloc}\r\n"
@@ -31,6 +33,8 @@ class Endpoint:
                 writer.write(f"{head}\r\n".encode() + (json_body or b""))
                 status, body = await _read_answer(reader)
                 self._idle.append((reader, writer))
+                if len(self._idle) > _MOST_IDLE:
+                    self._idle.pop(0)[1].close()
                 return Answer(sent, time.time(), status, body)
         except (OSError, EOFError):
             if writer:

@@ -9,10 +9,15 @@ import multiprocessing
 import os
 import socket
 import struct
-from contextlib import suppress
+import time
+from contextlib import closing, suppress
+from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from checks.drive.cluster import Cluster, Node
+from checks.drive.probe import NOTEWORTHY
+from checks.events import Stall
+from checks.history import Recorder
 
 _BEHIND = "127.0.0.2"
 _CANNOT_SEND, _CANNOT_HEAR = 1, 2
@@ -35,8 +40,16 @@ class Network:
                 node.command[node.command.index("--listen") + 1] = f"{_BEHIND}:{node.listen.split(':')[1]}"
                 node.start()
 
-    def relay(self) -> None:
-        """Runs until its process is killed."""
+    def relay(self, history: Path, stop: Event) -> None:
+        """Runs until its process is killed. Until `stop`, it records the delays that it causes itself."""
+
+        async def watch() -> None:
+            with closing(Recorder(history, "relay")) as recorder:
+                while not stop.is_set():
+                    due = time.time() + 0.01
+                    await asyncio.sleep(0.01)
+                    if time.time() - due > NOTEWORTHY:
+                        recorder.add(Stall("relay", due, time.time()))
 
         async def serve(place: int, host: str, port: str) -> None:
             server = await asyncio.start_server(lambda *near: self._link(place, int(port), *near), host, int(port))
@@ -44,19 +57,27 @@ class Network:
 
         async def serve_all() -> None:
             listeners = ((place, node.listen) for place, node in enumerate(self._nodes) if node.listen)
-            await asyncio.gather(*(serve(place, *address.split(":")) for place, address in listeners))
+            await asyncio.gather(watch(), *(serve(place, *address.split(":")) for place, address in listeners))
 
         asyncio.run(serve_all())
 
     async def _link(self, callee: int, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with suppress(OSError, StopIteration):
-            name = f"socket:[{_inode(writer.get_extra_info('peername'), writer.get_extra_info('sockname'))}]"
-            caller = next(place for place, node in enumerate(self._nodes) if _has_open(node, name))
+        with closing(writer), suppress(OSError):
             far_reader, far_writer = await asyncio.open_connection(_BEHIND, port)
-            await asyncio.gather(
-                self._pump(caller, callee, reader, far_writer), self._pump(callee, caller, far_reader, writer)
-            )
-        writer.close()
+            with closing(far_writer):
+                if (caller := self._caller(callee, writer)) is not None:
+                    await asyncio.gather(
+                        self._pump(caller, callee, reader, far_writer), self._pump(callee, caller, far_reader, writer)
+                    )
+
+    def _caller(self, callee: int, link: asyncio.StreamWriter) -> int | None:
+        """The node that holds the other end of a link, unless it has hung up already."""
+        inode = _inode(link.get_extra_info("peername"), link.get_extra_info("sockname"))
+        from_agent = self._nodes[callee].role == "coordinator"
+        for place, node in enumerate(self._nodes):
+            if inode and (node.role == "agent") == from_agent and _has_open(node, f"socket:[{inode}]"):
+                return place
+        return None
 
     async def _pump(self, source: int, sink: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError):
@@ -80,8 +101,8 @@ def _inode(local: tuple[str, int], remote: tuple[str, int]) -> int:
 
 
 def _has_open(node: Node, name: str) -> bool:
-    with suppress(OSError):
-        for link in Path(f"/proc/{node.pid.value}/fd").iterdir():
+    with suppress(OSError), os.scandir(f"/proc/{node.pid.value}/fd") as links:
+        for link in links:
             with suppress(OSError):
                 if os.readlink(link) == name:
                     return True

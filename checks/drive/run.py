@@ -42,12 +42,12 @@ class Run:
         with self._cleanup as cleanup:
             cluster = cleanup.enter_context(closing(Cluster(self._programs, self._folder / "cluster", self._profile)))
             recorder = cleanup.enter_context(closing(Recorder(self._history, "main")))
-            network = Network(cluster)
+            network, stop = Network(cluster), _FORK.Event()
             if self._profile.relayed:
                 network.move_listeners()
-                self._fork([network.relay])
+                self._fork([partial(network.relay, self._history, stop)])
                 cluster.await_ready()
-            injector, stop = Injector(cluster, network, recorder), _FORK.Event()
+            injector = Injector(cluster, network, recorder)
             recorder.add(Start(time.time()))
             players, logs = replay.start(self._programs, self._folder), replay.TriggerLogs(self._folder)
             for player in players:
