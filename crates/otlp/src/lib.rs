@@ -27,6 +27,8 @@ use backtrail_node::parse;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
+#[doc(hidden)] // For the fuzz targets.
+pub use {json::to_protobuf as json_to_protobuf, span::append as append_span};
 
 /// The time that a stock SDK needs to encode and send a batch, once its delay is over.
 const EXPORT_MARGIN: Duration = Duration::from_millis(500);
