@@ -210,7 +210,7 @@ impl Draft {
 #[cold]
 fn fire_for(visit: &Visit, span: &[u8]) {
     let head = SpanHead::scan(span);
-    visit.shared.fire(visit.trace, Class::Error, "error", head.name, head.status_message);
+    visit.shared.fire(visit.trace, Class::Error, "failed", head.name, head.status_message);
 }
 
 /// A word of the filter, and three bits in it. For a literal key the compiler works them out.
