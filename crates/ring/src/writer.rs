@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,8 @@ pub struct Writer {
     /// Points to the last of `Upkeep::mappings`.
     current: AtomicPtr<Mapping>,
     max_append: usize,
+    /// The host's half of the last crumb that a whole ring had.
+    known_host: AtomicU64,
     upkeep: Mutex<Upkeep>,
 }
 
@@ -84,6 +86,7 @@ impl Writer {
         let writer = Self {
             current: AtomicPtr::new(upkeep.make_ring()?),
             max_append: geometry.place(CHUNKS - 1).1.min(record::MAX_LEN),
+            known_host: AtomicU64::new(u64::from_ne_bytes(*UNKNOWN_CRUMB.first_chunk().expect("it is longer"))),
             upkeep: Mutex::new(upkeep),
         };
         writer.count_drops(dead::remove_surplus(&data_dir.join(RINGS_FOLDER)));
@@ -122,7 +125,8 @@ impl Writer {
         try_append(ring, class, record) || append_elsewhere(ring, &mut Lane(LANES), record, class, 1)
     }
 
-    /// The agent's crumb, or [`UNKNOWN_CRUMB`] until an agent has found the ring.
+    /// The agent's crumb, or [`UNKNOWN_CRUMB`] until an agent has found a ring. A replacement ring that none has
+    /// found yet still names the host, with an epoch of zero.
     #[inline]
     pub fn crumb(&self) -> [u8; CRUMB_LEN] {
         let header = self.ring().header();
@@ -131,14 +135,20 @@ impl Writer {
         if host != 0 {
             crumb[..8].copy_from_slice(&host.to_ne_bytes());
             crumb[8..].copy_from_slice(&header.crumb_epoch.load(Ordering::Relaxed).to_ne_bytes());
+        } else {
+            crumb[..8].copy_from_slice(&self.known_host.load(Ordering::Relaxed).to_ne_bytes());
         }
         crumb
     }
 
+    /// Whether an agent has found the present ring.
+    pub fn is_greeted(&self) -> bool {
+        self.ring().header().crumb_host.load(Ordering::Acquire) != 0
+    }
+
     /// The bytes of the agent's name; none until an agent has found the ring.
     pub fn host_name(&self) -> impl Iterator<Item = u8> {
-        let header = self.ring().header();
-        let greeted = header.crumb_host.load(Ordering::Acquire) != 0;
+        let (header, greeted) = (self.ring().header(), self.is_greeted());
         header.host_name.iter().map(|byte| byte.load(Ordering::Relaxed)).take_while(move |&byte| greeted && byte != 0)
     }
 
@@ -163,6 +173,9 @@ impl Writer {
         let Some((file, path)) = &upkeep.file else { return Ok(()) };
         let whole = |file: &fs::Metadata| file.len() == upkeep.geometry.file_len() as u64;
         let ruined = !self.ring().is_intact() || !file.metadata().is_ok_and(|file| whole(&file));
+        if let Some(host) = self.crumb().first_chunk().filter(|_| !ruined) {
+            self.known_host.store(u64::from_ne_bytes(*host), Ordering::Relaxed);
+        }
         if ruined || !path.try_exists()? {
             let old = upkeep.mappings.last().cloned().expect("an open writer has a ring");
             let (file, _) = upkeep.replace_ring(&self.current)?;

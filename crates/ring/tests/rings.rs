@@ -248,6 +248,8 @@ fn what_was_unread_when_the_folder_was_removed_reaches_the_next_agent() {
         append(&writer, &mut lane, 3, 1 << 20);
         fire(&writer, Class::Error, 4);
         (0..2).for_each(|_| writer.maintain(Instant::now()).unwrap());
+        assert_eq!(Crumb::from_text(&writer.crumb()), Some(Crumb { host: HostId::of("host-0"), epoch_tag: 0 }));
+        assert!(!writer.is_greeted());
         let seen = agent.unwrap_or_else(|| Agent::new(&data_dir, 2, 0)).audit();
         assert_eq!(seen, Seen { records: vec![2], triggers: vec![4], dropped: 1, ..Seen::default() });
     }

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::{Duration, Instant};
 use std::{env, fmt, io, thread};
 
-use backtrail_model::trail::UNKNOWN_CRUMB;
 use backtrail_model::{Class, Source, TraceId};
 use backtrail_ring::{Firing, Writer};
 
@@ -102,7 +101,7 @@ impl Recorder {
 
     /// Whether an agent has found this recorder's ring. Until then records wait in the ring.
     pub fn is_attached(&self) -> bool {
-        self.writer().is_some_and(|writer| writer.crumb() != UNKNOWN_CRUMB)
+        self.writer().is_some_and(Writer::is_greeted)
     }
 
     /// The records that found the ring full.
