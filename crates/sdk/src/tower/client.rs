@@ -92,10 +92,9 @@ where
         let begin = |name: &str| parent.map_or_else(|| crate::span(name), |parent| parent.span(name));
         let mut exchange = Exchange::new(Side::Client, &request, self.settings.service.as_deref(), begin);
         let authority = self.settings.dialled.as_ref().or(request.uri().authority());
-        // Whatever precedes an at sign is a user name and password.
-        let address = authority.and_then(|authority| authority.as_str().rsplit('@').next()).unwrap_or_default();
+        let (address, host, port) = authority.map(split).unwrap_or_default();
         let implied_port = match request.uri().scheme_str() {
-            _ if authority.is_none_or(|authority| authority.port().is_some()) => "",
+            _ if authority.is_none() || port.is_some() => "",
             Some("https") => ":443",
             _ => ":80",
         };
@@ -106,11 +105,11 @@ where
         if !service.is_empty() {
             exchange.span.attribute("peer.service", service);
         }
-        if let Some(authority) = authority {
-            exchange.span.attribute("server.address", authority.host());
-            if let Some(port) = authority.port_u16() {
-                exchange.span.attribute("server.port", port);
-            }
+        if authority.is_some() {
+            exchange.span.attribute("server.address", host);
+        }
+        if let Some(port) = port {
+            exchange.span.attribute("server.port", port);
         }
         let call = exchange.span.call(Peer { dialled: dialled.as_str(), service });
         if exchange.span.is_recording() {
@@ -122,6 +121,18 @@ where
             }
         }
         ClientFuture { future: self.inner.call(request), call, exchange, dialled, route: self.settings.route }
+    }
+}
+
+/// The address without any user name and password, then its host and port. `Authority`'s own methods would search
+/// the text five times.
+#[inline]
+fn split(authority: &Authority) -> (&str, &str, Option<u16>) {
+    let text = authority.as_str();
+    let address = &text[text.bytes().rposition(|byte| byte == b'@').map_or(0, |at| at + 1)..];
+    match address.bytes().rposition(|byte| matches!(byte, b':' | b']')).map(|at| address.split_at(at)) {
+        Some((host, port)) if port.starts_with(':') => (address, host, port[1..].parse().ok()),
+        _ => (address, address, None),
     }
 }
 
@@ -157,5 +168,20 @@ where
         let trail = headers.remove(&REPLY_TRAIL);
         call.replied(trail.as_ref().map_or(&[][..], HeaderValue::as_bytes), route);
         Poll::Ready(Ok(this.exchange.respond(response)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_authority_is_split_as_the_http_crate_splits_it() {
+        for address in ["rates", "rates:8080", "rates:", "10.0.0.7:65536", "[::1]", "[::1]:443"] {
+            for user in ["", "user@", "user:1234@"] {
+                let authority: Authority = format!("{user}{address}").parse().unwrap();
+                assert_eq!(split(&authority), (address, authority.host(), authority.port_u16()));
+            }
+        }
     }
 }
