@@ -34,6 +34,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         // As bytes, since NaN differs from itself.
         let sent = Span { trace_id: Vec::new(), ..sent }.encode_to_vec();
         assert_eq!(Span::decode(&ours[..]).unwrap().encode_to_vec(), sent);
-        assert_eq!(kept(&[&field(1, &[1; 16])[..], &ours].concat()), Some(ours));
+        assert_eq!(kept(&[&field(1, &[1; 16])[..], &sent].concat()), Some(sent), "prost's own encoding is canonical");
     }
 });

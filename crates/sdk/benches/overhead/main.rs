@@ -59,7 +59,7 @@ struct Arguments {
     #[arg(long, default_value_t = 4)]
     host_cores: usize,
     /// The mean of each handler's exponentially distributed work. The rate of requests follows from it.
-    #[arg(long, default_value_t = 900.0)]
+    #[arg(long, default_value_t = 450.0)]
     work_us: f64,
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/release/backtrail"))]
     backtrail: PathBuf,

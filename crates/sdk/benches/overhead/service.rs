@@ -62,7 +62,10 @@ pub async fn serve(place: usize, data_dir: &str, callee: &[String]) {
                     true => tokio::task::spawn_blocking(move || work(steps)).await.unwrap(),
                     false => work(steps),
                 } ^ rand::random::<u64>();
-                span.iter_mut().for_each(|span| fill(span, workload.values(result as usize)));
+                // Traced or not, a handler has just worked with the values that it records.
+                let values = workload.values(result as usize);
+                black_box((values.numbers, values.texts.iter().flat_map(|text| text.bytes().step_by(31)).max()));
+                span.iter_mut().for_each(|span| fill(span, values));
             }
             let Some(callee) = callee else { return StatusCode::from_u16(numbers[3] as u16).unwrap() };
             let request = Request::get(format!("http://{callee}{uri}")).body(Body::empty()).unwrap();

@@ -89,9 +89,10 @@ impl Row {
         let (started, finished, record) = (&AtomicUsize::new(0), &AtomicUsize::new(0), &self.record);
         let collector = &thread::current();
         let work = move |thread: usize| {
-            let mut ticks = Vec::with_capacity((WARM_BURSTS + bursts) * BURST);
+            // Filled, so that no lap includes a page fault of this list.
+            let mut ticks = vec![1; (WARM_BURSTS + bursts) * BURST];
             for burst in 0..WARM_BURSTS + bursts {
-                if burst == WARM_BURSTS {
+                if burst <= WARM_BURSTS {
                     ticks.clear();
                 }
                 while started.load(Ordering::Acquire) <= burst {
