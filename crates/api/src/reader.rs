@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::{Arc, Mutex};
 
 use backtrail_model::{Class, HostId, Text, TraceId};
-use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline};
+use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline, salted};
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::future::{FutureExt, join_all};
@@ -205,12 +205,14 @@ impl Opened {
     /// The content of the seal, and of the other entries whose filters may hold one of the terms.
     pub fn contents_with_any(&self, hashes: Vec<u64>) -> Contents {
         let (store, hashes) = (self.reader.store.clone(), Arc::new(hashes));
-        let shard = self.trace.shard(store.shards());
+        let (trace, shard) = (self.trace, self.trace.shard(store.shards()));
         let check = move |entry: Stored| {
             let (store, hashes) = (store.clone(), hashes.clone());
             async move {
                 let filter = Filter::from_bytes(&entry.filter(&*store, shard).await);
-                filter.is_none_or(|filter| hashes.iter().any(|&hash| filter.contains_hash(hash))).then_some(entry)
+                filter
+                    .is_none_or(|filter| hashes.iter().any(|&hash| filter.contains_hash(salted(hash, trace))))
+                    .then_some(entry)
             }
         };
         self.contents_of(

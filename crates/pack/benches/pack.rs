@@ -6,14 +6,16 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use backtrail_model::Seal;
-use backtrail_pack::{Content, Directory, Effort, Item, Packer, term};
+use backtrail_pack::{Content, Directory, Effort, Item, Note, Packer, salted, term};
+use sbbf_rs_safe::Filter;
 use workload::Workload;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const TRACES: usize = 2000;
-const RUNS: usize = 9;
+const TRACES: usize = 20_000;
+const RUNS: usize = 5;
+const ABSENT_VALUES: usize = 2000;
 const STORM_TRACES_PER_S: f64 = 75_000.0;
 
 /// The median, least and greatest µs a trace.
@@ -25,6 +27,24 @@ fn time(mut work: impl FnMut()) -> [f64; 3] {
     });
     runs.sort_by(f64::total_cmp);
     [runs[RUNS / 2], runs[0], runs[RUNS - 1]]
+}
+
+/// How many traces in a million pass their filters for a value that none has, over many such values.
+fn false_candidates(items: &[Item<'_>]) {
+    let mut packer = Packer::default();
+    let mut filters = Vec::new();
+    for pack in items.chunks(100).map(|items| packer.pack(items, Effort::Fast)) {
+        for entry in Directory::parse(&pack).unwrap().entries {
+            let note = Note::parse(entry.location.note.of(&pack).unwrap()).unwrap();
+            filters.push((entry.trace, Filter::from_bytes(note.filter).unwrap()));
+        }
+    }
+    let passed =
+        |hash: u64| filters.iter().filter(|(trace, filter)| filter.contains_hash(salted(hash, *trace))).count();
+    let mut counts: Vec<_> = (0..ABSENT_VALUES).map(|_| passed(rand::random()) * 1_000_000 / filters.len()).collect();
+    counts.sort_unstable();
+    let [median, p99, most] = [50, 99, 100].map(|percent| counts[(ABSENT_VALUES - 1) * percent / 100]);
+    println!("false candidates in a million traces: p50 {median}, p99 {p99}, most {most}");
 }
 
 fn main() {
@@ -40,10 +60,12 @@ fn main() {
     });
     println!("finding and hashing terms in a pass of their own: {hashing:.1} µs a trace");
 
+    false_candidates(&items);
+
     println!(
         "effort  traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one"
     );
-    for (effort, per_pack) in [Effort::Fast, Effort::Small].into_iter().flat_map(|e| [1, 4, 25, 100].map(|n| (e, n))) {
+    for (effort, per_pack) in [Effort::Fast, Effort::Small].into_iter().flat_map(|e| [1, 4, 100].map(|n| (e, n))) {
         let (mut packer, mut packs) = (Packer::default(), Vec::new());
         let [median, least, greatest] = time(|| {
             packs.clear();

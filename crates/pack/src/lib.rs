@@ -23,7 +23,7 @@ pub mod term;
 
 pub use block::{Block, Content, Effort, Evidence};
 pub use directory::{Directory, Entry, Extent, Location, Part};
-pub use note::{FILTER_BLOCK, Note, Outline, Verdict};
+pub use note::{FILTER_BLOCK, Note, Outline, Verdict, salted};
 pub use packer::{Item, Packer};
 pub use section::{PackError, VERSION, is_intact};
 pub use span_set::SpanSet;

@@ -1,6 +1,6 @@
 //! Notes: what search knows of an entry without decompressing it.
 
-use backtrail_model::{Cause, Class, Gap, GapReason, Headline, Seal, TriggerNote};
+use backtrail_model::{Cause, Class, Gap, GapReason, Headline, Seal, TraceId, TriggerNote};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -86,7 +86,7 @@ impl Outline {
 pub struct Note<'a> {
     /// `None` for a chunk.
     pub outline: Option<Outline>,
-    /// A split-block Bloom filter of the entry's [`term`]s: one block or more.
+    /// A split-block Bloom filter of the entry's [`term`]s, [`salted`]: one block or more.
     pub filter: &'a [u8],
 }
 
@@ -96,6 +96,19 @@ impl<'a> Note<'a> {
         let is_whole = !filter.is_empty() && filter.len().is_multiple_of(FILTER_BLOCK);
         if is_whole { Ok(Self { outline, filter }) } else { Err(PackError::Corrupt) }
     }
+}
+
+/// What a trace's filters hold for a term's hash. The high half picks a filter's block, and is kept. The low half picks
+/// bits, and differs by trace: otherwise a value whose bits overlap a common term's would pass many traces' filters.
+#[inline]
+pub fn salted(hash: u64, trace: TraceId) -> u64 {
+    hash ^ salt(trace)
+}
+
+#[inline]
+fn salt(trace: TraceId) -> u64 {
+    let product = u128::from_be_bytes(trace.0).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835);
+    (product >> 96) as u64
 }
 
 /// Writes notes, reusing its buffers.
@@ -113,9 +126,9 @@ impl NoteWriter {
             term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut |term| self.hashes.push(term.hash()));
         }
         let blocks = filter_blocks(self.count_distinct());
-        let mut filter = Filter::new(FILTER_BLOCK * 8, blocks);
+        let (mut filter, trace) = (Filter::new(FILTER_BLOCK * 8, blocks), item.trace());
         for &hash in &self.hashes {
-            filter.insert_hash(hash);
+            filter.insert_hash(salted(hash, trace));
         }
         section::write(out, |out| {
             section::append(out, &item.seal().map(Outline::of_seal));

@@ -1,6 +1,6 @@
 //! Building packs.
 
-use backtrail_model::{Chunk, Seal, SpanGroup};
+use backtrail_model::{Chunk, Seal, SpanGroup, TraceId};
 
 use crate::block::BlockWriter;
 use crate::note::NoteWriter;
@@ -28,6 +28,13 @@ impl<'a> Item<'a> {
     pub fn size(self) -> usize {
         let spans: usize = self.spans().iter().map(|group| group.bytes.len()).sum();
         spans + self.seal().map_or(0, |seal| 256 + seal.skeleton.len() + 64 * seal.gaps.len())
+    }
+
+    pub(crate) fn trace(self) -> TraceId {
+        match self {
+            Self::Seal(seal) => seal.trace,
+            Self::Chunk(chunk) => chunk.trace,
+        }
     }
 
     pub(crate) fn seal(self) -> Option<&'a Seal> {

@@ -4,7 +4,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Extent;
 
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 const CHECKSUM_LEN: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -13,7 +13,7 @@
 //! earlier stem. Both are numbered as they appear, until the numbers run out. Decoding only joins pieces, so any
 //! bytes come back exactly, whether or not they are protobuf.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 
 use backtrail_model::SpanGroup;
@@ -78,9 +78,11 @@ impl Default for Slots {
 }
 
 impl Slots {
-    #[inline]
+    #[inline(always)]
     fn of(&mut self, bytes: &[u8], seed: u64) -> &mut u16 {
-        &mut self.0[(FixedState::with_seed(seed).hash_one(bytes) >> 50) as usize]
+        let mut hasher = FixedState::with_seed(seed).build_hasher();
+        hasher.write(bytes);
+        &mut self.0[(hasher.finish() >> 50) as usize]
     }
 }
 

@@ -2,7 +2,7 @@
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Attempt, Chunk, Class, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
-use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, PackError, Packer, Part, is_intact, term};
+use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, PackError, Packer, Part, is_intact, salted, term};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -97,7 +97,9 @@ fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
         let note = Note::parse(entry.location.note.of(&pack[..directory.head_len()]).unwrap()).unwrap();
         let filter = Filter::from_bytes(note.filter).unwrap();
         for group in item.spans() {
-            term::of_group(group, &mut |term| assert!(filter.contains_hash(term.hash()), "{term:?} is not indexed"));
+            term::of_group(group, &mut |term| {
+                assert!(filter.contains_hash(salted(term.hash(), entry.trace)), "{term:?} is not indexed")
+            });
         }
         match (item, content.evidence) {
             (Item::Seal(seal), Some(evidence)) => {

@@ -85,14 +85,27 @@ fn sample(seed: u64, spans: u32, content: &mut Content) -> Vec<SpanGroup> {
     (0..HOSTS).map(visit).filter(|group| group.count > 0).collect()
 }
 
-/// The process's CPU seconds, and the most memory that it has had in MiB.
-fn usage(pid: u32) -> anyhow::Result<(f64, u64)> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
-    let ticks =
-        stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(2).flat_map(str::parse::<f64>);
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+fn cpu_seconds(task: &Path) -> anyhow::Result<f64> {
+    let stat = std::fs::read_to_string(task.join("stat"))?;
+    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    Ok(fields.skip(11).take(2).flat_map(str::parse::<f64>).sum::<f64>() / 100.0)
+}
+
+struct Usage {
+    cpu_seconds: f64,
+    /// Of the readers' threads, which here do nothing but keep the search index.
+    index_seconds: f64,
+    peak_mib: u64,
+}
+
+fn usage(pid: u32) -> anyhow::Result<Usage> {
+    let process = PathBuf::from(format!("/proc/{pid}"));
+    let status = std::fs::read_to_string(process.join("status"))?;
     let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).and_then(|kib| kib.parse().ok());
-    Ok((ticks.sum::<f64>() / 100.0, peak.unwrap_or(0u64) >> 10))
+    let threads = std::fs::read_dir(process.join("task"))?.flatten().map(|thread| thread.path());
+    let readers = threads.filter(|thread| std::fs::read(thread.join("comm")).is_ok_and(|name| name == b"reader\n"));
+    let index_seconds = readers.flat_map(|thread| cpu_seconds(&thread)).sum();
+    Ok(Usage { cpu_seconds: cpu_seconds(&process)?, index_seconds, peak_mib: peak.unwrap_or(0u64) >> 10 })
 }
 
 /// A folder of certificates for the role.
@@ -191,7 +204,8 @@ async fn drive() -> anyhow::Result<()> {
     }
     let seconds = started.elapsed().as_secs_f64();
     let after = pids.iter().map(|&pid| usage(pid)).collect::<anyhow::Result<Vec<_>>>()?;
-    let cores: Vec<_> = before.iter().zip(&after).map(|(before, after)| (after.0 - before.0) / seconds).collect();
+    let cores: Vec<_> =
+        before.iter().zip(&after).map(|(before, after)| (after.cpu_seconds - before.cpu_seconds) / seconds).collect();
 
     let mut reads_ms = Vec::new();
     for store in &stores[usize::from(options.signal.is_some())..] {
@@ -213,7 +227,7 @@ async fn drive() -> anyhow::Result<()> {
     let at = |sorted: &[f64], share: f64| sorted[((sorted.len() - 1) as f64 * share) as usize];
     println!(
         "{:.0} traces/s, {:.0} MB/s a replica; wait p50 {:.0} p99 {:.0} max {:.0} ms; read p50 {:.1} p99 {:.1} ms; \
-         clients {:.2} cores, stores {:.2} cores, {} MiB a store; µs a trace: clients {:.1}, stores {:.1}",
+         clients {:.2} cores, stores {:.2} cores, {} MiB a store; µs a trace: clients {:.1}, stores {:.1} (search index {:.1})",
         total as f64 / seconds,
         packed / seconds / 1e6,
         at(&waits_ms, 0.5),
@@ -223,9 +237,11 @@ async fn drive() -> anyhow::Result<()> {
         at(&reads_ms, 0.99),
         cores[3],
         cores[..3].iter().sum::<f64>(),
-        after[1].1,
+        after[1].peak_mib,
         cores[3] * seconds * 1e6 / total as f64,
         cores[..3].iter().sum::<f64>() * seconds * 1e6 / total as f64,
+        before.iter().zip(&after).map(|(before, after)| after.index_seconds - before.index_seconds).sum::<f64>() * 1e6
+            / total as f64,
     );
     Ok(())
 }

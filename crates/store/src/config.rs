@@ -39,7 +39,7 @@ pub struct Config {
     pub retention: Duration,
 
     /// The most disk to use. Slow traces are refused from 80% of it, errors from 95% [default: all that is free]
-    #[arg(long, env = "BACKTRAIL_MAX_DISK", value_name = "SIZE", value_parser = parse::size)]
+    #[arg(long, env = "BACKTRAIL_MAX_DISK", value_name = "SIZE", value_parser = at_least_a_mebibyte)]
     pub max_disk: Option<u64>,
 
     /// How long a store node may be silent before its replicas are rebuilt on the others
@@ -58,4 +58,9 @@ pub struct Config {
 fn at_least_a_second(text: &str) -> Result<Duration, String> {
     let duration = parse::duration(text)?;
     if duration < Duration::from_secs(1) { Err("give at least 1s".into()) } else { Ok(duration) }
+}
+
+fn at_least_a_mebibyte(text: &str) -> Result<u64, String> {
+    let bytes = parse::size(text)?;
+    if bytes < 1 << 20 { Err("give at least 1MiB, with its unit, as in 500GB".into()) } else { Ok(bytes) }
 }

@@ -67,12 +67,18 @@ impl Facts {
     }
 }
 
-#[tokio::main]
-async fn main() {
-    let options = Options::parse();
-    if let Some(Child::Store(config)) = options.child {
-        return backtrail_store::run(config, Default::default()).await.unwrap();
+fn main() {
+    let (mut options, mut runtime) = (Options::parse(), tokio::runtime::Builder::new_multi_thread());
+    match options.child.take() {
+        Some(Child::Store(config)) => {
+            let runtime = runtime.worker_threads(config.threads.get()).enable_all().build().unwrap();
+            runtime.block_on(backtrail_store::run(config, Default::default())).unwrap();
+        }
+        None => runtime.enable_all().build().unwrap().block_on(drive(options)),
     }
+}
+
+async fn drive(options: Options) {
     let (seed, dir) = (rand::random(), tempfile::tempdir_in(&options.dir).unwrap());
     let cluster = Arc::new(Cluster::start(options.stores, dir.path()).await);
     let started = Instant::now();

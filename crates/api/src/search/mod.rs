@@ -35,8 +35,8 @@ const DEFAULT_LIMIT: usize = 50;
 pub(crate) const MAX_LIMIT: usize = 1000;
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 const CANDIDATES_PER_SHARD: [usize; 2] = [512, 16_384];
-const LOOKUPS_AT_ONCE: usize = 256;
-const READS_AT_ONCE: usize = 32;
+const LOOKUPS_AT_ONCE: usize = 1024;
+const READS_AT_ONCE: usize = 64;
 const PAGE_VERSION: u8 = 1;
 
 /// Where a search goes on from.
@@ -118,7 +118,8 @@ impl Api {
             while !rest.is_empty() {
                 // Most candidates are true, or else most are false and there is no reason to hold back.
                 let missed = candidates.len() - rest.len();
-                let (batch, after) = rest.split_at((limit - found.len() + missed).min(LOOKUPS_AT_ONCE).min(rest.len()));
+                let (batch, after) =
+                    rest.split_at((limit - found.len() + 4 * missed).min(LOOKUPS_AT_ONCE).min(rest.len()));
                 let traces: Vec<_> = batch.iter().map(|candidate| candidate.key.trace).collect();
                 let confirm = |(candidate, revisions): (Candidate, Result<Vec<Revision>, Unavailable>)| {
                     let (reader, terms) = (reader.clone(), terms.clone());

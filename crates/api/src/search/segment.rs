@@ -17,14 +17,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use backtrail_model::{Class, TraceId};
-use backtrail_pack::{FILTER_BLOCK, Outline, Verdict};
+use backtrail_pack::{FILTER_BLOCK, Outline, Verdict, salted};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::query::Hashes;
 
-const MAGIC: [u8; 4] = *b"BTS\x01";
+const MAGIC: [u8; 4] = *b"BTS\x02";
 const PREFIX_LEN: u64 = 8;
 const CHECKSUM_LEN: usize = 8;
 const ROW_LEN: usize = 56;
@@ -111,7 +111,7 @@ impl Draft {
                 let mut column = Filter::new(FILTER_BLOCK * 8, filters.owners.len());
                 let cells = column.as_bytes_mut().as_chunks_mut::<FILTER_BLOCK>().0;
                 cells.iter_mut().zip(filters.column(blocks, block_of(hash, blocks))).for_each(|(to, from)| *to = *from);
-                probe(&column, hash, filters.owners.iter().copied(), condition, &mut met);
+                probe(&column, hash, filters.owners.iter().copied(), &self.rows, condition, &mut met);
             }
         }
         matching(&self.rows, &met, hashes).for_each(each);
@@ -202,7 +202,7 @@ impl Segment {
                     let mut at = offset + block_of(hash, blocks) as u64 * column_len;
                     let column = read_part(&file, &mut at, count * FILTER_BLOCK, column)?;
                     let column = Filter::from_bytes(column).ok_or(io::ErrorKind::InvalidData)?;
-                    probe(&column, hash, owners.iter().map(|&row| u32::from_le_bytes(row)), condition, &mut met);
+                    probe(&column, hash, owners.iter().map(|&row| u32::from_le_bytes(row)), rows, condition, &mut met);
                 }
                 offset += blocks as u64 * column_len;
             }
@@ -236,12 +236,20 @@ fn block_of(hash: u64, blocks: usize) -> usize {
 
 /// Sets `condition` for the owner of each block that may hold the hash. The column is probed as one filter, with the
 /// hash's high half replaced by a value that picks each block in turn.
-fn probe(column: &Filter, hash: u64, owners: impl ExactSizeIterator<Item = u32>, condition: u32, met: &mut [u32]) {
+fn probe(
+    column: &Filter,
+    hash: u64,
+    owners: impl ExactSizeIterator<Item = u32>,
+    rows: &[u8],
+    condition: u32,
+    met: &mut [u32],
+) {
     // Twice as precise as the high half, so that rounding never reaches a neighbour.
     let step = u64::MAX / owners.len() as u64;
     for (place, owner) in (0..).zip(owners) {
         let middle = place * step + step / 2;
-        if column.contains_hash(middle & !0xffff_ffff | hash & 0xffff_ffff) {
+        let trace = Row::read(&rows.as_chunks().0[owner as usize]).trace;
+        if column.contains_hash(middle & !0xffff_ffff | salted(hash, trace) & 0xffff_ffff) {
             met[owner as usize] |= condition;
         }
     }

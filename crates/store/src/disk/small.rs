@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of every file under the data folder.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     let content = crate::encode(&(VERSION, value));
