@@ -12,10 +12,12 @@ STORE_SECONDS = 10.0
 
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
-    # Under overload a trigger may be delayed or refused, and a client cannot see when it was admitted.
-    if not case.revisions or (facts.setup.overloads and len(case.triggers) > 1):
+    if not case.revisions:
         return
     stored = case.revisions[0].stored_at
+    # Under overload one trigger or coordinator may have refused what another stored, and a refusal ends the pins.
+    if facts.setup.overloads and (len(case.triggers) > 1 or facts.timeline.of("coordinator", case.fired, stored)):
+        return
     pins_due = _due(facts, case, PIN_SECONDS, needs_store=False)
     for pin in case.pins:
         # A pin ends when the trace is stored, so only an earlier answer counts.

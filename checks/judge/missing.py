@@ -19,10 +19,11 @@ def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]
     verdict = "partial" if reasons - {"unverified"} else "unverified" if reasons else "complete"
     if (body.complete, body.verdict) != (not reasons, verdict):
         yield "verdict against its gaps", f"complete is {body.complete}, verdict is {body.verdict}"
-    if body.complete and (lacking or case.request.via == "otlp"):
+    if body.complete and (lacking or not body.spans or case.request.via == "otlp"):
         yield "false complete", f"it lacks visits {sorted(lacking)} of a request played by {case.request.via}"
         return
     is_last = body.revision == case.revisions[-1].revision
+    has_evidence = case.request.via != "otlp" and (body.spans or any(row.host in case.hosts for row in body.triggers))
     first: dict[str, str] = {}
     for place, held in lacking.items():
         visit = case.request.visits[place]
@@ -35,13 +36,13 @@ def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]
                 first.setdefault("evicted host not named", about)
         elif not named and _is_identified(case, lacking, place):
             first.setdefault("missing host not named", about)
-        elif verdict == "unverified" and visit.parent not in lacking and case.request.via != "otlp":
+        elif verdict == "unverified" and visit.parent not in lacking and has_evidence:
             first.setdefault("known loss called unverified", about)
         if is_last and _is_owed(facts, case, body, place):
             first.setdefault("surviving spans never stored", about)
     yield from first.items()
     is_undisturbed = not facts.setup.evicts and not facts.timeline.of("host", case.began, math.inf)
-    if is_last and is_undisturbed and not lacking and reasons and case.request.via != "otlp":
+    if is_last and is_undisturbed and body.spans and not lacking and reasons and case.request.via != "otlp":
         yield "never complete", "it has every span, and no host was harmed"
 
 

@@ -35,8 +35,10 @@ def _fits(case: Case, revision: int, query: dict[str, str]) -> bool:
     body = next((body for body in case.revisions if body.revision == revision), None)
     if not body:
         return False
+    # Where the entry is missing, the summary names the request after a trigger.
+    named = {listed.service for listed in body.triggers if 0 in case.lacking(body)}
     offered: dict[str, set[str | None]] = {
-        "service": {span.service for span in body.spans},
+        "service": {*named, *(span.service for span in body.spans)},
         "host": {row.host for rows in (body.spans, body.gaps, body.triggers) for row in rows},
         "class": {listed.cls for listed in body.triggers},
         "verdict": {body.verdict},
