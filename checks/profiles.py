@@ -70,6 +70,10 @@ PROFILES = {
     ),
     "store": Profile("one store node at a time is killed, paused, wiped or given an old disk", (ONE_STORE,)),
     "stores": Profile("the same for several store nodes, and all at once", (STORES, ("store-kill", "store-pause"))),
+    "trap": Profile(
+        "the only store node with the newest traces is away, and the two others lack them",
+        (("stores-trap-rollback", "stores-trap-wipe"),),
+    ),
     "five-stores": Profile(
         "the same with five store nodes", (STORES, ("store-kill", "store-pause")), stores=5, coordinators=3
     ),

@@ -23,17 +23,20 @@ class Injector:
         self.over = threading.Event()
 
     def run_lane(self, faults: tuple[str, ...], rng: random.Random) -> None:
-        """Each fault is `ROLE-HOW`, or `ROLEs-kill[-LOSS]` for all nodes of the role, of which one loses its data."""
+        """Each fault is `ROLE-HOW`, or `ROLEs-HOW[-LOSS]` for all nodes of the role, of which one loses its data."""
         while not self.over.wait(rng.uniform(0.2, 2.5)):
             whom, *how = rng.choice(faults).split("-")
             nodes = self._cluster.role(whom.removesuffix("s"))
             nodes = rng.sample(nodes, len(nodes) if whom.endswith("s") else 1)
             kinds = [how[-1]] + [how[0]] * (len(nodes) - 1)
-            lengths = sorted(rng.choice(_LENGTHS) * rng.uniform(0.7, 1) / len(nodes) for _ in nodes)
-            if self._claim(nodes, kinds[0]):
-                self._inject(list(zip(nodes, kinds, strict=True)), lengths, rng)
-                with self._lock:
-                    self._busy -= set(nodes)
+            if not self._claim(nodes, kinds[0]):
+                continue
+            if how[0] == "trap":
+                self._trap(nodes, kinds[0], rng)
+            else:
+                self._inject(list(zip(nodes, kinds, strict=True)), rng)
+            with self._lock:
+                self._busy -= set(nodes)
 
     def note_exit(self, node: Node) -> bool:
         exited = node.exits_within(0)
@@ -53,13 +56,35 @@ class Injector:
             self._busy |= set(nodes)
             return True
 
-    def _inject(self, victims: list[tuple[Node, str]], lengths: list[float], rng: random.Random) -> None:
-        for node, kind in victims:
+    def _inject(self, victims: list[tuple[Node, str]], rng: random.Random) -> None:
+        self._prepare(*victims[0], rng)
+        begin = self._strike(victims)
+        for node, kind in rng.sample(victims, len(victims)):
+            time.sleep(rng.choice(_LENGTHS) * rng.uniform(0.7, 1) / len(victims))
+            self._mend(node, kind, begin)
+
+    def _trap(self, nodes: list[Node], loss: str, rng: random.Random) -> None:
+        """Leaves a majority that lacks acknowledged traces: one node that missed them, and one that has lost them."""
+        forgetful, lagging, witness = nodes[:3]
+        lag, absence = rng.choice(("kill", "pause")), rng.choice(("kill", "pause"))
+        self._prepare(forgetful, loss, rng)
+        lags_from = self._strike([(lagging, lag)])
+        time.sleep(rng.uniform(1.5, 5))
+        begin = self._strike([(witness, absence), (forgetful, loss)])
+        self._mend(forgetful, loss, begin)
+        self._mend(lagging, lag, lags_from)
+        time.sleep(rng.uniform(2, 6))
+        self._mend(witness, absence, begin)
+
+    def _prepare(self, node: Node, kind: str, rng: random.Random) -> None:
+        if kind == "rollback":
+            self._copy_disk(node)
+            time.sleep(rng.uniform(1, 5))
+
+    def _strike(self, victims: list[tuple[Node, str]]) -> float:
+        for node, _ in victims:
             if self.note_exit(node):
                 node.start()
-            if kind == "rollback":
-                self._copy_disk(node)
-                time.sleep(rng.uniform(1, 5))
         begin = time.time()
         for node, kind in victims:
             if kind in CUTS:
@@ -69,15 +94,16 @@ class Injector:
         for node, kind in victims:
             if kind in RESTARTS:
                 self._bury(node, kind)
-        for (node, kind), length in zip(rng.sample(victims, len(victims)), lengths, strict=True):
-            time.sleep(length)
-            if kind in CUTS:
-                self._network.set(node, 0)
-            elif kind == "pause":
-                node.signal(signal.SIGCONT)
-            else:
-                node.start()
-            self._recorder.add(Fault(node.name, kind, begin, time.time()))
+        return begin
+
+    def _mend(self, node: Node, kind: str, begin: float) -> None:
+        if kind in CUTS:
+            self._network.set(node, 0)
+        elif kind == "pause":
+            node.signal(signal.SIGCONT)
+        else:
+            node.start()
+        self._recorder.add(Fault(node.name, kind, begin, time.time()))
 
     def _copy_disk(self, node: Node) -> None:
         """The copy is what a crash at this moment would have left."""
