@@ -19,26 +19,33 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
 
 
 def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
-    timeline, host = facts.timeline, gap.host or ""
+    if gap.host:
+        return _is_true_of(facts, case, body, gap.reason, gap.host)
+    # A gap that names no host must be true of one whose visit is missing.
+    hosts = {case.request.visits[place].host for place in case.lacking(body)}
+    if gap.reason == "unverified":
+        return bool(hosts) or not body.spans or case.request.via == "otlp"
+    return any(_is_true_of(facts, case, body, gap.reason, host) for host in hosts)
+
+
+def _is_true_of(facts: Facts, case: Case, body: Body, reason: str, host: str) -> bool:
+    timeline = facts.timeline
     was_away = bool(timeline.of(host, case.fired, body.stored_at))
     was_wiped = timeline.wiped(host, case.began, body.stored_at)
-    match gap.reason:
+    match reason:
         case "crashed":
             return host in case.hosts and was_wiped
         case "evicted":
-            return facts.setup.evicts and (host in case.hosts or not host)
+            return host in case.hosts and facts.setup.evicts
         case "unreachable":
             return host in case.hosts and was_away
         case "running":
             return host in case.hosts and (was_away or _may_have_run_on(facts, case, body, host))
         case "unanswered":
-            hosts = {case.request.visits[place].host for place in case.lacking(body)}
-            return host in hosts if host else bool(hosts)
-        case "unverified" if not host and case.lacking(body):
-            return True
+            return any(case.request.visits[place].host == host for place in case.lacking(body))
         case "unverified":
             # Without its entry a trace's age is unknown, so no host that ever lost a pool can vouch for it.
-            was_wiped |= 0 in case.lacking(body) and timeline.wiped(host, 0, body.stored_at)
+            was_wiped |= (0 in case.lacking(body) or not body.spans) and timeline.wiped(host, 0, body.stored_at)
             return was_away or was_wiped or facts.setup.evicts or case.request.via == "otlp"
     return False
 

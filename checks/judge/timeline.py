@@ -1,12 +1,14 @@
 """What befell the nodes and the machine, and when."""
 
 from collections import defaultdict
-from itertools import combinations
+from itertools import combinations, permutations
 
 from checks.events import RESTARTS, Fault, Read, Stall
 
 # A node that has been started or woken gets this long to be heard from again.
 RETURN_SECONDS = 2.0
+# A store node that refuses connections loses its vote within this time: an election, then 2 s, then two commits.
+VOTE_SECONDS = 5.0
 
 Period = tuple[float, float]
 
@@ -19,7 +21,7 @@ class Timeline:
             self._by_node[fault.node].append(fault)
             self._by_node[fault.node.split("-")[0]].append(fault)
         self.no_coordinator = self._together("coordinator", coordinators)
-        self.store_stalled = self._together("store", 2)
+        self.store_stalled = self._together("store", 2) + self._awaiting_votes()
 
     def of(self, who: str, begin: float, end: float) -> list[Fault]:
         """The faults of a node, or of "host", "coordinator" or "store" nodes, whose effect reaches into a period."""
@@ -42,6 +44,24 @@ class Timeline:
     def longest_stall(self, resource: str, begin: float, end: float) -> float:
         near = (stall for stall in self._stalls if stall.resource == resource and overlaps(stall[1:], begin, end))
         return max((stall.end - stall.begin for stall in near), default=0.0)
+
+    def _awaiting_votes(self) -> list[Period]:
+        """A store node that has restarted waits for each other that is away, unless that one had lost its vote."""
+        faults = self._by_node["store"]
+
+        def lost_vote(away: Fault, before: float) -> bool:
+            is_alone = self.of("store", away.begin, away.begin + VOTE_SECONDS) == [away]
+            return away.kind in RESTARTS and away.begin + VOTE_SECONDS < before and is_alone
+
+        return [
+            (restart.end, away.end + RETURN_SECONDS)
+            for restart, away in permutations(faults, 2)
+            if restart.kind in RESTARTS
+            and away.begin <= restart.end + RETURN_SECONDS
+            and restart.end <= away.end
+            and restart.node != away.node
+            and not lost_vote(away, restart.begin)
+        ]
 
     def _together(self, role: str, count: int) -> list[Period]:
         """The periods in which `count` nodes of a role were all away."""
