@@ -52,6 +52,11 @@ impl Default for Sender {
 }
 
 impl Sender {
+    /// See [`Encoder::warm`].
+    pub fn warm(&self) {
+        self.encoder.warm();
+    }
+
     /// Empties `messages` into frames at the end of `out`.
     pub fn encode(
         &mut self,

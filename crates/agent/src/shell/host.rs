@@ -17,6 +17,8 @@ use crate::{Agent, Batch, Feed, Now};
 const LONGEST_SILENCE_MS: u64 = 15_000;
 const CHORES_MS: u64 = 1_000;
 const WARNING_MS: u64 = 5_000;
+/// Fewer record bytes than this touch little of the links' dictionary.
+const WORTH_WARMING: u64 = 4 << 10;
 
 pub struct Host {
     pub agent: Agent,
@@ -26,6 +28,7 @@ pub struct Host {
     pub rules_rejected: bool,
     codec: Codec,
     sender: Sender,
+    sent_bytes: u64,
     events: Vec<(usize, Event)>,
     chores_ms: u64,
     /// The counts at the last warning about them, and its time.
@@ -43,6 +46,7 @@ impl Host {
             rules_rejected: false,
             codec,
             sender,
+            sent_bytes: 0,
             events: Vec::new(),
             chores_ms: 0,
             warned,
@@ -101,6 +105,10 @@ impl Host {
     }
 
     pub fn send(&mut self) {
+        let sent_bytes = self.agent.sent_bytes();
+        if sent_bytes - std::mem::replace(&mut self.sent_bytes, sent_bytes) >= WORTH_WARMING {
+            self.sender.warm();
+        }
         for (place, link) in self.links.iter_mut().enumerate() {
             let output = self.agent.output(place);
             if !output.is_empty() {

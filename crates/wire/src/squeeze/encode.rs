@@ -52,6 +52,11 @@ impl Encoder {
         is_stale
     }
 
+    /// Worth a call before several KiB are encoded by a process that has slept, and so has lost its caches.
+    pub fn warm(&self) {
+        self.phrases.warm();
+    }
+
     /// Replaces `out`.
     pub fn encode(&mut self, raw: &[u8], out: &mut Vec<u8>) {
         out.clear();

@@ -45,6 +45,13 @@ const SHORTEST_PACKED_TEXT: usize = 256;
 const START_TAG: u8 = 7 << 3 | 1;
 const END_TAG: u8 = 8 << 3 | 1;
 
+/// Brings memory into the cache, in a loop so short that its misses overlap. Stepping through cold records, or
+/// looking things up in a cold table, would take them one at a time.
+#[inline]
+pub fn warm<T: Copy>(items: &[T]) {
+    items.iter().step_by(64 / size_of::<T>()).for_each(|&item| _ = std::hint::black_box(item));
+}
+
 #[cfg(test)]
 mod tests {
     use backtrail_model::proto::{Value, write_field};

@@ -2,6 +2,8 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::warm;
+
 const RECENT: usize = 2_048;
 /// A field enters the dictionary in this many blocks' time, so that one request's IDs do not.
 const BLOCKS_TO_ADMIT: u8 = 3;
@@ -62,6 +64,12 @@ impl Phrases {
     pub fn load(&mut self, dictionary: Vec<u8>) {
         (self.dictionary, self.turned_away) = (dictionary, 0);
         self.index();
+    }
+
+    pub fn warm(&self) {
+        warm(&self.known);
+        warm(&self.recent[..]);
+        warm(&self.dictionary);
     }
 
     fn index(&mut self) {

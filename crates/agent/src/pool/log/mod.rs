@@ -186,7 +186,9 @@ impl Log {
     fn open_block<K: Keeper>(&mut self, around: &mut Surroundings<'_, K>, now_ms: u64) {
         self.close_block(around.memory);
         if self.hot_blocks.len() as u64 == self.hot.slots {
-            self.cool_oldest(around);
+            // Several blocks share the cost of fetching the dictionary.
+            self.packer.warm();
+            (0..self.hot.slots / 4).for_each(|_| self.cool_oldest(around));
         }
         let (slot, head) = (self.hot.place(self.bounds.hot_end), self.new_head(now_ms));
         around.memory.write(slot, &head.to_bytes());

@@ -81,6 +81,10 @@ impl Packer {
         }
     }
 
+    pub fn warm(&self) {
+        self.encoder.warm();
+    }
+
     /// Replaces `packed`. Call [`Packer::save`] before the block is written.
     pub fn pack(&mut self, raw: &[u8], packed: &mut Vec<u8>) {
         segments::pack(&mut self.encoder, raw, packed);

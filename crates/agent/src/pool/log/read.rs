@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use backtrail_model::record::{Record, records};
 use backtrail_model::{Fingerprint, TraceId};
+use backtrail_wire::squeeze;
 
 use super::block::{Cold, HEADER_LEN, Head};
 use super::packer::Dictionaries;
@@ -112,6 +113,7 @@ impl Log {
         let extent = self.index.get(extent);
         let number = self.first_block.wrapping_add(extent.blocks_after(self.first_block) as u32);
         let bytes = self.raw(memory, number, extent.range(self.block(number).head.valid_len as usize));
+        squeeze::warm(bytes);
         records(bytes).flatten().filter(move |(record, _)| record.header.trace == trace)
     }
 

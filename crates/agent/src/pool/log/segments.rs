@@ -19,8 +19,7 @@ pub const OVERHEAD: usize = 1 + MOST_SEGMENTS * (ENTRY_LEN + squeeze::OVERHEAD);
 
 /// Replaces `packed`.
 pub fn pack(encoder: &mut Encoder, raw: &[u8], packed: &mut Vec<u8>) {
-    // The block has left the caches, and stepping from record to record would miss them one at a time.
-    std::hint::black_box(raw.as_chunks::<64>().0.iter().fold(0, |all, line| all ^ line[0]));
+    squeeze::warm(raw);
     let (mut ends, mut count, mut at) = ([raw.len(); MOST_SEGMENTS], 1, 0);
     let mut least_end = SEGMENT_BYTES;
     while let Some(&[a, b, c]) = raw.get(at..).and_then(<[u8]>::first_chunk) {
