@@ -22,6 +22,7 @@ const THRESHOLD_HALF_LIFE_MS: u64 = 600_000;
 const FORGET_IDLE_MS: u64 = 86_400_000;
 const FORGET_UNJUDGED_MS: u64 = 30_000;
 const RECENT_TRACES: usize = 256;
+const FAILED_RULE: &str = "failed";
 const REQUEST: u8 = flag::ENTRY | flag::TOP;
 
 /// Judges the spans of one host.
@@ -87,6 +88,11 @@ impl Judge {
         !self.rules.ignores(BuiltIn::StillOpen, service, operation)
     }
 
+    /// Whether a trigger from an SDK is its own `failed` one, for an operation where the rules turn that off.
+    pub fn ignores(&self, cause: &Cause) -> bool {
+        cause.rule == FAILED_RULE && self.rules.ignores(BuiltIn::Failed, &cause.service, cause.operation.as_bytes())
+    }
+
     /// Looks at one span record, and returns the trigger of the highest class that it fires.
     pub fn span(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
         if !self.wants(header.flags) {
@@ -95,12 +101,12 @@ impl Judge {
         let head = LazyCell::new(|| SpanHead::scan(span));
         let is_request = header.flags & REQUEST == REQUEST;
         let is_slow = is_request && self.time_request(&head, source, now_ms);
-        if header.flags & flag::FIRED != 0 {
+        let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
+        if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
             return None;
         }
-        let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         let (class, rule) = if is_request && header.flags & flag::FAILED != 0 && fires(BuiltIn::Failed) {
-            (Class::Error, "failed")
+            (Class::Error, FAILED_RULE)
         } else {
             let rule =
                 self.rules.iter().find(|rule| rule.may_match(header, source) && rule.matches(span, &head, source));

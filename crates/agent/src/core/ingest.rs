@@ -37,6 +37,9 @@ impl Agent {
             self.visits.doubt_process(process, now.ms);
         }
         for Fired { trace, class, unix_us, cause } in batch.triggers {
+            if self.judge.ignores(cause) {
+                continue;
+            }
             let error = backtrail_rules::failure_label(cause.error.as_bytes());
             self.fire(*trace, *class, *unix_us, Cause { error, ..cause.clone() });
         }

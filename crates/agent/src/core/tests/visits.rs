@@ -87,7 +87,28 @@ fn a_begin_that_was_carried_past_its_end_does_not_fire_after_a_restart() {
     rig.wait(HORIZON_MS / 2 + 2_000);
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
     assert_eq!(rig.agent.status().ledger, [Counts::default(); 3]);
-    assert_eq!(rig.pull(1, 1).0, begin(1, 1, AUTOMATIC_ENTRY));
+    rig.ask(1, 1, Class::Error);
+    let piece = rig.pieces().into_iter().find(|piece| piece.ticket == Ticket(1)).unwrap();
+    assert_eq!(piece.records, begin(1, 1, AUTOMATIC_ENTRY));
+    assert!(!piece.more && (piece.evicted || piece.loss_ms_ago.is_some_and(|ms| ms <= piece.age_ms)));
+}
+
+#[test]
+fn an_ignored_failure_that_an_sdk_fired_for_is_dropped_uncounted_and_still_meets_the_rules() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let rules = "[[ignore]]\noperation = 'GET /health'\ntriggers = ['failed']\n\
+                 [[rule]]\nname = 'audit'\nservice = 'rates'";
+    rig.agent.set_rules(Rules::parse(rules).unwrap());
+    let causes = [("failed", "GET /health"), ("failed", "GET /quote"), ("application", "GET /health")];
+    for (trace, (rule, operation)) in (1..).zip(causes) {
+        let cause = Cause { rule: rule.into(), operation: operation.into(), ..Cause::default() };
+        rig.ingest(Batch { triggers: &[Fired { cause, ..fired(trace, Class::Error) }], ..Batch::new(PROCESS) });
+    }
+    assert_eq!([1, 2, 3].map(|trace| rig.is_pinned(trace)), [false, true, true]);
+    let flags = AUTOMATIC_ENTRY | flag::TOP | flag::FAILED | flag::FIRED;
+    rig.record(&[record(4, 1, flags, Body::Span(b"\x2a\x0bGET /health")), record(5, 1, flags, Body::Span(b""))]);
+    assert_eq!([4, 5].map(|trace| rig.is_pinned(trace)), [true, false]);
+    assert_eq!([Class::Error, Class::Slow].map(|class| rig.counts(class).fired), [2, 1]);
 }
 
 #[test]
