@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use backtrail_model::record::records;
-use backtrail_model::{Gap, TraceId};
+use backtrail_model::{Gap, Refusal, RefusalReason, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent, ToCoordinator};
 pub use progress::Aftermath;
 use verdict::Case;
 
 use crate::agenda::Time;
 use crate::store::{Commit, Spans};
-use crate::truth::Truth;
+use crate::truth::{Trace, Truth};
 
 /// A way to break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,6 +91,20 @@ impl Oracle {
             }
             ToCoordinator::Status { refusals, .. } => self.refused.extend(refusals.iter().map(|refusal| refusal.trace)),
             _ => {}
+        }
+    }
+
+    /// A refusal on its way to the store.
+    pub fn refuse(&mut self, refusal: &Refusal, truth: &Truth, now: Time) {
+        self.refused.insert(refusal.trace);
+        let is_held = |trace: &Trace| {
+            trace
+                .visits
+                .iter()
+                .any(|visit| !visit.exported && visit.begun < trace.flagged && truth.is_intact(visit, now))
+        };
+        if refusal.reason == RefusalReason::NotFound && truth.trace(refusal.trace).is_some_and(is_held) {
+            self.report(Check::NeedlessRefusal, refusal.trace, "it was called not found, and a host holds it");
         }
     }
 

@@ -20,7 +20,7 @@ impl World<'_> {
             bug.sealing(std::sync::Arc::make_mut(seal));
         }
         if let StoreRequest::Sync(sync) = &request {
-            self.oracle.refused.extend(sync.refusals.iter().map(|refusal| refusal.trace));
+            sync.refusals.iter().for_each(|refusal| self.oracle.refuse(refusal, &self.truth, self.now));
         }
         let (sealer, sent) = (self.coordinators[coordinator].sealer, self.now);
         if self.now < self.store.flaky_until {
