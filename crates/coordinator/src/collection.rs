@@ -84,6 +84,8 @@ pub(crate) struct Collection {
     pub start: Time,
     /// No record that is still to be found is older than this.
     pub born: Time,
+    /// The request had surely begun by then. A host that is slow to answer moves `born` back, and this not at all.
+    pub begun_by: Time,
     /// The trigger that asks carry; `None` until the trace is known to be flagged.
     pub first: Option<Trigger>,
     pub class: Class,
@@ -124,6 +126,7 @@ impl Collection {
             phase: Phase::Collecting,
             start,
             born: start,
+            begun_by: start,
             first: None,
             class: Class::Slow,
             notes: Vec::new(),
@@ -241,6 +244,9 @@ impl Collection {
         if asked.is_unanswered() && digest.piece.age_ms > 0 && !is_settled {
             self.born = self.born.min(asked.first_asked_at - millis(digest.piece.age_ms) - AGE_MARGIN);
         }
+        if !digest.piece.evicted {
+            self.begun_by = self.begun_by.min(shared.now - millis(digest.piece.age_ms));
+        }
         asked.count_piece(&digest.piece, digest.record_bytes);
         let (stream, epoch_tag) = (host.generation, host.info.epoch.tag());
         if let Some(first) = self.first.filter(|first| first.id.host == host.id && digest.loose_end_unix_ns > 0) {
@@ -296,6 +302,7 @@ impl Collection {
         ours.into_iter().for_each(|note| self.add_note(note));
         Title::keep_better(&mut self.title, skeleton.title.clone());
         self.born = self.born.min(self.read_at - millis(prior.age_ms) - millis(skeleton.doubt_ms));
+        self.begun_by = self.begun_by.min(shared.now - millis(prior.age_ms) - millis(skeleton.age_ms));
 
         let whole: Vec<VisitId> = stored.best_visits().filter(|visit| visit.is_whole()).map(|visit| visit.id).collect();
         self.spool.drop_stored(|visit| whole.binary_search(&visit).is_ok(), shared);

@@ -71,6 +71,7 @@ impl Collection {
             walk,
             fleet,
             born: self.born,
+            begun_by: self.begun_by,
             default_export_delay: shared.default_export_delay(),
             now: shared.now,
         }
@@ -307,6 +308,7 @@ impl Collection {
             skeleton = Skeleton {
                 class: self.class,
                 doubt_ms: ((shared.now - self.born) / 1000) as u64,
+                age_ms: skeleton.age_ms,
                 ..base.skeleton.clone()
             };
         }
@@ -352,6 +354,7 @@ impl Collection {
             weight,
             bytes: if self.is_over_limit { u64::MAX } else { self.bytes() },
             doubt_ms: ((shared.now - doubt_since) / 1000) as u64,
+            age_ms: ((shared.now - self.begun_by) / 1000) as u64,
             title: self.title.clone(),
             suspects: hosts.into_iter().map(suspect).collect(),
         }

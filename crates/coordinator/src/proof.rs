@@ -59,6 +59,7 @@ pub(crate) struct Case<'a> {
     pub fleet: &'a Fleet,
     /// No record that is still to be found is older than this.
     pub born: Time,
+    pub begun_by: Time,
     /// How long to wait for spans from an SDK that has not made itself known.
     pub default_export_delay: Time,
     pub now: Time,
@@ -172,7 +173,8 @@ impl Case<'_> {
     /// Whether a lost pool is the one thing that can explain records missing from the host.
     fn has_lost_only_a_pool(&self, index: HostIndex) -> bool {
         let host = &self.fleet[index];
-        let has_no_other_loss = !host.has_dropped_from_this_pool() && host.info.export_delay_ms == 0;
+        let may_lack_exports = host.info.export_delay_ms > 0 && self.evidence.has_host(host.id);
+        let has_no_other_loss = !host.has_dropped_from_this_pool() && !may_lack_exports;
         let is_in_time = host.lost_pool_since(self.born) && host.dropped_at < self.born;
         !self.has_evicted(index) && !host.lost_epochs.is_empty() && (has_no_other_loss || is_in_time)
     }
@@ -186,7 +188,8 @@ impl Case<'_> {
             verdict.openings.suspects = Audience::Fleet;
             self.judge_suspects(round, verdict);
         }
-        if let Some(suspect) = verdict.findings.get(found).filter(|_| verdict.has_nameless_caller && found == 0) {
+        let is_declared = verdict.findings.iter().any(|finding| finding.reason != GapReason::Unverified);
+        if let Some(suspect) = verdict.findings.get(found).filter(|_| verdict.has_nameless_caller && !is_declared) {
             let reason = match suspect.host {
                 _ if suspect.is_for_silence() => GapReason::Unreachable,
                 Some(host) if self.has_lost_only_a_pool(host) => GapReason::Crashed,
@@ -320,7 +323,9 @@ impl Case<'_> {
     /// Explains why a host that the evidence names has no visit for it. Returns false if it has no such reason.
     fn judge_absent(&self, index: HostIndex, crumb: Option<Crumb>, role: Absent, verdict: &mut Verdict) -> bool {
         let host = &self.fleet[index];
-        let lost_pool = host.lost_pool_since(self.born) || crumb.is_some_and(|crumb| host.has_lost(crumb.epoch_tag));
+        // A dialled host may never have had the call, so only a loss during the request is evidence against it.
+        let since = if matches!(role, Absent::Dialled) { self.begun_by } else { self.born };
+        let lost_pool = host.lost_pool_since(since) || crumb.is_some_and(|crumb| host.has_lost(crumb.epoch_tag));
         if lost_pool {
             verdict.add(Some(index), GapReason::Crashed, "lost its pool, and its part of this request with it");
         } else if self.is_unreachable(index) {

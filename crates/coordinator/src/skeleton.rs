@@ -31,6 +31,8 @@ pub(crate) struct Skeleton {
     pub bytes: u64,
     /// At the seal, the age of the oldest record that may not have been found.
     pub doubt_ms: u64,
+    /// At the seal, the least age of the request.
+    pub age_ms: u64,
     pub title: Option<Box<Title>>,
     pub suspects: Vec<Suspect>,
 }
