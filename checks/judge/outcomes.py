@@ -1,16 +1,17 @@
 """Promise 4, request by request: flagged ones are stored or refused for a true reason, and no others are stored."""
 
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
+from statistics import fmean
 
 from checks.events import Read, Trigger
 from checks.judge.facts import Case, Facts, Finding
 
 # A refusal's ID is on its way to the store for this long, and dies with the node that holds it.
 REPORT_SECONDS = 5.0
-# Fewer triggers than this in a second give no share worth comparing.
-LEAST_SAMPLE = 20
+# Standard errors between two shares.
+CLEARLY = 3
 
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
@@ -73,19 +74,31 @@ def _is_true(facts: Facts, case: Case, read: Read) -> bool:
 
 
 def check_favour(facts: Facts) -> Iterator[Finding]:
-    """In no second is a greater share of the failed requests refused than of the slow ones."""
-    fired: Counter[tuple[int, str]] = Counter()
-    refused: Counter[tuple[int, str]] = Counter()
+    """Over a run, errors are refused clearly less often than slow requests, and in no second clearly more often.
+
+    A coordinator that is full refuses both alike, and a client cannot see which one a trace went to.
+    """
+    seconds: dict[int, dict[str, list[bool]]] = defaultdict(lambda: defaultdict(list))
+    run: dict[str, list[bool]] = defaultdict(list)
     for case in facts.cases.values():
-        if len(case.triggers) == 1 and case.triggers[0].certain and not may_be_lost(facts, case.triggers[0]):
-            key = (int(case.fired), case.triggers[0].cls)
-            fired[key] += 1
-            refused[key] += not case.revisions
-    for second in sorted({second for second, _ in fired}):
-        error, slow = (second, "error"), (second, "slow")
-        if (
-            min(fired[error], fired[slow]) >= LEAST_SAMPLE
-            and refused[error] * fired[slow] > refused[slow] * fired[error]
-        ):
-            detail = f"{refused[error]} of {fired[error]} errors refused, and {refused[slow]} of {fired[slow]} slow"
-            yield Finding("errors not favoured", "", detail, second, second + 1)
+        if len(case.triggers) == 1 and (trigger := case.triggers[0]).certain and not may_be_lost(facts, trigger):
+            for refused in (run, seconds[int(case.fired)]):
+                refused[trigger.cls].append(not case.revisions)
+    for second, refused in seconds.items():
+        if _excess_of_errors(refused) > CLEARLY:
+            yield Finding("errors not favoured", "", _shares(refused), second, second + 1)
+    if sum(run["error"]) >= CLEARLY**2 and _excess_of_errors(run) > -CLEARLY:
+        yield Finding("errors not favoured", "", _shares(run), min(seconds), max(seconds))
+
+
+def _excess_of_errors(refused: dict[str, list[bool]]) -> float:
+    """By how many standard errors the share of errors refused exceeds that of slow requests."""
+    errors, slow = refused["error"], refused["slow"]
+    if not errors or not slow or len({*errors, *slow}) == 1:
+        return 0
+    share = fmean(errors + slow)
+    return (fmean(errors) - fmean(slow)) / math.sqrt(share * (1 - share) * (1 / len(errors) + 1 / len(slow)))
+
+
+def _shares(refused: dict[str, list[bool]]) -> str:
+    return ", ".join(f"{sum(refused[cls])} of {len(refused[cls])} {cls} refused" for cls in ("error", "slow"))

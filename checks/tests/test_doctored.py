@@ -2,6 +2,7 @@
 
 import tempfile
 import unittest
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
@@ -119,13 +120,18 @@ class Doctored(unittest.TestCase):
         self.shows(lost, "untrue refusal in the ledger")
 
     def test_errors_are_favoured(self) -> None:
-        sample = Sample().change(Setup, overloads=True)
-        for number in range(40):
-            trace, cls = f"{number:032x}", ("error", "slow")[number % 2]
-            sample.add(Request(trace, "direct", VISITS), Trigger(trace, "host-0", cls, FIRED, FIRED, True))
-            if cls == "slow":
-                sample.add(BODY._replace(key=trace, trace=trace), Read("store-0", trace, "", END, END, 200, trace, 1))
-        self.assertIn("errors not favoured", sample.findings())
+        def is_favoured(is_stored: Callable[[int, str], bool]) -> bool:
+            sample = Sample().change(Setup, overloads=True)
+            for number in range(200):
+                trace, cls = f"{number:032x}", ("error", "slow")[number % 2]
+                sample.add(Request(trace, "direct", VISITS), Trigger(trace, "host-0", cls, FIRED, FIRED, True))
+                if is_stored(number, cls):
+                    sample.add(BODY._replace(key=trace), Read("store-0", trace, "", END, END, 200, trace, 1))
+            return "errors not favoured" not in sample.findings()
+
+        self.assertTrue(is_favoured(lambda number, cls: cls == "error" and number < 150))
+        self.assertFalse(is_favoured(lambda number, _: number < 100))
+        self.assertFalse(is_favoured(lambda _, cls: cls == "slow"))
 
     def test_search(self) -> None:
         self.shows(Sample().change(Search, found=[]), "search misses a trace")
