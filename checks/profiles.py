@@ -19,7 +19,7 @@ class Profile:
     longest_trigger_delay: float = 3
     span_bytes: int = 200
     pool_size: str = "64MiB"
-    coordinator_flags: str = ""
+    flags: tuple[str, ...] = ()  # for `backtrail up`
     relayed: bool = False  # links between nodes pass through a relay, which can cut them
     evicts: bool = False
     overloads: bool = False
@@ -43,7 +43,7 @@ _OVERLOAD = Profile(
     flagged=0.9,
     followed=0.2,
     span_bytes=100,
-    coordinator_flags="--threads 1 --max-traces 600",
+    flags=("--coordinator-flags=--threads 1 --max-traces 600",),
     overloads=True,
 )
 _EVICTION = Profile(
@@ -81,6 +81,14 @@ PROFILES = {
         "stock OTLP beside the SDK, with agent and coordinator faults", (AGENTS, COORDINATORS), otlp_rps=50
     ),
     "everything": Profile("faults of every role together", (AGENTS, AGENTS, COORDINATORS, STORES), coordinators=3),
+    "fleet": Profile(
+        "the same on 120 hosts, with TLS between the nodes",
+        (*(AGENTS,) * 4, COORDINATORS, ONE_STORE),
+        hosts=120,
+        coordinators=3,
+        pool_size="16MiB",
+        flags=("--tls",),
+    ),
     "cuts": Profile(
         "nodes of every role are cut off, in one direction or both",
         (_cuts("agent"), _cuts("coordinator"), _cuts("store")),
@@ -94,7 +102,9 @@ PROFILES = {
     "eviction-faults": replace(_EVICTION, about="the same, with faults", lanes=(AGENTS, COORDINATORS)),
     "overload": _OVERLOAD,
     "overload-errors": replace(
-        _OVERLOAD, about="the same, with no room even for the errors", coordinator_flags="--threads 1 --max-traces 150"
+        _OVERLOAD,
+        about="the same, with no room even for the errors",
+        flags=("--coordinator-flags=--threads 1 --max-traces 150",),
     ),
     "overload-faults": replace(
         _OVERLOAD,

@@ -72,8 +72,7 @@ class Cluster:
         self.folder = folder
         command = [str(programs / "backtrail"), "up", f"--dir={folder}", f"--pool-size={profile.pool_size}"]
         command += [f"--hosts={profile.hosts}", f"--coordinators={profile.coordinators}", f"--stores={profile.stores}"]
-        if profile.coordinator_flags:
-            command.append(f"--coordinator-flags={profile.coordinator_flags}")
+        command += profile.flags
         log_path, listing = folder.parent / "up.log", folder / "cluster.json"
         with log_path.open("w") as log:
             self._up = subprocess.Popen(command, stdout=log, stderr=log)
