@@ -8,6 +8,7 @@ from checks.judge.facts import Case, Facts, Finding
 
 # With no fault in the way, the news that a visit has ended reaches the store within this time.
 NEWS_SECONDS = 2.0
+UNKNOWN_AGE_SECONDS = 60.0
 
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
@@ -25,6 +26,11 @@ def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
     hosts = {case.request.visits[place].host for place in case.lacking(body)}
     if gap.reason == "unverified":
         return bool(hosts) or not body.spans or case.request.via == "otlp"
+    # A receiver that lost the record which would match a call has a gap of its own.
+    receivers = {visit.host for visit in case.request.visits[1:] if not visit.dialled}
+    has_lost = (other.host in receivers and other.reason in ("crashed", "evicted") for other in body.gaps)
+    if gap.reason == "unanswered" and any(has_lost):
+        return True
     return any(_is_true_of(facts, case, body, gap.reason, host) for host in hosts)
 
 
@@ -44,10 +50,17 @@ def _is_true_of(facts: Facts, case: Case, body: Body, reason: str, host: str) ->
         case "unanswered":
             return any(case.request.visits[place].host == host for place in case.lacking(body))
         case "unverified":
-            # Without its entry a trace's age is unknown, so no host that ever lost a pool can vouch for it.
-            was_wiped |= (0 in case.lacking(body) or not body.spans) and timeline.wiped(host, 0, body.stored_at)
+            was_wiped = timeline.wiped(host, _seeming_start(facts, case, body), body.stored_at)
             return was_away or was_wiped or facts.setup.evicts or case.request.via == "otlp"
     return False
+
+
+def _seeming_start(facts: Facts, case: Case, body: Body) -> float:
+    """A request seems older than it is by as long as it was held up, and by a minute if its entry is missing."""
+    if 0 in case.lacking(body) or not body.spans:
+        return case.began - UNKNOWN_AGE_SECONDS
+    faults = (facts.timeline.of(who, case.fired, body.stored_at) for who in ("coordinator", *case.hosts))
+    return case.began - (body.stored_at - case.fired if facts.setup.overloads or any(faults) else 0)
 
 
 def _may_have_run_on(facts: Facts, case: Case, body: Body, host: str) -> bool:

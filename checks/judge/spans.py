@@ -9,7 +9,7 @@ from checks.judge.facts import Case, Facts, Finding
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
     for body in case.revisions:
-        for kind, detail in _faults_of(case, body):
+        for kind, detail in _faults_of(facts, case, body):
             yield case.finding(kind, f"revision {body.revision}: {detail}", body.stored_at)
     for earlier, later in pairwise(case.revisions):
         if earlier.revision == later.revision:
@@ -20,13 +20,15 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
             yield case.finding("revision shrank", detail, later.stored_at)
 
 
-def _faults_of(case: Case, body: Body) -> Iterator[tuple[str, str]]:
+def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]]:
     own = {(span.visit, span.number): span for span in body.spans}
     if body.trace != case.request.trace:
         yield "foreign span", f"the answer is for {body.trace}"
     if len(own) != len(body.spans):
         yield "duplicate span", f"{len(body.spans)} spans, of which {len(own)} differ"
-    if body.span_count != len(body.spans):
+    # A span that was read into a lost pool and into the next is counted in each.
+    wiped = {host for host in case.hosts if facts.timeline.wiped(host, case.began, body.stored_at)}
+    if not 0 <= body.span_count - len(body.spans) <= sum(span.host in wiped for span in body.spans):
         yield "wrong span count", f"it says {body.span_count} and has {len(body.spans)}"
     if stranger := next((span for span in body.spans if not _belongs(case, span)), None):
         yield "foreign span", str(stranger)

@@ -57,6 +57,16 @@ class Doctored(unittest.TestCase):
         restarted = Sample().add(Fault("host-2", "kill", 100.7, 130)).holding(SPANS[:4], ("host-2", "crashed"))
         self.shows(restarted.revised(SPANS), "untrue gap: crashed")
 
+    def test_documented_limits_reach_no_further(self) -> None:
+        doubted = Sample().add(Fault("host-9", "wipe", 97, 98.4)).holding(SPANS, ("host-9", "unverified"))
+        self.shows(doubted, "untrue gap: unverified", "never complete")
+        self.shows(doubted.add(Fault("host-1", "pause", 100.9, 101.1)))
+        self.shows(wiped("host-2").change(Body, span_count=8))
+        self.shows(wiped("host-2").change(Body, span_count=9), "wrong span count")
+        unmatched = wiped("host-2").holding(SPANS, ("host-2", "crashed"), (None, "unanswered"))
+        self.shows(unmatched, "untrue gap: unanswered")
+        self.shows(unmatched.change(Request, visits=[visit._replace(dialled=False) for visit in VISITS]))
+
     def test_wrong_spans(self) -> None:
         self.shows(Sample().holding([*SPANS, SPANS[0]]), "duplicate span")
         self.shows(Sample().holding([SPANS[0]._replace(trace=UNFLAGGED), *SPANS[1:]]), "foreign span")
