@@ -85,7 +85,7 @@ pub(crate) async fn traces(
     let (traces, wanted) = (ids(&headers, &body)?, wanted(&mut params)?);
     params.finish()?;
     let reader = api.reader();
-    let found = reader.look_up(&traces).await;
+    let found = reader.look_up(&traces, wanted).await;
     let opened = stream::iter(traces.into_iter().zip(found)).map(move |(trace, revisions)| {
         let reader = reader.clone();
         async move { reader.choose(trace, revisions?, wanted).await }

@@ -86,12 +86,33 @@ impl Reader {
     }
 
     /// Each trace's revisions, or why it has none.
-    pub async fn look_up(&self, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Failure>> {
-        self.by_shard(traces, |shard, traces| self.look_up_in(shard, traces)).await
+    pub async fn look_up(&self, traces: &[TraceId], wanted: Wanted) -> Vec<Result<Vec<Revision>, Failure>> {
+        self.by_shard(traces, |shard, traces| self.look_up_in(shard, traces, wanted)).await
     }
 
-    async fn look_up_in(&self, shard: u32, traces: Vec<TraceId>) -> Vec<Result<Vec<Revision>, Failure>> {
-        let found = self.store.revisions(shard, &traces).await;
+    /// A numbered revision is the same on any replica that has it, but only a quorum knows which is the latest.
+    async fn revisions_for(
+        &self,
+        shard: u32,
+        traces: &[TraceId],
+        wanted: Wanted,
+    ) -> Vec<Result<Vec<Revision>, Unavailable>> {
+        if wanted != Wanted::Latest {
+            return self.store.revisions(shard, traces).await;
+        }
+        match self.store.current_revisions(shard, traces).await {
+            Ok(found) => found.into_iter().map(Ok).collect(),
+            Err(problem) => vec![Err(problem); traces.len()],
+        }
+    }
+
+    async fn look_up_in(
+        &self,
+        shard: u32,
+        traces: Vec<TraceId>,
+        wanted: Wanted,
+    ) -> Vec<Result<Vec<Revision>, Failure>> {
+        let found = self.revisions_for(shard, &traces, wanted).await;
         let mut found: Vec<_> = found.into_iter().map(|one| one.map_err(Failure::from)).collect();
         let places: Vec<_> =
             (0..traces.len()).filter(|&place| found[place].as_ref().is_ok_and(Vec::is_empty)).collect();
@@ -101,7 +122,7 @@ impl Reader {
         let absent: Vec<_> = places.iter().map(|&place| traces[place]).collect();
         let absences = self.store.absences(shard, &absent).await;
         // A trace that commits between the two questions is no longer pending, and must not pass for unknown.
-        let again = self.store.revisions(shard, &absent);
+        let again = self.revisions_for(shard, &absent, wanted);
         let (again, names) = tokio::join!(again, self.refusers(absences.as_deref().unwrap_or_default()));
         for (nth, (place, revisions)) in places.into_iter().zip(again).enumerate() {
             found[place] = match (revisions, &absences) {
@@ -124,14 +145,14 @@ impl Reader {
     }
 
     pub async fn find(&self, trace: TraceId, wanted: Wanted) -> Result<Opened, Failure> {
-        let revisions = self.look_up(&[trace]).await.remove(0)?;
+        let revisions = self.look_up(&[trace], wanted).await.remove(0)?;
         self.choose(trace, revisions, wanted).await
     }
 
     /// Opens one of a stored trace's revisions, or says that there is no such one.
     pub async fn choose(&self, trace: TraceId, mut all: Vec<Revision>, wanted: Wanted) -> Result<Opened, Failure> {
         if matches!(wanted, Wanted::Number(number) if number > all.len()) {
-            all = self.store.current_revisions(trace).await?;
+            all = self.store.current_revisions(trace.shard(self.store.shards()), &[trace]).await?.remove(0);
         }
         match wanted {
             Wanted::Number(number) if !(1..=all.len()).contains(&number) => {

@@ -124,12 +124,12 @@ pub trait Store: Send + Sync + 'static {
     /// has, but only one known to be current may say that there are none.
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>>;
 
+    /// The same from a replica known to be current, so that no later ones exist.
+    async fn current_revisions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Vec<Revision>>, Unavailable>;
+
     /// For traces of any shards, what their leaders have committed, without asking a quorum whether they still lead.
     /// `None` where no leader answers.
     async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>>;
-
-    /// A trace's revisions from a replica known to be current, so that no later one exists.
-    async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable>;
 
     /// For each of these traces of one shard, why it has no revision.
     async fn absences(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable>;

@@ -25,8 +25,9 @@ use crate::{Extent, Item};
 const LZ4: u8 = 1;
 const ZSTD: u8 = 2;
 const ZSTD_LEVEL: i32 = 1;
-/// LZ4 cannot expand its input more than this.
+/// Neither can expand its input more than this.
 const LZ4_MAX_RATIO: usize = 255;
+const ZSTD_MAX_RATIO: usize = 32 << 10;
 
 /// Whether a pack saves CPU or bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,7 +121,9 @@ fn decompress(codec: u8, rest: &mut &[u8]) -> Option<Vec<u8>> {
     let compressed = rest.split_off(..compressed_len)?;
     let stream = match codec {
         LZ4 if len / LZ4_MAX_RATIO <= compressed.len() => lz4_flex::block::decompress(compressed, len).ok()?,
-        ZSTD => DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).ok()?,
+        ZSTD if len / ZSTD_MAX_RATIO <= compressed.len() => {
+            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).ok()?
+        }
         _ => return None,
     };
     (stream.len() == len).then_some(stream)

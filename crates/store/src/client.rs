@@ -30,10 +30,11 @@ const PACK_ITEMS: usize = 4096;
 const MAX_ITEM_BYTES: usize = MAX_FRAME / 2;
 /// For each shard, the packs of seals and the packs of chunks that may be under way. Further items wait.
 const PACKS_IN_FLIGHT: usize = 4;
-/// A seal waits for company: the shortest time when quiet, and the longest from `BUSY_RATE` items a second.
-const SHORTEST_WAIT: Duration = Duration::from_millis(2);
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
-const BUSY_RATE: f64 = 1000.0;
+/// A shard's seals leave at fixed intervals: the longest from `BUSY_RATE` items a second, and 3 ms when quiet.
+const LONGEST_PERIOD: Duration = Duration::from_millis(100);
+const MOST_HALVINGS: f64 = 5.0;
+const BUSY_RATE: f64 = 700.0;
+const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
 /// A call that its leader has not answered by then is made again. A change of leader does not wait for this.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -144,9 +145,9 @@ impl Lane {
         Self { writes: VecDeque::new(), bytes: 0, flights: Arc::new(Semaphore::new(PACKS_IN_FLIGHT)) }
     }
 
-    /// The next pack's items, if they are due and may leave.
-    fn take(&mut self, wait: Duration) -> Option<(Vec<Write>, OwnedSemaphorePermit)> {
-        let is_due = self.writes.front()?.2.elapsed() >= wait || self.bytes >= PACK_BYTES;
+    /// The next pack's items, if they may leave and are many or have waited since before `departure`.
+    fn take(&mut self, departure: Instant) -> Option<(Vec<Write>, OwnedSemaphorePermit)> {
+        let is_due = self.writes.front()?.2 <= departure || self.bytes >= PACK_BYTES;
         let flight = is_due.then(|| self.flights.clone().try_acquire_owned().ok())??;
         let (mut writes, mut bytes) = (Vec::new(), 0);
         while let Some((write, size, _)) = self.writes.pop_front() {
@@ -174,9 +175,18 @@ impl Rate {
         *self = Self { items: self.items * kept, bytes: self.bytes * kept, at: now };
     }
 
-    fn wait(&self) -> Duration {
-        LONGEST_WAIT.mul_f64((self.items / BUSY_RATE).min(1.0)).max(SHORTEST_WAIT)
+    /// It halves in steps, so that coordinators with much the same load choose the same.
+    fn period(&self) -> Duration {
+        let halvings = (BUSY_RATE / self.items).log2().ceil().clamp(0.0, MOST_HALVINGS);
+        LONGEST_PERIOD.div_f64(halvings.exp2())
     }
+}
+
+/// The time since a shard's seals were last due to leave. The timetable follows the wall clock, so that every
+/// coordinator's pack reaches the leader together and they share one round of Raft. Clocks that differ cost only CPU.
+fn since_departure(period: Duration, shard: Group, shards: u32) -> Duration {
+    let offset = (LONGEST_PERIOD * shard / shards).as_micros() as u64;
+    Duration::from_micros((crate::unix_us() + offset) % period.as_micros() as u64)
 }
 
 impl Shared {
@@ -226,8 +236,12 @@ impl Shared {
             }
             self.answer(answers);
 
+            let (period, mut until_next) = (rate.period(), LONGEST_PERIOD);
             for ([seals, chunks], shard) in lanes.iter_mut().zip(0..) {
-                while let Some((writes, flight)) = seals.take(rate.wait()).or_else(|| chunks.take(Duration::ZERO)) {
+                let since = since_departure(period, shard, shards);
+                until_next = until_next.min(period - since);
+                let departure = Instant::now() - since;
+                while let Some((writes, flight)) = seals.take(departure).or_else(|| chunks.take(now)) {
                     // Traces are spread evenly over the coordinators.
                     let status = self.view.leader(shard).and_then(|leader| leader.fresh());
                     let coordinators = status.map_or(1, |status| status.coordinators.max(1));
@@ -238,7 +252,7 @@ impl Shared {
             if lanes.iter().flatten().all(|lane| lane.writes.is_empty()) {
                 self.wake.notified().await;
             } else {
-                sleep((rate.wait() / 16).max(SHORTEST_WAIT)).await;
+                sleep(until_next.clamp(SHORTEST_SLEEP, LONGEST_PERIOD / 10)).await;
             }
         }
     }

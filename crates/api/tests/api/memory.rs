@@ -105,19 +105,19 @@ impl Store for Memory {
         traces.iter().map(|trace| Ok(self.reach(shard)?.revisions.get(trace).cloned().unwrap_or_default())).collect()
     }
 
-    async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable> {
+    async fn current_revisions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Vec<Revision>>, Unavailable> {
         if self.state().lacks_quorum {
             return Err(Unavailable("no replica is known to be current".into()));
         }
-        self.revisions(trace.shard(SHARDS), &[trace]).await.remove(0)
+        self.revisions(shard, traces).await.into_iter().collect()
     }
 
     /// Odd shards have no leader.
     async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>> {
         let mut glances = Vec::new();
         for &trace in traces {
-            let revisions =
-                self.current_revisions(trace).await.ok().filter(|_| trace.shard(self.shards()).is_multiple_of(2));
+            let shard = trace.shard(SHARDS);
+            let revisions = self.revisions(shard, &[trace]).await.remove(0).ok().filter(|_| shard.is_multiple_of(2));
             glances.push(revisions.map(|revisions| Glance::of(&revisions)));
         }
         glances

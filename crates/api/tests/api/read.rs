@@ -48,6 +48,7 @@ async fn a_late_span_leaves_revision_one_as_it_was() {
         (node.get("/api/v1/traces/1?revision=2").await.0, node.get("/api/v1/traces/1?revision=3").await.0),
         (200, 503)
     );
+    assert_eq!(node.get("/api/v1/traces/1?revision=latest").await.0, 503);
 }
 
 #[tokio::test]

@@ -174,13 +174,8 @@ impl Store for Context {
         glances
     }
 
-    async fn current_revisions(&self, trace: TraceId) -> Result<Vec<Revision>, Unavailable> {
-        Ok(self
-            .current(trace.shard(self.shards()), &[trace], PATIENCE)
-            .await?
-            .pop()
-            .map(History::revisions)
-            .unwrap_or_default())
+    async fn current_revisions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Vec<Revision>>, Unavailable> {
+        Ok(self.current(shard, traces, PATIENCE).await?.into_iter().map(History::revisions).collect())
     }
 
     async fn absences(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable> {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::Replica;
 use crate::raft::{Command, Note};
@@ -21,6 +21,33 @@ use crate::shard::decide;
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const FOLLOWER_PATIENCE: Duration = Duration::from_millis(250);
 const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
+/// While packs come at most `BUSY_GAP` apart, one waits this long for those that other coordinators sent with it.
+const GATHERING: Duration = Duration::from_millis(12);
+const BUSY_GAP: Duration = Duration::from_millis(150);
+/// A larger pack pays for its own round of Raft.
+const GATHERED_BYTES: usize = 1 << 20;
+
+/// When the last group of packs was or will be proposed. A round of Raft costs as much CPU as dozens of traces do.
+#[derive(Default)]
+pub struct Gathering(Mutex<Option<Instant>>);
+
+impl Gathering {
+    async fn join(&self) {
+        let now = Instant::now();
+        let end = {
+            let mut last = self.0.lock();
+            let end = match *last {
+                Some(end) if end > now => end,
+                Some(end) if now - end < BUSY_GAP => now + GATHERING,
+                _ => now,
+            };
+            *last.insert(end)
+        };
+        if end > now {
+            sleep_until(end.into()).await;
+        }
+    }
+}
 
 /// The traces with a seal that is decided and not yet applied.
 #[derive(Default)]
@@ -87,6 +114,9 @@ impl Replica {
         } else {
             let is_first = |place: &&u32| matches!(entries[**place as usize].part, Part::Seal { base: 0, .. });
             let (traces, bytes) = (decision.written.iter().filter(is_first).count(), pack.len());
+            if bytes < GATHERED_BYTES {
+                self.gathering.join().await;
+            }
             self.propose_as(leader, Command::new(&Note::Written(decision.written), pack)).await?;
             metrics.traces.inc_by(traces as u64);
             metrics.pack_bytes.inc_by(bytes as u64);

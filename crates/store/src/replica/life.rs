@@ -105,6 +105,7 @@ impl Replica {
             floor: <_>::default(),
             leading: <_>::default(),
             claims: <_>::default(),
+            gathering: <_>::default(),
             heads: <_>::default(),
             index_damaged: <_>::default(),
             closing: <_>::default(),
@@ -232,6 +233,7 @@ impl Replica {
             snapshot_policy: SnapshotPolicy::Never,
             max_in_snapshot_log_to_keep: 0,
             purge_batch_size: 1,
+            api_batch_linger_ms: Some(1),
             api_channel_size: Some(4096),
             notification_channel_size: Some(4096),
             ..Default::default()

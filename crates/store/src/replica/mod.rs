@@ -54,6 +54,7 @@ pub struct Replica {
     floor: Mutex<Option<LogId>>,
     leading: lead::Leading,
     claims: ingest::Claims,
+    gathering: ingest::Gathering,
     heads: Mutex<heads::Heads>,
     index_damaged: CancellationToken,
     closing: CancellationToken,
