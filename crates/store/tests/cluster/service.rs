@@ -75,10 +75,10 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
     assert_eq!(cluster.read(2, manual, "1").await, Err((404, "pending".into())));
 
     let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
-    assert_eq!((synced.roster.unwrap().1.len(), synced.manual.len(), synced.manual[0].0), (600, 1, manual));
+    assert_eq!((synced.roster.unwrap().1.len(), synced.manual.len(), synced.manual[0].trace), (600, 1, manual));
     let refusals =
         vec![Refusal { trace: refused, class: Class::Slow, reason: RefusalReason::Overload, host: HostId(1) }];
-    let manual_outcomes = vec![(synced.manual[0].1.id, ManualOutcome::Merged)];
+    let manual_outcomes = vec![(synced.manual[0].trigger.id, ManualOutcome::Merged)];
     let sync = Sync { refusals, manual_outcomes, ..Default::default() };
     for node in 0..3 {
         until("the refusal is known", async || {
