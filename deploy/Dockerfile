@@ -7,6 +7,8 @@ RUN cargo install --locked --path crates/backtrail --root /built
 
 FROM debian:bookworm-slim
 COPY --from=build /built/bin/backtrail /usr/local/bin/backtrail
+# For forwarding over HTTPS. The slim image trusts no authority.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 USER 7400:7400
 ENV BACKTRAIL_LOG_FORMAT=json
 ENTRYPOINT ["backtrail"]
