@@ -9,6 +9,11 @@ use crate::schema::{Field, MAX_DEPTH, Message, Type};
 
 /// Checks a message that lies `depth` messages down, and appends its canonical form.
 pub fn message(schema: &Message, bytes: &[u8], depth: usize, out: &mut Vec<u8>) -> Result<(), Failure> {
+    part(schema, bytes, false, depth, out)
+}
+
+/// Protobuf merges a message that comes twice, so the defaults of a later part override the earlier part's values.
+fn part(schema: &Message, bytes: &[u8], overrides: bool, depth: usize, out: &mut Vec<u8>) -> Result<(), Failure> {
     if depth > MAX_DEPTH {
         return Err(Failure::TooDeep);
     }
@@ -22,7 +27,7 @@ pub fn message(schema: &Message, bytes: &[u8], depth: usize, out: &mut Vec<u8>) 
     previous = 0;
     let mut append = |field: &Field, value| {
         // A default counts where it is an element, a choice, or overrides an earlier value.
-        let keep_default = field.repeated || schema.one_of || field.number == previous;
+        let keep_default = overrides || field.repeated || schema.one_of || field.number == previous;
         previous = field.number;
         self::field(field, value, keep_default, depth, out)
     };
@@ -39,7 +44,8 @@ pub fn message(schema: &Message, bytes: &[u8], depth: usize, out: &mut Vec<u8>) 
 pub fn field(field: &Field, value: Value, keep_default: bool, depth: usize, out: &mut Vec<u8>) -> Result<(), Failure> {
     let is_default = match (field.of, value) {
         (Type::Message(schema), Value::Bytes(bytes)) => {
-            return nested(out, field.number, |out| message(schema, bytes, depth + 1, out));
+            let overrides = keep_default && !field.repeated;
+            return nested(out, field.number, |out| part(schema, bytes, overrides, depth + 1, out));
         }
         (Type::Text | Type::Id | Type::Bytes, Value::Bytes(bytes)) => bytes.is_empty(),
         (Type::Bool | Type::Uint32 | Type::Int64 | Type::Enum(_), Value::Varint(value))

@@ -142,7 +142,9 @@ impl<'a> Facts<'a> {
                 return Change::Rewrite;
             }
             (15, Value::Bytes(status)) => {
-                self.failed |= Fields::new(status).any(|field| field == (3, Value::Varint(STATUS_ERROR)));
+                if let Some((_, code)) = Fields::new(status).filter(|(number, _)| *number == 3).last() {
+                    self.failed = code == Value::Varint(STATUS_ERROR);
+                }
                 return if matches!(status, [] | [0x18, 1..0x80]) { Change::None } else { Change::Rewrite };
             }
             (16, Value::Fixed32(flags)) => self.serves |= flags & REMOTE_PARENT == REMOTE_PARENT,

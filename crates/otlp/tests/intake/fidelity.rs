@@ -131,6 +131,15 @@ async fn field_order_explicit_defaults_and_unknown_fields_do_not_change_the_byte
 }
 
 #[tokio::test]
+async fn a_second_status_overrides_the_first_even_with_defaults() {
+    let intake = Harness::start().await;
+    let failed = Span { status: Some(Status { message: "boom".into(), code: 2 }), ..span(1) }.encode_to_vec();
+    intake.post(&[PROTOBUF], wrap(&[1, 2, 2], &[failed, wrap(&[15], &[0x18, 0])].concat())).await;
+    let (header, kept) = intake.take_spans().remove(0);
+    assert_eq!((header.flags & flag::FAILED, kept.status), (0, Some(Status { message: "boom".into(), code: 0 })));
+}
+
+#[tokio::test]
 async fn bad_text_in_one_span_of_512_costs_none() {
     let intake = Harness::start().await;
     let mut protobuf = request((1..=512).map(span));
