@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
@@ -47,7 +47,9 @@ pub struct AgentProcess {
 impl AgentProcess {
     /// Runs this program again with `arguments`, which must lead it to [`become_agent_if_asked`].
     pub fn start(arguments: &[&str], data_dir: &Path, coordinator: SocketAddr, flags: &[&str]) -> Self {
-        let http = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        // On 127.0.0.1 any outgoing connection could take the port before the agent binds it.
+        let address = Ipv4Addr::from(rand::random_range(0x7f01_0000..0x7fff_0000_u32));
+        let http = TcpListener::bind((address, 0)).unwrap().local_addr().unwrap();
         let (data_dir, flags) = (data_dir.display(), flags.join("\n"));
         let flags = format!(
             "--name=host\n--http={http}\n--data-dir={data_dir}\n--coordinators={coordinator}\n\
