@@ -176,7 +176,7 @@ pub enum Outcome {
     /// `class` or lower, other than a manual one, if no record has arrived since.
     Stored { class: Class, by: Option<TriggerId>, taken: u64 },
     /// Pending triggers of `class` or lower end as refused, unless another live link subscribes to the trace. The
-    /// pin ends when no trigger or subscriber is left.
+    /// pin ends when no trigger or subscriber is left, unless an earlier revision is owed late work.
     Refused { class: Class, reason: RefusalReason },
     /// Answers a `Late` offer: the trace is not stored or being collected here. The agent keeps the pin and offers
     /// once more after ten seconds, in case another coordinator was about to seal it.

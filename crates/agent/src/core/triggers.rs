@@ -75,6 +75,8 @@ impl Agent {
 
     pub(super) fn release(&mut self, link: usize, trace: TraceId, ticket: Option<Ticket>, outcome: Outcome) {
         let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
+        let was_stored = matches!(outcome, Outcome::Refused { .. })
+            && matches!(self.ending(hash), Some(Ending::Stored(_) | Ending::Unsure));
         let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace) else { return };
         let place = pin.subscription(link).filter(|&place| Some(pin.subscriptions[place].ticket) == ticket);
         if ticket.is_some() && place.is_none() {
@@ -119,12 +121,17 @@ impl Agent {
                     pin.pending.drain(..).partition(|pending| pending.class <= class);
                 pin.pending = rest.into();
                 let is_over = pin.pending.is_empty();
+                // The trigger is refused, but the stored trace is still owed its late work. A refusal of that
+                // work itself is final.
+                let is_trigger = ticket.is_none() || !refused.is_empty();
+                let is_owed = is_trigger && was_stored && (pin.unstored || self.visits.is_running(trace));
+                pin.hold_ms = if is_over && is_owed { now_ms + LATER_RETRY_MS } else { pin.hold_ms };
                 pin.asked = None;
                 self.links.set_offered(pin, None, now_ms);
                 for pending in refused {
                     self.refuse(trace, pending.class, reason, 1 + u64::from(pending.repeats));
                 }
-                if is_over {
+                if is_over && !is_owed {
                     self.doubt_ending(hash);
                     self.end_pin(hash);
                 }

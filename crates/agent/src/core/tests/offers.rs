@@ -138,6 +138,28 @@ fn a_trigger_for_a_stored_trace_merges_here_unless_it_is_higher_manual_or_has_ne
 }
 
 #[test]
+fn a_refused_trigger_for_a_stored_trace_leaves_its_late_work_pinned() {
+    let refusal = Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload };
+    for ends_first in [true, false] {
+        let (owner, mut rig) = (owners(1)[0], Rig::new(MIN_POOL_BYTES));
+        rig.record(&[begin(1, 1, 0)]);
+        rig.store(1, Class::Slow, None);
+        rig.record(&[if ends_first { end(1, 1) } else { span(1, 0, 100) }]);
+        rig.fire(1, Class::Slow);
+        rig.answer_offer(owner, 1, refusal);
+        assert_eq!((rig.refused(Class::Slow, RefusalReason::Overload), rig.is_pinned(1)), (1, true));
+        rig.offers();
+        rig.record(&[end(1, 1)][..usize::from(!ends_first)]);
+        rig.wait(2_100);
+        let [(_, offer)] = rig.offers().try_into().unwrap();
+        assert_eq!(offer.reason, OfferReason::Late);
+        assert!(rig.pull(owner, 1).0.ends_with(&end(1, 1)));
+        rig.release(owner, 1, refusal);
+        assert!(!rig.is_pinned(1));
+    }
+}
+
+#[test]
 fn a_flood_of_triggers_for_one_trace_is_bounded_and_balances() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     (0..5_000).for_each(|_| rig.fire(1, Class::Error));
