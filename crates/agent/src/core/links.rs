@@ -197,6 +197,10 @@ impl Agent {
         link.silent_ms.filter(|_| link.up).map(|since_ms| self.now.ms.saturating_sub(since_ms))
     }
 
+    pub fn awaits_credit(&self) -> bool {
+        self.links.iter().any(|link| link.credit <= 0 && link.turns.iter().any(|turns| !turns.is_empty()))
+    }
+
     /// Notes a sign of life. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize) -> bool {
         let link = &mut self.links[place];

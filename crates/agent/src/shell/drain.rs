@@ -40,6 +40,11 @@ impl Drain {
         self.last_ms + self.interval_ms
     }
 
+    /// How much later than it is due a drain may be, to share a wake-up.
+    pub fn slack_ms(&self) -> u64 {
+        self.interval_ms / 8
+    }
+
     /// Afterwards the pool holds every record and trigger that was committed before the call.
     pub fn run(&mut self, agent: &mut Agent, now: Now) {
         let drained = self.once(agent, now);

@@ -1,5 +1,6 @@
 //! The agent's I/O: rings, links, OTLP and HTTP around one [`Agent`], on one thread.
 
+mod alarm;
 mod drain;
 mod host;
 mod http;
@@ -9,11 +10,12 @@ mod pool_file;
 mod rules_file;
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Poll;
-use std::time::Duration;
+use std::task::{self, Poll};
+use std::time::{Duration, Instant};
 
+use alarm::Alarm;
 use anyhow::{Context, ensure};
 use backtrail_model::{Epoch, HostId};
 use backtrail_node::{Node, Role};
@@ -25,7 +27,6 @@ use pace::Pace;
 use rules_file::RulesFile;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
-use tokio::time::Sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{Agent, Config, Now, Settings, Unusable};
@@ -63,8 +64,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let (exporter, exports) = mpsc::channel(2);
     tokio::spawn(intake.serve(crumb, exporter, stop_serving.clone()));
 
-    let timer = Box::pin(tokio::time::sleep(Duration::ZERO));
-    let mut turns = Turns { shared: &shared, exports, timer, timer_ms: 0, pace: Pace::default() };
+    let alarm = Alarm::new().context("cannot make a timer")?;
+    let mut turns = Turns { shared: &shared, exports, alarm, pace: Pace::default() };
     let all_links_ms = now().ms + ALL_LINKS_MS;
     let serving = turns.until(|host, now| {
         let open = host.links.iter().filter(|link| link.is_open()).count();
@@ -131,48 +132,83 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
 struct Turns<'a> {
     shared: &'a Shared,
     exports: mpsc::Receiver<backtrail_otlp::Batch>,
-    timer: Pin<Box<Sleep>>,
-    timer_ms: u64,
+    alarm: Alarm,
     pace: Pace,
 }
 
 impl Turns<'_> {
     /// Takes turns until `is_done` says so after one.
     async fn until(&mut self, mut is_done: impl FnMut(&mut Host, Now) -> bool) {
-        poll_fn(|context| {
-            let mut host = lock(self.shared);
-            let mut has_work = host.poll_links(context) | self.timer.as_mut().poll(context).is_ready();
-            while let Poll::Ready(Some(export)) = self.exports.poll_recv(context) {
-                let now = now();
-                host.take_export(now, export);
-                self.pace.exported(now.ms);
-                has_work = true;
+        let mut next_ms = 0;
+        loop {
+            poll_fn(|context| self.poll_work(context, next_ms)).await;
+            let turn = poll_fn(|context| Poll::Ready(self.turn(context, &mut is_done))).await;
+            let Some((due_ms, rest_ms)) = turn else { return };
+            next_ms = due_ms;
+            if rest_ms > 0 {
+                self.rest(now().ms + rest_ms);
             }
-            if !has_work {
-                return Poll::Pending;
+            // Even when turns are due without a pause, other tasks must run and the runtime must look at the sockets.
+            if rest_ms > 0 || next_ms <= now().ms {
+                tokio::task::yield_now().await;
             }
+        }
+    }
+
+    fn poll_work(&mut self, context: &mut task::Context<'_>, next_ms: u64) -> Poll<()> {
+        let mut host = lock(self.shared);
+        let mut has_work = host.poll_links(context);
+        while let Poll::Ready(Some(export)) = self.exports.poll_recv(context) {
             let now = now();
-            let sent_before = host.agent.sent_bytes();
-            let next_ms = host.turn(now);
-            if is_done(&mut host, now) {
-                return Poll::Ready(());
-            }
-            if next_ms != self.timer_ms || self.timer.is_elapsed() {
-                self.timer_ms = next_ms;
-                // A timer that is merely reset to a later time still wakes the thread at the earlier one.
-                self.timer.set(tokio::time::sleep(Duration::from_millis(next_ms.saturating_sub(now.ms))));
-            }
-            // Other tasks get their turn before the next of these.
-            if host.poll_links(context) | self.timer.as_mut().poll(context).is_ready() {
-                context.waker().wake_by_ref();
-            } else if host.links.iter().all(Link::is_flushed) {
-                let rest_ms = self.pace.rest_ms(now.ms, host.agent.sent_bytes() - sent_before);
-                // Waiting in the runtime would end with the next frame, which is the wake-up to be saved.
-                std::thread::sleep(Duration::from_millis(rest_ms.min(next_ms.saturating_sub(now.ms))));
-            }
-            Poll::Pending
+            host.take_export(now, export);
+            self.pace.exported(now.ms);
+            has_work = true;
+        }
+        if has_work || now().ms >= next_ms {
+            return Poll::Ready(());
+        }
+        self.alarm.wake_at(context, next_ms);
+        Poll::Pending
+    }
+
+    /// Unless it is done, returns when the next turn is due (zero for at once) and how long to rest.
+    fn turn(
+        &mut self,
+        context: &mut task::Context<'_>,
+        is_done: &mut impl FnMut(&mut Host, Now) -> bool,
+    ) -> Option<(u64, u64)> {
+        let (mut host, now) = (lock(self.shared), now());
+        let sent_before = host.agent.sent_bytes();
+        let next_ms = host.turn(now);
+        if is_done(&mut host, now) {
+            return None;
+        }
+        Some(if host.poll_links(context) || next_ms <= now.ms {
+            (0, 0)
+        } else if host.links.iter().all(Link::is_flushed) {
+            let streamed_bytes = if host.agent.awaits_credit() { host.agent.sent_bytes() - sent_before } else { 0 };
+            (next_ms, self.pace.rest_ms(now.ms, streamed_bytes))
+        } else {
+            (next_ms, 0)
         })
-        .await;
+    }
+
+    /// Only drains the rings. Waiting in the runtime would end with the next frame, which is the wake-up to be saved.
+    fn rest(&mut self, until_ms: u64) {
+        let mut host = lock(self.shared);
+        let Host { agent, drain, .. } = &mut *host;
+        loop {
+            // A drain that is due just before the end waits for it.
+            let wake_ms =
+                Some(drain.due_ms()).filter(|&due_ms| due_ms + drain.slack_ms() < until_ms).unwrap_or(until_ms);
+            let (length, began) = (Duration::from_millis(wake_ms.saturating_sub(now().ms)), Instant::now());
+            std::thread::sleep(length);
+            self.pace.woke(began.elapsed().saturating_sub(length));
+            if wake_ms == until_ms {
+                return;
+            }
+            drain.run(agent, now());
+        }
     }
 
     /// Serves until nothing is pinned, and then deregisters.

@@ -2,11 +2,18 @@
 //!
 //! A wake-up finds every cache cold, and costs more than the few pieces that it serves. So once frames come faster
 //! than [`TURN_MS`] apart for a while, the agent rests between turns and takes all its coordinators' frames together.
+//! It rests longer while its host is short of CPU, which it sees from being woken late.
+
+use std::time::Duration;
 
 const TURN_MS: u64 = 40;
+/// Two of the longest waits between drains. Four such rounds of a walk still end before it becomes a roll call.
+const STARVED_TURN_MS: u64 = 100;
+/// On average. A host with a core to spare wakes a thread within a tenth of this.
+const STARVED_LATENESS: Duration = Duration::from_millis(1);
 /// Turns that need no rest after a quiet spell, which is more than one trace's walk takes.
 const BURST: u64 = 16;
-/// A turn that sends this much pays for its wake-up, and its stream may be waiting for credit.
+/// A turn that sends this much and runs out of credit is part of a stream, which a rest would slow.
 const LARGE_TURN_BYTES: u64 = 96 << 10;
 /// An exporter waits for each of its requests, so there is no rest for this long after one.
 const AFTER_EXPORT_MS: u64 = 1_000;
@@ -16,6 +23,7 @@ pub struct Pace {
     /// When the turns so far would have ended, had each taken [`TURN_MS`].
     paid_until_ms: u64,
     no_rest_until_ms: u64,
+    lateness: Duration,
 }
 
 impl Pace {
@@ -23,14 +31,24 @@ impl Pace {
         self.no_rest_until_ms = now_ms + AFTER_EXPORT_MS;
     }
 
-    /// How long to rest after a turn that sent this many record bytes.
-    pub fn rest_ms(&mut self, now_ms: u64, sent_bytes: u64) -> u64 {
-        if sent_bytes >= LARGE_TURN_BYTES || now_ms < self.no_rest_until_ms {
+    pub fn woke(&mut self, late_by: Duration) {
+        // One long stall is not a shortage.
+        self.lateness = (self.lateness * 15 + late_by.min(8 * STARVED_LATENESS)) / 16;
+    }
+
+    /// How long to rest after a turn that ran out of credit after this many record bytes, or else zero.
+    pub fn rest_ms(&mut self, now_ms: u64, streamed_bytes: u64) -> u64 {
+        if streamed_bytes >= LARGE_TURN_BYTES || now_ms < self.no_rest_until_ms {
             self.paid_until_ms = self.paid_until_ms.min(now_ms + (BURST - 2) * TURN_MS);
             return 0;
         }
         self.paid_until_ms = (self.paid_until_ms.max(now_ms) + TURN_MS).min(now_ms + (BURST + 1) * TURN_MS);
-        self.paid_until_ms.saturating_sub(now_ms + BURST * TURN_MS)
+        let rest_ms = self.paid_until_ms.saturating_sub(now_ms + BURST * TURN_MS);
+        if rest_ms == 0 || self.lateness < STARVED_LATENESS {
+            return rest_ms;
+        }
+        self.paid_until_ms += STARVED_TURN_MS - rest_ms;
+        STARVED_TURN_MS
     }
 }
 
@@ -48,6 +66,12 @@ mod tests {
         };
         assert!((0..BURST).all(|_| turn(&mut pace, 0, 100) == 0));
         assert!((0..100).all(|_| turn(&mut pace, 0, 100) == TURN_MS));
+        pace.woke(Duration::from_secs(1));
+        assert_eq!(turn(&mut pace, 0, 100), TURN_MS);
+        (0..16).for_each(|_| pace.woke(3 * STARVED_LATENESS));
+        assert!((0..100).all(|_| turn(&mut pace, 0, 100) == STARVED_TURN_MS));
+        (0..32).for_each(|_| pace.woke(Duration::ZERO));
+        assert_eq!(turn(&mut pace, 0, 100), TURN_MS);
         assert!((0..100).all(|_| turn(&mut pace, 0, 1 << 20) + turn(&mut pace, 0, 0) == 0));
         assert!((0..100).all(|_| turn(&mut pace, TURN_MS, 100) == 0));
     }
