@@ -49,7 +49,8 @@ Whole packs with their 677 B index, least time of 36 runs, the two formats run s
 Split with LZ4 beats whole with zstd on both counts. Commit 6fd5bea replaced the whole-block format.
 
 Both compressors stay. zstd saves 14% of the bytes for 9 µs, which is right when the byte target binds and wrong when
-the core target does, so a coordinator changes to LZ4 above 200 MB/s of spans.
+the core target does, so coordinators change to LZ4 when the cluster packs over 500 MB/s of spans. At first each went by
+its own rate, 200 MB/s, and a storm spread over eight coordinators would never have reached it.
 
 ## Block size
 
@@ -71,6 +72,8 @@ about a quarter and no other function a fifth.
 - Hashing only three words of each field, and comparing short fields in registers, gave 31 to 35 µs against 32 to 35.
 - Testing and packing hex eight digits at a time in a `u64` ran 379,000 instructions. The compiler had already
   vectorised the plain loops.
+- Negative zstd levels with Huffman coding left on never beat both LZ4's time and its size. With 300 KiB blocks, level -7
+  gave 6,174 bytes in 41 µs and level -100 gave 7,927 in 34, where LZ4 gave 6,405, and takes about 32 µs on a quiet core.
 
-Neither was kept. A lone trace still takes about 7 kB, since its statements have nothing to repeat. Only a dictionary
+None was kept. A lone trace still takes about 7 kB, since its statements have nothing to repeat. Only a dictionary
 shared between packs would change that.

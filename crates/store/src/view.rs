@@ -308,7 +308,7 @@ mod tests {
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
-        config: crate::Config,
+        config: backtrail_store::Config,
     }
 
     #[tokio::test]
@@ -321,10 +321,10 @@ mod tests {
         });
         let address = std::net::TcpListener::bind("127.0.74.30:0").unwrap().local_addr().unwrap().to_string();
         let (data, addresses) = (dir.path().join("data"), [address.clone()]);
-        crate::bootstrap(&data, &address, &addresses, 1).unwrap();
+        backtrail_store::bootstrap(&data, &address, &addresses, 1).unwrap();
         let (data, tls) = (data.to_str().unwrap(), store.to_str().unwrap());
         let flags = ["store", "--listen", &address, "--http", "127.0.0.1:0", "--data-dir", data, "--tls-dir", tls];
-        tokio::spawn(crate::run(Flags::parse_from(flags).config, <_>::default()));
+        tokio::spawn(backtrail_store::run(Flags::parse_from(flags).config, <_>::default()));
 
         let security = Security::new(Some(&coordinator), Role::Coordinator).unwrap();
         let (view, patience) = (View::start(Dialer::new(security, <_>::default()), None, &addresses), POLL * 240);
