@@ -30,7 +30,7 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
     seen = max([stored] + [read.sent for read in case.reads if read.asked == "" and _is_denial(facts, read)])
     if seen > _due(facts, case, STORE_SECONDS, needs_store=True):
         yield case.finding("stored later than 10 s", f"it took {seen - case.fired:.2f} s", seen, late=True)
-    elif whole := next((body for body in case.revisions if body.complete and body.revision > 1), None):
+    elif (whole := next((body for body in case.revisions if body.complete), None)) and whole.revision > 1:
         ended = max((end for _, end in case.ran.values()), default=math.inf)
         is_late = whole.stored_at > _due(facts, case, STORE_SECONDS, needs_store=True, since=ended)
         if is_late and not facts.timeline.of("host", case.began, whole.stored_at):

@@ -56,8 +56,12 @@ def _is_true_of(facts: Facts, case: Case, body: Body, reason: str, host: str) ->
 
 
 def _seeming_start(facts: Facts, case: Case, body: Body) -> float:
-    """A request seems older than it is by as long as it was held up, and by a minute if its entry is missing."""
-    if 0 in case.lacking(body) or not body.spans:
+    """A request seems older than it is by as long as it was held up, and by a minute if its entry was lost."""
+    if (
+        0 in case.lacking(body)
+        or not body.spans
+        or facts.timeline.wiped(case.request.visits[0].host, case.began, body.stored_at)
+    ):
         return case.began - UNKNOWN_AGE_SECONDS
     faults = (facts.timeline.of(who, case.fired, body.stored_at) for who in ("coordinator", *case.hosts))
     return case.began - (body.stored_at - case.fired if facts.setup.overloads or any(faults) else 0)

@@ -81,6 +81,10 @@ class Doctored(unittest.TestCase):
         self.shows(Sample().revised(SPANS[::-1]), "revision shrank")
         stale = Read("store-2", FLAGGED, "latest", 170, 170, 200, "first", 1)
         self.shows(Sample().revised(SPANS).add(stale), "latest revision went back")
+        cut_off = Fault("store-2", "cut", 165, 175)
+        self.shows(Sample().revised(SPANS).add(stale, cut_off), "latest revision went back")
+        self.shows(Sample().revised(SPANS).add(stale._replace(asked="1")), "latest revision went back")
+        self.shows(Sample().revised(SPANS).add(stale._replace(asked="1"), cut_off))
         self.shows(Sample().revised(SPANS).add(stale._replace(asked="", key="second", latest=2)), "wrong revision")
 
     def test_an_acknowledged_trace_stays(self) -> None:
