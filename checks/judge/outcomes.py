@@ -49,10 +49,11 @@ def _may_be_forgotten(facts: Facts, case: Case) -> bool:
     timeline, end = facts.timeline, max(trigger.received for trigger in case.triggers) + REPORT_SECONDS
     holders = {"coordinator"} | {trigger.host for trigger in case.triggers}
     may_be_refused = facts.setup.overloads or facts.setup.evicts or _may_be_gone(facts, case)
-    return may_be_refused and (
-        timeline.restarted("store", case.fired, math.inf)
-        or any(timeline.restarted(who, case.fired, end) for who in holders)
+    stores = {ledger.node for ledger in facts.ledgers if ledger.final}
+    no_store_knows = all(
+        timeline.of(node, case.fired, end) or timeline.restarted(node, end, math.inf) for node in stores
     )
+    return may_be_refused and (no_store_knows or any(timeline.restarted(who, case.fired, end) for who in holders))
 
 
 def _may_be_gone(facts: Facts, case: Case) -> bool:
