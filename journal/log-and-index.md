@@ -24,7 +24,7 @@ is point reads behind Bloom filters: revision 1, then 2, until one is missing.
 | --- | --- |
 | With a runtime thread for each core, wake-ups were a quarter of a node's CPU. | Four threads (e7c5dc4). |
 | Followers fell out of a 12 MiB cache on a saturated disk, and serving them took 600 MB/s from the writes that they waited for. | The leader keeps up to 64 MiB and pauses briefly (bbbce78). |
-| A checker polling up to 300,000 IDs a second held the threads that Raft used at 99%. Range scans of the index were 15% of the profile. | Point reads (e7c5dc4), and a second runtime with its own connections for readers (0b4a14e). Polls ask no quorum (2c58f9e). |
+| A checker polling up to 300,000 IDs a second held the threads that Raft used at 99%. Range scans, which is how the index's skip list serves a point read, were 15% of the profile. | Hash maps for new keys (e7c5dc4), and a second runtime with its own connections for readers (0b4a14e). Polls ask no quorum (2c58f9e). |
 | A round of Raft costs the same whatever it carries. | See below. |
 
 ### The cost of a round
