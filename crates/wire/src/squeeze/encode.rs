@@ -139,7 +139,7 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     /// Makes way for an operation that stands for `at..end`.
-    #[inline]
+    #[inline(always)]
     fn skip_to(&mut self, at: usize, end: usize) {
         if at > self.done {
             let (len, rest) = (at - self.done, &self.raw[self.done..]);
@@ -155,7 +155,7 @@ impl Pass<'_> {
         self.done = end;
     }
 
-    #[inline]
+    #[inline(always)]
     fn refer(&mut self, found: Option<Found>, at: usize, end: usize) -> bool {
         let Some(found) = found else { return false };
         self.skip_to(at, end);
@@ -182,7 +182,7 @@ impl Pass<'_> {
         self.refer(found, at, at + N);
     }
 
-    #[inline]
+    #[inline(always)]
     fn text(&mut self, at: usize, end: usize) {
         if end >= at + SHORTEST_TEXT {
             self.skip_to(at, end);
@@ -236,13 +236,20 @@ impl Pass<'_> {
     fn field(&mut self, at: usize, span_end: usize) -> Option<usize> {
         let mut rest = &self.raw[at..span_end];
         let tag = *rest.first()?;
-        read_varint(&mut rest)?;
-        let len = match tag & 7 {
-            0 => read_varint(&mut rest).map(|_| 0)?,
-            1 => 8,
-            2 => read_varint(&mut rest)? as usize,
-            5 => 4,
-            _ => return None,
+        let len = if let &[..0x80, len @ ..0x80, ref after @ ..] = rest
+            && tag & 7 == 2
+        {
+            rest = after;
+            len.into()
+        } else {
+            read_varint(&mut rest)?;
+            match tag & 7 {
+                0 => read_varint(&mut rest).map(|_| 0)?,
+                1 => 8,
+                2 => read_varint(&mut rest)? as usize,
+                5 => 4,
+                _ => return None,
+            }
         };
         let (value, start) = (rest.get(..len)?, span_end - rest.len());
         let end = start + len;
