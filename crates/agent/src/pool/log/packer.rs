@@ -82,11 +82,12 @@ impl Packer {
     }
 
     pub fn warm(&self) {
+        self.encoder.warm();
     }
 
     /// Replaces `packed`. Call [`Packer::save`] before the block is written.
     pub fn pack(&mut self, raw: &[u8], packed: &mut Vec<u8>) {
-        segments::pack(raw, packed);
+        segments::pack(&mut self.encoder, raw, packed);
     }
 
     /// Writes the phrases that packing has added, and returns the dictionary's slot.

@@ -14,7 +14,7 @@ use crate::pool::chains::fingerprint;
 use crate::pool::index::Extent;
 
 /// A turn reads a piece for its pin and again to send it, so it keeps about this much of what it has decompressed.
-const CACHED_BYTES: usize = 2 << 20;
+const CACHED_BYTES: usize = 512 << 10;
 
 /// Decompressed runs of segments, end to end.
 #[derive(Debug, Default)]
