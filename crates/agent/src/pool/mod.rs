@@ -117,7 +117,7 @@ impl Pool {
         let [evicted, stored, called] = [(0, 32), (1, 128), (2, 64)]
             .map(|(place, share)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(size / share)));
         let packer = Packer::new(PACKER_CONTROL_AT, take(Packer::region_len(size)));
-        let hot = take((size / 16).min(32 << 20));
+        let hot = take((size / 16).min(2 << 20));
         let cold_at = end.next_multiple_of(64);
         let log = Log::new(LOG_CONTROL_AT, packer, hot, Region { at: cold_at, len: (size - cold_at) / 8 * 8 });
         let (epoch, created_ms) = (Epoch(memory.load(EPOCH_AT)), memory.load(CREATED_AT));

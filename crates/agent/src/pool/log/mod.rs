@@ -68,7 +68,6 @@ pub struct Log {
     /// The open block's header in the pool is behind the one here.
     unsynced: bool,
     transaction: u64,
-    warmed: u64,
     index: Index,
     noted: Box<[u64; evict::NOTED]>,
     packer: Packer,
@@ -100,7 +99,6 @@ impl Log {
             open: false,
             unsynced: false,
             transaction: 1,
-            warmed: 0,
             index: Index::default(),
             noted: Box::new([0; evict::NOTED]),
             packer,
@@ -189,9 +187,7 @@ impl Log {
         self.close_block(around.memory);
         if self.hot_blocks.len() as u64 == self.hot.slots {
             // Several blocks share the cost of fetching the dictionary.
-            if std::mem::replace(&mut self.warmed, self.transaction) != self.transaction {
-                self.packer.warm();
-            }
+            self.packer.warm();
             (0..self.hot.slots / 4).for_each(|_| self.cool_oldest(around));
         }
         let (slot, head) = (self.hot.place(self.bounds.hot_end), self.new_head(now_ms));
