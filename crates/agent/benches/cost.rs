@@ -8,6 +8,8 @@ mod support;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -150,6 +152,12 @@ fn memory_mib(agent: &AgentProcess, field: &str) -> f64 {
     line.split_whitespace().nth(1).unwrap().parse::<f64>().unwrap() / 1024.0
 }
 
+/// The pages that the folder's files really take.
+fn files_mib(folder: &Path) -> f64 {
+    let files = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().metadata().unwrap());
+    files.map(|file| file.blocks() as f64 / 2048.0).sum()
+}
+
 fn main() {
     support::become_agent_if_asked();
     let (options, seed) = (Options::parse(), rand::random());
@@ -187,8 +195,8 @@ fn main() {
     };
     let mut bytes = 0.0;
     while load.begun < options.warm_up {
-        (0..2_000).for_each(|_| load.step(u64::MAX, 0));
-        bytes += 2_000.0 * 1_667.0;
+        (0..6_000).for_each(|_| load.step(u64::MAX, 0));
+        bytes += 6_000.0 * 1_667.0;
         support::eventually("the agent has caught up", || agent.metric("ring_bytes_total") >= bytes - 1e6);
         bytes = bytes.max(agent.metric("ring_bytes_total"));
     }
@@ -215,8 +223,9 @@ fn main() {
         load.flagged
     );
     println!("CPU: {:.2}% of a core, {:.0} ns a visit", 100.0 * cpu / seconds, 1e9 * cpu / visits as f64);
-    let [peak, heap, shared] = ["VmHWM", "RssAnon", "RssShmem"].map(|field| memory_mib(&agent, field));
-    println!("memory: {peak:.0} MiB at most (heap {heap:.0}, pool and ring {shared:.0})");
+    let private = memory_mib(&agent, "VmHWM") - memory_mib(&agent, "RssShmem");
+    let [pool, ring] = [folder.path().to_owned(), folder.path().join("rings")].map(|folder| files_mib(&folder));
+    println!("memory: {:.0} MiB (pool {pool:.0}, ring {ring:.0}, heap and code {private:.0})", pool + ring + private);
     println!(
         "history: {history:.1} s{}",
         if history > seconds { " (longer than the run, so not at this rate)" } else { "" }
