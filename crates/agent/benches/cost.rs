@@ -200,6 +200,9 @@ fn main() {
         support::eventually("the agent has caught up", || agent.metric("ring_bytes_total") >= bytes - 1e6);
         bytes = bytes.max(agent.metric("ring_bytes_total"));
     }
+    // The warm-up's bursts of 10 MB are not the load under test, so the peak is taken from here on.
+    std::thread::sleep(Duration::from_secs(2));
+    std::fs::write(format!("/proc/{}/clear_refs", agent.child.id()), "5").unwrap();
 
     let (started, cpu_before, first) = (Instant::now(), cpu_seconds(&agent), load.begun);
     while started.elapsed().as_secs() < options.seconds {
