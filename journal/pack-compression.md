@@ -74,6 +74,8 @@ about a quarter and no other function a fifth.
   vectorised the plain loops.
 - Negative zstd levels with Huffman coding left on never beat both LZ4's time and its size. With 300 KiB blocks, level -7
   gave 6,174 bytes in 41 µs and level -100 gave 7,927 in 34, where LZ4 gave 6,405, and takes about 32 µs on a quiet core.
+- Reading a byte of each cache line ahead of the parser, since spans are cold by then, only moved the misses: splitting went
+  from 77% of LZ4's time to 87%.
 
 None was kept. A lone trace still takes about 7 kB, since its statements have nothing to repeat. Only a dictionary
 shared between packs would change that.

@@ -17,7 +17,6 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
-use crate::packer::BLOCK_BYTES;
 use crate::section::{self, PackError};
 use crate::streams::{self, Slots, Splitter, Streams};
 use crate::{Extent, Item};
@@ -153,7 +152,7 @@ impl BlockWriter {
         self.entry_terms.clear();
         let size = items.iter().map(|item| item.size()).sum();
         let mut splitter = Splitter::new(&mut self.streams, &mut self.slots, &mut self.terms, size);
-        self.entry_terms.extend(items.iter().map(|item| splitter.add(fetch(item.spans()))));
+        self.entry_terms.extend(items.iter().map(|item| splitter.add(item.spans())));
         section::write(out, |out| {
             out.push(if effort == Effort::Fast { LZ4 } else { ZSTD });
             self.compressor.append(&self.streams.shape, effort, out);
@@ -166,14 +165,6 @@ impl BlockWriter {
     pub fn terms(&self, slot: u32) -> &[u64] {
         &self.terms[self.entry_terms[slot as usize].clone()]
     }
-}
-
-/// Reads a byte of each cache line. Spans have left the cache while they waited for their pack, and these loads miss
-/// together, where a parser's would miss one after another.
-fn fetch(groups: &[SpanGroup]) -> &[SpanGroup] {
-    let lines = groups.iter().flat_map(|group| group.bytes.iter().step_by(64)).take(BLOCK_BYTES / 64);
-    std::hint::black_box(lines.fold(0, |all, byte| all | byte));
-    groups
 }
 
 /// Appends all of the items but their spans' bytes.

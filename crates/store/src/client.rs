@@ -137,17 +137,20 @@ fn reply((attempt, chunk): (Attempt, Option<u32>), result: SealResult) -> StoreR
 struct Lane {
     writes: VecDeque<(Write, usize, Instant)>,
     bytes: usize,
+    /// The last pack filled early, so the timetable would only cut the next one short.
+    fills: bool,
     flights: Arc<Semaphore>,
 }
 
 impl Lane {
     fn new() -> Self {
-        Self { writes: VecDeque::new(), bytes: 0, flights: Arc::new(Semaphore::new(PACKS_IN_FLIGHT)) }
+        Self { writes: VecDeque::new(), bytes: 0, fills: false, flights: Arc::new(Semaphore::new(PACKS_IN_FLIGHT)) }
     }
 
     /// The next pack's items, if they may leave and are many or have waited since before `departure`.
     fn take(&mut self, departure: Instant) -> Option<(Vec<Write>, OwnedSemaphorePermit)> {
-        let is_due = self.writes.front()?.2 <= departure || self.bytes >= PACK_BYTES;
+        let (oldest, is_full) = (self.writes.front()?.2, self.bytes >= PACK_BYTES);
+        let is_due = is_full || if self.fills { oldest.elapsed() >= LONGEST_PERIOD } else { oldest <= departure };
         let flight = is_due.then(|| self.flights.clone().try_acquire_owned().ok())??;
         let (mut writes, mut bytes) = (Vec::new(), 0);
         while let Some((write, size, _)) = self.writes.pop_front() {
@@ -158,6 +161,7 @@ impl Lane {
             }
         }
         self.bytes -= bytes;
+        self.fills = is_full && matches!(writes[0], Write::Seal(_));
         Some((writes, flight))
     }
 }
