@@ -1,0 +1,74 @@
+# What a span costs the request thread
+
+The target is 300 ns for a visit: trail in, 3.33 spans of 500 B with eight attributes each, and trail out. It is missed.
+On the machine of the published figures a visit takes 505 ns at best, and a span 102 ns. Some tables below come from
+another, which is about a fifth faster.
+
+## The design
+
+A tracer usually keeps a span as an object with owned strings, and encodes it on another thread. Here a span is OTLP
+protobuf from its first moment, in a reused buffer, and ending it is one copy into the ring. Nothing is allocated, and
+nothing has to run later in a process that may be about to crash. In one run on one thread, a span took 104 ns, against
+701 ns with fastrace and 339 ns with the OpenTelemetry SDK, neither of which had encoded anything yet. fastrace took
+250 ns when every value was `'static`, which is its best case and not one that request data can meet.
+
+- **A draft, not the ring itself.** Writing straight into the ring would save the copy. But a parent is open while its
+  children end, and moves between threads, so its bytes cannot lie in one piece in any thread's chunk.
+- **Repeated keys.** Setting a key again must replace it, and searching the encoded span would cost more than writing it.
+  A 256-bit Bloom filter, whose bits the compiler works out for a literal key, leaves the search to real repeats.
+- **Lengths.** Long text gets two-byte lengths throughout, even where one would do, so nothing is moved afterwards.
+- **One counter.** A visit needs its count of handles and its count of records. They share one atomic word, so a span
+  costs two atomic operations and not four, and the last handle takes the allocation back for reuse.
+- **Begin goes to the ring at once.** Holding it until the first span would save an append, and a request in flight
+  would then vanish with its process.
+
+## Where the time goes
+
+Each part was switched off in turn at 0d699d2, in 25 interleaved rounds. These are the best rounds, on a machine where
+the whole visit took 414 ns.
+
+| without | ns | saved |
+| --- | --- | --- |
+| the 27 attributes, and so most of the bytes | 254 | 160 |
+| the appends to the ring | 303 | 111 |
+| reading the inbound headers | 374 | 40 |
+| the clock (`rdtsc`, 10 ns alone, 6.7 times) | 390 | 24 |
+| writing the outbound headers | 406 | 8 |
+| all five | 128 | 286 |
+
+Hindsight's client is handed encoded bytes and reads no clock. In two runs it took 218 and 386 ns at best, where a visit
+here took 471 and 489 ns. On four threads it took 1,597 and 1,758 ns in the median, against 582 and 757 ns. So on one
+thread the gap is about the price of encoding, which its users pay elsewhere.
+
+## Attempts
+
+| change | result |
+| --- | --- |
+| Prefetch the ring's next lines for writing; check trails and copy long text in blocks (f88e418) | Atomic operations had been waiting for stores to lines that the agent's core held. |
+| The agent stores a byte back into each line that it has read (bd5a9f1) | A line left shared is not fetched by the writer's prefetch. |
+| Keep values and the ends of short text off the stack; one bounds check a write (aa2a194) | A visit's attributes went from 1,630 instructions to 1,385. In five alternating pairs the best visit went from 539-555 ns to 501-523, and the best span from 113-117 to 103-105. |
+| Copy the two ends of short text as slices | Worse. The compiler merged all the sizes into one call of `memcpy`. |
+
+The two changes to the ring were measured again at 6cd3dad by taking them out, in 12 alternating rounds:
+
+| ring | ns a visit: median (range) of each round's best run |
+| --- | --- |
+| as it is | 393 (385-408) |
+| without the prefetch | 423 (400-563) |
+| without the stored byte | 750 (513-816) |
+| without either | 742 (566-879) |
+
+So the prefetch alone did nothing, and it is the agent's extra stores that halve the application's cost. A benchmark
+whose collector runs on the recording thread would never have shown it.
+
+What remains is about 4,000 instructions, and no one part is large enough to close the gap. An uncontended atomic add
+is 2 ns here, so removing the atomic operations would not do it either.
+
+## Measuring it
+
+- Runs fall into two groups about 1.6 times apart, for every tracer, most likely by whether the core's other hardware
+  thread is busy. Compare the best of alternating runs, or instructions.
+- The slowest 0.1% of spans seemed to take 5 µs. Those were page faults of the benchmark's own list of timings. With
+  the list filled first, it is 340 ns.
+- All this is with warm caches. In a real service the same code costs some twenty times as much, which matters more than
+  anything above: see [latency-overhead.md](latency-overhead.md).
