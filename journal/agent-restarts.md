@@ -16,7 +16,7 @@ the *order* of stores, and a compiler fence does that. A reboot takes tmpfs with
 | Pins, triggers, ledger, sources | A journal of changes in one half of a region, and snapshots into the other. | Tables in shared memory would make every insertion a crash protocol. |
 | Position in the rings | Staged in each ring under a number, which commits with the records. | Freeing first loses a batch; committing first repeats it. |
 | Evicted, stored and watched sets | Appended in place, with no transaction. | An entry too many errs towards a gap or a late offer. |
-| Indexes | Not at all. They are rebuilt. | They are a tenth of the memory and most of the random writes. |
+| Indexes | Not at all. They are rebuilt. | They are an eighth of the memory and most of the random writes. |
 
 One 8-byte store commits the journal, and with it the records, the triggers and the rings' positions. Messages leave
 only after the commit that they tell of. Any doubt about a pool gives a new epoch, which coordinators read as `crashed`.

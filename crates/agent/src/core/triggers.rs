@@ -75,8 +75,12 @@ impl Agent {
 
     pub(super) fn release(&mut self, link: usize, trace: TraceId, ticket: Option<Ticket>, outcome: Outcome) {
         let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
-        let was_stored = matches!(outcome, Outcome::Refused { .. })
-            && matches!(self.ending(hash), Some(Ending::Stored(_) | Ending::Unsure));
+        // A roll call shows that the trace was admitted for another trigger, unless this refuses that collection.
+        let may_be_stored = matches!(outcome, Outcome::Refused { .. })
+            && match self.ending(hash) {
+                Some(ending) => ending != Ending::Closed,
+                None => ticket.is_none() && self.was_called(hash),
+            };
         let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace) else { return };
         let place = pin.subscription(link).filter(|&place| Some(pin.subscriptions[place].ticket) == ticket);
         if ticket.is_some() && place.is_none() {
@@ -124,7 +128,7 @@ impl Agent {
                 // The trigger is refused, but the stored trace is still owed its late work. A refusal of that
                 // work itself is final.
                 let is_trigger = ticket.is_none() || !refused.is_empty();
-                let is_owed = is_trigger && was_stored && (pin.unstored || self.visits.is_running(trace));
+                let is_owed = is_trigger && may_be_stored && (pin.unstored || self.visits.is_running(trace));
                 pin.hold_ms = if is_over && is_owed { now_ms + LATER_RETRY_MS } else { pin.hold_ms };
                 pin.asked = None;
                 self.links.set_offered(pin, None, now_ms);

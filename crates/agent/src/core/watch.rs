@@ -57,13 +57,18 @@ impl Agent {
         }
     }
 
+    #[inline]
+    pub(super) fn was_called(&self, hash: u64) -> bool {
+        self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next().is_some()
+    }
+
     /// Pins a watched trace for a `Late` offer, as its next record arrives. Returns whether it did.
     #[inline]
     pub(super) fn pin_if_watched(&mut self, trace: TraceId, hash: u64) -> bool {
         let class = match self.ending(hash) {
             Some(Ending::Closed) => return false,
             Some(Ending::Stored(class)) => class,
-            None if self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next().is_none() => return false,
+            None if !self.was_called(hash) => return false,
             Some(Ending::Unsure) | None => Class::Slow,
         };
         self.doubt_ending(hash);

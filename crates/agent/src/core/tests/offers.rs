@@ -138,12 +138,15 @@ fn a_trigger_for_a_stored_trace_merges_here_unless_it_is_higher_manual_or_has_ne
 }
 
 #[test]
-fn a_refused_trigger_for_a_stored_trace_leaves_its_late_work_pinned() {
+fn a_refused_trigger_for_a_stored_or_watched_trace_leaves_its_late_work_pinned() {
     let refusal = Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload };
-    for ends_first in [true, false] {
+    for (ends_first, is_stored) in [(true, true), (false, true), (true, false), (false, false)] {
         let (owner, mut rig) = (owners(1)[0], Rig::new(MIN_POOL_BYTES));
+        rig.call_roll(owner, &[1], u32::from(!is_stored));
         rig.record(&[begin(1, 1, 0)]);
-        rig.store(1, Class::Slow, None);
+        if is_stored {
+            rig.store(1, Class::Slow, None);
+        }
         rig.record(&[if ends_first { end(1, 1) } else { span(1, 0, 100) }]);
         rig.fire(1, Class::Slow);
         rig.answer_offer(owner, 1, refusal);
