@@ -23,11 +23,11 @@ process CPU time on a busy machine, which inflated our own figures by up to two 
 
 | | µs a trace a replica | cores in the storm, three replicas | bytes a trace | one term |
 | --- | --- | --- | --- | --- |
-| Tantivy, never merging | 666, 839, 681 | 153 | 3,151 | 0.09 to 0.17 ms |
-| Tantivy, default merges | 1,428, 1,511, 1,424 | 321 | 3,592 | 0.02 to 0.03 ms |
-| filters, on the store nodes | 2.1, 3.2, 3.4 | 0.7 | about 900 | tens of ms |
+| Tantivy, never merging | 666, 839, 681 | 153 | 3,151 | 0.09 to 0.17 ms, over 100,000 |
+| Tantivy, default merges | 1,428, 1,511, 1,424 | 321 | 3,592 | 0.02 to 0.03 ms, over 100,000 |
+| filters, on the store nodes | 2.1, 3.2, 3.4 | 0.7 | about 900 | about 100 ms, over 2 million |
 
-Hashing terms costs the coordinator at most 10 µs more, once. Tantivy answers a thousand times faster, and would take ten times
+Hashing terms costs the coordinator at most 10 µs more, once. Tantivy answers far faster, and would take ten times
 the whole budget to do so. Searches are rare and traces are not.
 
 A columnar file such as Parquet was not measured. It would have each replica decode every span, which alone is about 10 µs a trace,
@@ -50,3 +50,6 @@ million traces, over 2,000 absent values, in three runs of the pack benchmark:
 | --- | --- | --- | --- |
 | plain | 250, 250, 200 | 2,200, 2,900, 2,500 | 10,550, 16,000, 14,300 |
 | salted | 350, 300, 300 | 1,050, 1,000, 1,050 | 1,300, 1,400, 1,250 |
+
+On a quiet machine with 2 million traces, the slowest of fifty such searches then took 914, 425 and 180 ms in three runs, so a
+tail remains. I suspect the 700 or so disk reads, which queue behind three replicas' writes there, and did not confirm it.
