@@ -17,7 +17,7 @@ from checks.events import CLASSES, Request, Trigger
 from checks.history import Recorder
 from checks.profiles import Profile
 
-# Seconds after a trace's first trigger. The deadlines for pins and for storing are among them.
+# Seconds after a trace's first trigger. The deadline for storing is among them.
 _POLLS = (0.1, 0.4, 1, 2, 4, 7, 10, 13, 18, 25, 35)
 
 
@@ -76,12 +76,14 @@ class Traffic:
     async def _follow(self, request: Request, fired: float) -> None:
         """Polls until the trace is there, asks another node at once, and comes back: more often if it has gaps."""
         client, trace, rng = self._client, request.trace, self._rng
+        # The pins are probed apart from the polls, so that a store that is slow to answer does not delay them.
+        hosts = {visit.host for visit in request.visits}
+        self._spawn(self._probe_pins(trace, hosts, fired + 2))
         for delay in _POLLS:
             await _until(fired + delay)
-            if delay == 2:
-                await asyncio.gather(*(client.pin(host, trace) for host in {visit.host for visit in request.visits}))
             read = await client.read(self._store(), trace)
             if read.status == 200 or (read.state == "refused" and delay >= 2):
+                hosts.clear()
                 break
         if rng.random() < 0.05 and trace in client.starts:
             await client.search(self._store(), _query_for(request, client.starts[trace], rng), trace)
@@ -91,6 +93,10 @@ class Traffic:
         for pause in pauses:
             await asyncio.sleep(pause)
             read = await client.read(self._store(), trace, rng.choice(("", "latest", str(max(read.latest, 1)))))
+
+    async def _probe_pins(self, trace: str, hosts: set[str], when: float) -> None:
+        await _until(when)
+        await asyncio.gather(*(self._client.pin(host, trace) for host in hosts))
 
     async def _browse(self) -> None:
         rng = self._rng

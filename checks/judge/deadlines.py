@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from checks.events import Read
+from checks.events import Pin, Read
 from checks.judge.facts import Case, Facts, Finding
 from checks.judge.timeline import deadline
 
@@ -21,7 +21,7 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
     pins_due = _due(facts, case, PIN_SECONDS, needs_store=False)
     for pin in case.pins:
         # A pin ends when the trace is stored, so only an earlier answer counts.
-        if pin.status == 404 and pins_due <= pin.sent and pin.received < stored and _must_pin(facts, case, pin.host):
+        if pin.status == 404 and pins_due <= pin.sent and pin.received < stored and _must_pin(facts, case, pin):
             detail = f"{pin.host} had no pin {pin.sent - case.fired:.2f} s after the trigger"
             yield case.finding("pin later than 2 s", detail, pin.received, late=True)
             break
@@ -53,8 +53,8 @@ def _due(facts: Facts, case: Case, allowed: float, *, needs_store: bool, since: 
     return due
 
 
-def _must_pin(facts: Facts, case: Case, host: str) -> bool:
-    """The host was live, and held a piece before the trigger that it had not evicted."""
-    began = (begin for place, (begin, _) in case.ran.items() if case.request.visits[place].host == host)
-    is_live = not facts.timeline.of(host, case.began, case.fired + PIN_SECONDS + 1)
+def _must_pin(facts: Facts, case: Case, pin: Pin) -> bool:
+    """The host was live until it answered, and held a piece before the trigger that it had not evicted."""
+    began = (begin for place, (begin, _) in case.ran.items() if case.request.visits[place].host == pin.host)
+    is_live = not facts.timeline.of(pin.host, case.began, pin.received)
     return is_live and min(began, default=math.inf) < case.fired
