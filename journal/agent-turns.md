@@ -34,10 +34,13 @@ ring before the first drain (1c4c4ee).
 
 ## What is left
 
-The aim was 120 µs of agent CPU a trace, so that 2,000 agents in a storm would take 9 cores of one machine. It is missed:
-320 to 350 µs with TLS and two coordinators. The guess that system calls were to blame was wrong. A turn makes one wait,
-one read and one write a link, and one `statx`, and without TLS the kernel had only a quarter of the time. The profile
-with TLS, before the last change, is flat:
+The aim was 120 µs of agent CPU a trace, so that 2,000 agents in a storm would take 9 cores of one machine. It is missed.
+With 200 hosts and two coordinators a trace takes 211 µs (203 to 213 in three runs), where 0605110 took 249 in between;
+TLS makes it 225, and a machine that is oversubscribed 320 to 350.
+
+The guess that system calls were to blame was wrong. A turn makes one wait, one read and one write a link,
+and one `statx`, and without TLS the kernel had only a quarter of the time. The profile with TLS,
+before the last change, is flat:
 
 | part | share |
 | --- | --- |
