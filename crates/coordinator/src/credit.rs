@@ -23,6 +23,12 @@ pub(crate) struct Window {
     is_listed: bool,
 }
 
+impl Window {
+    pub(crate) fn has_backlog(&self, now: Time) -> bool {
+        self.backlog_at.is_some_and(|at| now - at < BACKLOG_MEMORY)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Credit {
     /// What is left of the allowance for wider windows.
@@ -55,7 +61,7 @@ impl Credit {
             let window = &mut link.window;
             let mut grant = std::mem::take(&mut window.owed);
             window.is_listed = false;
-            let has_backlog = window.backlog_at.is_some_and(|at| now - at < BACKLOG_MEMORY);
+            let has_backlog = window.has_backlog(now);
             if !has_backlog {
                 let narrowed = window.extra.min(grant);
                 (window.extra, grant) = (window.extra - narrowed, grant - narrowed);

@@ -10,7 +10,9 @@ use crate::time::{Time, millis};
 
 /// A frame costs both ends a system call, so the flush interval grows to keep to about this many a second.
 const FRAMES_PER_S: Time = 8000;
-const MAX_FLUSH_INTERVAL: Time = millis(50);
+const MAX_FLUSH_INTERVAL: Time = millis(100);
+/// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
+const AWAIT_ANSWER: Time = millis(150);
 /// Releases and credit, which no walk waits for, go with the next urgent frame or after this long.
 const LAZY_FLUSH_INTERVAL: Time = millis(150);
 /// A link that owes an answer for this long is closed, which bounds what is queued for it.
@@ -126,6 +128,9 @@ impl Links {
             let Some(link) = host.link.as_mut().filter(|link| !link.outbox.is_empty()) else { return false };
             if is_dead {
                 dead.push(link.id);
+            } else if link.pings.back().is_some_and(|&sent| now - sent < AWAIT_ANSWER) && !link.window.has_backlog(now)
+            {
+                return true;
             } else if link.urgent || is_lazy_due {
                 let room = link.outbox.len() + 4;
                 let mut messages = std::mem::replace(&mut link.outbox, Vec::with_capacity(room.min(64)));

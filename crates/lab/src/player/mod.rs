@@ -22,7 +22,7 @@ const MIN_RING_BYTES: u64 = 2 << 20;
 /// Every ring has the usual size if they then take no more than this in all.
 const RINGS_BUDGET: u64 = 2 << 30;
 /// The SDK's default.
-pub const USUAL_RING_BYTES: u64 = 16 << 20;
+pub const USUAL_RING_BYTES: u64 = 32 << 20;
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The way to the lab processes that play other hosts.
