@@ -7,7 +7,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{Prior, StoreRequest};
 
 use crate::evidence::{Call, Evidence, STORED_STREAM, Visit, VisitId};
-use crate::fleet::HostIndex;
+use crate::fleet::{Fleet, HostIndex};
 use crate::headline::Title;
 use crate::intake::{Digest, Facts};
 use crate::roll::Audience;
@@ -90,6 +90,8 @@ pub(crate) struct Collection {
     pub first: Option<Trigger>,
     pub class: Class,
     pub notes: Vec<TriggerNote>,
+    /// From an orphaned pin, before this coordinator had met its origin.
+    nameless_trigger: Option<Trigger>,
     /// The triggers from the query API that wait for this collection.
     pub manual: Vec<TriggerId>,
     pub walk: Walk,
@@ -130,6 +132,7 @@ impl Collection {
             first: None,
             class: Class::Slow,
             notes: Vec::new(),
+            nameless_trigger: None,
             manual: Vec::new(),
             walk: Walk::default(),
             evidence: Evidence { visits: Vec::with_capacity(16), calls: Vec::with_capacity(16), marks: Vec::new() },
@@ -164,9 +167,22 @@ impl Collection {
         shared.to_store.push(StoreRequest::Prior { trace: self.trace, ticket: self.attempt.ticket });
     }
 
-    pub(crate) fn add_trigger(&mut self, trigger: Trigger, host: Text, cause: Cause) {
+    pub(crate) fn add_trigger(&mut self, trigger: Trigger, cause: Cause, fleet: &Fleet) {
         self.first.get_or_insert(trigger);
+        let host = match fleet.find(trigger.id.host) {
+            Some(origin) => fleet[origin].info.name.clone(),
+            None if trigger.id.host == HostId::API => Text::const_new("api"),
+            None => return self.nameless_trigger = Some(trigger),
+        };
         self.add_note(TriggerNote { host, class: trigger.class, unix_us: trigger.unix_us, cause });
+    }
+
+    /// Lists the trigger whose origin was not known when it came.
+    pub(crate) fn name_trigger(&mut self, fleet: &Fleet) {
+        if let Some(Trigger { id, class, unix_us, .. }) = self.nameless_trigger.take() {
+            let host = fleet.find(id.host).map_or(Text::const_new("unknown"), |origin| fleet[origin].info.name.clone());
+            self.add_note(TriggerNote { host, class, unix_us, cause: Cause::default() });
+        }
     }
 
     fn add_note(&mut self, note: TriggerNote) {

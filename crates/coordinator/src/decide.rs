@@ -12,7 +12,8 @@ use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Skeleton, Suspect};
 use crate::time::{
-    ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, Time, WALK_LIMIT, millis,
+    ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT, Time,
+    WALK_LIMIT, millis,
 };
 
 /// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
@@ -101,11 +102,11 @@ impl Collection {
 
     /// Bytes may be delayed, but pins may not: a walk that is still going at its limit puts the trace to the fleet.
     fn keep_pulling(&mut self, shared: &mut Shared) -> Next {
-        let (now, limit) = (shared.now, self.start + WALK_LIMIT);
+        let (now, limit) = (shared.now, self.start + SLOW_WALK_LIMIT);
         if now < limit {
             return Next::Work(limit.min(now + SILENCE + millis(100)));
         }
-        if self.rolled.is_none() && self.base.is_none() {
+        if self.rolled.is_none() && self.base.is_none() && shared.rolls.has_spare_room(&shared.fleet) {
             self.call_roll(Audience::Fleet, false, None, shared);
         }
         // A host that stops in the middle of a piece owes no ping, so it would never count as silent.
@@ -290,6 +291,7 @@ impl Collection {
         if !self.spool.is_flushed() {
             return Next::Work(shared.now + IDLE_CHECK);
         }
+        self.name_trigger(&shared.fleet);
         let absent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
         let absent =
             absent.filter_map(|finding| Some((finding.host?, finding.reason == GapReason::Unreachable))).collect();

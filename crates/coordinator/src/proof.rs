@@ -261,7 +261,10 @@ impl Case<'_> {
         self.fleet.find(crumb.host).filter(|&index| {
             let host = &self.fleet[index];
             // A silent host may have a new pool that has not registered yet.
-            host.info.epoch.tag() == crumb.epoch_tag || host.has_lost(crumb.epoch_tag) || self.is_unreachable(index)
+            let is_issued = host.info.epoch.tag() == crumb.epoch_tag || host.has_lost(crumb.epoch_tag);
+            // A process that has outlived a pool knows its host, and no epoch until it meets the next.
+            let is_between_pools = crumb.epoch_tag == 0 && host.lost_pool_since(self.born);
+            is_issued || is_between_pools || self.is_unreachable(index)
         })
     }
 

@@ -24,6 +24,8 @@ const WATCH_ALL_BELOW_PER_S: i64 = 2000;
 pub(crate) const ROUND_LIMIT: Time = millis(1000);
 /// Rounds are held back from a host that has been quiet for this long, so that its queue stays short.
 const HOLD_BACK: Time = millis(1000);
+/// Fingerprints times hosts in one round, 2 MB, up to which slow walks are put to the fleet.
+const SPARE_PROBES: usize = 400_000;
 
 /// The hosts that could have received a trace's open calls.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -165,6 +167,12 @@ impl Rolls {
             }
         }
         self.first + self.sent.len() as u64
+    }
+
+    /// Whether the next round can take a trace that may not need it. When most walks are slow, the network or this
+    /// coordinator is the cause, and sending each trace to every host would make it worse.
+    pub(crate) fn has_spare_room(&self, fleet: &Fleet) -> bool {
+        (self.filling.watched.tickets.len() + self.filling.unwatched.tickets.len()) * fleet.hosts.len() < SPARE_PROBES
     }
 
     pub(crate) fn state(&self, number: u64) -> RoundState<'_> {

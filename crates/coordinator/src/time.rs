@@ -13,8 +13,10 @@ pub(crate) const fn millis(ms: u64) -> Time {
 
 /// A host that owes an answer for this long is silent, and the walk goes on without it.
 pub(crate) const SILENCE: Time = millis(300);
-/// A walk that is unfinished this long after its trigger becomes a roll call.
+/// A trace with a running visit or a silent host is put on a roll call this long after its trigger.
 pub(crate) const WALK_LIMIT: Time = millis(700);
+/// Likewise one whose hosts answer, and still owe pieces. It leaves time for the roll call to pin within 2 s.
+pub(crate) const SLOW_WALK_LIMIT: Time = millis(1000);
 /// The least time between the roll calls for a trace that is still running.
 pub(crate) const ROLL_AGAIN: Time = millis(500);
 /// A seal waits this long, from when it fell silent, for a host that could have received a call.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backtrail_model::{Cause, RefusalReason, Text, Ticket, TraceId, Trigger};
+use backtrail_model::{Cause, RefusalReason, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, RollAnswer, ToAgent, ToCoordinator};
 
 use crate::collection::{Phase, Standing};
@@ -138,6 +138,8 @@ impl Coordinator {
     fn handle_offer(&mut self, host: HostIndex, offer: Offer) {
         self.shared.stats.offers += 1;
         let Offer { trace, reason, waited_ms, crumbs } = offer;
+        // An ask pins a trace on a host that holds nothing of it, too.
+        let holds_records = !(matches!(reason, OfferReason::Orphaned { .. }) && crumbs.is_empty());
         let (trigger, cause) = match reason {
             OfferReason::Fired { trigger, cause } => (Some(trigger), cause),
             OfferReason::Orphaned { trigger } => (Some(trigger), Cause::default()),
@@ -150,10 +152,7 @@ impl Coordinator {
         let shared = &mut self.shared;
         let collection = self.table.touch(ticket).expect("it was just found or opened");
         match (trigger, &mut collection.rolled) {
-            (Some(trigger), _) => {
-                let origin = shared.fleet.find(trigger.id.host).map(|origin| shared.fleet[origin].info.name.clone());
-                collection.add_trigger(trigger, origin.unwrap_or(Text::const_new("api")), cause);
-            }
+            (Some(trigger), _) => collection.add_trigger(trigger, cause, &shared.fleet),
             // What began after the roll call may have company.
             (None, Some(rolled)) => rolled.signature = None,
             (None, None) => {}
@@ -162,7 +161,9 @@ impl Coordinator {
         if !collection.walk.get(host).is_some_and(|asked| asked.is_ask_on_its_way(&shared.fleet[host])) {
             collection.ask(host, shared);
         }
-        collection.walk.entry(host).claim();
+        if holds_records {
+            collection.walk.entry(host).claim();
+        }
         if collection.phase != Phase::Reading {
             collection.follow(&crumbs, shared);
         }

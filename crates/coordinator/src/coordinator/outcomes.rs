@@ -21,11 +21,8 @@ impl Coordinator {
             }
         };
         let collection = self.table.touch(ticket).expect("it was just found or opened");
-        collection.add_trigger(
-            trigger,
-            Text::const_new("api"),
-            Cause { rule: Text::const_new("manual"), ..Cause::default() },
-        );
+        let cause = Cause { rule: Text::const_new("manual"), ..Cause::default() };
+        collection.add_trigger(trigger, cause, &self.shared.fleet);
         collection.manual.push(trigger.id);
         collection.is_recheck = true;
     }

@@ -12,8 +12,9 @@ use crate::time::{Time, millis};
 use super::Coordinator;
 
 const STALL: Time = millis(500);
-/// A trace that takes longer than this stops sharing buffers with those that arrived beside it.
-const DETACH_AFTER: Time = millis(600);
+/// A trace that waits for longer than this stops sharing buffers with those that arrived beside it. One that is merely
+/// slow does not: its neighbours are as slow, and the copy would cost most when there is least time.
+const DETACH_AFTER: Time = millis(1500);
 /// The period of the chores that look at every collection or host.
 const CHORES_EVERY: Time = millis(100);
 /// Waiting for hosts counts as backlog only after this long. Shedding cannot shorten a delay that load did not cause,
@@ -55,7 +56,7 @@ impl Coordinator {
         let Some(collection) = self.table.get(ticket) else { return };
         collection.is_dirty = false;
         let next = collection.decide(&mut self.shared);
-        if collection.phase == Phase::Collecting && self.shared.now - collection.start > DETACH_AFTER {
+        if matches!(next, Next::Wait(_)) && self.shared.now - collection.start > DETACH_AFTER {
             collection.spool.detach();
         }
         let shared = &mut self.shared;
