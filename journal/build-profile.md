@@ -48,3 +48,16 @@ against 518 s. The gain was small beside the risk of starved tests, so it was dr
 
 Tests of clusters mostly wait, so the linters run beside them at the lowest priority. That raised the cores' use from 72% to 89%.
 The price is that a lint error is reported only after the tests; `.ci/lint` alone gives it at once.
+
+## Result
+
+Whole runs from an empty cache, on two cores of that machine. Only the first had to install Debian's packages, which took 24 s.
+
+| commit | time | CPU | the machine's load average |
+| --- | --- | --- | --- |
+| 0d699d2, before these changes | 15 min 53 s | 22.9 min | 2 to 160 |
+| 9790b1a, without ThinLTO | 19 min 21 s | 34.5 min | 55 to 250 |
+| c246119, with the store still compiled twice | 17 min 53 s | 30.7 min | 35 to 160 |
+| 93dc03c | 11 min 40 s | 17.8 min | 23 to 35 |
+
+The load moved these more than the changes did. They show the range to expect, and not the gain.
