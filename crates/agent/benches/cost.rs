@@ -213,9 +213,12 @@ fn main() {
     }
     let (seconds, cpu, visits) =
         (started.elapsed().as_secs_f64(), cpu_seconds(&agent) - cpu_before, load.begun - first);
-    let history = agent.metric("history_seconds");
-    // The oldest visit that the agent claims to hold, less a margin for the ring.
-    let oldest = load.begun - (history.min(seconds) * 0.995 * options.rate as f64) as u64 + IN_FLIGHT as u64;
+    // What is still in the ring will evict more, so the agent's claim is read once that is in.
+    std::thread::sleep(Duration::from_millis(200));
+    let held_since = -agent.metric("history_seconds") + started.elapsed().as_secs_f64();
+    let history = seconds - held_since;
+    // The oldest visit that the agent claims to hold. None begins before its time.
+    let oldest = first + 1 + ((held_since.max(0.0) + 0.002) * options.rate as f64) as u64;
     load.flag(oldest + u64::from(oldest.is_multiple_of(options.flag_every)));
     support::eventually("every flagged trace was whole", || checked[0].load(Relaxed) >= load.flagged);
     assert_eq!(agent.metric("dropped_records_total") + agent.metric("triggers_refused_total"), 0.0);
