@@ -8,7 +8,6 @@ mod link;
 mod pace;
 mod pool_file;
 mod rules_file;
-mod slice;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -54,9 +53,6 @@ fn now() -> Now {
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let node = Node::new(&config.node, Role::Agent)?;
     let host = open(&config, &node).await?;
-    if let Err(error) = slice::lengthen() {
-        tracing::info!(%error, "the agent keeps the default time slice, so applications may wait for its drains");
-    }
     let crumb = host.agent.crumb();
     let shared = Arc::new(Mutex::new(host));
     let intake = Intake::bind(&config.otlp).await?;
