@@ -33,7 +33,7 @@ No pool filled, so memory stands for bytes a second of history.
 | squeeze late, 27 MiB hot | c945040 | 0.51, 0.51, 0.53 | 1,965 to 1,986 |
 
 LZ4 loses on both counts; [squeeze.md](squeeze.md) says why. Compressing late saves 7% of the CPU for 17 MiB a host.
-The default pool has about 3 s of history to spare and 17 MiB is 3 s, while CPU is the target with more room, so 2 MiB
+The default pool has 2 to 4 s of history to spare and 17 MiB is 3 s, while CPU is at 2.8% of its 4.5%, so 2 MiB
 stays. Compressing at once was expected to win on cache misses. In the agent's own benchmark it did not clearly do so
 (3.38% and 4.15% of a core against 3.93% and 4.07%), and in a storm it lost.
 
