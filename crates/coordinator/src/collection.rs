@@ -117,6 +117,10 @@ pub(crate) struct Collection {
     pub sealed: Sealed,
     pub wake_at: Time,
     pub is_dirty: bool,
+    /// The last decision was to wait for pieces, and set a timer.
+    pub was_pulling: bool,
+    /// The asks that no piece has answered yet, on any link.
+    asks_open: u32,
     standing: Standing,
 }
 
@@ -151,6 +155,8 @@ impl Collection {
             sealed: Sealed::default(),
             wake_at: NEVER,
             is_dirty: false,
+            was_pulling: false,
+            asks_open: 0,
             standing: Standing::Waiting,
         }
     }
@@ -206,7 +212,9 @@ impl Collection {
         asked.is_stored |= is_stored;
         let Some(first) = self.first.filter(|_| host.link.is_some() && self.phase != Phase::Reading) else { return };
         let is_second_stream = asked.generation != 0 && asked.generation != host.generation;
+        self.asks_open -= asked.asks_open();
         asked.count_ask(host, shared.now);
+        self.asks_open += asked.asks_open();
         shared.fleet.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger: first });
         if is_second_stream {
             self.list_whole_visits();
@@ -247,6 +255,19 @@ impl Collection {
         true
     }
 
+    /// Whether deciding can wait for another piece or the timer. Most pieces are not a trace's last.
+    pub(crate) fn is_still_pulling(&self) -> bool {
+        self.was_pulling && self.asks_open > 0 && !self.is_over_limit
+    }
+
+    /// Reads the memory that a piece will need. Done for a whole frame first, its cache misses overlap.
+    pub(crate) fn fetch(&self) {
+        let visit = self.evidence.visits.last().map(|visit| visit.spans);
+        let call = self.evidence.calls.last().map(|call| call.number);
+        let hosts = self.walk.iter().take(16).fold(0, |sum, asked| sum ^ asked.generation);
+        std::hint::black_box((visit, call, hosts, self.spool.buffered, self.first.is_some(), self.born));
+    }
+
     pub(crate) fn add_piece(&mut self, index: HostIndex, digest: Digest, facts: &mut Facts, shared: &mut Shared) {
         self.spool.settle_credit(index, digest.record_bytes, digest.piece.more, self.walk.len(), shared);
         let host = &shared.fleet[index];
@@ -263,7 +284,9 @@ impl Collection {
         if !digest.piece.evicted {
             self.begun_by = self.begun_by.min(shared.now - millis(digest.piece.age_ms));
         }
+        self.asks_open -= asked.asks_open();
         asked.count_piece(&digest.piece, digest.record_bytes);
+        self.asks_open += asked.asks_open();
         let (stream, epoch_tag) = (host.generation, host.info.epoch.tag());
         if let Some(first) = self.first.filter(|first| first.id.host == host.id && digest.loose_end_unix_ns > 0) {
             let lag = first.unix_us.saturating_sub(digest.loose_end_unix_ns / 1000).min(NEVER as u64) as Time;

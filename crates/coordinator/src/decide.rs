@@ -41,7 +41,8 @@ impl Collection {
             return Next::Store;
         }
         let now = shared.now;
-        if !self.is_over_limit && self.is_pulling(shared) {
+        self.was_pulling = !self.is_over_limit && self.is_pulling(shared);
+        if self.was_pulling {
             return self.keep_pulling(shared);
         }
         self.evidence.tidy();

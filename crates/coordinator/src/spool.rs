@@ -15,7 +15,7 @@ use crate::shared::Shared;
 /// Spans go to the store ahead of the seal once there are this many bytes of them.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 /// A trace that holds more than this gets no credit back until the store catches up with it.
-const MAX_HELD: u64 = 24 << 20;
+const MAX_HELD: u64 = 16 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Spool {

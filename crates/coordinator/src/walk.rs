@@ -59,6 +59,10 @@ impl Asked {
         self.is_subscribed(host) && self.answered < self.asks
     }
 
+    pub(crate) fn asks_open(&self) -> u32 {
+        self.asks.saturating_sub(self.answered)
+    }
+
     pub(crate) fn is_unanswered(&self) -> bool {
         self.answered == 0
     }

@@ -24,9 +24,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// The record bytes that an agent may send on a new link before it gets any [`ToAgent::Credit`].
-pub const INITIAL_CREDIT: u32 = 256 << 10;
+pub const INITIAL_CREDIT: u32 = 128 << 10;
 /// A [`Piece`] carries at most this many record bytes, unless one record is larger.
-pub const MAX_PIECE_BYTES: usize = 128 << 10;
+pub const MAX_PIECE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCoordinator {

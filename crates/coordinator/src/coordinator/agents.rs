@@ -37,6 +37,11 @@ impl Coordinator {
                     matches!(message, ToCoordinator::Pong | ToCoordinator::RollAnswer(_) | ToCoordinator::Hello { .. })
                 }
             });
+        for message in &messages {
+            if let Message::Piece(digest) = message {
+                self.table.get(digest.piece.ticket).inspect(|collection| collection.fetch());
+            }
+        }
         for message in messages {
             match (message, host) {
                 (Message::Piece(digest), Some(host)) => self.handle_piece(host, digest, &mut facts),
@@ -114,8 +119,14 @@ impl Coordinator {
         let shared = &mut self.shared;
         shared.stats.pieces += 1;
         shared.stats.record_bytes += u64::from(digest.record_bytes);
-        match self.table.touch(digest.piece.ticket) {
-            Some(collection) => collection.add_piece(host, digest, facts, shared),
+        let ticket = digest.piece.ticket;
+        match self.table.get(ticket) {
+            Some(collection) => {
+                collection.add_piece(host, digest, facts, shared);
+                if !collection.is_still_pulling() {
+                    self.table.touch(ticket);
+                }
+            }
             None => shared.credit.received(&mut shared.fleet, host, digest.record_bytes, None, shared.now),
         }
     }
