@@ -294,8 +294,8 @@ impl Collection {
         }
         self.name_trigger(&shared.fleet);
         let absent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
-        let absent =
-            absent.filter_map(|finding| Some((finding.host?, finding.reason == GapReason::Unreachable))).collect();
+        let absent = absent.filter_map(|finding| Some((finding.host?, finding.reason == GapReason::Unreachable)));
+        let absent = absent.chain(verdict.one_of_crowd.map(|host| (host, false))).collect();
         self.sealed = Sealed { class: Some(self.class), absent, ..Sealed::default() };
         self.walk.iter_mut().for_each(|asked| asked.taken = asked.received);
 

@@ -11,6 +11,8 @@ use crate::walk::{Asked, Walk};
 
 /// A revision lists at most this many gaps with the same host and reason.
 const GAPS_PER_HOST_AND_REASON: usize = 8;
+/// Beyond this many, the hosts that nothing connects with a request are counted in one gap and not listed.
+const STRANGERS_LISTED: usize = 32;
 const NOT_EXPORTED: &str = "has not exported its visit, or its SDK dropped it";
 
 /// One thing missing.
@@ -50,6 +52,8 @@ pub(crate) struct Verdict {
     pub has_lost_entry: bool,
     /// A trail shows that a caller is missing, and does not say where it ran.
     has_nameless_caller: bool,
+    /// One of the silent hosts that are too many to list.
+    pub one_of_crowd: Option<HostIndex>,
 }
 
 /// Everything that a verdict depends on, apart from the roll call.
@@ -95,11 +99,14 @@ impl Verdict {
     pub(crate) fn gaps(&self, fleet: &Fleet) -> Vec<Gap> {
         let mut findings: Vec<&Finding> = self.findings.iter().collect();
         findings.sort_unstable();
-        findings.dedup_by_key(|finding| (finding.host, finding.reason, finding.parent_span));
+        findings.dedup_by(|a, b| {
+            (a.host, a.reason, a.parent_span) == (b.host, b.reason, b.parent_span)
+                && (a.host.is_some() || a.reason != GapReason::Unverified || a.detail == b.detail)
+        });
         let mut gaps = Vec::new();
         for alike in findings.chunk_by(|a, b| (a.host, a.reason) == (b.host, b.reason)) {
             // A gap that has a place in the tree says all that one without it would.
-            let placed = &alike[usize::from(alike.len() > 1 && alike[0].parent_span == 0)..];
+            let placed = &alike[usize::from(alike[0].parent_span == 0 && alike[alike.len() - 1].parent_span != 0)..];
             gaps.extend(placed.iter().take(GAPS_PER_HOST_AND_REASON).map(|finding| Gap {
                 host: finding.host.map(|host| fleet[host].info.name.clone()),
                 reason: finding.reason,
@@ -201,6 +208,9 @@ impl Case<'_> {
 
     /// A time until which some host that could have received an open call may still answer the round.
     pub(crate) fn hope_for_answer(&self, round: &Round, verdict: &Verdict) -> Option<Time> {
+        if round.is_final {
+            return None;
+        }
         let suspects = round.awaiting().filter(|&host| verdict.openings.suspects.includes(self.fleet, host));
         suspects.map(|host| self.patience(host, PATIENCE_UNNAMED)).find(|&until| until > self.now)
     }
@@ -209,14 +219,33 @@ impl Case<'_> {
         let named = verdict.blamed();
         let suspects = verdict.openings.suspects.clone();
         let is_suspect = |host: HostIndex| suspects.includes(self.fleet, host) && named.binary_search(&host).is_err();
-        for host in round.awaiting().filter(|&host| is_suspect(host)) {
-            let detail = "did not answer the roll call; nothing shows that it served this request";
-            verdict.add(Some(host), GapReason::Unverified, detail).hope_until = self.patience(host, PATIENCE_UNNAMED);
+        let first_few = |hosts: &mut dyn Iterator<Item = HostIndex>| -> Vec<HostIndex> {
+            hosts.filter(|&host| is_suspect(host)).take(STRANGERS_LISTED + 1).collect()
+        };
+        let silent = first_few(&mut round.awaiting());
+        if silent.len() > STRANGERS_LISTED {
+            let detail = "many hosts did not answer the roll call; nothing shows that they served this request";
+            let hope_until = if round.is_final { round.sent_at } else { self.now + PATIENCE_UNNAMED };
+            verdict.add(None, GapReason::Unverified, detail).hope_until = hope_until;
+            verdict.one_of_crowd = silent.first().copied();
+        } else {
+            for host in silent {
+                let detail = "did not answer the roll call; nothing shows that it served this request";
+                verdict.add(Some(host), GapReason::Unverified, detail).hope_until =
+                    self.patience(host, PATIENCE_UNNAMED);
+            }
         }
-        for host in self.fleet.lossy_since(self.born).filter(|&host| is_suspect(host) && !self.fleet[host].departed) {
+        let lossy = first_few(&mut self.fleet.lossy_since(self.born).filter(|&host| !self.fleet[host].departed));
+        if lossy.len() > STRANGERS_LISTED {
             let detail =
-                "has lost records from about the time of this request; nothing shows that they were part of it";
-            verdict.add(Some(host), GapReason::Unverified, detail);
+                "many hosts have lost records from about the time of this request; nothing shows that they served it";
+            verdict.add(None, GapReason::Unverified, detail);
+        } else {
+            for host in lossy {
+                let detail =
+                    "has lost records from about the time of this request; nothing shows that they were part of it";
+                verdict.add(Some(host), GapReason::Unverified, detail);
+            }
         }
     }
 

@@ -102,11 +102,11 @@ pub(crate) struct Round {
     /// Every host has answered or been silent, or the round is past its limit.
     pub is_settled: bool,
     /// Every host has answered, or been silent for longer than a seal waits.
-    is_final: bool,
+    pub is_final: bool,
 }
 
 impl Round {
-    pub(crate) fn awaiting(&self) -> impl Iterator<Item = HostIndex> + '_ {
+    pub(crate) fn awaiting(&self) -> impl ExactSizeIterator<Item = HostIndex> + '_ {
         self.awaiting.keys().copied()
     }
 

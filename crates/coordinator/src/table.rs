@@ -1,7 +1,7 @@
 //! The collections in progress, by ticket and by trace, and which of them need looking at.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use backtrail_model::{Attempt, Ticket, TraceId};
 use foldhash::{HashMap, HashSet};
@@ -23,7 +23,7 @@ pub(crate) struct Table {
     free: Vec<u32>,
     by_trace: HashMap<TraceId, Ticket>,
     timers: BinaryHeap<Reverse<(Time, Ticket)>>,
-    dirty: Vec<Ticket>,
+    dirty: VecDeque<Ticket>,
 }
 
 fn slot(ticket: Ticket) -> usize {
@@ -58,7 +58,7 @@ impl Table {
     pub(crate) fn touch(&mut self, ticket: Ticket) -> Option<&mut Collection> {
         let collection = self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.as_deref_mut()?;
         if !std::mem::replace(&mut collection.is_dirty, true) {
-            self.dirty.push(ticket);
+            self.dirty.push_back(ticket);
         }
         Some(collection)
     }
@@ -88,8 +88,8 @@ impl Table {
         }
     }
 
-    /// The collections that have had news, or whose time has come.
-    pub(crate) fn take_due(&mut self, now: Time) -> Vec<Ticket> {
+    /// The collections that have had news, or whose time has come. Those beyond `most` keep their turn.
+    pub(crate) fn take_due(&mut self, now: Time, most: usize) -> Vec<Ticket> {
         while let Some(&Reverse((time, ticket))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
             self.timers.pop();
             if let Some(collection) = self.get(ticket).filter(|collection| collection.wake_at == time) {
@@ -97,7 +97,7 @@ impl Table {
                 self.touch(ticket);
             }
         }
-        std::mem::take(&mut self.dirty)
+        self.dirty.drain(..most.min(self.dirty.len())).collect()
     }
 }
 

@@ -22,6 +22,8 @@ const CHORES_EVERY: Time = millis(100);
 const PULL_ALLOWANCE: Time = millis(1500);
 /// When more than half of at least this many linked hosts are silent at once, the delay is more likely here.
 const CROWD: usize = 16;
+/// Keeps a tick short, so that walks go on, and so that a busy core does not take itself for stalled.
+const DECISIONS_PER_TICK: usize = 500;
 const RECHECKS_PER_CHORE: usize = 1000;
 
 impl Coordinator {
@@ -41,7 +43,7 @@ impl Coordinator {
         let mut woken = Vec::new();
         self.shared.rolls.tick(&mut self.shared.fleet, now, &mut woken);
         self.table.touch_all(woken);
-        for ticket in self.table.take_due(now) {
+        for ticket in self.table.take_due(now, DECISIONS_PER_TICK) {
             self.advance(ticket);
         }
         let shared = &mut self.shared;

@@ -54,6 +54,20 @@ fn a_silent_host_that_could_have_had_a_call_leaves_the_trace_unverified() {
 }
 
 #[test]
+fn a_crowd_of_silent_strangers_shares_one_gap_until_it_is_back() {
+    let mut rig = Rig::new(40);
+    let entry = rig.begin(0, 0, "");
+    let dead = rig.call(entry, 1, Via::Direct);
+    let behind = rig.call(dead, 20, Via::Direct);
+    rig.end(&[behind, dead, entry], 0);
+    (1..36).for_each(|host| rig.kill(host));
+    assert_eq!(collect(&mut rig, 7100), ["1 spans, ? unverified, host-1 unreachable"]);
+    (1..36).for_each(|host| rig.start(host));
+    rig.run(500);
+    assert_eq!(rig.verdicts()[1..], ["3 spans"]);
+}
+
+#[test]
 fn timeouts_and_queues_are_closed_by_a_roll_call() {
     for via in [Via::Timeout, Via::Queue] {
         assert_eq!(collect(&mut chain(via), 300), ["4 spans"]);

@@ -10,6 +10,8 @@ use crate::truth::{NEVER, TriggerFact, VisitFact};
 
 /// How long after a host's return it may still be called unreachable, while its agent dials again.
 const RECONNECT_MS: u32 = 10_000;
+/// More hosts in doubt than this may share one gap.
+const STRANGERS_LISTED: usize = 32;
 const MAX_GAPS_SHOWN: usize = 16;
 
 /// One request, and what it did.
@@ -248,7 +250,9 @@ impl<'a> Case<'a> {
         let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
         let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
         let is_starved = self.circumstances.may_starve && host.is_some();
-        let was_silent = is_starved || harm.silent && self.began_ms() <= harm.until_ms.saturating_add(RECONNECT_MS);
+        let is_away = |harm: &Harm| harm.silent && self.began_ms() <= harm.until_ms.saturating_add(RECONNECT_MS);
+        let is_in_doubt = |harm: &Harm| is_away(harm) || harm.pool_lost || harm.ring_lost;
+        let was_silent = is_starved || is_away(&harm);
         let lost_records = harm.ring_lost || self.circumstances.evicts;
         match gap.reason.as_str() {
             "crashed" => harm.application_died || harm.pool_lost,
@@ -258,6 +262,13 @@ impl<'a> Case<'a> {
                 on_host.any(|place| harm.loses_data() || self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms))
             }
             "unanswered" => self.places().any(|place| !self.is_whole(revision, place) || self.harm(place).ring_lost),
+            "unverified"
+                if gap.host.is_none()
+                    && self.circumstances.harms.values().filter(|harm| is_in_doubt(harm)).count()
+                        > STRANGERS_LISTED =>
+            {
+                true
+            }
             "unverified" => was_silent || lost_records || harm.pool_lost,
             _ => false,
         }
