@@ -59,5 +59,6 @@ Whole runs from an empty cache, on two cores of that machine. Only the first had
 | 9790b1a, without ThinLTO | 19 min 21 s | 34.5 min | 55 to 250 |
 | c246119, with the store still compiled twice | 17 min 53 s | 30.7 min | 35 to 160 |
 | 93dc03c | 11 min 40 s | 17.8 min | 23 to 35 |
+| 5a02214 | 11 min 42 s | 17.9 min | about 20 |
 
 The load moved these more than the changes did. They show the range to expect, and not the gain.
