@@ -89,6 +89,13 @@ PROFILES = {
         pool_size="16MiB",
         flags=("--tls",),
     ),
+    "crowd": Profile(
+        "all of 120 agents are killed or paused at once, and come back one by one",
+        (("agents-kill", "agents-pause"),),
+        hosts=120,
+        seconds=25,
+        pool_size="16MiB",
+    ),
     "cuts": Profile(
         "nodes of every role are cut off, in one direction or both",
         (_cuts("agent"), _cuts("coordinator"), _cuts("store")),

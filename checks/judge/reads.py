@@ -5,6 +5,9 @@ from collections.abc import Iterator
 from checks.events import Read
 from checks.judge.facts import Case, Facts, Finding
 
+# A 503 that a later read makes good has cost time, and is no wrong answer.
+_UNAVAILABLE = "acknowledged trace unavailable"
+
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
     answered = [read for read in case.reads if read.status == 200]
@@ -14,7 +17,7 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
         if kind := _fault_of(facts, case, read, known):
             first.setdefault(kind, read)
     for kind, read in first.items():
-        yield case.finding(kind, str(read), read.received)
+        yield case.finding(kind, str(read), read.received, late=kind == _UNAVAILABLE)
 
 
 def _fault_of(facts: Facts, case: Case, read: Read, known: int) -> str | None:
@@ -36,4 +39,4 @@ def _fault_of(facts: Facts, case: Case, read: Read, known: int) -> str | None:
     if read.final:
         return "unreadable after the faults"
     is_owed = known and read.status == 503 and facts.timeline.can_answer(read)
-    return "acknowledged trace unavailable" if is_owed else None
+    return _UNAVAILABLE if is_owed else None
