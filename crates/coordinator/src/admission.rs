@@ -19,6 +19,11 @@ const TARGET_SECONDS: f64 = 1.2;
 const STEER_SECONDS: f64 = 4.0;
 /// A smaller backlog is never a reason to shed.
 const SMALL_BACKLOG: f64 = 500.0;
+/// By class: the work in hand, in traces and in seconds at the rate achieved, past both of which a new trace is refused
+/// at once. A flood of twenty times the capacity would otherwise admit a minute of work before shedding had begun.
+const FLOOD: [(f64, f64); 2] = [(30_000.0, 3.0), (45_000.0, 4.0)];
+/// A kind with fewer offers than this in a window, and in each second before, is let through a flood of errors.
+const RARE: f64 = 50.0;
 /// A class stays shut for this long after the class above it was last shed.
 const HOLD_SHUT: Time = millis(3000);
 /// Kinds beyond this many in a class are treated as one.
@@ -32,6 +37,7 @@ const PROBE_RANK: u16 = u16::MAX / 256;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Load {
     pub backlog: u64,
+    pub pulling: u64,
     /// The share of the table of traces that is in use.
     pub fullness: f64,
 }
@@ -65,13 +71,23 @@ impl Admission {
 
     /// Counts the offer of a new trace, and says whether to collect it.
     pub(crate) fn admit(&mut self, trace: TraceId, class: Class, kind: u32, load: Load) -> bool {
+        let mut is_rare = false;
         if let Some(highest) = self.advertised.highest_rank(class, kind).filter(|&rank| trace.shed_rank() <= rank) {
             let kinds = &mut self.demand[class as usize];
             let kind = if kinds.len() < MAX_KINDS || kinds.contains_key(&kind) { kind } else { 0 };
-            kinds.entry(kind).or_default().in_window += 65_536.0 / (f64::from(highest) + 1.0);
+            let demand = kinds.entry(kind).or_default();
+            demand.in_window += 65_536.0 / (f64::from(highest) + 1.0);
+            is_rare = class == Class::Error && demand.in_window.max(demand.rate) < RARE;
         }
         let room = [0.7, 0.95, 1.0][class as usize];
-        load.fullness < room && self.exact.admits(trace, class, kind)
+        load.fullness < room && (is_rare || !self.is_flooded(class, load)) && self.exact.admits(trace, class, kind)
+    }
+
+    fn is_flooded(&self, class: Class, load: Load) -> bool {
+        let is_past = |&(traces, seconds): &(f64, f64)| {
+            (load.backlog + load.pulling) as f64 > traces.max(self.peak_rate * seconds)
+        };
+        FLOOD.get(class as usize).is_some_and(is_past)
     }
 
     pub(crate) fn note_finished(&mut self) {
@@ -102,9 +118,11 @@ impl Admission {
         let backlog = load.backlog as f64;
         let is_over = finished > 0.0 && backlog > SMALL_BACKLOG.max(self.peak_rate * START_AT_SECONDS);
         self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
-        if !self.is_shedding() && self.over_since.is_none_or(|since| now - since < PERSISTENCE) {
+        let is_flooded = self.is_flooded(Class::Slow, load);
+        if !self.is_shedding() && !is_flooded && self.over_since.is_none_or(|since| now - since < PERSISTENCE) {
             return false;
         }
+        let backlog = if is_flooded { backlog + load.pulling as f64 } else { backlog };
         let target = SMALL_BACKLOG.max(self.peak_rate * TARGET_SECONDS);
         let mut budget = (self.peak_rate + (target - backlog) / STEER_SECONDS).max(self.peak_rate / 4.0);
         // A tier with next to no backlog has room that its rate does not show.
@@ -182,7 +200,7 @@ mod tests {
                 for _ in 0..rate / 100 {
                     next_id += 1;
                     let trace = TraceId::from(next_id);
-                    let load = Load { backlog, fullness: 0.0 };
+                    let load = Load { backlog, pulling: 0, fullness: 0.0 };
                     if admission.advertised.admits(trace, class, kind) && admission.admit(trace, class, kind, load) {
                         backlog += 1;
                         admitted[place] += u64::from(is_measured);
@@ -193,7 +211,7 @@ mod tests {
                 admission.note_finished();
                 (backlog, finished) = (backlog - 1, finished + u64::from(is_measured));
             }
-            admission.tick(millis(step as u64 * 10), Load { backlog, fullness: 0.0 });
+            admission.tick(millis(step as u64 * 10), Load { backlog, pulling: 0, fullness: 0.0 });
         }
         let shares = admitted.iter().zip(offered).map(|(&count, offer)| count as f64 / (offer.2 * 10) as f64);
         (shares.collect(), finished / 10, backlog)
@@ -216,6 +234,15 @@ mod tests {
         assert!(rate >= 9900, "{rate} a second");
         let (shares, _, _) = run(&mut admission, 40..58, &[(Class::Error, 1, 500), (Class::Slow, 3, 1000)]);
         assert_eq!(shares, [1.0, 1.0]);
+    }
+
+    #[test]
+    fn a_sudden_flood_admits_only_seconds_of_work() {
+        let mut admission = Admission::default();
+        run(&mut admission, 0..5, &[(Class::Slow, 3, 1000)]);
+        let offered = [(Class::Error, 1, 100_000), (Class::Slow, 3, 100_000)];
+        let (.., backlog) = run(&mut admission, 5..6, &offered);
+        assert!(backlog < 46_000, "{backlog} waiting");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use backtrail_model::{
     Attempt, Cause, Class, Crumb, Gap, GapReason, HostId, Text, TraceId, Trigger, TriggerId, TriggerNote,
 };
-use backtrail_wire::link::ToAgent;
+use backtrail_wire::link::{INITIAL_ALLOWANCE, ToAgent};
 use backtrail_wire::store::{Prior, StoreRequest};
 
 use crate::evidence::{Call, Evidence, STORED_STREAM, Visit, VisitId};
@@ -23,6 +23,8 @@ const MAX_TRIGGERS_LISTED: usize = 32;
 pub(crate) const MAX_TRACE_BYTES: u64 = 8 << 30;
 pub(crate) const MAX_FACTS: usize = 8_000_000;
 pub(crate) const MAX_REVISIONS: u32 = 256;
+/// The bytes that one trace may have on their way, shared between its hosts.
+const TRACE_WINDOW: u64 = 8 << 20;
 /// Allows for an agent's error in a piece's age.
 const AGE_MARGIN: Time = millis(50);
 
@@ -37,8 +39,10 @@ pub(crate) enum Phase {
 /// What a collection counts as when new ones are admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
-    /// It waits for its request or its hosts.
+    /// It waits for its request or a silent host.
     Waiting,
+    /// It is young, and its hosts are answering.
+    Pulling,
     /// It waits for the collection tier.
     Backlog,
     /// It is work on a trace that is already stored, which is never a reason to refuse a new one.
@@ -107,6 +111,8 @@ pub(crate) struct Collection {
     /// Judge the trace again even if nothing new has arrived.
     pub is_recheck: bool,
     pub is_over_limit: bool,
+    /// Some stream waits for an allowance.
+    is_held_back: bool,
     /// A host gave up its pin while the seal was in flight. Its stream has ended, so no further seal can be made.
     pub has_lost_pin: bool,
     /// How long before its trigger the origin's last loose span ended: time already spent in an SDK's queue.
@@ -148,6 +154,7 @@ impl Collection {
             read_at: start,
             is_recheck: false,
             is_over_limit: false,
+            is_held_back: false,
             has_lost_pin: false,
             export_lag: None,
             rolled: None,
@@ -163,7 +170,11 @@ impl Collection {
 
     pub(crate) fn set_standing(&mut self, standing: Standing, shared: &mut Shared) {
         let (former, stats) = (std::mem::replace(&mut self.standing, standing), &mut shared.stats);
-        for (count, counted) in [(&mut stats.backlog, Standing::Backlog), (&mut stats.late_work, Standing::Late)] {
+        for (count, counted) in [
+            (&mut stats.pulling, Standing::Pulling),
+            (&mut stats.backlog, Standing::Backlog),
+            (&mut stats.late_work, Standing::Late),
+        ] {
             *count = *count + u64::from(standing == counted) - u64::from(former == counted);
         }
     }
@@ -269,7 +280,6 @@ impl Collection {
     }
 
     pub(crate) fn add_piece(&mut self, index: HostIndex, digest: Digest, facts: &mut Facts, shared: &mut Shared) {
-        self.spool.settle_credit(index, digest.record_bytes, digest.piece.more, self.walk.len(), shared);
         let host = &shared.fleet[index];
         let Some(asked) = self.walk.get_mut(index).filter(|asked| asked.is_subscribed(host)) else { return };
         if self.is_over_limit {
@@ -315,6 +325,35 @@ impl Collection {
         self.is_over_limit = self.bytes() > MAX_TRACE_BYTES || self.evidence.len() > MAX_FACTS;
         if self.spool.buffered >= CHUNK_BYTES {
             self.spill(shared);
+        }
+        self.allow(index, shared);
+    }
+
+    /// Lets a host send more, unless this one trace is far ahead of the store.
+    fn allow(&mut self, index: HostIndex, shared: &mut Shared) {
+        let window = INITIAL_ALLOWANCE.max(TRACE_WINDOW / self.walk.len() as u64);
+        let asked = self.walk.entry(index);
+        if asked.received < INITIAL_ALLOWANCE / 2 || asked.received + window / 2 <= asked.allowed {
+            return;
+        }
+        if self.spool.is_full() {
+            self.is_held_back = true;
+        } else if asked.is_subscribed(&shared.fleet[index]) && !self.is_over_limit {
+            asked.allowed = asked.received + window;
+            shared
+                .fleet
+                .send(index, ToAgent::Allow { trace: self.trace, ticket: self.attempt.ticket, bytes: asked.allowed });
+        }
+    }
+
+    /// Goes on with the streams that were held back.
+    pub(crate) fn resume(&mut self, shared: &mut Shared) {
+        if std::mem::take(&mut self.is_held_back) {
+            if self.spool.buffered >= CHUNK_BYTES {
+                self.spill(shared);
+            }
+            let hosts: Vec<HostIndex> = self.walk.iter().map(|asked| asked.host).collect();
+            hosts.into_iter().for_each(|host| self.allow(host, shared));
         }
     }
 

@@ -8,7 +8,7 @@ use backtrail_wire::link::{INITIAL_CREDIT, ToAgent};
 use crate::fleet::{Fleet, HostIndex};
 use crate::time::{Time, millis};
 
-pub(crate) const MAX_EXTRA: u32 = 8 << 20;
+const MAX_EXTRA: u32 = 8 << 20;
 /// A link that has had no backlog for this long gives its extra window back.
 const BACKLOG_MEMORY: Time = millis(5000);
 
@@ -17,8 +17,6 @@ pub(crate) struct Window {
     /// Received and not yet given back.
     owed: u32,
     extra: u32,
-    /// The most extra that the backlog since the last grant calls for.
-    wanted: u32,
     backlog_at: Option<Time>,
     is_listed: bool,
 }
@@ -41,15 +39,15 @@ impl Credit {
         Self { spare: allowance, due: Vec::new() }
     }
 
-    /// Notes bytes whose credit may be given back, and, if the agent has more waiting, how far its window may widen.
-    pub(crate) fn received(&mut self, fleet: &mut Fleet, host: HostIndex, bytes: u32, backlog: Option<u32>, now: Time) {
+    /// Notes bytes whose credit may be given back, and whether the agent has more waiting.
+    pub(crate) fn received(&mut self, fleet: &mut Fleet, host: HostIndex, bytes: u32, has_more: bool, now: Time) {
         let Some(link) = &mut fleet[host].link else { return };
         let window = &mut link.window;
         window.owed = window.owed.saturating_add(bytes);
-        if let Some(widest) = backlog {
-            (window.backlog_at, window.wanted) = (Some(now), window.wanted.max(widest));
+        if has_more {
+            window.backlog_at = Some(now);
         }
-        if !window.is_listed && window.owed > 0 && (backlog.is_some() || window.owed >= INITIAL_CREDIT / 8) {
+        if !window.is_listed && window.owed > 0 && (has_more || window.owed >= INITIAL_CREDIT / 8) {
             window.is_listed = true;
             self.due.push(host);
         }
@@ -67,7 +65,7 @@ impl Credit {
                 (window.extra, grant) = (window.extra - narrowed, grant - narrowed);
                 self.spare += u64::from(narrowed);
             } else {
-                let room = std::mem::take(&mut window.wanted).saturating_sub(window.extra);
+                let room = MAX_EXTRA - window.extra;
                 let widened = u64::from(grant.min(room)).min(self.spare) as u32;
                 (window.extra, grant) = (window.extra + widened, grant + widened);
                 self.spare -= u64::from(widened);

@@ -41,6 +41,7 @@ impl Collection {
             return Next::Store;
         }
         let now = shared.now;
+        self.resume(shared);
         self.was_pulling = !self.is_over_limit && self.is_pulling(shared);
         if self.was_pulling {
             return self.keep_pulling(shared);

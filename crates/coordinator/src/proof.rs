@@ -11,7 +11,7 @@ use crate::walk::{Asked, Walk};
 
 /// A revision lists at most this many gaps with the same host and reason.
 const GAPS_PER_HOST_AND_REASON: usize = 8;
-/// Beyond this many, the hosts that nothing connects with a request are counted in one gap and not listed.
+/// Beyond this many, the silent hosts that nothing connects with a request are counted in one gap and not listed.
 const STRANGERS_LISTED: usize = 32;
 const NOT_EXPORTED: &str = "has not exported its visit, or its SDK dropped it";
 
@@ -219,10 +219,7 @@ impl Case<'_> {
         let named = verdict.blamed();
         let suspects = verdict.openings.suspects.clone();
         let is_suspect = |host: HostIndex| suspects.includes(self.fleet, host) && named.binary_search(&host).is_err();
-        let first_few = |hosts: &mut dyn Iterator<Item = HostIndex>| -> Vec<HostIndex> {
-            hosts.filter(|&host| is_suspect(host)).take(STRANGERS_LISTED + 1).collect()
-        };
-        let silent = first_few(&mut round.awaiting());
+        let silent: Vec<_> = round.awaiting().filter(|&host| is_suspect(host)).take(STRANGERS_LISTED + 1).collect();
         if silent.len() > STRANGERS_LISTED {
             let detail = "many hosts did not answer the roll call; nothing shows that they served this request";
             let hope_until = if round.is_final { round.sent_at } else { self.now + PATIENCE_UNNAMED };
@@ -235,17 +232,11 @@ impl Case<'_> {
                     self.patience(host, PATIENCE_UNNAMED);
             }
         }
-        let lossy = first_few(&mut self.fleet.lossy_since(self.born).filter(|&host| !self.fleet[host].departed));
-        if lossy.len() > STRANGERS_LISTED {
+        // These will never say more, so each is listed however many they are.
+        for host in self.fleet.lossy_since(self.born).filter(|&host| is_suspect(host) && !self.fleet[host].departed) {
             let detail =
-                "many hosts have lost records from about the time of this request; nothing shows that they served it";
-            verdict.add(None, GapReason::Unverified, detail);
-        } else {
-            for host in lossy {
-                let detail =
-                    "has lost records from about the time of this request; nothing shows that they were part of it";
-                verdict.add(Some(host), GapReason::Unverified, detail);
-            }
+                "has lost records from about the time of this request; nothing shows that they were part of it";
+            verdict.add(Some(host), GapReason::Unverified, detail);
         }
     }
 

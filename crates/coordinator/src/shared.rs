@@ -58,6 +58,8 @@ pub struct Stats {
     pub traces: u64,
     /// Traces that wait for the collection tier, not for their request or a silent host.
     pub backlog: u64,
+    /// Young traces whose pieces are on their way.
+    pub pulling: u64,
     /// Stored traces for which a later revision is being worked on.
     pub late_work: u64,
     pub held_bytes: u64,

@@ -1,21 +1,18 @@
 //! A collection's span bytes, from their arrival until the store has them.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use backtrail_model::{Attempt, Chunk, Class, Seal, SpanGroup, TraceId};
 use backtrail_wire::store::StoreRequest;
 use bytes::BytesMut;
 
-use crate::credit::MAX_EXTRA;
 use crate::evidence::VisitId;
-use crate::fleet::HostIndex;
 use crate::shared::Shared;
 
 /// Spans go to the store ahead of the seal once there are this many bytes of them.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
-/// A trace that holds more than this gets no credit back until the store catches up with it.
-const MAX_HELD: u64 = 16 << 20;
+/// A trace that holds more than this is allowed no further pieces until the store catches up with it.
+const MAX_HELD: u64 = 8 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Spool {
@@ -33,15 +30,15 @@ pub(crate) struct Spool {
     pub chunks: u32,
     /// The index and size of each chunk that the store has not acknowledged.
     unacknowledged: Vec<(u32, u64)>,
-    /// Credit that is being kept back: (host, link generation, bytes).
-    withheld: VecDeque<(HostIndex, u32, u32)>,
-    /// The most that this trace may widen a link's window by.
-    widest: u32,
 }
 
 impl Spool {
     fn held(&self) -> u64 {
         self.buffered + self.unacknowledged.iter().map(|&(_, bytes)| bytes).sum::<u64>()
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.held() > MAX_HELD
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
@@ -109,42 +106,9 @@ impl Spool {
         if let Some(place) = self.unacknowledged.iter().position(|&(sent, _)| sent == index) {
             shared.stats.held_bytes -= self.unacknowledged.swap_remove(place).1;
         }
-        let room = if self.is_flushed() { u64::MAX } else { MAX_HELD.saturating_sub(self.held()) };
-        self.give_back_credit(room, shared);
-    }
-
-    /// Gives back the credit for a piece, or keeps it while this one trace is far ahead of the store.
-    pub(crate) fn settle_credit(
-        &mut self,
-        host: HostIndex,
-        bytes: u32,
-        has_more: bool,
-        hosts: usize,
-        shared: &mut Shared,
-    ) {
-        // A large trace's hosts share one allowance, so that its memory does not grow with their number.
-        self.widest = if self.chunks == 0 { MAX_EXTRA } else { MAX_EXTRA / hosts.max(1) as u32 };
-        if self.held() > MAX_HELD {
-            self.withheld.push_back((host, shared.fleet[host].generation, bytes));
-        } else {
-            shared.credit.received(&mut shared.fleet, host, bytes, has_more.then_some(self.widest), shared.now);
-        }
-    }
-
-    /// Gives back about `room` bytes of the credit that was kept, oldest first.
-    fn give_back_credit(&mut self, mut room: u64, shared: &mut Shared) {
-        while room > 0
-            && let Some((host, generation, bytes)) = self.withheld.pop_front()
-        {
-            if shared.fleet[host].generation == generation {
-                shared.credit.received(&mut shared.fleet, host, bytes, Some(self.widest), shared.now);
-                room = room.saturating_sub(bytes.into());
-            }
-        }
     }
 
     pub(crate) fn close(&mut self, shared: &mut Shared) {
         shared.stats.held_bytes -= self.held();
-        self.give_back_credit(u64::MAX, shared);
     }
 }

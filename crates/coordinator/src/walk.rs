@@ -1,7 +1,7 @@
 //! The hosts that one collection has asked, and how far each has answered.
 
 use backtrail_model::Crumb;
-use backtrail_wire::link::Piece;
+use backtrail_wire::link::{INITIAL_ALLOWANCE, Piece};
 use smallvec::SmallVec;
 
 use crate::fleet::{Host, HostIndex};
@@ -36,6 +36,8 @@ pub(crate) struct Asked {
     /// Record bytes received on this stream, and those that the seal covers.
     pub received: u64,
     pub taken: u64,
+    /// The bytes that the stream may send.
+    pub allowed: u64,
     /// The epochs under which the host is known to have served the request.
     pub epoch_tags: SmallVec<[u32; MAX_EPOCH_TAGS]>,
 }
@@ -87,6 +89,7 @@ impl Asked {
         if self.generation != host.generation {
             (self.generation, self.first_asked_at) = (host.generation, now);
             (self.asks, self.answered, self.drained, self.received, self.taken) = (0, 0, 0, 0, 0);
+            self.allowed = INITIAL_ALLOWANCE;
         }
         self.asks += 1;
     }

@@ -25,6 +25,8 @@ use smallvec::SmallVec;
 
 /// The record bytes that an agent may send on a new link before it gets any [`ToAgent::Credit`].
 pub const INITIAL_CREDIT: u32 = 128 << 10;
+/// The record bytes that a subscription may send before it gets a [`ToAgent::Allow`].
+pub const INITIAL_ALLOWANCE: u64 = 128 << 10;
 /// A [`Piece`] carries at most this many record bytes, unless one record is larger.
 pub const MAX_PIECE_BYTES: usize = 64 << 10;
 
@@ -154,6 +156,13 @@ pub enum ToAgent {
     },
     /// Adds to the link's credit.
     Credit(u32),
+    /// The subscription may send pieces until it has sent `bytes` in all. A giant trace is held back by this, and not
+    /// by the credit that it shares with every other trace on the link.
+    Allow {
+        trace: TraceId,
+        ticket: Ticket,
+        bytes: u64,
+    },
     /// Until it is replaced or the link ends, the agent itself refuses new triggers that this coordinator would own
     /// and not admit, unless the trace is already pinned.
     Shed(Box<Shedding>),

@@ -140,7 +140,7 @@ impl Links {
         for subscription in &mut pin.subscriptions {
             let link = &mut self[usize::from(subscription.link)];
             let has_more = subscription.caught_up != pin.version;
-            if has_more && !std::mem::replace(&mut subscription.queued, true) {
+            if has_more && subscription.enqueue() {
                 link.turns[pin.class as usize].push_back(hash);
             }
             let has_crumbs = usize::from(subscription.crumbs_sent) < pin.crumbs.len();

@@ -215,6 +215,7 @@ impl Agent {
             }
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
             ToAgent::Credit(bytes) => self.links[link].credit += i64::from(bytes),
+            ToAgent::Allow { trace, ticket, bytes } => self.allow(link, trace, ticket, bytes),
             ToAgent::Shed(shedding) => self.links[link].shedding = *shedding,
             ToAgent::Thresholds(thresholds) => self.judge.set_thresholds(thresholds, now.ms),
             ToAgent::Draining => {

@@ -45,6 +45,8 @@ pub struct Subscription {
     pub caught_up: u64,
     /// Record bytes sent, after redaction.
     pub sent: u64,
+    /// No piece with records is begun once `sent` has reached this.
+    pub allowed: u64,
     pub crumbs_sent: u16,
     /// A piece must go out, even an empty one.
     pub owed: bool,
@@ -52,6 +54,13 @@ pub struct Subscription {
     pub queued: bool,
     pub told_more: bool,
     pub told_evicted: bool,
+}
+
+impl Subscription {
+    /// Takes a place in its link's queue, unless it has one or has used up its allowance.
+    pub fn enqueue(&mut self) -> bool {
+        self.sent < self.allowed && !std::mem::replace(&mut self.queued, true)
+    }
 }
 
 /// The coordinator that the pin was last offered to.

@@ -2,7 +2,7 @@
 
 use backtrail_model::record::Body;
 use backtrail_model::{Fingerprint, Source, Ticket, TraceId, Trigger};
-use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, RollAnswer, ToCoordinator};
+use backtrail_wire::link::{INITIAL_ALLOWANCE, MAX_PIECE_BYTES, Piece, RollAnswer, ToCoordinator};
 
 use super::pin::{Offered, Subscription};
 use super::{Agent, sources};
@@ -18,7 +18,7 @@ impl Agent {
             return self.links[link].out.push(ToCoordinator::GaveUp { ticket });
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
-        let fresh = Subscription { link: link as u16, ticket, ..Subscription::default() };
+        let fresh = Subscription { link: link as u16, ticket, allowed: INITIAL_ALLOWANCE, ..Subscription::default() };
         let place = pin.subscription(link).unwrap_or_else(|| {
             self.links[link].outstanding += 1;
             pin.subscriptions.push(fresh.clone());
@@ -37,6 +37,15 @@ impl Agent {
             self.links.set_offered(pin, Some(Offered { answered: true, ..offered }), now_ms);
         }
         self.pins.changed(hash);
+    }
+
+    pub(super) fn allow(&mut self, link: usize, trace: TraceId, ticket: Ticket, bytes: u64) {
+        let hash = self.settings.key.hash(trace);
+        let Some(pin) = self.pins.get_mut(hash) else { return };
+        if let Some(place) = pin.subscription(link).filter(|&place| pin.subscriptions[place].ticket == ticket) {
+            pin.subscriptions[place].allowed = bytes;
+            self.links.schedule(hash, pin);
+        }
     }
 
     /// Sends what the link is due: pieces by class and in turn, then answers to its roll calls, then to its pings.
@@ -141,13 +150,13 @@ impl Agent {
                 (subscription.part, subscription.offset) = (subscription.part + 1, 0);
             }
         }
+        subscription.sent += records.len() as u64;
         let more = subscription.caught_up != pin.version;
-        if more && !std::mem::replace(&mut subscription.queued, true) {
+        if more && subscription.enqueue() {
             link.turns[pin.class as usize].push_back(hash);
         }
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
-        subscription.sent += records.len() as u64;
         link.credit -= records.len() as i64;
         self.reports.sent_bytes += records.len() as u64;
         link.out.push(ToCoordinator::Piece(Piece {

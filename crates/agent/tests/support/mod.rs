@@ -152,6 +152,11 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
                 replies.push(ToAgent::Credit(piece.records.len() as u32));
                 let Some((trace, trigger, stream)) = collections.get_mut(&piece.ticket) else { return };
                 stream.extend(piece.records);
+                replies.extend(piece.more.then_some(ToAgent::Allow {
+                    trace: *trace,
+                    ticket: piece.ticket,
+                    bytes: u64::MAX,
+                }));
                 if !piece.more {
                     seen(Seen::Trace(*trace, stream, piece.evicted));
                     let outcome =

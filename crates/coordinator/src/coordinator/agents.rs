@@ -119,15 +119,12 @@ impl Coordinator {
         let shared = &mut self.shared;
         shared.stats.pieces += 1;
         shared.stats.record_bytes += u64::from(digest.record_bytes);
+        shared.credit.received(&mut shared.fleet, host, digest.record_bytes, digest.piece.more, shared.now);
         let ticket = digest.piece.ticket;
-        match self.table.get(ticket) {
-            Some(collection) => {
-                collection.add_piece(host, digest, facts, shared);
-                if !collection.is_still_pulling() {
-                    self.table.touch(ticket);
-                }
-            }
-            None => shared.credit.received(&mut shared.fleet, host, digest.record_bytes, None, shared.now),
+        let Some(collection) = self.table.get(ticket) else { return };
+        collection.add_piece(host, digest, facts, shared);
+        if !collection.is_still_pulling() {
+            self.table.touch(ticket);
         }
     }
 
@@ -162,6 +159,10 @@ impl Coordinator {
         };
         let shared = &mut self.shared;
         let collection = self.table.touch(ticket).expect("it was just found or opened");
+        // After a failover, the oldest trigger need not be the first to arrive.
+        if collection.base.is_none() && collection.phase == Phase::Collecting {
+            collection.start = collection.start.min(shared.now - millis(waited_ms.into()));
+        }
         match (trigger, &mut collection.rolled) {
             (Some(trigger), _) => collection.add_trigger(trigger, cause, &shared.fleet),
             // What began after the roll call may have company.
@@ -216,8 +217,8 @@ impl Coordinator {
         let collection = self.table.touch(ticket).expect("it was just opened");
         if reads_first {
             collection.read_store(&mut self.shared);
-            collection.set_standing(Standing::Late, &mut self.shared);
         }
+        collection.set_standing(if reads_first { Standing::Late } else { Standing::Pulling }, &mut self.shared);
         ticket
     }
 }

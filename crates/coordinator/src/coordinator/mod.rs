@@ -90,6 +90,6 @@ impl Coordinator {
 
     fn load(&self) -> Load {
         let fullness = self.table.len() as f64 / self.shared.settings.max_traces as f64;
-        Load { backlog: self.shared.stats.backlog, fullness }
+        Load { backlog: self.shared.stats.backlog, pulling: self.shared.stats.pulling, fullness }
     }
 }

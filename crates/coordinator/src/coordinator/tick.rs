@@ -67,7 +67,7 @@ impl Coordinator {
         let standing = match next {
             Next::Wait(_) => Standing::Waiting,
             _ if collection.phase == Phase::Reading || collection.base.is_some() => Standing::Late,
-            Next::Work(_) if is_young => Standing::Waiting,
+            Next::Work(_) if is_young => Standing::Pulling,
             _ => Standing::Backlog,
         };
         collection.set_standing(standing, shared);

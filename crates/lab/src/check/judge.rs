@@ -10,7 +10,7 @@ use crate::truth::{NEVER, TriggerFact, VisitFact};
 
 /// How long after a host's return it may still be called unreachable, while its agent dials again.
 const RECONNECT_MS: u32 = 10_000;
-/// More hosts in doubt than this may share one gap.
+/// More silent hosts than this may share one gap.
 const STRANGERS_LISTED: usize = 32;
 const MAX_GAPS_SHOWN: usize = 16;
 
@@ -251,7 +251,6 @@ impl<'a> Case<'a> {
         let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
         let is_starved = self.circumstances.may_starve && host.is_some();
         let is_away = |harm: &Harm| harm.silent && self.began_ms() <= harm.until_ms.saturating_add(RECONNECT_MS);
-        let is_in_doubt = |harm: &Harm| is_away(harm) || harm.pool_lost || harm.ring_lost;
         let was_silent = is_starved || is_away(&harm);
         let lost_records = harm.ring_lost || self.circumstances.evicts;
         match gap.reason.as_str() {
@@ -264,8 +263,7 @@ impl<'a> Case<'a> {
             "unanswered" => self.places().any(|place| !self.is_whole(revision, place) || self.harm(place).ring_lost),
             "unverified"
                 if gap.host.is_none()
-                    && self.circumstances.harms.values().filter(|harm| is_in_doubt(harm)).count()
-                        > STRANGERS_LISTED =>
+                    && self.circumstances.harms.values().filter(|harm| is_away(harm)).count() > STRANGERS_LISTED =>
             {
                 true
             }

@@ -21,7 +21,7 @@ use crate::truth::{Book, Facts, NEVER};
 
 const TICK_MS: u32 = 20;
 const FINELY_POLLED_PER_S: f64 = 1000.0;
-const COARSE_AGES_MS: [u32; 2] = [2500, 9600];
+const COARSE_AGES_MS: [u32; 4] = [2500, 7500, 9000, 9700];
 /// A request that plans to take this long is polled on, since its deadline counts from its end.
 const LONG_REQUEST_US: u64 = 2_000_000;
 const LONG_REQUEST_POLL_MS: u32 = 2000;

@@ -190,10 +190,15 @@ impl Rig {
         self.take(|_, message| if let ToCoordinator::Piece(piece) = message { Some(piece.clone()) } else { None })
     }
 
+    fn allow(&mut self, link: usize, trace: u64, bytes: u64) {
+        self.receive(link, ToAgent::Allow { trace: id(trace), ticket: Ticket(trace), bytes });
+    }
+
     /// Asks for a trace with ample credit. Returns its whole stream, and whether any of it was evicted.
     fn pull(&mut self, link: usize, trace: u64) -> (Vec<u8>, bool) {
         self.receive(link, ToAgent::Credit(u32::MAX));
         self.ask(link, trace, Class::Error);
+        self.allow(link, trace, u64::MAX);
         self.wait(0);
         let pieces: Vec<_> = self.pieces().into_iter().filter(|piece| piece.ticket == Ticket(trace)).collect();
         let last = pieces.last().expect("every ask is answered");

@@ -1,7 +1,7 @@
 //! Subscriptions, credit, roll calls and late records.
 
 use backtrail_model::proto::{Value, write_field};
-use backtrail_wire::link::{INITIAL_CREDIT, MAX_PIECE_BYTES};
+use backtrail_wire::link::{INITIAL_ALLOWANCE, INITIAL_CREDIT, MAX_PIECE_BYTES};
 
 use super::*;
 
@@ -62,11 +62,12 @@ fn an_exporter_is_announced_while_it_is_recent() {
 fn without_credit_an_ask_still_gets_its_crumbs_and_with_it_higher_classes_go_first_in_turns() {
     let mut rig = Rig::new(16 << 20);
     for trace in 1..=4 {
-        rig.record(&(0..600).map(|number| span(trace, number, 468)).collect::<Vec<_>>());
+        rig.record(&(0..300).map(|number| span(trace, number, 468)).collect::<Vec<_>>());
     }
     let (reply, crumb) = reply_from(2, 42);
     rig.record(&[reply]);
     rig.ask(0, 1, Class::Slow);
+    rig.allow(0, 1, u64::MAX);
     let sent: usize = rig.pieces().iter().map(|piece| piece.records.len()).sum();
     assert!((INITIAL_CREDIT as usize..INITIAL_CREDIT as usize + MAX_PIECE_BYTES).contains(&sent));
     rig.ask(0, 2, Class::Slow);
@@ -76,10 +77,26 @@ fn without_credit_an_ask_still_gets_its_crumbs_and_with_it_higher_classes_go_fir
     rig.ask(0, 4, Class::Error);
     rig.pieces();
     assert_eq!(rig.call_roll(0, &[1, 2], 0).hits, [1], "only the first has been sent in full");
+    (2..=4).for_each(|trace| rig.allow(0, trace, u64::MAX));
     rig.receive(0, ToAgent::Credit(10 << 20));
     let pieces = rig.pieces();
     assert!(pieces.iter().all(|piece| piece.records.len() <= MAX_PIECE_BYTES && piece.crumbs.is_empty()));
     assert_eq!(pieces.iter().map(|piece| piece.ticket.0).collect::<Vec<_>>(), [3, 4, 3, 4, 3, 4, 2, 2, 2]);
+}
+
+#[test]
+fn a_stream_stops_at_its_allowance_and_others_pass_it() {
+    let mut rig = Rig::new(16 << 20);
+    rig.record(&(0..2000).map(|number| span(1, number, 468)).chain([span(2, 0, 50)]).collect::<Vec<_>>());
+    rig.receive(0, ToAgent::Credit(10 << 20));
+    rig.ask(0, 1, Class::Error);
+    let sent = |rig: &mut Rig| rig.pieces().iter().map(|piece| piece.records.len() as u64).sum::<u64>();
+    let first = sent(&mut rig);
+    assert!((INITIAL_ALLOWANCE..INITIAL_ALLOWANCE + MAX_PIECE_BYTES as u64).contains(&first));
+    rig.ask(0, 2, Class::Slow);
+    assert_eq!(sent(&mut rig), span(2, 0, 50).len() as u64);
+    rig.allow(0, 1, u64::MAX);
+    assert_eq!(first + sent(&mut rig), (0..2000).map(|number| span(1, number, 468).len() as u64).sum());
 }
 
 #[test]
