@@ -12,6 +12,7 @@ use super::{Agent, Now};
 
 const PING_AFTER_MS: u64 = 300;
 const SILENT_AFTER_MS: u64 = 400;
+const ALLOWANCE_DUE_MS: u64 = 200;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
 
@@ -25,6 +26,8 @@ pub struct Link {
     pub draining: bool,
     pub shedding: Shedding,
     pub credit: i64,
+    /// When a stream last used up its allowance.
+    pub held_back_ms: Option<u64>,
     /// Subscriptions and unanswered offers.
     pub outstanding: usize,
     /// A status report has gone out since the coordinator was last heard.
@@ -199,6 +202,11 @@ impl Agent {
 
     pub fn awaits_credit(&self) -> bool {
         self.links.iter().any(|link| link.credit <= 0 && link.turns.iter().any(|turns| !turns.is_empty()))
+    }
+
+    /// Whether a large trace is being pulled, so that its next allowance should find the agent awake.
+    pub fn awaits_allowance(&self) -> bool {
+        self.links.iter().filter_map(|link| link.held_back_ms).any(|at_ms| self.now.ms < at_ms + ALLOWANCE_DUE_MS)
     }
 
     /// Notes a sign of life. Returns whether the link is up.

@@ -155,6 +155,9 @@ impl Agent {
         if more && subscription.enqueue() {
             link.turns[pin.class as usize].push_back(hash);
         }
+        if more && has_records && subscription.sent >= subscription.allowed {
+            link.held_back_ms = Some(self.now.ms);
+        }
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
         link.credit -= records.len() as i64;

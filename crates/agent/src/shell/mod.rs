@@ -185,7 +185,7 @@ impl Turns<'_> {
         }
         Some(if host.poll_links(context) || next_ms <= now.ms {
             (0, 0)
-        } else if host.links.iter().all(Link::is_flushed) {
+        } else if host.links.iter().all(Link::is_flushed) && !host.agent.awaits_allowance() {
             let streamed_bytes = if host.agent.awaits_credit() { host.agent.sent_bytes() - sent_before } else { 0 };
             (next_ms, self.pace.rest_ms(now.ms, streamed_bytes))
         } else {

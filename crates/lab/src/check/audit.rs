@@ -96,7 +96,13 @@ impl Audit {
         let mut audited = Audited::default();
         let pages = self.watched.book.pages.keys().step_by(self.one_in);
         let mut work: Vec<(u64, Option<Vec<Key>>)> = pages.map(|&page| (page, None)).collect();
-        work.sort_by_key(|&(page, _)| mix(page, 0));
+        // A stream of a few extreme requests would be missed by any sample, so it goes first.
+        let streams = &self.subject.schedule.streams;
+        let few: Vec<u64> = (0..streams.len())
+            .filter(|&stream| streams[stream].requests() <= Book::PAGE)
+            .map(|stream| Key::new(stream, 0).bits() / Book::PAGE)
+            .collect();
+        work.sort_by_key(|&(page, _)| (!few.contains(&page), mix(page, 0)));
         let (start, mut pages_begun) = (Instant::now(), 0);
         let compare_one_in = work.len().div_ceil(PAGES_COMPARED).max(1);
         let workers = crate::cores().div_ceil(2).max(2);

@@ -96,7 +96,7 @@ fn a_stream_stops_at_its_allowance_and_others_pass_it() {
     rig.ask(0, 2, Class::Slow);
     assert_eq!(sent(&mut rig), span(2, 0, 50).len() as u64);
     rig.allow(0, 1, u64::MAX);
-    assert_eq!(first + sent(&mut rig), (0..2000).map(|number| span(1, number, 468).len() as u64).sum());
+    assert_eq!(first + sent(&mut rig), (0..2000).map(|number| span(1, number, 468).len() as u64).sum::<u64>());
 }
 
 #[test]
