@@ -6,6 +6,7 @@ use backtrail_model::{
 use backtrail_wire::link::{INITIAL_ALLOWANCE, ToAgent};
 use backtrail_wire::store::{Prior, StoreRequest};
 
+use crate::credit::bulk_window;
 use crate::evidence::{Call, Evidence, STORED_STREAM, Visit, VisitId};
 use crate::fleet::{Fleet, HostIndex};
 use crate::headline::Title;
@@ -23,8 +24,6 @@ const MAX_TRIGGERS_LISTED: usize = 32;
 pub(crate) const MAX_TRACE_BYTES: u64 = 8 << 30;
 pub(crate) const MAX_FACTS: usize = 8_000_000;
 pub(crate) const MAX_REVISIONS: u32 = 256;
-/// The bytes that one trace may have on their way, shared between its hosts.
-const TRACE_WINDOW: u64 = 8 << 20;
 /// Allows for an agent's error in a piece's age.
 const AGE_MARGIN: Time = millis(50);
 
@@ -331,12 +330,13 @@ impl Collection {
 
     /// Lets a host send more, unless this one trace is far ahead of the store.
     fn allow(&mut self, index: HostIndex, shared: &mut Shared) {
-        let window = INITIAL_ALLOWANCE.max(TRACE_WINDOW / self.walk.len() as u64);
+        let whole_window = bulk_window(&shared.fleet);
+        let window = INITIAL_ALLOWANCE.max(whole_window / self.walk.len() as u64);
         let asked = self.walk.entry(index);
         if asked.received < INITIAL_ALLOWANCE / 2 || asked.received + window / 2 <= asked.allowed {
             return;
         }
-        if self.spool.is_full() {
+        if self.spool.held() > whole_window {
             self.is_held_back = true;
         } else if asked.is_subscribed(&shared.fleet[index]) && !self.is_over_limit {
             asked.allowed = asked.received + window;

@@ -8,9 +8,14 @@ use backtrail_wire::link::{INITIAL_CREDIT, ToAgent};
 use crate::fleet::{Fleet, HostIndex};
 use crate::time::{Time, millis};
 
-const MAX_EXTRA: u32 = 8 << 20;
 /// A link that has had no backlog for this long gives its extra window back.
 const BACKLOG_MEMORY: Time = millis(5000);
+
+/// The bytes that one link or trace needs on their way to keep moving. Round trips lengthen with the fleet, as frames
+/// and packs are sent less often.
+pub(crate) fn bulk_window(fleet: &Fleet) -> u64 {
+    (8 << 20) * (fleet.hosts.len() as u64 / 400).clamp(1, 5)
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Window {
@@ -54,6 +59,7 @@ impl Credit {
     }
 
     pub(crate) fn give_back(&mut self, fleet: &mut Fleet, now: Time) {
+        let widest = bulk_window(fleet);
         for host in self.due.drain(..) {
             let Some(link) = &mut fleet[host].link else { continue };
             let window = &mut link.window;
@@ -65,7 +71,7 @@ impl Credit {
                 (window.extra, grant) = (window.extra - narrowed, grant - narrowed);
                 self.spare += u64::from(narrowed);
             } else {
-                let room = MAX_EXTRA - window.extra;
+                let room = (widest as u32).saturating_sub(window.extra);
                 let widened = u64::from(grant.min(room)).min(self.spare) as u32;
                 (window.extra, grant) = (window.extra + widened, grant + widened);
                 self.spare -= u64::from(widened);

@@ -11,8 +11,6 @@ use crate::shared::Shared;
 
 /// Spans go to the store ahead of the seal once there are this many bytes of them.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
-/// A trace that holds more than this is allowed no further pieces until the store catches up with it.
-const MAX_HELD: u64 = 8 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Spool {
@@ -33,12 +31,8 @@ pub(crate) struct Spool {
 }
 
 impl Spool {
-    fn held(&self) -> u64 {
+    pub(crate) fn held(&self) -> u64 {
         self.buffered + self.unacknowledged.iter().map(|&(_, bytes)| bytes).sum::<u64>()
-    }
-
-    pub(crate) fn is_full(&self) -> bool {
-        self.held() > MAX_HELD
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
