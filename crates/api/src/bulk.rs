@@ -18,7 +18,7 @@ use crate::params::Params;
 use crate::reader::{Opened, ahead};
 use crate::spans::{self, Pieces, Window};
 use crate::traces::{JSON, wanted};
-use crate::{Api, Glance, Revision, Unavailable};
+use crate::{Api, Revision, Unavailable};
 
 const MAX_TRACES: usize = 4096;
 const TRACES_AHEAD: usize = 32;
@@ -58,13 +58,13 @@ pub(crate) async fn status(api: State<Api>, headers: HeaderMap, body: Bytes) -> 
         return Ok(Json(json!({"traces": traces})).into_response());
     }
     // This form never claims that a trace is absent, so it needs no quorum.
-    let glances = api.store.glance(&traces).await;
-    let leaderless = traces.iter().zip(&glances).filter(|(_, glance)| glance.is_none()).map(|(&trace, _)| trace);
-    let mut others = api.reader().revisions(&leaderless.collect::<Vec<_>>()).await.into_iter();
-    let bytes = glances.into_iter().flat_map(|glance| {
-        let glance = glance.or_else(|| Some(Glance::of(&others.next()?.ok()?))).unwrap_or_default();
-        [glance.revisions.min(255) as u8, glance.complete.into()]
-    });
+    let bytes = api
+        .store
+        .glance(&traces)
+        .await
+        .into_iter()
+        .map(Option::unwrap_or_default)
+        .flat_map(|glance| [glance.revisions.min(255) as u8, glance.complete.into()]);
     Ok((BINARY, bytes.collect::<Vec<u8>>()).into_response())
 }
 

@@ -127,8 +127,8 @@ pub trait Store: Send + Sync + 'static {
     /// The same from a replica known to be current, so that no later ones exist.
     async fn current_revisions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Vec<Revision>>, Unavailable>;
 
-    /// For traces of any shards, what their leaders have committed, without asking a quorum whether they still lead.
-    /// `None` where no leader answers.
+    /// For traces of any shards, what one replica has applied, without asking a quorum. It is the leader if that answers.
+    /// `None` where no replica answers.
     async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>>;
 
     /// For each of these traces of one shard, why it has no revision.

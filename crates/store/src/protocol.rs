@@ -44,7 +44,7 @@ pub enum Inner {
         traces: Vec<TraceId>,
         current: bool,
     },
-    /// For each trace, a `Glance` if this node leads its shard.
+    /// For each trace, a `Glance` if this node holds its shard.
     Glance(Vec<TraceId>),
     /// For each trace, the `Refusal` that this node was told of.
     Refusals(Vec<TraceId>),

@@ -24,6 +24,8 @@ use crate::unavailable;
 const POLL: Duration = Duration::from_millis(250);
 /// The shortest time between two polls of a node, and between two tries of a call.
 const HURRIED_POLL: Duration = Duration::from_millis(25);
+/// Readers try a node last once its status is this old.
+const LATE: Duration = Duration::from_millis(600);
 /// A status counts for this long.
 const FRESH: Duration = Duration::from_millis(1500);
 /// After this long without a status, every connection to the node is dialled afresh.
@@ -74,6 +76,25 @@ impl Peer {
 
     pub fn fresh(&self) -> Option<Arc<Status>> {
         self.seen.lock().fresh().cloned()
+    }
+
+    /// Its last status still counts, but the next one is late.
+    pub fn is_late(&self) -> bool {
+        self.seen.lock().asked.elapsed() > LATE
+    }
+
+    /// Gives up a call to this node as soon as its status no longer counts.
+    pub async fn while_live<T>(&self, call: impl Future<Output = Result<T, Unavailable>>) -> Result<T, Unavailable> {
+        let silence = async {
+            while self.fresh().is_some() {
+                sleep(FRESH.saturating_sub(self.seen().asked.elapsed())).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = silence => Err(unavailable(format!("store node {} is silent", self.address))),
+            answer = call => answer,
+        }
     }
 }
 

@@ -112,12 +112,11 @@ impl Store for Memory {
         self.revisions(shard, traces).await.into_iter().collect()
     }
 
-    /// Odd shards have no leader.
     async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>> {
         let mut glances = Vec::new();
         for &trace in traces {
             let shard = trace.shard(SHARDS);
-            let revisions = self.revisions(shard, &[trace]).await.remove(0).ok().filter(|_| shard.is_multiple_of(2));
+            let revisions = self.revisions(shard, &[trace]).await.remove(0).ok();
             glances.push(revisions.map(|revisions| Glance::of(&revisions)));
         }
         glances

@@ -27,6 +27,7 @@ use crate::{blocking, unavailable};
 const PATIENCE: Duration = Duration::from_millis(2500);
 /// How long a replica is waited for when there is another way to answer.
 const SHORT_PATIENCE: Duration = Duration::from_millis(400);
+const SECOND_GLANCE_PATIENCE: Duration = Duration::from_secs(1);
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Context {
@@ -34,13 +35,19 @@ impl Context {
         self.view.call_leader(group, &request.into(), None, PATIENCE).await
     }
 
-    /// The other live nodes that hold some of the group, the furthest ahead first.
-    fn others(&self, group: Group) -> Vec<Arc<Peer>> {
-        let others = self.view.live().into_iter().filter(|(_, status)| status.address != self.address);
-        let mut others: Vec<_> = others.filter_map(|(peer, one)| Some((one.replica(group)?.applied?, peer))).collect();
+    /// The live nodes that hold some of the group: the leader, then the furthest ahead, and last any that are late.
+    fn holders(&self, group: Group) -> Vec<Arc<Peer>> {
+        let live = self.view.live().into_iter();
+        let mut holders: Vec<_> = live.filter_map(|(peer, one)| Some((one.replica(group)?.applied?, peer))).collect();
         let leader = self.view.leader(group).map(|leader| leader.address.clone());
-        others.sort_by_key(|(applied, peer)| std::cmp::Reverse((leader.as_ref() == Some(&peer.address), *applied)));
-        others.into_iter().map(|(_, peer)| peer).collect()
+        holders.sort_by_cached_key(|(applied, peer)| {
+            (peer.is_late(), leader.as_ref() != Some(&peer.address), std::cmp::Reverse(*applied))
+        });
+        holders.into_iter().map(|(_, peer)| peer).collect()
+    }
+
+    fn is_own(&self, peer: &Peer) -> bool {
+        peer.seen().status.is_some_and(|status| status.address == self.address)
     }
 
     async fn current(&self, shard: Group, traces: &[TraceId], patience: Duration) -> Result<Vec<History>, Unavailable> {
@@ -83,8 +90,8 @@ impl Context {
         patience: Duration,
         mut problem: Unavailable,
     ) -> Result<Bytes, Unavailable> {
-        for peer in self.others(shard) {
-            match peer.extents.call::<()>(request.clone(), patience).await {
+        for peer in self.holders(shard).into_iter().filter(|peer| !self.is_own(peer)) {
+            match peer.while_live(peer.extents.call::<()>(request.clone(), patience)).await {
                 Ok(((), mut parts)) => return Ok(parts.pop().unwrap_or_default()),
                 Err(error) => problem = error,
             }
@@ -94,10 +101,36 @@ impl Context {
 
     pub(super) async fn glance_here(&self, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
         let shards = self.shards();
-        let led = (0..shards).map(|shard| self.replica(shard).ok().filter(|replica| replica.leadership().is_ok()));
-        let led: Vec<_> = led.collect();
-        let glance = move |trace: TraceId| led[trace.shard(shards) as usize].as_ref()?.glance(trace);
+        let held: Vec<_> = (0..shards).map(|shard| self.replica(shard).ok()).collect();
+        let glance = move |trace: TraceId| held[trace.shard(shards) as usize].as_ref()?.glance(trace);
         blocking(move || traces.into_iter().map(glance).collect()).await
+    }
+
+    /// Fills in the missing glances from one node for each shard, with one call to each node.
+    async fn glance_at(
+        &self,
+        nodes: &[Option<&Arc<Peer>>],
+        traces: &[TraceId],
+        glances: &mut [Option<Glance>],
+        patience: Duration,
+    ) {
+        let mut by_node = HashMap::<&str, (&Peer, Vec<usize>)>::default();
+        for (place, trace) in traces.iter().enumerate().filter(|(place, _)| glances[*place].is_none()) {
+            if let Some(node) = nodes[trace.shard(nodes.len() as u32) as usize] {
+                by_node.entry(&node.address).or_insert((node, Vec::new())).1.push(place);
+            }
+        }
+        let asking = by_node.values().map(|(node, places)| async move {
+            let traces = places.iter().map(|&place| traces[place]).collect();
+            if self.is_own(node) {
+                return self.glance_here(traces).await;
+            }
+            let request = Message::new(&Request::from(Inner::Glance(traces)), []);
+            node.questions.call(request, patience).await.unwrap_or_default().0
+        });
+        for ((_, places), found) in by_node.values().zip(join_all(asking).await) {
+            places.iter().zip(found).for_each(|(&place, glance)| glances[place] = glance);
+        }
     }
 
     /// A node misses the refusals from while it was away, so it asks the others for any that it lacks.
@@ -152,24 +185,11 @@ impl Store for Context {
     }
 
     async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>> {
-        let (shards, mut by_leader) = (self.shards(), HashMap::<&str, (&Peer, Vec<usize>)>::default());
-        let leaders: Vec<_> = (0..shards).map(|shard| self.view.leader(shard)).collect();
-        for (place, trace) in traces.iter().enumerate() {
-            if let Some(leader) = &leaders[trace.shard(shards) as usize] {
-                by_leader.entry(&leader.address).or_insert((leader, Vec::new())).1.push(place);
-            }
-        }
-        let asking = by_leader.values().map(|(leader, places)| async move {
-            let traces = places.iter().map(|&place| traces[place]).collect();
-            if leader.address == self.address {
-                return self.glance_here(traces).await;
-            }
-            let request = Message::new(&Request::from(Inner::Glance(traces)), []);
-            leader.questions.call(request, SHORT_PATIENCE).await.unwrap_or_default().0
-        });
+        let holders: Vec<_> = (0..self.shards()).map(|shard| self.holders(shard)).collect();
         let mut glances = vec![None; traces.len()];
-        for ((_, places), found) in by_leader.values().zip(join_all(asking).await) {
-            places.iter().zip(found).for_each(|(&place, glance)| glances[place] = glance);
+        for (choice, patience) in [SHORT_PATIENCE, SECOND_GLANCE_PATIENCE].into_iter().enumerate() {
+            let nodes: Vec<_> = holders.iter().map(|holders| holders.get(choice).or(holders.first())).collect();
+            self.glance_at(&nodes, traces, &mut glances, patience).await;
         }
         glances
     }

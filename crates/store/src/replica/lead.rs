@@ -133,12 +133,16 @@ impl Replica {
         }
     }
 
-    /// Frees the memory of entries that are applied and, if this replica leads, that every follower has.
+    /// Frees the memory of entries that are applied and, if this replica leads, that every live follower has.
     pub(super) fn release_entries(&self) {
         let followers = self.raft.get().and_then(|raft| {
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
-            let others = metrics.replication.as_ref()?.iter().filter(|(id, _)| **id != self.context.id);
+            let is_live = |id: &u64| {
+                let node = metrics.membership_config.membership().get_node(id);
+                node.is_some_and(|node| self.context.view.peer(&node.addr).fresh().is_some())
+            };
+            let others = metrics.replication.as_ref()?.iter().filter(|(id, _)| **id != self.context.id && is_live(id));
             Some(others.map(|(_, matched)| matched.next_index()).collect::<Vec<_>>())
         });
         self.log.release(&followers.unwrap_or_default());

@@ -70,6 +70,25 @@ async fn an_old_disk_and_a_stale_replica_never_outvote_the_one_that_has_the_trac
 }
 
 #[tokio::test]
+async fn status_and_reads_turn_to_a_live_replica_when_a_node_falls_silent() {
+    let cluster = Cluster::start(4, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(30).await;
+    // Long enough for every follower to apply what is committed.
+    sleep(Duration::from_secs(2)).await;
+    let traces: Vec<_> = writer.stored.keys().copied().chain([1.into()]).collect();
+    let expected = cluster.status(0, &traces).await;
+    assert!(expected.chunks(2).map(|pair| pair[0]).eq([1; 30].into_iter().chain([0])));
+    let leader = cluster.get(0, "/api/v1/cluster").await.1["groups"][0]["leader"].clone();
+    let (silent, live): (Vec<_>, Vec<_>) = (0..4).partition(|&node| leader == cluster.address(node));
+    cluster.cut(silent[0], true);
+    for &node in &live {
+        assert_eq!(cluster.status(node, &traces).await, expected, "from node {node}");
+    }
+    cluster.check(&live, &writer.stored).await;
+}
+
+#[tokio::test]
 async fn with_one_node_dead_another_can_restart_even_without_its_disk() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();

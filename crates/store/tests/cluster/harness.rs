@@ -159,6 +159,13 @@ impl Cluster {
         (response.status().as_u16(), response.json().await.unwrap_or_default())
     }
 
+    /// The binary status: two bytes for each trace.
+    pub async fn status(&self, node: usize, traces: &[TraceId]) -> Vec<u8> {
+        let ids: Vec<u8> = traces.iter().flat_map(|trace| trace.0).collect();
+        let response = self.http.post(self.url(node, "/api/v1/bulk/status")).body(ids).send().await.unwrap();
+        response.error_for_status().unwrap().bytes().await.unwrap().into()
+    }
+
     pub async fn metric(&self, node: usize, name: &str) -> u64 {
         let text = self.http.get(self.url(node, "/metrics")).send().await.unwrap().text().await.unwrap();
         let value = text.lines().find_map(|line| line.strip_prefix(&format!("backtrail_store_{name} ")));
