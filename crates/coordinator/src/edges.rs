@@ -33,6 +33,8 @@ pub(crate) struct Shape<'a> {
     pub orphans: Vec<Begin>,
     /// Some visit or span has a parent that nothing here accounts for.
     pub has_outside_parent: bool,
+    /// There is more than one such parent.
+    pub has_outside_parents: bool,
     /// A hop that leaves no crumbs lies somewhere in the trace, or a trail was stripped.
     pub has_blind_hop: bool,
     pub has_root: bool,
@@ -66,6 +68,7 @@ impl<'a> Shape<'a> {
             edges,
             orphans: Vec::new(),
             has_outside_parent: false,
+            has_outside_parents: false,
             has_blind_hop: false,
             has_root: false,
         };
@@ -127,7 +130,9 @@ impl<'a> Shape<'a> {
                 (edge.is_matched, edge.is_guessed) = (true, count > 1);
                 edge.missing_replier.take_if(|replier| evidence.has_host(replier.host));
             }
-            self.has_outside_parent |= count == 0 && spans.binary_search(&parent).is_err();
+            if count == 0 && spans.binary_search(&parent).is_err() {
+                self.has_outside_parents |= std::mem::replace(&mut self.has_outside_parent, true);
+            }
         }
     }
 }

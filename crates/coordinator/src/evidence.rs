@@ -192,6 +192,11 @@ impl Evidence {
             || self.marks.binary_search_by_key(&host, |mark| mark.visit.host).is_ok()
     }
 
+    pub(crate) fn has_begin(&self, id: VisitId) -> bool {
+        let streams = &self.visits[self.visits.partition_point(|visit| visit.id < id)..];
+        streams.iter().take_while(|visit| visit.id == id).any(|visit| visit.begin.is_some())
+    }
+
     /// The number of distinct records, which grows exactly when something new has been collected.
     pub(crate) fn weight(&self) -> u64 {
         let of_visit = |visit: Visit| {

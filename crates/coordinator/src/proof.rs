@@ -48,7 +48,7 @@ pub(crate) struct Verdict {
     pub findings: Vec<Finding>,
     pub openings: Openings,
     pub has_outside_parent: bool,
-    /// The entry visit is missing and so is something else, so the trace's age is not known.
+    /// The entry visit is missing, and no parent from outside explains it, so the trace's age is not known.
     pub has_lost_entry: bool,
     /// A trail shows that a caller is missing, and does not say where it ran.
     has_nameless_caller: bool,
@@ -154,6 +154,7 @@ impl Case<'_> {
         self.judge_loose_spans(&shape, &mut verdict);
         if verdict.findings.is_empty() && !shape.has_root && !shape.has_outside_parent {
             verdict.add(None, GapReason::Unverified, "the request's entry was not found");
+            verdict.has_lost_entry = true;
         }
         for finding in verdict.findings.iter_mut().filter(|finding| finding.reason == GapReason::Evicted) {
             if finding.host.is_some_and(|host| self.has_lost_only_a_pool(host)) {
@@ -336,7 +337,8 @@ impl Case<'_> {
             _ if self.is_unreachable(index) => self.unreachable(index, verdict).parent_span = parent_span,
             End::Counted(_) => add(GapReason::Evicted, "no longer has all of the visit's records", exports_until),
             End::Open if self.has_evicted(index) => add(GapReason::Evicted, "evicted part of this request", NEVER),
-            End::Open if host.dropped_at >= self.born => {
+            // A missing beginning may be older than anything that is here.
+            End::Open if host.dropped_at >= if visit.begin.is_some() { self.born } else { LONG_AGO + 1 } => {
                 add(GapReason::Evicted, "dropped records during the visit, which may also still be running", NEVER);
             }
             End::Open => add(GapReason::Running, "the visit had not ended", NEVER),
@@ -356,13 +358,16 @@ impl Case<'_> {
         } else if self.has_evicted(index) {
             verdict.add(Some(index), GapReason::Evicted, "evicted its part of this request");
         } else {
-            // A missing caller may be older than anything that is here.
-            let dropped = host.lost_at >= if matches!(role, Absent::Caller) { LONG_AGO + 1 } else { self.born };
+            // A missing caller may be older than anything that is here, and so may a call with no date.
+            let may_be_older = matches!(role, Absent::Caller | Absent::Replier { is_dated: false });
+            let dropped = host.lost_at >= if may_be_older { LONG_AGO + 1 } else { self.born };
             let (reason, detail) = match role {
                 Absent::Dialled => return false,
-                Absent::Replier if !dropped && host.info.export_delay_ms > 0 => (GapReason::Running, NOT_EXPORTED),
-                Absent::Replier if !dropped => (GapReason::Running, "answered a call after it was last asked"),
-                Absent::Replier => (GapReason::Evicted, "answered a call, but has no record of it"),
+                Absent::Replier { .. } if !dropped && host.info.export_delay_ms > 0 => {
+                    (GapReason::Running, NOT_EXPORTED)
+                }
+                Absent::Replier { .. } if !dropped => (GapReason::Running, "answered a call after it was last asked"),
+                Absent::Replier { .. } => (GapReason::Evicted, "answered a call, but has no record of it"),
                 Absent::Caller if dropped => (GapReason::Evicted, "made a call, but has no record of it"),
                 Absent::Caller if host.info.export_delay_ms > 0 => (GapReason::Running, NOT_EXPORTED),
                 Absent::Caller if self.evidence.has_host(host.id) => {
@@ -380,7 +385,8 @@ impl Case<'_> {
     fn judge_named_callee(&self, edge: &Edge<'_>, verdict: &mut Verdict) -> bool {
         let replier = edge.missing_replier.and_then(|crumb| Some((self.known(crumb)?, crumb)));
         if let Some((host, crumb)) = replier {
-            self.judge_absent(host, Some(crumb), Absent::Replier, verdict);
+            let is_dated = self.evidence.has_begin(edge.call.visit);
+            self.judge_absent(host, Some(crumb), Absent::Replier { is_dated }, verdict);
         } else if let Some(host) = self.fleet.dialled_by(edge.sent).filter(|_| !edge.is_matched) {
             if !self.judge_absent(host, None, Absent::Dialled, verdict) {
                 self.unanswered(edge, Some(host), verdict);
@@ -453,6 +459,8 @@ impl Case<'_> {
             } else if asked.evicted {
                 verdict.add(Some(asked.host), GapReason::Evicted, "evicted its part of this request");
                 evicted += 1;
+            } else if asked.has_more && !self.is_unreachable(asked.host) {
+                verdict.add(Some(asked.host), GapReason::Running, "recorded more after it was last asked");
             } else if asked.is_named() && asked.lacks_piece(host) {
                 self.unreachable(asked.host, verdict);
             } else if self.has_forgotten(asked) && !self.evidence.has_host(host.id) {
@@ -498,15 +506,19 @@ impl Case<'_> {
         for &host in &hosts {
             verdict.add(self.fleet.find(host), GapReason::Unverified, "its SDK keeps no counts");
         }
-        // The missing parent may be in a later visit to a host whose earlier ones are stored.
-        for asked in self.walk.iter().filter(|asked| asked.evicted_stored && shape.has_outside_parent && shape.has_root)
-        {
+        let is_lost = |finding: &Finding| matches!(finding.reason, GapReason::Evicted | GapReason::Crashed);
+        // A request that began here has no parent outside, and a second such parent may be a visit that began too
+        // late for the wait for exports to cover it.
+        let lacks_parent = (shape.has_outside_parent && shape.has_root)
+            || (shape.has_outside_parents && self.fleet.export_delay(None) > 0);
+        // What is missing may be a later visit to a host whose earlier ones are stored.
+        let may_lack_visit = lacks_parent || verdict.findings.iter().any(is_lost);
+        for asked in self.walk.iter().filter(|asked| asked.evicted_stored && may_lack_visit) {
             verdict.add(Some(asked.host), GapReason::Unverified, "evicted this request, perhaps with a later visit");
         }
         let may_hide_stock_sdk = shape.has_outside_parent || shape.has_blind_hop;
-        // A request that began here has no parent outside, and a hop between two visits is never outside.
-        let lacks_span =
-            (shape.has_outside_parent && shape.has_root) || shape.edges.iter().any(|edge| edge.passed_stranger);
+        // A hop between two visits is never outside.
+        let lacks_span = lacks_parent || shape.edges.iter().any(|edge| edge.passed_stranger);
         if hosts.is_empty() && lacks_span {
             if verdict.findings.is_empty() {
                 verdict.add(
@@ -526,7 +538,10 @@ impl Case<'_> {
 #[derive(Clone, Copy)]
 enum Absent {
     Caller,
-    Replier,
+    /// Only the beginning of the caller's visit says how old the call can be.
+    Replier {
+        is_dated: bool,
+    },
     /// The caller dialled it, and had no reply that names a host.
     Dialled,
 }

@@ -208,3 +208,16 @@ fn a_late_offer_of_an_unflagged_trace_moves_no_bytes() {
     assert_eq!(rig.hosts[1].released, [Outcome::Unflagged]);
     assert!(rig.revisions.is_empty());
 }
+
+#[test]
+fn a_second_parent_from_outside_is_in_doubt_only_where_an_sdk_exports_late() {
+    for (export_delay_ms, verdict) in [(0, "2 spans"), (1000, "2 spans, ? unverified")] {
+        let mut rig = Rig::new(4);
+        rig.kill(3);
+        rig.hosts[3].info.export_delay_ms = export_delay_ms;
+        rig.start(3);
+        let visits = [rig.begin(0, 70, ""), rig.begin(1, 71, "")];
+        rig.end(&visits, 0);
+        assert_eq!(collect(&mut rig, 7100), [verdict]);
+    }
+}

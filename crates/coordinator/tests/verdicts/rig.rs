@@ -17,7 +17,7 @@ pub const TRACE: TraceId = TraceId([7; 16]);
 
 #[derive(Default)]
 pub struct Host {
-    info: HostInfo,
+    pub info: HostInfo,
     link: Option<(LinkId, Intake)>,
     records: Vec<u8>,
     /// The ticket, its asks, and the bytes sent.
