@@ -81,6 +81,15 @@ impl Hashes {
         self.control + TIMES + 8 * (number / self.entries.per_segment() % SEGMENTS) as usize
     }
 
+    /// Makes the segment that is being filled at least as new as `time_ms`, and returns its number.
+    pub fn renew_segment(&self, memory: &mut Memory, time_ms: u64) -> u64 {
+        let head = self.chains.end();
+        if !head.is_multiple_of(self.entries.per_segment()) {
+            memory.store(self.time_at(head), memory.load(self.time_at(head)).max(time_ms));
+        }
+        head / self.entries.per_segment()
+    }
+
     /// Adds hashes that all have one time.
     pub fn extend(&mut self, memory: &mut Memory, hashes: impl IntoIterator<Item = u64>, time_ms: u64) {
         let entries = self.entries;

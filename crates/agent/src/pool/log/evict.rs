@@ -64,8 +64,11 @@ impl Log {
         let carried_whole = leaving.iter().any(|extent| extent.keep.is_some()) && self.carry(around, number, &leaving);
         if !carried_whole {
             let lost = leaving.iter().filter(|extent| extent.keep.is_none()).map(|lost| lost.extent.hash);
-            // A trace that spans neighbouring blocks is noted once, at a time when it had already begun.
-            let unnoted = |&hash: &u64| std::mem::replace(&mut self.noted[hash as usize % NOTED], hash) != hash;
+            // A trace is noted once a segment, so that its entry is never older than its last evicted record.
+            let segment = around.evicted.renew_segment(around.memory, block.head.last_ms);
+            let unnoted = |&hash: &u64| {
+                std::mem::replace(&mut self.noted[hash as usize % NOTED], hash ^ segment) != hash ^ segment
+            };
             around.evicted.extend(around.memory, lost.filter(unnoted), block.head.last_ms);
         }
         self.bounds.cold_first += block.head.cold_len() as u64;
