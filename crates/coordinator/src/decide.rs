@@ -7,7 +7,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use crate::collection::{Collection, Phase, Rolled, Sealed};
-use crate::proof::{Case, Finding, Openings, Verdict};
+use crate::proof::{Case, Finding, HIDDEN_CALLS, Openings, Verdict};
 use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Skeleton, Suspect};
@@ -167,10 +167,13 @@ impl Collection {
         let is_same = |rolled: &Rolled| {
             rolled.signature == Some(*signature) && (rolled.audience == Audience::Fleet || rolled.audience == *audience)
         };
+        // A slow host falls silent with each roll call and then answers, which must not call for another for ever.
+        let has_only_flapped =
+            |rolled: &Rolled| rolled.signature == Some(signature ^ HIDDEN_CALLS) && rolled.audience == Audience::Fleet;
         // A trace that is still running at the last call will not be complete, whatever it has opened since.
         let covers = |rolled: &&Rolled| {
             (is_same(rolled) && rolled.at >= exported_at.min(last_call))
-                || (is_running && rolled.at >= last_call && rolled.signature.is_some())
+                || (rolled.at >= last_call && ((is_running && rolled.signature.is_some()) || has_only_flapped(rolled)))
         };
         if let Some(rolled) = self.rolled.as_ref().filter(covers) {
             match shared.rolls.state(rolled.round) {

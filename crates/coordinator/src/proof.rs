@@ -13,6 +13,8 @@ use crate::walk::{Asked, Walk};
 const GAPS_PER_HOST_AND_REASON: usize = 8;
 /// Beyond this many, the silent hosts that nothing connects with a request are counted in one gap and not listed.
 const STRANGERS_LISTED: usize = 32;
+/// Flips in [`Openings::signature`] while some host's missing records may be calls.
+pub(crate) const HIDDEN_CALLS: u64 = 2;
 const NOT_EXPORTED: &str = "has not exported its visit, or its SDK dropped it";
 
 /// One thing missing.
@@ -172,7 +174,7 @@ impl Case<'_> {
             let openings = &mut verdict.openings;
             (openings.audience, openings.suspects, openings.expects_more) = (Audience::Fleet, Audience::Fleet, true);
             openings.export_delay = openings.export_delay.max(self.fleet.export_delay(None));
-            openings.signature ^= 2;
+            openings.signature ^= HIDDEN_CALLS;
             verdict.has_lost_entry = !shape.has_root;
         }
         verdict
