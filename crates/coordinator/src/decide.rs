@@ -187,6 +187,10 @@ impl Collection {
                     }
                     let margin = match (verdict.has_lost_entry, verdict.has_outside_parent) {
                         (true, _) => LOST_ENTRY_MARGIN,
+                        // A loose span's age counts from when it was exported.
+                        (false, true) if self.evidence.loose().next().is_some() => {
+                            PARENT_MARGIN + verdict.openings.export_delay
+                        }
                         (false, true) => PARENT_MARGIN,
                         (false, false) => 0,
                     };

@@ -272,6 +272,9 @@ impl Case<'_> {
         // A receiver whose records wait in an SDK may have called any host.
         if openings.export_delay > 0 {
             openings.audience = Audience::Fleet;
+            if shape.edges.iter().any(|edge| !edge.is_matched) {
+                openings.suspects = Audience::Fleet;
+            }
         }
         if awaits_stranger {
             openings.export_delay = openings.export_delay.max(self.default_export_delay);
@@ -285,8 +288,8 @@ impl Case<'_> {
             let host = &self.fleet[index];
             // A silent host may have a new pool that has not registered yet.
             let is_issued = host.info.epoch.tag() == crumb.epoch_tag || host.has_lost(crumb.epoch_tag);
-            // A process that has outlived a pool knows its host, and no epoch until it meets the next.
-            let is_between_pools = crumb.epoch_tag == 0 && host.lost_pool_since(self.born);
+            // A process between pools knows no epoch, and a pool can be lost before it has registered.
+            let is_between_pools = host.lost_pool_since(self.born);
             is_issued || is_between_pools || self.is_unreachable(index)
         })
     }
