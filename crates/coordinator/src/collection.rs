@@ -290,6 +290,10 @@ impl Collection {
         if asked.is_unanswered() && digest.piece.age_ms > 0 && !is_settled {
             self.born = self.born.min(asked.first_asked_at - millis(digest.piece.age_ms) - AGE_MARGIN);
         }
+        // A loose span reaches its host only once it has ended.
+        if digest.longest_loose_ms > 0 {
+            self.born = self.born.min(shared.now - millis(digest.piece.age_ms) - millis(digest.longest_loose_ms));
+        }
         if !digest.piece.evicted {
             self.begun_by = self.begun_by.min(shared.now - millis(digest.piece.age_ms));
         }

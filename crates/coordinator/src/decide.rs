@@ -187,14 +187,12 @@ impl Collection {
                     }
                     let margin = match (verdict.has_lost_entry, verdict.has_outside_parent) {
                         (true, _) => LOST_ENTRY_MARGIN,
-                        // A loose span's age counts from when it was exported.
-                        (false, true) if self.evidence.loose().next().is_some() => {
-                            PARENT_MARGIN + verdict.openings.export_delay
-                        }
                         (false, true) => PARENT_MARGIN,
                         (false, false) => 0,
                     };
                     let found = verdict.findings.len();
+                    // What came through an exporter may be dated only by its arrival.
+                    let margin = margin + if found > 0 { shared.fleet.export_delay(None) } else { 0 };
                     Case { born: self.born - margin, ..self.case(shared) }.judge_roll(round, verdict);
                     // A receiver that cannot answer may have called any host.
                     if verdict.findings.len() > found && rolled.audience != Audience::Fleet {

@@ -77,6 +77,7 @@ pub(crate) struct Digest {
     pub title: Option<Box<Title>>,
     /// The latest end among its loose spans, on its host's clock.
     pub loose_end_unix_ns: u64,
+    pub longest_loose_ms: u64,
 }
 
 /// Spans in a row that share a visit and a source.
@@ -236,6 +237,10 @@ impl<'a> PieceReader<'a> {
                 }
                 if is_loose {
                     self.digest.loose_end_unix_ns = self.digest.loose_end_unix_ns.max(head.end_unix_ns);
+                }
+                if is_loose && head.start_unix_ns > 0 {
+                    let lasted_ms = head.end_unix_ns.saturating_sub(head.start_unix_ns) / 1_000_000;
+                    self.digest.longest_loose_ms = self.digest.longest_loose_ms.max(lasted_ms);
                 }
             }
             Body::Span(_) => {}
