@@ -50,7 +50,7 @@ pub(crate) struct Verdict {
     pub findings: Vec<Finding>,
     pub openings: Openings,
     pub has_outside_parent: bool,
-    /// The entry visit is missing, and no parent from outside explains it, so the trace's age is not known.
+    /// The entry visit is missing, and may not be a parent from outside, so the trace's age is not known.
     pub has_lost_entry: bool,
     /// A trail shows that a caller is missing, and does not say where it ran.
     has_nameless_caller: bool,
@@ -535,6 +535,7 @@ impl Case<'_> {
         } else if hosts.is_empty() && may_hide_stock_sdk && self.fleet.has_uncounted_spans() {
             let detail = "a parent span was not found, and may belong to an SDK that keeps no counts";
             verdict.add(None, GapReason::Unverified, detail);
+            verdict.has_lost_entry = !shape.has_root;
         }
     }
 }
