@@ -7,7 +7,7 @@ state machine.
 | option | why not, or why |
 | --- | --- |
 | A state machine for each core, owning traces by hash | Each needs its own view of 2,000 hosts' silence, credit and roll calls, or a lock on a shared one. Frames from one agent would be split between cores and joined again. Not built. |
-| One state machine that also parses records | Parsing, decompressing and packing are about four fifths of a coordinator's CPU, so one core would stop near 7,000 traces/s. |
+| One state machine that also parses records | Parsing, decompressing and packing are about four fifths of a coordinator's CPU, so one core would stop near 7,000 traces/s, by the profile; not built. |
 | Link tasks parse; one thread sees only facts; other threads pack | Chosen. |
 
 **What went wrong first.** Each piece crossed to the deciding thread as its own little tree of vectors. Over a third of the
@@ -16,7 +16,11 @@ would free. Commit cc9c448 puts all the pieces of one read in five flat arrays a
 its spans. With the cheaper packer of the same hour, `walk` went from 85–120 µs a trace to 46, and `storm` from 230 to 147.
 
 Sharing one buffer has a price: a trace that waits seconds for a silent host would keep its neighbours' bytes alive. So a trace
-older than 600 ms copies its spans out.
+that has waited 1.5 s copies its spans out.
 
 **What did not help.** Postcard's writer called `memcpy` for each byte of an ID, 4% of `walk`. Replacing it removed those
 samples from the profile and left the total the same within noise: the time was the cache miss, which moved to the next reader.
+
+**Where it ends.** With 2,000 hosts the deciding thread takes about 70 µs a trace, twice what it takes with 200, and caps a
+coordinator near 14,000 traces/s. The storm therefore needs more coordinators than the design hoped, each paying for 2,000 links.
+That is the main reason why collection misses its 16 cores, and the first option above is the next thing to build.
