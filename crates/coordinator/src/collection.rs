@@ -287,8 +287,10 @@ impl Collection {
         // A revision's own account of its doubt leaves out the time that its seal took to commit.
         let is_in_doubt = |base: &Base| base.gaps.iter().any(|gap| gap.reason != GapReason::Running);
         let is_settled = asked.is_stored && !self.base.as_deref().is_some_and(is_in_doubt);
-        if asked.is_unanswered() && digest.piece.age_ms > 0 && !is_settled {
-            self.born = self.born.min(asked.first_asked_at - millis(digest.piece.age_ms) - AGE_MARGIN);
+        if digest.piece.age_ms > 0 && !is_settled {
+            // An exporter can bring the oldest records after the first answer.
+            let measured_at = if asked.is_unanswered() { asked.first_asked_at } else { shared.now };
+            self.born = self.born.min(measured_at - millis(digest.piece.age_ms) - AGE_MARGIN);
         }
         // A loose span reaches its host only once it has ended.
         if digest.longest_loose_ms > 0 {

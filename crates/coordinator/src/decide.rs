@@ -343,7 +343,10 @@ impl Collection {
 
     fn skeleton(&self, verdict: &Verdict, weight: u64, shared: &Shared) -> Skeleton {
         // A verdict that leaves no host in doubt has found all that had begun by its roll call.
-        let is_sure = verdict.findings.iter().all(|finding| finding.reason == GapReason::Running);
+        // A host that is running gets no second gap for its losses, so they are looked up here.
+        let is_lossy = |host| shared.fleet[host].lost_at >= self.born;
+        let only_runs = |finding: &Finding| finding.reason == GapReason::Running && !finding.host.is_some_and(is_lossy);
+        let is_sure = verdict.findings.iter().all(only_runs);
         let doubt_since = if is_sure { self.rolled.as_ref().map_or(self.start, |rolled| rolled.at) } else { self.born };
         let named = verdict.findings.iter().filter(|finding| finding.reason != GapReason::Unverified);
         let mut hosts: Vec<_> = named.filter_map(|finding| self.walk.get(finding.host?)).collect();

@@ -168,7 +168,8 @@ impl Case<'_> {
         let may_hide_calls = |finding: &Finding| match finding.reason {
             GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable => true,
             GapReason::Running => finding.host.is_some_and(|host| self.fleet[host].info.export_delay_ms > 0),
-            GapReason::Unanswered | GapReason::Unverified => false,
+            GapReason::Unanswered => finding.host.is_some_and(|host| self.fleet[host].lost_at >= self.born),
+            GapReason::Unverified => false,
         };
         if verdict.findings.iter().any(may_hide_calls) {
             let openings = &mut verdict.openings;
