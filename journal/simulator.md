@@ -46,6 +46,35 @@ Each of these first failed a seed, and is now excused because no message could t
 - A coordinator's machine that is back within 3 s, before keep-alive has ended its old links.
 - A host that answers slowly through heavy packet loss is waited for, and once took a first revision to 10.9 s.
 
-One race is argued and has not appeared. Epochs have no order, so if a host loses its pool twice during one store
-outage and the first registration arrives last, the store marks the live pool as lost, and the host is rejected until
-its pool is removed.
+## 200,000 seeds
+
+The first 100,000 seeds failed 18 times. Each fix below was checked by following the seed's own trace to its new verdict.
+The oracle did not change.
+
+| kind | cause |
+| --- | --- |
+| false `complete` | a plug-in's late visit passed for a second parent from outside; a trace's age came only from each host's first answer; a `running` gap hid its host's lost pool from the next revision |
+| host not named | a trace's age was too low with no entry, with no Begin, or with records dated by their export; a stored host evicted a later visit; a pool was lost before it registered; an unanswered call's receiver had called others |
+| wrong reason | a lost replier called `running`; a host that answered and had more to send called `unreachable` |
+| stuck or late | an evicted trace was noted only at its first eviction, so after a restart a Begin with no End held its pin; a slow host's silence and answer each started another roll call |
+
+Once those seeds were down to one failure, the next 100,000 failed 5 times.
+Two were false `complete`s. Three are fixed, so that range is no longer held out, and a fresh one should
+be expected to find a few more. The fixes cost precision: in the first range, `unverified` gaps rose from 1,102,271 to
+1,352,627, and complete revisions fell from 1,801,263 to 1,799,347.
+
+At 4c7ac22:
+
+| command | flagged traces | revisions | failing seeds |
+| --- | --- | --- | --- |
+| `seeds 100000` | 2,372,529 | 2,806,780 | 11805 |
+| `seeds 100000 --first 100000` | 2,393,886 | 2,814,782 | 150772, 167894 |
+
+- **11805 and 150772, `Ledger`.** A host loses its pool twice and is then rejected until its pool is removed. Epochs have
+  no order, so when the older pool's registration reaches the store last, the live pool is marked as lost. In 11805 the
+  pools are 0.1 s apart; in 150772, which was not followed as far, a coordinator is paused. A fix needs two parts: the store
+  ignores a change of epoch from a coordinator whose roster is out of date, and that coordinator hears from the host
+  again before it repeats the change.
+- **167894, `HostNotNamed`.** A host that replied and dropped the whole visit is `unverified`, where it should be `evicted`.
+  The cause is not confirmed. Two calls share a parent span there, and a match by parent alone clears a replier that has any
+  other visit.
