@@ -19,12 +19,12 @@ mod report;
 mod returns;
 mod roll;
 mod shared;
-
 mod shell;
 mod skeleton;
 mod spool;
 mod table;
 mod time;
+mod verdict;
 mod walk;
 
 pub use coordinator::{Coordinator, MAX_TICK_INTERVAL};

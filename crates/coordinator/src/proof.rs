@@ -1,62 +1,20 @@
-//! The verdict: what a trace lacks, which host has it, and why it is not here.
+//! Reaching a verdict: what a trace lacks, which host has it, and why it is not here.
 
-use backtrail_model::{Crumb, Gap, GapReason, HostId, Text};
+use backtrail_model::{Crumb, GapReason, HostId, Text};
 
 use crate::edges::{Edge, Shape};
 use crate::evidence::{End, Evidence, Visit};
 use crate::fleet::{Fleet, HostIndex};
 use crate::roll::{Audience, Round};
 use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, PATIENCE_UNNAMED, Time};
+use crate::verdict::{Finding, Openings, Verdict};
 use crate::walk::{Asked, Walk};
 
-/// A revision lists at most this many gaps with the same host and reason.
-const GAPS_PER_HOST_AND_REASON: usize = 8;
 /// Beyond this many, the silent hosts that nothing connects with a request are counted in one gap and not listed.
 const STRANGERS_LISTED: usize = 32;
 /// Flips in [`Openings::signature`] while some host's missing records may be calls.
 pub(crate) const HIDDEN_CALLS: u64 = 2;
 const NOT_EXPORTED: &str = "has not exported its visit, or its SDK dropped it";
-
-/// One thing missing.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Finding {
-    pub host: Option<HostIndex>,
-    pub reason: GapReason,
-    parent_span: u64,
-    detail: Text,
-    /// It may be filled until then.
-    pub hope_until: Time,
-}
-
-/// What the open edges need from a roll call.
-#[derive(Debug, Default)]
-pub(crate) struct Openings {
-    /// The hosts to ask.
-    pub audience: Audience,
-    /// The hosts whose silence or losses leave the trace unverified.
-    pub suspects: Audience,
-    /// Receivers may still begin, so hosts should watch for them.
-    pub expects_more: bool,
-    /// Every open call is settled.
-    pub is_settled: bool,
-    /// The longest that an SDK may hold a span that belongs here.
-    pub export_delay: Time,
-    /// Changes whenever the open edges do, so that an earlier roll call is known not to cover them.
-    pub signature: u64,
-}
-
-#[derive(Debug, Default)]
-pub(crate) struct Verdict {
-    pub findings: Vec<Finding>,
-    pub openings: Openings,
-    pub has_outside_parent: bool,
-    /// The entry visit is missing, and may not be a parent from outside, so the trace's age is not known.
-    pub has_lost_entry: bool,
-    /// A trail shows that a caller is missing, and does not say where it ran.
-    has_nameless_caller: bool,
-    /// One of the silent hosts that are too many to list.
-    pub one_of_crowd: Option<HostIndex>,
-}
 
 /// Everything that a verdict depends on, apart from the roll call.
 pub(crate) struct Case<'a> {
@@ -69,59 +27,6 @@ pub(crate) struct Case<'a> {
     /// How long to wait for spans from an SDK that has not made itself known.
     pub default_export_delay: Time,
     pub now: Time,
-}
-
-impl Finding {
-    /// Whether it stands only because its host does not answer.
-    pub(crate) fn is_for_silence(&self) -> bool {
-        let has_limit = self.hope_until != LONG_AGO && self.hope_until != NEVER;
-        self.reason == GapReason::Unreachable || (self.reason == GapReason::Unverified && has_limit)
-    }
-}
-
-impl Verdict {
-    pub(crate) fn add(&mut self, host: Option<HostIndex>, reason: GapReason, detail: &'static str) -> &mut Finding {
-        let detail = Text::const_new(detail);
-        self.findings.push(Finding { host, reason, parent_span: 0, detail, hope_until: LONG_AGO });
-        self.findings.last_mut().expect("just pushed")
-    }
-
-    /// Sorted hosts that some finding names.
-    pub(crate) fn blamed(&self) -> Vec<HostIndex> {
-        let mut hosts: Vec<HostIndex> = self.findings.iter().filter_map(|finding| finding.host).collect();
-        hosts.sort_unstable();
-        hosts.dedup();
-        hosts
-    }
-
-    pub(crate) fn hope_until(&self) -> Time {
-        self.findings.iter().map(|finding| finding.hope_until).max().unwrap_or(LONG_AGO)
-    }
-
-    pub(crate) fn gaps(&self, fleet: &Fleet) -> Vec<Gap> {
-        let mut findings: Vec<&Finding> = self.findings.iter().collect();
-        findings.sort_unstable();
-        findings.dedup_by(|a, b| {
-            (a.host, a.reason, a.parent_span) == (b.host, b.reason, b.parent_span)
-                && (a.host.is_some() || a.reason != GapReason::Unverified || a.detail == b.detail)
-        });
-        let mut gaps = Vec::new();
-        for alike in findings.chunk_by(|a, b| (a.host, a.reason) == (b.host, b.reason)) {
-            // A gap that has a place in the tree says all that one without it would.
-            let placed = &alike[usize::from(alike[0].parent_span == 0 && alike[alike.len() - 1].parent_span != 0)..];
-            gaps.extend(placed.iter().take(GAPS_PER_HOST_AND_REASON).map(|finding| Gap {
-                host: finding.host.map(|host| fleet[host].info.name.clone()),
-                reason: finding.reason,
-                detail: finding.detail.clone(),
-                parent_span: finding.parent_span,
-            }));
-            if let (Some(last), left @ 1..) = (gaps.last_mut(), placed.len().saturating_sub(GAPS_PER_HOST_AND_REASON)) {
-                last.detail = compact_str::format_compact!("{} (and {left} more like it)", last.detail);
-            }
-        }
-        gaps.sort();
-        gaps
-    }
 }
 
 impl Case<'_> {
