@@ -7,7 +7,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use crate::collection::{Collection, Phase, Rolled, Sealed};
-use crate::proof::{Case, Finding, HIDDEN_CALLS, Openings, Verdict};
+use crate::proof::{Case, HIDDEN_CALLS};
 use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Skeleton, Suspect};
@@ -15,6 +15,7 @@ use crate::time::{
     ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT, Time,
     WALK_LIMIT, millis,
 };
+use crate::verdict::{Finding, Openings, Verdict};
 
 /// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
 const IDLE_CHECK: Time = millis(1000);
