@@ -20,3 +20,20 @@ That makes growth unstable. A node that falls behind holds more spans, so it tou
 Agents do neither: they share a host with the application, and their pool is touched once, at the pace of the traffic.
 
 **For benchmarks.** A first run on a fresh machine mostly measures the hypervisor. Compare only after a warm-up run.
+
+**Kept memory grows under a steady load.** In the half-hour soak a store node reached 1 GiB and was still growing. With
+`backtrail-lab run soak --hosts 20 --rps 600 --flagged 1 --seconds 150`, a counting allocator found 66 MiB in use after
+90 s, mostly unwritten search segments, in a node with 285 MiB resident. Each of some 85 threads keeps its own pages for
+each size of block, and without purging every page that was ever touched stays resident. One run of each:
+
+| option | MiB resident after 150 s |
+| --- | --- |
+| No change | 321, 341 |
+| Build mimalloc without its 4 MiB pages | 271, 282, 323 |
+| 16 blocking threads for readers, not 64 | 295 |
+| Purge after 1 s, turned on midway | 229, and level. It gives up warm memory. |
+| Each blocking job ends by handing back its thread's empty pages | 229. Chosen. |
+| That, and 16 threads | 221 |
+
+At 2,000 traces/s for 180 s, the three nodes went from 576, 658 and 680 MiB to 508, 541 and 468, for the same CPU. They
+were still growing, at about half the pace, so this is only part of a cure.

@@ -25,6 +25,7 @@ use backtrail_node::Metrics;
 use bytes::Bytes;
 pub use forward::Config;
 use futures::future::OptionFuture;
+pub use reader::blocking;
 pub use store::{Absence, Commit, Fleet, FleetHost, Glance, Replica, Revision, Store, Stored, Unavailable};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;

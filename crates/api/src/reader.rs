@@ -268,8 +268,21 @@ pub(crate) async fn offload<T: Send + 'static>(bytes: usize, work: impl FnOnce()
     if bytes <= INLINE_BYTES { work() } else { blocking(work).await }
 }
 
-pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    joined(tokio::task::spawn_blocking(work).await).await
+/// Runs work that may wait for the disk, or is long.
+///
+/// The thread then hands its empty pages back to the allocator's shared arenas. Otherwise each of dozens of mostly idle
+/// threads would keep up to 4 MiB for every size of block that it has used.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let task = tokio::task::spawn_blocking(|| {
+        let result = work();
+        #[allow(unsafe_code)]
+        // SAFETY: any thread may call it at any time, and it frees no block that is in use.
+        unsafe {
+            libmimalloc_sys::mi_collect(false);
+        }
+        result
+    });
+    joined(task.await).await
 }
 
 /// Starts work whose result is wanted later. It must be a task: a future that waits its turn in a stream is not

@@ -26,7 +26,7 @@ pub use client::StoreClient;
 pub use config::{Config, DEFAULT_SHARDS};
 pub use node::{bootstrap, run};
 
-use backtrail_api::Unavailable;
+use backtrail_api::{Unavailable, blocking};
 
 fn unix_us() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64)
@@ -38,13 +38,4 @@ fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 fn unavailable(reason: impl ToString) -> Unavailable {
     Unavailable(reason.to_string())
-}
-
-/// Runs work that may wait for the disk.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        Err(Err(_runtime_is_stopping)) => std::future::pending().await,
-    }
 }
