@@ -113,6 +113,16 @@ impl Api {
         Ok(body.chunks(2).map(|pair| Status { readable: pair[0] > 0, complete: pair[1] == 1 }).collect())
     }
 
+    /// An error where the store cannot know, which [`Self::statuses`] does not tell from "not stored".
+    pub async fn is_stored(&self, store: &str, trace: TraceId) -> Result<bool> {
+        let ids = serde_json::json!({"trace_ids": [trace.to_string()]});
+        let request = self.client.post(format!("{store}/api/v1/bulk/status")).json(&ids).timeout(QUICK);
+        let answer: serde_json::Value = self.send(request).await?.error_for_status()?.json().await?;
+        let state = &answer["traces"][0]["state"];
+        ensure!(state == "stored" || state == "absent", "the trace's state is {state}");
+        Ok(state == "stored")
+    }
+
     /// `revision` is a number or `latest`.
     pub async fn traces(&self, store: &str, revision: &str, traces: Vec<TraceId>) -> Result<Frames> {
         let request = self.bulk(format!("{store}/api/v1/bulk/traces?revision={revision}"), &traces);

@@ -85,6 +85,10 @@ impl Subject {
         self.stores.ask(|store| async move { self.store_api.statuses(&store, traces).await }).await
     }
 
+    pub async fn is_stored(&self, trace: TraceId) -> anyhow::Result<bool> {
+        self.stores.ask(|store| async move { self.store_api.is_stored(&store, trace).await }).await
+    }
+
     /// A plain read from any store node.
     pub async fn read(&self, trace: TraceId) -> anyhow::Result<Bytes> {
         self.stores.ask(|store| async move { self.store_api.trace(&store, trace).await }).await
