@@ -37,3 +37,6 @@ each size of block, and without purging every page that was ever touched stays r
 
 At 2,000 traces/s for 180 s, the three nodes went from 576, 658 and 680 MiB to 508, 541 and 468, for the same CPU. They
 were still growing, at about half the pace, so this is only part of a cure.
+
+**Open.** The default of 1 GiB is below a storm's peak of 1.6 GiB, and the p99 wait was 1.9 to 3.5 s with it against 1.2 s with 3 GiB. And never giving
+memory back is why store nodes failed the soak. Purging everything but the warm part would answer both.
