@@ -50,3 +50,8 @@ The lesson: a reaction to one slow trace needs a budget, so that it stops when a
 Past saturation, throughput holds but waits reach 14 s, and agents can still turn away from a coordinator whose network is
 merely congested. A coordinator costs about 0.65 cores before its first trace, for its 2,000 links, so adding coordinators
 raises the total. Splitting the deciding thread would allow fewer, larger ones.
+
+The last pass over all scenarios failed four. In `stores-killed` and `store-old-disk` the lab was wrong: it read an unreachable store as "not stored",
+and so a pin released after its acknowledgement as missing. With that mended (1a6e96c) both pass on the same seeds. `overload-all` starves its
+machine. `host-cut-off` saw late pins for a trace fired 0.3 s before the host came back. The lab times pins from a request's first trigger, which may have been
+on that host, but this was not confirmed.
