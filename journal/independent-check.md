@@ -43,18 +43,40 @@ Nearly all of these need two things at once, and most need a pool to be lost whi
 
 ## Where it stands
 
-In all, 90 runs checked 1,051,831 stored traces and 11.3 million reads through 2,836 faults. No acknowledged trace was
+In all, 124 runs checked 1,437,897 stored traces and 15.4 million reads through 3,967 faults. No acknowledged trace was
 lost, changed or denied. No span was duplicated or foreign, no unflagged request was stored, no partial trace was called
 complete, and the ledger always balanced.
 
-The last 23 runs cover every profile: 20 at 77ff276, and `crowd` twice and `everything` at 293626d. They checked 265,478
-traces, 2.9 million reads and 421,189 pin probes. Twenty found nothing. These three were still open:
+The final pass was 28 runs. At 8de6e31, every profile ran on the fresh seed 30, and the three that had been open ran on
+seed 20. After a change to the store's memory use, `store`, `stores`, `five-stores`, `store-cuts` and `everything` ran on
+seed 31 at 7bea921. They checked 323,662 traces, 3.4 million reads and 467,555 pin probes through 1,017 faults.
+Twenty-three found nothing, among them all five at 7bea921. These findings are open:
 
-| profile and seed | finding | how often |
-| --- | --- | --- |
-| `pauses` 20 | Stored after 11.2 s. The owner was paused 6 s after the first trigger, and its successor seems to have counted from a second one. | 1 of 12,266 traces |
-| `overload-faults` 20 | A visit ended 0.1 s after the seal, and its `running` gap was never revised. The store stalled and every coordinator was killed afterwards. The cause is not known. | 1 of 14,921 traces |
-| `cuts` 20 | Healthy nodes answer `revision=latest` with 503 for about a second, when a leader can send but not hear. | 31 reads |
+| profile and seed | kind | finding | how often |
+| --- | --- | --- | --- |
+| `stores`, `five-stores` and `store-cuts` 30 | Wrong reason | Revision 1 lacks a visit, and calls its healthy host `unverified` as well as `unanswered`. It is not called complete, and revision 2 is whole. | The same request in each run: 3 of 31,211 traces |
+| `cuts` 20 and 30 | Late | When a store node can send but not hear, `revision=latest` reads sent to healthy nodes in the first second get a 503 after 2.5 s. | 50 of 7,344 traces, and 11 of 7,201 |
+| `cuts` 30 | Late | Stored after 10.06 s. A store node went deaf 0.3 s before the 7 s seal was due. | 1 of 7,201 traces |
+
+The wrong reason is a race. The visit is a detached one that begins 6.5 s after the trigger, while store nodes are
+failing. Its callee's trail names the host, whose earlier answer, that it held nothing, seems to be taken as current.
+To date it, the three runs were repeated at 293626d and at 7bea921, and all six were clean. The coordinator's logic at
+7bea921 is that of 8de6e31, so this shows neither a fix nor when the fault came in.
+
+Two findings at 77ff276 did not come back on their seeds: a trace stored after 11.2 s (`pauses` 20), and a `running` gap
+that was never revised (`overload-faults` 20). Each had been one trace in a run, so one clean run does not prove a fix.
+
+Since 293626d the promises have gained limits and no new guarantee, and no rule was widened for them. One sentence became
+narrower than its rule: only silent hosts may share a gap with no host, and the rule also counts wiped ones toward the 32.
+
+Four changes to the lab's checker were reviewed:
+
+| change | verdict |
+| --- | --- |
+| 7e17774, the shared `unverified` gap | Stricter: only silent hosts count toward the 32. |
+| 7e17774, more polls | As strict: the deadline is the same, and a trace is timed by when the answer arrives. |
+| 0994683, small streams are read back first | As strict. `--check-one-in` above 1 can still skip them, since it samples before they are sorted. |
+| 1a6e96c, the pin probe ignores `unavailable` | Right, since a released pin had been counted as missing. The lab now cannot see a missing pin while the store has no quorum. |
 
 ## Wrong guesses
 
