@@ -14,7 +14,7 @@ mod cluster;
 mod load;
 mod service;
 #[allow(dead_code)]
-#[path = "../shared/workload.rs"]
+#[path = "../common/workload.rs"]
 mod workload;
 
 use std::path::PathBuf;

@@ -10,7 +10,7 @@
 mod backtrail;
 mod hindsight;
 mod peers;
-#[path = "../shared/workload.rs"]
+#[path = "../common/workload.rs"]
 mod workload;
 
 use std::path::PathBuf;
