@@ -241,7 +241,7 @@ impl Collection {
 
     fn list_whole_visits(&mut self) {
         self.evidence.tidy();
-        self.whole = self.evidence.best_visits().filter(|visit| visit.is_whole()).map(|visit| visit.id).collect();
+        self.whole = self.evidence.whole_visits();
     }
 
     pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
@@ -388,12 +388,8 @@ impl Collection {
         self.born = self.born.min(self.read_at - millis(prior.age_ms) - millis(skeleton.doubt_ms));
         self.begun_by = self.begun_by.min(shared.now - millis(prior.age_ms) - millis(skeleton.age_ms));
 
-        let whole: Vec<VisitId> = stored.best_visits().filter(|visit| visit.is_whole()).map(|visit| visit.id).collect();
+        let (whole, hosts) = (stored.whole_visits(), stored.hosts());
         self.spool.drop_stored(|visit| whole.binary_search(&visit).is_ok(), shared);
-        let mut hosts: Vec<HostId> = stored.visits.iter().map(|visit| visit.id.host).collect();
-        hosts.extend(stored.loose().map(|mark| mark.visit.host));
-        hosts.sort_unstable();
-        hosts.dedup();
         // An earlier base's facts are among this one's, and must not be added to them.
         self.evidence.visits.retain(|visit| visit.stream != STORED_STREAM);
         self.evidence.visits.append(&mut stored.visits);

@@ -375,7 +375,7 @@ impl Collection {
 
     fn headline(&self) -> Headline {
         let counts =
-            Headline { spans: self.evidence.spans(), hosts: self.evidence.hosts() as u32, ..Headline::default() };
+            Headline { spans: self.evidence.spans(), hosts: self.evidence.hosts().len() as u32, ..Headline::default() };
         match (&self.title, self.notes.first()) {
             (Some(title), _) => Headline {
                 service: title.service.clone(),

@@ -183,6 +183,11 @@ impl Evidence {
         })
     }
 
+    /// Sorted.
+    pub(crate) fn whole_visits(&self) -> Vec<VisitId> {
+        self.best_visits().filter(Visit::is_whole).map(|visit| visit.id).collect()
+    }
+
     pub(crate) fn loose(&self) -> impl Iterator<Item = &Mark> {
         self.marks.iter().filter(|mark| mark.is_loose())
     }
@@ -212,12 +217,13 @@ impl Evidence {
         counted.sum::<u64>() + self.marks.iter().filter(|mark| mark.span != 0).count() as u64
     }
 
-    pub(crate) fn hosts(&self) -> usize {
+    /// Sorted.
+    pub(crate) fn hosts(&self) -> Vec<HostId> {
         let visited = self.visits.iter().map(|visit| visit.id.host);
         let mut hosts: Vec<HostId> = visited.chain(self.loose().map(|mark| mark.visit.host)).collect();
         hosts.sort_unstable();
         hosts.dedup();
-        hosts.len()
+        hosts
     }
 
     /// Makes facts that were read from a skeleton one stream, without adding up the streams that they came by.
