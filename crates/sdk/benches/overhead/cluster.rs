@@ -40,14 +40,37 @@ pub struct Chain {
     /// The first service's listeners.
     pub addresses: Vec<String>,
     pub client_core: usize,
-    pids: Vec<u64>,
+    /// Each host's service and agent.
+    pids: Vec<[u64; 2]>,
+}
+
+/// Nanoseconds that a chain's threads have spent.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub services: u64,
+    pub agents: u64,
+    /// The services' wait for a core.
+    pub waiting: u64,
+}
+
+impl Usage {
+    pub fn since(self, before: Self) -> Self {
+        Self {
+            services: self.services.saturating_sub(before.services),
+            agents: self.agents.saturating_sub(before.agents),
+            waiting: self.waiting.saturating_sub(before.waiting),
+        }
+    }
 }
 
 impl Chain {
-    pub fn cpu_ns(&self) -> u64 {
-        let threads = self.pids.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten());
-        let counts = threads.filter_map(|thread| fs::read_to_string(thread.path().join("schedstat")).ok());
-        counts.map(|counts| counts.split(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+    pub fn usage(&self) -> Usage {
+        let sum = |role: usize, column: usize| {
+            let threads = self.pids.iter().flat_map(|pids| fs::read_dir(format!("/proc/{}/task", pids[role])).unwrap());
+            let lines = threads.flatten().filter_map(|thread| fs::read_to_string(thread.path().join("schedstat")).ok());
+            lines.map(|line| line.split(' ').nth(column).unwrap().parse::<u64>().unwrap()).sum()
+        };
+        Usage { services: sum(0, 0), agents: sum(1, 0), waiting: sum(0, 1) }
     }
 }
 
@@ -96,7 +119,7 @@ impl Cluster {
                 let mut service = service.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
                 let mut lines = BufReader::new(service.stdout.take().unwrap()).lines();
                 chain.addresses = lines.next().unwrap().unwrap().split(' ').map(str::to_owned).collect();
-                chain.pids.extend([agent["pid"].as_u64().unwrap(), service.id().into()]);
+                chain.pids.push([service.id().into(), agent["pid"].as_u64().unwrap()]);
                 cluster.agents.push(agent["pid"].to_string());
                 cluster.services.get_mut().unwrap().push((service, lines));
             }

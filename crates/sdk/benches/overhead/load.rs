@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use axum::http::Uri;
 use rand::prelude::*;
 
-use crate::cluster::{self, Chain};
+use crate::cluster::{self, Chain, Usage};
 use crate::{ON, runtime, service};
 
 /// Lets the agents finish with a traced second, so that their work does not slow an untraced one.
@@ -25,8 +25,7 @@ pub struct Second {
     /// From the time at which each request was due.
     pub latencies_ns: Vec<u32>,
     pub failed: u64,
-    /// Of the chain's services and agents.
-    pub cpu_ns: u64,
+    pub usage: Usage,
 }
 
 /// The same second of traffic, on each side.
@@ -59,7 +58,7 @@ pub fn drive(chain: &Chain, traffic: Traffic, rounds: usize) -> Vec<Round> {
     let (runtime, client, random) = (runtime(), service::client(), &mut rand::rng());
     let uri = |side: usize, path: &str| format!("http://{}{path}", chain.addresses[side]).parse::<Uri>().unwrap();
     let send = async |side: usize, planned: &[Planned]| {
-        let (cpu_ns, start, mut replies) = (chain.cpu_ns(), Instant::now(), Vec::with_capacity(planned.len()));
+        let (usage, start, mut replies) = (chain.usage(), Instant::now(), Vec::with_capacity(planned.len()));
         for &Planned { due, ref path, status } in planned {
             let response = client.get(uri(side, path));
             // Timers are too coarse, so the client spins on its own core.
@@ -74,7 +73,7 @@ pub fn drive(chain: &Chain, traffic: Traffic, rounds: usize) -> Vec<Round> {
         let latencies_ns = futures::future::try_join_all(replies).await.unwrap();
         tokio::time::sleep(PAUSE).await;
         let failed = planned.iter().filter(|planned| planned.status == 500).count() as u64;
-        Second { latencies_ns, failed, cpu_ns: chain.cpu_ns() - cpu_ns }
+        Second { latencies_ns, failed, usage: chain.usage().since(usage) }
     };
     runtime.block_on(async {
         for _ in 0..FILLING_REQUESTS / 4 {

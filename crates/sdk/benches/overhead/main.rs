@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use std::thread;
 
 use clap::{Parser, ValueEnum};
-use cluster::Cluster;
+use cluster::{Cluster, Usage};
 use load::{Round, Traffic};
 use rand::prelude::*;
 
@@ -122,14 +122,20 @@ fn run(arguments: &Arguments, scenario: Scenario) {
 
     let rounds: Vec<&Round> = rounds.iter().collect();
     let requests: usize = rounds.iter().map(|round| round[OFF].latencies_ns.len()).sum();
-    let cpu_ns =
-        |side: usize| rounds.iter().map(|round| round[side].cpu_ns as f64).sum::<f64>() / SERVICES.len() as f64;
+    let visit_us = |side: usize, part: fn(Usage) -> u64| {
+        rounds.iter().map(|round| part(round[side].usage)).sum::<u64>() as f64
+            / (SERVICES.len() * requests) as f64
+            / 1e3
+    };
+    let added_us = |part| visit_us(ON, part) - visit_us(OFF, part);
+    let untraced_us = visit_us(OFF, |usage| usage.services + usage.agents);
     println!("{scenario:?}: {chains} chains, {requests} requests a side, {stored} failed ones stored");
     println!(
-        "  CPU {:.1}% untraced; service and agent take {:.1} us a visit, {:+.1} us traced",
-        cpu_ns(OFF) / (rounds.len() * arguments.host_cores) as f64 / 1e7,
-        cpu_ns(OFF) / requests as f64 / 1e3,
-        (cpu_ns(ON) - cpu_ns(OFF)) / requests as f64 / 1e3,
+        "  CPU {:.1}%, {untraced_us:.1} us a visit; traced, service {:+.1} us, agent {:+.1}, waiting for a core {:+.1}",
+        untraced_us * requests as f64 / (rounds.len() * arguments.host_cores) as f64 / 1e4,
+        added_us(|usage| usage.services),
+        added_us(|usage| usage.agents),
+        added_us(|usage| usage.waiting),
     );
     let stalled =
         |side: usize| rounds.iter().filter(|round| round[side].latencies_ns.iter().any(|&ns| ns > 50_000_000)).count();
