@@ -1,6 +1,7 @@
 //! Matches calls to visits. This part of the proof needs only the evidence, and nothing about the hosts' state.
 
-use backtrail_model::Crumb;
+use backtrail_model::{Crumb, HostId};
+use foldhash::HashMap;
 
 use crate::evidence::{Begin, Call, CallId, End, Evidence, Sent, Visit};
 
@@ -72,17 +73,16 @@ impl<'a> Shape<'a> {
             has_blind_hop: false,
             has_root: false,
         };
-        // The parents of visits that came with no trail, and of loose spans.
-        let mut bare_parents = shape.match_trails();
-        bare_parents.extend(evidence.loose().map(|mark| mark.parent_span));
-        if !bare_parents.is_empty() {
+        // The parents of visits that came with no trail, and of loose spans, each with its child's host.
+        let bare_parents = shape.match_trails();
+        if !bare_parents.is_empty() || evidence.loose().next().is_some() {
             shape.match_parents(evidence, bare_parents);
         }
         shape
     }
 
-    /// Matches each visit to the call that its trail names. Returns the parents of those that have no such call.
-    fn match_trails(&mut self) -> Vec<u64> {
+    /// Matches each visit to the call that its trail names. Returns the parent and host of those that have no such call.
+    fn match_trails(&mut self) -> Vec<(u64, HostId)> {
         let mut bare_parents = Vec::new();
         for visit in &self.visits {
             let Some(begin) = visit.begin else { continue };
@@ -92,7 +92,7 @@ impl<'a> Shape<'a> {
             }
             let Some(place) = begin.call.and_then(|id| self.edges.binary_search_by_key(&id, Edge::id).ok()) else {
                 self.orphans.push(begin);
-                bare_parents.push(begin.parent_span);
+                bare_parents.push((begin.parent_span, visit.id.host));
                 continue;
             };
             let edge = &mut self.edges[place];
@@ -110,12 +110,17 @@ impl<'a> Shape<'a> {
     }
 
     /// Matches by parent span alone. Calls that share a span cannot be told apart, so they are matched by number.
-    fn match_parents(&mut self, evidence: &Evidence, mut parents: Vec<u64>) {
+    fn match_parents(&mut self, evidence: &Evidence, mut parents: Vec<(u64, HostId)>) {
+        // A visit that no trail accounts for can stand for one reply from its host.
+        let mut spare_visits = HashMap::<HostId, usize>::default();
+        parents.iter().for_each(|&(_, host)| *spare_visits.entry(host).or_default() += 1);
+        let mut take_visit = |host| spare_visits.get_mut(&host).filter(|left| **left > 0).map(|left| *left -= 1);
+        parents.extend(evidence.loose().map(|mark| (mark.parent_span, mark.visit.host)));
         let mut spans: Vec<u64> = evidence.marks.iter().map(|mark| mark.span).collect();
         spans.sort_unstable();
         parents.sort_unstable();
-        for run in parents.chunk_by(|a, b| a == b) {
-            let parent = run[0];
+        for run in parents.chunk_by(|a, b| a.0 == b.0) {
+            let parent = run[0].0;
             if parent == 0 {
                 self.has_root = true;
                 continue;
@@ -125,10 +130,11 @@ impl<'a> Shape<'a> {
             let count = self.edges[first..].partition_point(|edge| edge.sent.span == parent);
             let siblings = &mut self.edges[first..first + count];
             // Answered calls take the receivers first: they are known to have had one.
-            siblings.sort_by_key(|edge| edge.call.reply.is_none());
+            let is_elsewhere = |replier: Crumb| run.binary_search(&(parent, replier.host)).is_err();
+            siblings.sort_by_key(|edge| (edge.call.reply.is_none(), edge.missing_replier.is_some_and(is_elsewhere)));
             for edge in siblings.iter_mut().filter(|edge| !edge.is_matched).take(run.len()) {
                 (edge.is_matched, edge.is_guessed) = (true, count > 1);
-                edge.missing_replier.take_if(|replier| evidence.has_host(replier.host));
+                edge.missing_replier.take_if(|replier| take_visit(replier.host).is_some());
             }
             if count == 0 && spans.binary_search(&parent).is_err() {
                 self.has_outside_parents |= std::mem::replace(&mut self.has_outside_parent, true);
