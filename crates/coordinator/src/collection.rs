@@ -246,9 +246,16 @@ impl Collection {
 
     pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
         for &crumb in crumbs {
+            let hosts = self.walk.len();
             if !self.walk.has_followed(crumb)
                 && let Some(index) = shared.fleet.find(crumb.host).filter(|&index| self.visit_host(index, shared))
             {
+                // A host that was only dialled may have answered before its visit began.
+                if self.walk.len() == hosts
+                    && self.walk.get(index).is_some_and(|asked| !asked.is_named() && asked.received == 0)
+                {
+                    self.ask(index, shared);
+                }
                 self.walk.note_followed(index, crumb);
             }
         }
