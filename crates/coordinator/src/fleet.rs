@@ -44,7 +44,14 @@ pub(crate) struct Host {
     pub info: HostInfo,
     /// Sorted. It is replaced whenever the host's services change.
     pub services: Arc<[ServiceId]>,
+    /// Every other pool that is known of. Until `info` is registered, one of them may prove to be the live one.
     pub lost_epochs: Vec<Epoch>,
+    /// The pools that the store's roster shows as lost, which never come back, and the one that it shows as live.
+    pub barred_epochs: Vec<Epoch>,
+    stored_epoch: Option<Epoch>,
+    /// Epochs have no order. Once this many more pings are answered, `info`'s pool is known to have outlived the
+    /// stored one.
+    pongs_wanted: usize,
     pub departed: bool,
     /// The store's roster has `info`.
     pub registered: bool,
@@ -88,6 +95,23 @@ impl Host {
 
     pub(crate) fn runs(&self, service: ServiceId) -> bool {
         self.services.binary_search(&service).is_ok()
+    }
+
+    pub(crate) fn take_pong(&mut self) {
+        if self.link.as_mut().and_then(|link| link.pings.pop_front()).is_some() {
+            self.pongs_wanted = self.pongs_wanted.saturating_sub(1);
+        }
+    }
+
+    /// Whether the store has yet to take the pool that is on the link, and would drop its reports.
+    pub(crate) fn is_joining(&self) -> bool {
+        self.link.is_some()
+            && self.stored_epoch != Some(self.info.epoch)
+            && !self.barred_epochs.contains(&self.info.epoch)
+    }
+
+    pub(crate) fn should_register(&self) -> bool {
+        !self.registered && !self.departed && self.pongs_wanted == 0
     }
 
     fn lose(&mut self, epoch: Epoch) {
@@ -205,6 +229,9 @@ impl Fleet {
                     info: HostInfo { name: name.clone(), ..HostInfo::default() },
                     services: Arc::default(),
                     lost_epochs: Vec::new(),
+                    barred_epochs: Vec::new(),
+                    stored_epoch: None,
+                    pongs_wanted: 0,
                     departed: false,
                     registered: false,
                     link: None,
@@ -238,8 +265,24 @@ impl Fleet {
         host.registered &= host.info == info && !host.departed;
         host.departed = false;
         host.pool_born = pool_born;
+        let is_in_doubt = host.info.epoch != info.epoch || host.pongs_wanted > 0;
         self.describe(index, info);
         self.note_lost_pool(index);
+        if is_in_doubt {
+            self.challenge(index);
+        }
+    }
+
+    /// Asks for a sign that the host's pool has outlived the stored one. A link can outlast its pool, and a `Hello`
+    /// can be read late, so only the answer to a ping that is sent from now on will do.
+    fn challenge(&mut self, index: HostIndex) {
+        let host = &mut self[index];
+        if host.stored_epoch.is_none_or(|stored| stored == host.info.epoch) {
+            host.pongs_wanted = 0;
+        } else {
+            host.pongs_wanted = 1 + host.link.as_ref().map_or(0, |link| link.pings.len());
+            self.send(index, ToAgent::Ping);
+        }
     }
 
     /// Takes the store's roster. What a connected host says of itself is newer.
@@ -254,7 +297,11 @@ impl Fleet {
             let Ok(index) = self.admit(&entry.info.name, now) else { continue };
             let host = &mut self[index];
             let stored_epoch = entry.info.epoch;
-            let is_ours_newer = host.link.is_some() || (!host.registered && host.generation > 0);
+            let is_replaced = host.stored_epoch.replace(stored_epoch) != Some(stored_epoch);
+            host.barred_epochs.clone_from(&entry.lost_epochs);
+            // A pool that went away before it could register expires with the stored one.
+            let has_expired = entry.departed && host.pongs_wanted > 0;
+            let is_ours_newer = host.link.is_some() || (!host.registered && host.generation > 0 && !has_expired);
             // A link can outlast its pool, and then the store's epoch is the live one.
             let is_ours_lost = entry.lost_epochs.contains(&host.info.epoch);
             if is_ours_newer && !is_ours_lost {
@@ -266,6 +313,9 @@ impl Fleet {
             let lost = entry.lost_epochs.into_iter().chain((!is_ours_lost).then_some(stored_epoch));
             lost.for_each(|epoch| self[index].lose(epoch));
             self.note_lost_pool(index);
+            if is_replaced || self[index].info.epoch == stored_epoch {
+                self.challenge(index);
+            }
         }
     }
 
@@ -278,6 +328,7 @@ impl Fleet {
             services.dedup();
             host.services = services.into();
         }
+        host.lost_epochs.retain(|&epoch| epoch != info.epoch);
         let former = std::mem::replace(&mut host.info, info).epoch;
         if former != Epoch::default() {
             host.lose(former);

@@ -66,7 +66,7 @@ impl Links {
             Some(known) if known != index || shared.fleet[index].info.epoch != info.epoch => {
                 Err("it changed its name or epoch on one link")
             }
-            _ if shared.fleet[index].lost_epochs.contains(&info.epoch) => {
+            _ if shared.fleet[index].barred_epochs.contains(&info.epoch) => {
                 Err("another pool has registered under its name since; give it a name of its own, or remove its pool")
             }
             _ => Ok(index),

@@ -52,16 +52,17 @@ impl Report {
         if shared.now >= self.thresholds_at {
             self.thresholds_at = shared.now + THRESHOLDS_EVERY;
         }
-        let unregistered = shared.fleet.hosts.iter().filter(|host| !host.registered && !host.departed);
+        let unregistered = shared.fleet.hosts.iter().filter(|host| host.should_register());
+        let fleet = &shared.fleet;
+        let is_due = |&(id, _): &(HostId, Epoch), _: &mut HostStatus| {
+            fleet.find(id).is_none_or(|host| !fleet[host].is_joining())
+        };
         shared.to_store.push(StoreRequest::Sync(Box::new(Sync {
             coordinator: shared.settings.name.clone(),
             roster_version: shared.fleet.roster_version,
             registered: unregistered.map(|host| host.info.clone()).collect(),
             departed: std::mem::take(&mut self.departed),
-            statuses: std::mem::take(&mut self.statuses)
-                .into_iter()
-                .map(|((id, epoch), status)| (id, epoch, status))
-                .collect(),
+            statuses: self.statuses.extract_if(.., is_due).map(|((id, epoch), status)| (id, epoch, status)).collect(),
             refusals: std::mem::take(&mut self.refusals),
             manual_outcomes: std::mem::take(&mut self.manual_outcomes),
             thresholds,

@@ -89,6 +89,8 @@ impl Store {
                 StoreReply::Prior { ticket, prior }
             }
             StoreRequest::Sync(sync) => {
+                let sync = &mut sync.clone();
+                self.dispatcher.screen(&self.fleet, sync);
                 self.fleet.sync(sync, now / MS);
                 StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
             }

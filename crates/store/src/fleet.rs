@@ -91,6 +91,20 @@ impl Fleet {
         items > 0 || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
     }
 
+    /// Whether the sync registers a pool that is not its host's present one.
+    pub fn has_new_pool(&self, sync: &Sync) -> bool {
+        sync.registered.iter().any(|info| self.epoch_of(info) != Some(info.epoch))
+    }
+
+    fn epoch_of(&self, info: &HostInfo) -> Option<Epoch> {
+        self.hosts.get(&HostId::of(&info.name)).map(|host| host.info.epoch)
+    }
+
+    /// Never zero.
+    fn roster_version(&self) -> u64 {
+        self.roster_changes + 1
+    }
+
     fn register(&mut self, info: &HostInfo) {
         let id = HostId::of(&info.name);
         if self.hosts.len() >= MAX_HOSTS && !self.hosts.contains_key(&id) {
@@ -173,7 +187,6 @@ impl Fleet {
         self.settled.push_back(sequence);
     }
 
-    /// Whether a manual trigger for the trace has no outcome yet.
     /// The traces that have a manual trigger pending.
     pub fn triggered(&self) -> impl Iterator<Item = TraceId> + '_ {
         self.pending.values().map(|(trace, _)| *trace)
@@ -221,15 +234,36 @@ fn add(mut sum: Ledger, more: Ledger) -> Ledger {
     sum
 }
 
-/// Gives each pending manual trigger to one coordinator.
+/// Screens the coordinators' registrations, and gives each pending manual trigger to one coordinator.
 #[derive(Clone, Debug, Default)]
 pub struct Dispatcher {
     synced_ms: BTreeMap<Text, u64>,
     /// Each trigger's coordinator, and when the first one got it.
     owners: BTreeMap<u64, (Text, u64)>,
+    /// For each host that a coordinator wants to give a new pool: the present one, and a roster version that has it.
+    contested: BTreeMap<HostId, (Epoch, u64)>,
 }
 
 impl Dispatcher {
+    /// Drops each registration that would replace a pool which its coordinator may not have known of. Epochs have no
+    /// order, so a delayed one could otherwise mark the live pool as lost. The coordinator gets the roster, and repeats
+    /// the registration if its pool still answers.
+    ///
+    /// No other new pool may reach `fleet` between this call and the sync.
+    pub fn screen(&mut self, fleet: &Fleet, sync: &mut Sync) {
+        sync.registered.retain(|info| {
+            let Some(present) = fleet.epoch_of(info).filter(|&present| present != info.epoch) else { return true };
+            let id = HostId::of(&info.name);
+            // The version is fixed at the first try, so that changes to other hosts cannot hold this one back for ever.
+            let known = self.contested.remove(&id).filter(|&(epoch, _)| epoch == present);
+            let version = known.map_or(fleet.roster_version(), |(_, version)| version);
+            if sync.roster_version < version {
+                self.contested.insert(id, (present, version));
+            }
+            sync.roster_version >= version
+        });
+    }
+
     /// Answers a sync that `fleet` has applied. `now_ms` is on any steady clock.
     pub fn answer(&mut self, fleet: &Fleet, sync: &Sync, now_ms: u64) -> Synced {
         self.synced_ms.insert(sync.coordinator.clone(), now_ms);
@@ -244,7 +278,7 @@ impl Dispatcher {
             let waited_ms = now_ms.saturating_sub(*since_ms).try_into().unwrap_or(u32::MAX);
             (*owner == sync.coordinator).then_some(Manual { trace, trigger, waited_ms })
         };
-        let version = fleet.roster_changes + 1;
+        let version = fleet.roster_version();
         Synced {
             roster: (sync.roster_version != version)
                 .then(|| (version, fleet.hosts.values().map(Host::entry).collect())),
@@ -288,6 +322,39 @@ mod tests {
         assert_eq!(counts(&fleet), [16, 13, 2, 1]);
         (3..20).for_each(|epoch| fleet.sync(&register(epoch), 0));
         assert_eq!(counts(&fleet), [16, 13, 3, 0]);
+    }
+
+    /// Registers the epoch from a coordinator with that roster, and returns the host's epoch.
+    fn screened(fleet: &mut Fleet, dispatcher: &mut Dispatcher, epoch: u64, roster_version: u64) -> u64 {
+        let mut sync = Sync { roster_version, ..register(epoch) };
+        dispatcher.screen(fleet, &mut sync);
+        fleet.sync(&sync, 0);
+        fleet.view(0).hosts[0].entry.info.epoch.0
+    }
+
+    #[test]
+    fn a_delayed_registration_does_not_replace_a_pool_that_its_coordinator_never_saw() {
+        let (fleet, dispatcher) = (&mut Fleet::default(), &mut Dispatcher::default());
+        assert_eq!(screened(fleet, dispatcher, 1, 0), 1);
+        let version = fleet.roster_version();
+        assert_eq!(screened(fleet, dispatcher, 3, version), 3);
+        for stale in [0, version, version] {
+            assert_eq!(screened(fleet, dispatcher, 2, stale), 3);
+        }
+    }
+
+    #[test]
+    fn a_new_pool_registers_at_the_second_try_however_fast_the_roster_changes() {
+        let (fleet, dispatcher) = (&mut Fleet::default(), &mut Dispatcher::default());
+        screened(fleet, dispatcher, 1, 0);
+        for (other, epoch) in [("a", 1), ("b", 2)] {
+            let version = fleet.roster_version();
+            fleet.register(&HostInfo { name: other.into(), ..Default::default() });
+            let mut sync = Sync { roster_version: version, ..register(2) };
+            dispatcher.screen(fleet, &mut sync);
+            fleet.sync(&sync, 0);
+            assert_eq!(fleet.epoch_of(&register(2).registered[0]), Some(Epoch(epoch)));
+        }
     }
 
     #[test]

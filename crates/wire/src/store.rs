@@ -83,7 +83,8 @@ pub struct Sync {
     /// The version of the roster that the coordinator has; zero for none.
     pub roster_version: u64,
     /// Registrations that differ from that roster. A new epoch makes the host's former one lost, and its pending
-    /// triggers refused. An epoch that is already lost never comes back.
+    /// triggers refused. An epoch that is already lost never comes back, so a new one is sent only once its pool has
+    /// been heard from after the roster's, and is ignored if `roster_version` may be too old to show the present one.
     pub registered: Vec<HostInfo>,
     pub departed: Vec<HostId>,
     pub statuses: Vec<(HostId, Epoch, HostStatus)>,

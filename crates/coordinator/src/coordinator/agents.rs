@@ -93,11 +93,7 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
-            ToCoordinator::Pong => {
-                if let Some(link) = &mut fleet[host].link {
-                    link.pings.pop_front();
-                }
-            }
+            ToCoordinator::Pong => fleet[host].take_pong(),
             ToCoordinator::Goodbye => {
                 fleet[host].departed = true;
                 self.report.departed.push(fleet[host].id);

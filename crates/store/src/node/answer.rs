@@ -13,7 +13,7 @@ use foldhash::HashSet;
 use super::Context;
 use crate::layout::{REPLICAS, Standing};
 use crate::protocol::{Inner, Request};
-use crate::raft::{Note, node_id};
+use crate::raft::{Command, Note, node_id};
 use crate::rpc::Message;
 use crate::shard::History;
 use crate::{blocking, unavailable, unix_us};
@@ -139,11 +139,18 @@ impl Context {
         Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, gaps, headline, skeleton }))
     }
 
-    async fn sync(&self, sync: Box<Sync>) -> Result<Synced, Unavailable> {
+    async fn sync(&self, mut sync: Box<Sync>) -> Result<Synced, Unavailable> {
         let replica = self.fleet_replica()?;
-        replica.leadership()?;
-        if replica.fleet.lock().fleet.is_news(&sync, unix_us() / 1000) {
-            replica.propose(&Note::Sync(sync.clone())).await?;
+        let leader = replica.leadership()?;
+        let propose = |sync| replica.propose_as(leader, Command::new(&Note::Sync(sync), Bytes::new()));
+        if replica.fleet.lock().fleet.has_new_pool(&sync) {
+            let _registering = self.registering.lock().await;
+            // The log may still hold a registration whose request was given up. An empty sync is applied after it.
+            propose(Box::default()).await?;
+            self.dispatcher.lock().screen(&replica.fleet.lock().fleet, &mut sync);
+            propose(sync.clone()).await?;
+        } else if replica.fleet.lock().fleet.is_news(&sync, unix_us() / 1000) {
+            propose(sync.clone()).await?;
         }
         let now_ms = self.started.elapsed().as_millis() as u64;
         Ok(self.dispatcher.lock().answer(&replica.fleet.lock().fleet, &sync, now_ms))

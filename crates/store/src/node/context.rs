@@ -53,6 +53,8 @@ pub struct Context {
     pub abandoned: Mutex<BTreeSet<u64>>,
     /// Held while the layout is founded or changed.
     pub changing_layout: tokio::sync::Mutex<()>,
+    /// Held while a sync with a new pool is screened and committed.
+    pub registering: tokio::sync::Mutex<()>,
     pub dispatcher: Mutex<Dispatcher>,
     pub notes: Notes,
     pub api: Mutex<Option<Api>>,
@@ -81,6 +83,7 @@ impl Context {
             other_bytes: <_>::default(),
             abandoned: <_>::default(),
             changing_layout: <_>::default(),
+            registering: <_>::default(),
             dispatcher: <_>::default(),
             notes: <_>::default(),
             api: <_>::default(),

@@ -56,7 +56,7 @@ impl Replica {
         self.propose_as(self.leadership()?, Command::new(note, Bytes::new())).await
     }
 
-    pub(super) async fn propose_as(&self, leader: Leader, command: Command) -> Result<(), Unavailable> {
+    pub async fn propose_as(&self, leader: Leader, command: Command) -> Result<(), Unavailable> {
         let (responder, applied) = ProgressResponder::complete_only();
         self.raft()?
             .write(command)
