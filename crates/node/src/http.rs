@@ -58,7 +58,9 @@ impl HttpServer {
 /// A failure here is the client's to see, so none is logged.
 async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, app: Router, watcher: Watcher) -> Option<()> {
     let stream = match tls {
-        Some(tls) => Stream::Tls(Box::new(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await.ok()?.ok()?.into())),
+        Some(tls) => Stream::Tls(Box::new(
+            timeout(HANDSHAKE_TIMEOUT, tls.accept(crate::stream::buffered(socket))).await.ok()?.ok()?.into(),
+        )),
         None => Stream::Plain(socket),
     };
     let connection = (http1::Builder::new().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT))

@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use crate::certificates::{holder, server_name};
+use crate::stream::buffered;
 use crate::tls::Tls;
 use crate::{Role, Stream, throttled};
 
@@ -54,7 +55,9 @@ impl Security {
             let socket = TcpStream::connect(&resolved[..]).await?;
             tune(SockRef::from(&socket))?;
             Ok(match &self.tls {
-                Some(tls) => Stream::Tls(Box::new(tls.dialer.connect(server_name(role), socket).await?.into())),
+                Some(tls) => {
+                    Stream::Tls(Box::new(tls.dialer.connect(server_name(role), buffered(socket)).await?.into()))
+                }
                 None => Stream::Plain(socket),
             })
         };
@@ -95,6 +98,11 @@ pub struct Incoming {
 }
 
 impl Incoming {
+    /// Moves it to the calling thread's runtime.
+    pub fn move_here(self) -> io::Result<Self> {
+        Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
+    }
+
     /// Checks the peer's certificate and role, and logs a refusal. Call it in the connection's own task, so that a
     /// slow peer holds up no other.
     pub async fn handshake(self) -> io::Result<(Stream, Peer)> {
@@ -103,7 +111,7 @@ impl Incoming {
             return Ok((Stream::Plain(socket), Peer { address, role: None, name: None }));
         };
         let handshake = async {
-            let stream = timeout(HANDSHAKE_TIMEOUT, tls.peers.accept(socket)).await??;
+            let stream = timeout(HANDSHAKE_TIMEOUT, tls.peers.accept(buffered(socket))).await??;
             match stream.get_ref().1.peer_certificates().and_then(|chain| holder(chain.first()?)) {
                 Some((role, name)) if roles.contains(&role) => {
                     Ok((Stream::Tls(Box::new(stream.into())), Peer { address, role: Some(role), name }))
