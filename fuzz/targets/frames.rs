@@ -4,7 +4,7 @@
 use backtrail_model::record::records;
 use backtrail_wire::frame::{Codec, VERSION};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
-use backtrail_wire::uplink::{Receiver, Sender, Shared};
+use backtrail_wire::uplink::{Received, Receiver, Sender, Shared};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let framed = [&(bytes.len() as u32).to_le_bytes()[..], &[VERSION, 0, 0, 0, 0], bytes].concat();
@@ -16,14 +16,15 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(codec.decode(&frames, |message| second.push(message)).unwrap(), frames.len());
         assert_eq!(first, second);
 
-        let (mut first, mut frames, mut second) = (Vec::new(), Vec::new(), Vec::new());
-        let _ = Receiver::default().decode(codec, input, |message| first.push(message));
+        let (mut first, mut frames, mut second) = (Received::default(), Vec::new(), Received::default());
+        let _ = Receiver::default().decode(codec, input, &mut first);
+        let first: Vec<_> = first.into_messages().collect();
         if first.is_empty() {
             continue;
         }
         Sender::default().encode(codec, &mut Shared::default(), &mut first.clone(), &mut frames);
-        Receiver::default().decode(codec, &frames, |message| second.push(message)).unwrap();
-        assert_eq!(first, second);
+        Receiver::default().decode(codec, &frames, &mut second).unwrap();
+        assert_eq!(first, Vec::from_iter(second.into_messages()));
         for message in first {
             if let ToCoordinator::Piece(piece) = message {
                 records(&piece.records).flatten().for_each(|(record, _)| _ = record.crumbs().count());

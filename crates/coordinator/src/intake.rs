@@ -12,6 +12,7 @@ use backtrail_model::record::{self, Body, LOOSE_VISIT, Record, flag};
 use backtrail_model::trail::{Crumbs, Trail};
 use backtrail_model::{Crumb, HostId, Source, SpanGroup, Text};
 use backtrail_wire::link::{Piece, ToCoordinator};
+use backtrail_wire::uplink::Received;
 use bytes::Bytes;
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -105,9 +106,15 @@ pub struct Intake {
 impl Intake {
     /// Takes the link's next messages. After an error, close the link.
     pub fn digest(&mut self, messages: Vec<ToCoordinator>) -> Result<Inbound, IntakeError> {
-        let mut output = Output::sized_for(&messages);
-        let mut digested = Vec::with_capacity(messages.len());
-        for message in messages {
+        let mut received = Received::default();
+        messages.into_iter().for_each(|message| received.push(message));
+        self.digest_received(&mut received)
+    }
+
+    pub(crate) fn digest_received(&mut self, received: &mut Received) -> Result<Inbound, IntakeError> {
+        let mut output = Output::sized_for(received);
+        let mut digested = Vec::with_capacity(received.messages.len());
+        for (message, place) in received.messages.drain(..) {
             match message {
                 ToCoordinator::Source { number, source } => {
                     let service = ServiceId::of(source.service.as_bytes());
@@ -116,7 +123,9 @@ impl Intake {
                         return Err(IntakeError::TooManySources);
                     }
                 }
-                ToCoordinator::Piece(piece) => digested.push(Message::Piece(self.split(piece, &mut output)?)),
+                ToCoordinator::Piece(piece) => {
+                    digested.push(Message::Piece(self.split(piece, &received.records[place], &mut output)?))
+                }
                 other => {
                     if let ToCoordinator::Hello { info, .. } = &other {
                         self.host = Some(HostId::of(&info.name));
@@ -138,9 +147,9 @@ impl Intake {
         self.sources.get(&number).ok_or(IntakeError::UnknownSource(number))
     }
 
-    fn split(&self, mut piece: Piece, output: &mut Output) -> Result<Digest, IntakeError> {
+    fn split(&self, mut piece: Piece, records: &[u8], output: &mut Output) -> Result<Digest, IntakeError> {
         let host = self.host.ok_or(IntakeError::NoHello)?;
-        let (records, crumbs) = (std::mem::take(&mut piece.records), std::mem::take(&mut piece.crumbs));
+        let crumbs = std::mem::take(&mut piece.crumbs);
         let Output { facts, span_bytes, runs } = output;
         let from = |start: usize| start..start;
         let digest = Digest {
@@ -156,7 +165,7 @@ impl Intake {
         facts.crumbs.extend(crumbs);
         let mut reader = PieceReader { intake: self, digest, facts, targets: SmallVec::new() };
         let mut open_run = None;
-        for parsed in record::records(&records) {
+        for parsed in record::records(records) {
             let (record, bytes) = parsed.map_err(|_| IntakeError::Malformed)?;
             let visit = VisitId { host, id: record.header.visit };
             reader.note(visit, &record, bytes)?;
@@ -175,12 +184,9 @@ impl Intake {
 }
 
 impl Output {
-    fn sized_for(messages: &[ToCoordinator]) -> Self {
-        let sizes = messages.iter().filter_map(|message| match message {
-            ToCoordinator::Piece(piece) if !piece.records.is_empty() => Some(piece.records.len()),
-            _ => None,
-        });
-        let (pieces, bytes) = sizes.fold((0, 0), |(pieces, bytes), len| (pieces + 1, bytes + len));
+    fn sized_for(received: &Received) -> Self {
+        let pieces = received.messages.iter().filter(|(_, place)| !place.is_empty()).count();
+        let bytes = received.records.len();
         let (visits, calls) = (Vec::with_capacity(pieces + pieces / 4), Vec::with_capacity(2 * pieces));
         let facts = Facts { visits, calls, crumbs: Vec::with_capacity(6 * pieces), ..Facts::default() };
         Self { facts, span_bytes: Vec::with_capacity(bytes), runs: Vec::with_capacity(pieces + pieces / 4) }

@@ -3,6 +3,8 @@
 //! A frame is too short for a general compressor to find much, so the agent keeps one dictionary for all its links,
 //! and sends each connection the phrases that it lacks before the first piece that needs them.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{Codec, FrameError, MAX_PAYLOAD};
@@ -13,6 +15,8 @@ use crate::squeeze::{self, Encoder};
 const DICTIONARY_BYTES: usize = 32 << 10;
 /// Far more than any link's credit. It bounds what one read can swell to.
 const MOST_UNPACKED: usize = 256 << 20;
+/// Fewer bytes than this touch little of the dictionary.
+const WORTH_WARMING: usize = 3 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum Packed {
@@ -94,6 +98,38 @@ impl Sender {
     }
 }
 
+/// Messages as they come off a link. One buffer has all their pieces' records, and the pieces have none.
+#[derive(Debug, Default)]
+pub struct Received {
+    /// Each with the place of its records.
+    pub messages: Vec<(ToCoordinator, Range<usize>)>,
+    pub records: Vec<u8>,
+}
+
+impl Received {
+    pub fn clear(&mut self, kept_bytes: usize) {
+        self.messages.clear();
+        self.records.clear();
+        self.records.shrink_to(kept_bytes);
+    }
+
+    pub fn push(&mut self, mut message: ToCoordinator) {
+        let start = self.records.len();
+        if let ToCoordinator::Piece(piece) = &mut message {
+            self.records.append(&mut piece.records);
+        }
+        self.messages.push((message, start..self.records.len()));
+    }
+
+    /// The messages as they were sent.
+    pub fn into_messages(self) -> impl Iterator<Item = ToCoordinator> {
+        self.messages.into_iter().map(move |(message, place)| match message {
+            ToCoordinator::Piece(piece) => ToCoordinator::Piece(Piece { records: self.records[place].into(), ..piece }),
+            message => message,
+        })
+    }
+}
+
 /// The coordinator's side, one for each connection.
 #[derive(Debug, Default)]
 pub struct Receiver {
@@ -102,27 +138,26 @@ pub struct Receiver {
 
 impl Receiver {
     /// As [`Codec::decode`]. After an error the connection is of no further use.
-    pub fn decode(
-        &mut self,
-        codec: &mut Codec,
-        input: &[u8],
-        mut each: impl FnMut(ToCoordinator),
-    ) -> Result<usize, FrameError> {
-        let mut room = Some(MOST_UNPACKED);
-        let used = codec.decode(input, |packed| room = room.and_then(|room| self.unpack(packed, room, &mut each)))?;
-        room.map(|_| used).ok_or(FrameError::Corrupt)
+    pub fn decode(&mut self, codec: &mut Codec, input: &[u8], out: &mut Received) -> Result<usize, FrameError> {
+        if input.len() >= WORTH_WARMING {
+            squeeze::warm(&self.dictionary);
+        }
+        let mut is_sound = true;
+        let used = codec.decode(input, |packed| is_sound = is_sound && self.unpack(packed, out).is_some())?;
+        is_sound.then_some(used).ok_or(FrameError::Corrupt)
     }
 
-    /// Returns the room that is left, or `None` if the message is corrupt.
-    fn unpack(&mut self, packed: Packed, room: usize, each: &mut impl FnMut(ToCoordinator)) -> Option<usize> {
+    /// Returns `None` if the message is corrupt.
+    fn unpack(&mut self, packed: Packed, out: &mut Received) -> Option<()> {
         match packed {
-            Packed::Message(message) => each(message),
-            Packed::Piece { piece, len } => {
-                let (len, mut records) = (len as usize, Vec::new());
-                let room = room.checked_sub(len).filter(|_| len <= MAX_PAYLOAD)?;
-                squeeze::decode(&piece.records, &self.dictionary, len, &mut records)?;
-                each(ToCoordinator::Piece(Piece { records, ..piece }));
-                return Some(room);
+            Packed::Message(message) => out.push(message),
+            Packed::Piece { mut piece, len } => {
+                let (start, len) = (out.records.len(), len as usize);
+                if len > MAX_PAYLOAD || start + len > MOST_UNPACKED {
+                    return None;
+                }
+                squeeze::decode(&std::mem::take(&mut piece.records), &self.dictionary, len, &mut out.records)?;
+                out.messages.push((ToCoordinator::Piece(piece), start..start + len));
             }
             Packed::Phrases { kept, bytes } => {
                 let kept = kept as usize;
@@ -133,7 +168,7 @@ impl Receiver {
                 self.dictionary.extend(bytes);
             }
         }
-        Some(room)
+        Some(())
     }
 }
 
@@ -164,10 +199,10 @@ mod tests {
             if round % 3_001 == 0 {
                 (*shared, *receiver) = Default::default();
             }
-            let (sent, mut frames, mut got) = (batch(&mut random, round / 1_000), Vec::new(), Vec::new());
+            let (sent, mut frames, mut got) = (batch(&mut random, round / 1_000), Vec::new(), Received::default());
             sender.encode(&mut codec, shared, &mut sent.clone(), &mut frames);
-            assert_eq!(receiver.decode(&mut codec, &frames, |message| got.push(message)).unwrap(), frames.len());
-            assert_eq!(got, sent);
+            assert_eq!(receiver.decode(&mut codec, &frames, &mut got).unwrap(), frames.len());
+            assert_eq!(Vec::from_iter(got.into_messages()), sent);
             assert!(round != 999 || frames.len() < 150, "{} bytes once the names are known", frames.len());
         }
         assert!(sender.generation > 2);
@@ -183,7 +218,7 @@ mod tests {
             let place = random.random_range(0..16.max(frames.len().min(100)));
             let place = if random.random() { place } else { frames.len() - 1 - place };
             frames[place] = random.random();
-            refused += usize::from(Receiver::default().decode(&mut codec, &frames, drop).is_err());
+            refused += usize::from(Receiver::default().decode(&mut codec, &frames, &mut Received::default()).is_err());
         }
         assert!(refused > 500, "{refused}");
     }

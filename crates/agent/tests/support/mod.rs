@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::{Fingerprint, Ticket, TraceId, Trigger};
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{OfferReason, Outcome, ToAgent, ToCoordinator};
-use backtrail_wire::uplink::Receiver;
+use backtrail_wire::uplink::{Received, Receiver};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -137,7 +137,9 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
             return Ok(());
         }
         input.extend_from_slice(&chunk[..len]);
-        let used = receiver.decode(&mut codec, &input, |message| match message {
+        let mut received = Received::default();
+        let used = receiver.decode(&mut codec, &input, &mut received);
+        received.into_messages().for_each(|message| match message {
             ToCoordinator::Offer(offer) => match offer.reason {
                 OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => {
                     tickets += 1;

@@ -5,12 +5,11 @@ use std::time::{Duration, Instant};
 
 use backtrail_node::Node;
 use backtrail_store::StoreClient;
-use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreReply;
-use foldhash::HashMap;
-use tokio::sync::mpsc;
+use foldhash::HashSet;
 use tokio_util::sync::CancellationToken;
 
+use super::lanes::Lanes;
 use super::metrics::CoreMetrics;
 use crate::{Coordinator, Inbound, LinkAction, LinkId, MAX_TICK_INTERVAL};
 
@@ -22,8 +21,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(2);
 const DRAIN_LIMIT: Duration = Duration::from_secs(9);
 
 pub(super) enum Event {
-    /// Dropping the sender closes the link.
-    Opened(LinkId, mpsc::Sender<Vec<ToAgent>>),
+    Opened(LinkId),
     Messages(LinkId, Inbound),
     Closed(LinkId),
     Store(Vec<StoreReply>),
@@ -71,18 +69,20 @@ pub(super) struct Driver {
     store: StoreClient,
     node: Node,
     shutdown: CancellationToken,
-    links: HashMap<LinkId, mpsc::Sender<Vec<ToAgent>>>,
+    lanes: Lanes,
+    links: HashSet<LinkId>,
 }
 
 impl Driver {
     pub(super) fn new(
         core: Coordinator,
         inbox: Arc<Inbox>,
+        lanes: Lanes,
         store: StoreClient,
         node: Node,
         shutdown: CancellationToken,
     ) -> Self {
-        Self { core, inbox, store, node, shutdown, links: HashMap::default() }
+        Self { core, inbox, store, node, shutdown, lanes, links: HashSet::default() }
     }
 
     pub(super) fn run(mut self) {
@@ -95,7 +95,7 @@ impl Driver {
             events.drain(..).for_each(|event| self.handle(woke - began, event));
             // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
             self.core.tick(woke - began);
-            self.send(woke - began);
+            self.send();
             let busy = woke.elapsed();
             metrics.update(self.core.stats(), busy);
             self.node.set_ready(self.core.is_ready());
@@ -109,15 +109,15 @@ impl Driver {
             }
             std::thread::sleep(BUSY_TICK.saturating_sub(busy));
         }
-        // Lets the link tasks write the last releases.
+        // Lets the lanes write the last releases.
         std::thread::sleep(MAX_TICK_INTERVAL);
     }
 
     fn handle(&mut self, now: Duration, event: Event) {
         match event {
-            Event::Opened(link, sender) => drop(self.links.insert(link, sender)),
+            Event::Opened(link) => drop(self.links.insert(link)),
             // A link that the core has closed may still have messages on their way.
-            Event::Messages(link, messages) if self.links.contains_key(&link) => {
+            Event::Messages(link, messages) if self.links.contains(&link) => {
                 self.core.handle_agent(now, link, messages)
             }
             Event::Messages(..) => {}
@@ -129,21 +129,12 @@ impl Driver {
         }
     }
 
-    fn send(&mut self, now: Duration) {
+    fn send(&mut self) {
         self.core.poll_store().for_each(|request| self.store.send(request));
-        let mut closed = Vec::new();
-        for (link, action) in self.core.poll_links() {
-            let is_open = match action {
-                LinkAction::Send(messages) => {
-                    self.links.get(&link).is_some_and(|sender| sender.try_send(messages).is_ok())
-                }
-                LinkAction::Close => false,
-            };
-            if !is_open {
-                self.links.remove(&link);
-                closed.push(link);
+        self.lanes.act(self.core.poll_links().inspect(|(link, action)| {
+            if *action == LinkAction::Close {
+                self.links.remove(link);
             }
-        }
-        closed.into_iter().for_each(|link| self.core.handle_link_closed(now, link));
+        }));
     }
 }

@@ -1,29 +1,46 @@
 //! One agent's connection.
 
-use std::sync::Arc;
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
 
-use anyhow::{Context, bail};
+use anyhow::{Context as _, bail};
 use backtrail_node::prometheus::IntCounter;
-use backtrail_node::{Incoming, Metrics, Peer, throttled};
+use backtrail_node::{Metrics, Peer, Stream};
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
-use backtrail_wire::uplink::Receiver;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
+use backtrail_wire::uplink::{Received, Receiver};
+use tokio::io::AsyncWrite;
+use tokio_util::io::poll_read_buf;
 
 use super::driver::{Event, Inbox};
 use crate::{Intake, LinkId};
 
-/// A link with this many unwritten batches is closed.
-const MAX_QUEUED_BATCHES: usize = 4096;
-const USUAL_MESSAGES: usize = 32;
-const READ_BYTES: usize = 32 << 10;
+/// An agent that lets this much pile up is hung up on.
+const MOST_UNSENT: usize = 16 << 20;
+const READ_BYTES: usize = 64 << 10;
+/// A link lets the thread's other links go first after this much.
+const MOST_READ_AT_ONCE: usize = 256 << 10;
 /// A buffer that has grown past this is let go once it is empty.
-const KEEP_BYTES: usize = 1 << 20;
+const KEEP_BYTES: usize = 4 << 20;
+
+/// One set of buffers for each thread stays in cache; one for each of 2,000 links would not.
+#[derive(Default)]
+struct Scratch {
+    codec: Codec,
+    bytes: Vec<u8>,
+    received: Received,
+}
 
 thread_local! {
-    /// One scratch buffer for each thread stays in cache; one for each of 2,000 links would not.
-    static CODEC: std::cell::RefCell<Codec> = std::cell::RefCell::default();
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+/// Into an empty buffer. A long frame changes hands, so that it is not copied again for each part of it.
+fn move_bytes(from: &mut Vec<u8>, to: &mut Vec<u8>) {
+    if from.len() > READ_BYTES { *to = std::mem::take(from) } else { to.append(from) }
 }
 
 #[derive(Clone)]
@@ -41,84 +58,130 @@ impl Traffic {
     }
 }
 
-pub(super) async fn serve(incoming: Incoming, id: LinkId, inbox: Arc<Inbox>, traffic: Traffic) {
-    let (stream, peer) = match incoming.handshake().await {
-        Ok(accepted) => accepted,
-        Err(error) => return throttled!(warn, %error, "refused a connection"),
-    };
-    let (sender, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
-    let pongs = sender.downgrade();
-    inbox.push(Event::Opened(id, sender));
-    let (reader, writer) = tokio::io::split(stream);
-    let result = tokio::select! {
-        result = read(reader, id, &peer, &inbox, pongs, &traffic.received) => result,
-        result = write(writer, batches, &traffic.sent) => result,
-    };
-    inbox.push(Event::Closed(id));
-    if let Err(error) = result {
-        throttled!(warn, address = %peer.address, error = %format!("{error:#}"), "an agent's link ended");
-    }
-}
-
-async fn read(
-    mut reader: impl AsyncRead + Unpin,
+pub(super) struct Link {
     id: LinkId,
-    peer: &Peer,
-    inbox: &Inbox,
-    pongs: mpsc::WeakSender<Vec<ToAgent>>,
-    bytes: &IntCounter,
-) -> anyhow::Result<()> {
-    let (mut intake, mut receiver, mut buffer) = (Intake::default(), Receiver::default(), Vec::new());
-    loop {
-        buffer.reserve(READ_BYTES);
-        let read = reader.read_buf(&mut buffer).await.context("reading")?;
-        if read == 0 {
-            return Ok(());
+    stream: Stream,
+    peer: Peer,
+    traffic: Traffic,
+    receiver: Receiver,
+    intake: Intake,
+    /// The start of a frame.
+    partial: Vec<u8>,
+    unsent: Vec<u8>,
+    is_flushed: bool,
+    /// Why it is to end, once that is decided.
+    end: Option<io::Result<()>>,
+    /// Of the task that serves it.
+    waker: Waker,
+}
+
+impl Link {
+    pub(super) fn new(id: LinkId, stream: Stream, peer: Peer, traffic: Traffic) -> Self {
+        let (receiver, intake, partial, unsent) = Default::default();
+        let waker = Waker::noop().clone();
+        Self { id, stream, peer, traffic, receiver, intake, partial, unsent, is_flushed: true, end: None, waker }
+    }
+
+    /// Reads, and finishes the writes that had to wait, until the link ends.
+    pub(super) async fn serve(link: &RefCell<Self>, inbox: &Inbox) -> anyhow::Result<()> {
+        poll_fn(|context| link.borrow_mut().poll(context, inbox)).await
+    }
+
+    /// Writes at once what the socket will take.
+    pub(super) fn send(&mut self, messages: &[ToAgent]) {
+        let waker = std::mem::replace(&mut self.waker, Waker::noop().clone());
+        let written = SCRATCH.with_borrow_mut(|Scratch { codec, bytes, .. }| {
+            bytes.clear();
+            codec.encode(messages, false, bytes);
+            self.traffic.sent.inc_by(bytes.len() as u64);
+            self.write(&mut Context::from_waker(&waker), bytes)
+        });
+        self.waker = waker;
+        if written.is_err() {
+            self.close(written);
         }
-        bytes.inc_by(read as u64);
-        let mut messages = Vec::with_capacity(USUAL_MESSAGES);
-        let used = CODEC.with_borrow_mut(|codec| receiver.decode(codec, &buffer, |message| messages.push(message)))?;
-        messages.iter().try_for_each(|message| check_name(message, peer))?;
-        // Pings are answered here: if a busy core looked dead, its load would fall on the others and on itself twice.
-        if let Some(ping) = messages.iter().position(|message| matches!(message, ToCoordinator::Ping))
-            && inbox.is_attended()
-            && pongs.upgrade().is_some_and(|sender| sender.try_send(vec![ToAgent::Pong]).is_ok())
+    }
+
+    /// What the socket has taken is still delivered.
+    pub(super) fn close(&mut self, reason: io::Result<()>) {
+        self.end.get_or_insert(reason);
+        self.waker.wake_by_ref();
+    }
+
+    fn write(&mut self, context: &mut Context<'_>, mut bytes: &[u8]) -> io::Result<()> {
+        while self.unsent.is_empty() && !bytes.is_empty() {
+            match Pin::new(&mut self.stream).poll_write(context, bytes)? {
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(len) => bytes = &bytes[len..],
+                Poll::Pending => break,
+            }
+        }
+        self.unsent.extend_from_slice(bytes);
+        if self.unsent.len() > MOST_UNSENT {
+            return Err(io::Error::other("the agent has stopped reading"));
+        }
+        self.is_flushed = self.unsent.is_empty() && Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
+        Ok(())
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>, inbox: &Inbox) -> Poll<anyhow::Result<()>> {
+        self.waker.clone_from(context.waker());
+        if !self.is_flushed {
+            let unsent = std::mem::take(&mut self.unsent);
+            self.write(context, &unsent).context("writing")?;
+        }
+        if let Some(end) = self.end.take() {
+            return Poll::Ready(end.context("writing"));
+        }
+        let (owes_pong, read) = SCRATCH.with_borrow_mut(|scratch| {
+            scratch.bytes.clear();
+            move_bytes(&mut self.partial, &mut scratch.bytes);
+            let before = scratch.bytes.len();
+            let read = self.read(context, &mut scratch.bytes, before + MOST_READ_AT_ONCE);
+            self.traffic.received.inc_by((scratch.bytes.len() - before) as u64);
+            // Part of a large frame shows that the host is alive, too.
+            let owes_pong = scratch.bytes.len() > before && self.pass_on(scratch, inbox)?;
+            move_bytes(&mut scratch.bytes, &mut self.partial);
+            scratch.bytes.shrink_to(KEEP_BYTES);
+            anyhow::Ok((owes_pong, read))
+        })?;
+        if owes_pong {
+            self.send(&[ToAgent::Pong]);
+        }
+        read.map(|ended| ended.context("reading"))
+    }
+
+    /// Ready once the stream has ended.
+    fn read(&mut self, context: &mut Context<'_>, bytes: &mut Vec<u8>, limit: usize) -> Poll<io::Result<()>> {
+        while bytes.len() < limit {
+            bytes.reserve(READ_BYTES);
+            if ready!(poll_read_buf(Pin::new(&mut self.stream), context, bytes))? == 0 {
+                return Poll::Ready(Ok(()));
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Hands the whole frames to the core, and leaves the rest. Returns whether a ping is to be answered here: if a
+    /// busy core looked dead, its load would fall on the others and on itself twice.
+    fn pass_on(&mut self, Scratch { codec, bytes, received }: &mut Scratch, inbox: &Inbox) -> anyhow::Result<bool> {
+        received.clear(KEEP_BYTES);
+        let used = self.receiver.decode(codec, bytes, received)?;
+        bytes.drain(..used);
+        received.messages.iter().try_for_each(|(message, _)| self.check_name(message))?;
+        let ping = received.messages.iter().position(|(message, _)| matches!(message, ToCoordinator::Ping));
+        let ping = ping.filter(|_| inbox.is_attended()).map(|place| received.messages.remove(place));
+        inbox.push(Event::Messages(self.id, self.intake.digest_received(received)?));
+        Ok(ping.is_some())
+    }
+
+    fn check_name(&self, message: &ToCoordinator) -> anyhow::Result<()> {
+        if let ToCoordinator::Hello { info, .. } = message
+            && !self.peer.may_be_named(&info.name)
         {
-            messages.remove(ping);
+            bail!("its certificate is not for the name {:?}", info.name);
         }
-        buffer.drain(..used);
-        if buffer.is_empty() && buffer.capacity() > KEEP_BYTES {
-            buffer = Vec::new();
-        }
-        // Part of a large frame shows that the host is alive, too.
-        inbox.push(Event::Messages(id, intake.digest(messages)?));
+        Ok(())
     }
-}
-
-fn check_name(message: &ToCoordinator, peer: &Peer) -> anyhow::Result<()> {
-    if let ToCoordinator::Hello { info, .. } = message
-        && !peer.may_be_named(&info.name)
-    {
-        bail!("its certificate is not for the name {:?}", info.name);
-    }
-    Ok(())
-}
-
-async fn write(
-    mut writer: impl AsyncWrite + Unpin,
-    mut batches: mpsc::Receiver<Vec<ToAgent>>,
-    bytes: &IntCounter,
-) -> anyhow::Result<()> {
-    let mut buffer = Vec::new();
-    while let Some(batch) = batches.recv().await {
-        if let Some(ToAgent::Rejected(reason)) = batch.first() {
-            throttled!(warn, %reason, "rejected an agent");
-        }
-        buffer.clear();
-        CODEC.with_borrow_mut(|codec| codec.encode(&batch, false, &mut buffer));
-        writer.write_all(&buffer).await.context("writing")?;
-        writer.flush().await.context("writing")?;
-        bytes.inc_by(buffer.len() as u64);
-    }
-    Ok(())
 }

@@ -1,7 +1,8 @@
-//! The coordinator as a process. Link tasks read, decompress and split pieces on the runtime's threads, the store's
-//! client packs on them too, and one thread of its own runs the core.
+//! The coordinator as a process. Lanes read, decompress and split pieces, one thread runs the core, and the store's
+//! client packs and sends on the runtime's threads.
 
 mod driver;
+mod lanes;
 mod link;
 mod metrics;
 
@@ -16,6 +17,7 @@ use backtrail_store::StoreClient;
 use tokio_util::sync::CancellationToken;
 
 use self::driver::{Driver, Event, Inbox};
+use self::lanes::Lanes;
 use crate::{Coordinator, LinkId, Settings};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -50,10 +52,10 @@ fn memory(text: &str) -> Result<u64, String> {
 }
 
 impl Config {
-    /// The number of threads that the runtime should have.
+    /// The number of threads that the runtime should have. The links get as many again.
     pub fn worker_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-        self.threads.map_or(cores, std::num::NonZeroUsize::get)
+        self.threads.map_or(cores, std::num::NonZeroUsize::get).div_ceil(2)
     }
 }
 
@@ -65,6 +67,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let stopped = CancellationToken::new();
     let http = node.serve_http(axum::Router::new(), stopped.clone())?;
     let (store, mut replies) = StoreClient::start(&config.stores, &node);
+    let inbox = Arc::new(Inbox::default());
+    let lanes = Lanes::start(config.worker_threads(), &inbox, &link::Traffic::new(&node.metrics))?;
     let core = Coordinator::new(Settings {
         name: node.name.as_str().into(),
         cluster_key: node.cluster_key,
@@ -74,19 +78,18 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         export_delay: config.export_delay,
         merger: config.merger,
     });
-    let traffic = link::Traffic::new(&node.metrics);
-    let inbox = Arc::new(Inbox::default());
-    let driver = Driver::new(core, Arc::clone(&inbox), store, node, shutdown);
+    let driver = Driver::new(core, Arc::clone(&inbox), lanes.clone(), store, node, shutdown);
     let mut driver = tokio::task::spawn_blocking(move || driver.run());
     let mut links = 0;
+    let mut lane_stopped = std::pin::pin!(lanes.stopped());
     let result = loop {
         tokio::select! {
             incoming = listener.accept() => {
                 links += 1;
-                let serve = link::serve(incoming, LinkId(links), Arc::clone(&inbox), traffic.clone());
-                tokio::spawn(stopped.clone().run_until_cancelled_owned(serve));
+                lanes.serve(LinkId(links), incoming);
             }
             Some(replies) = replies.recv() => inbox.push(Event::Store(replies)),
+            () = &mut lane_stopped => break Err(anyhow::anyhow!("a thread that serves links stopped")),
             result = &mut driver => break result.context("the coordinator's core stopped"),
         }
     };

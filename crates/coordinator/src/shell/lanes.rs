@@ -1,0 +1,128 @@
+//! The threads that serve the links, each a fixed share of them.
+//!
+//! Waking a thread costs more than a frame does. So a lane rests before it waits for its sockets, and then takes all
+//! that has come; and it writes a whole flush itself, with no task or channel for each link.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use backtrail_node::{Incoming, throttled};
+use backtrail_wire::link::ToAgent;
+use foldhash::HashMap;
+use tokio::sync::mpsc;
+use tokio::task::{LocalSet, spawn_local, unconstrained, yield_now};
+
+use super::driver::{Event, Inbox};
+use super::link::{Link, Traffic};
+use crate::{LinkAction, LinkId};
+
+const REST: Duration = Duration::from_millis(2);
+
+enum Order {
+    Serve(LinkId, Box<Incoming>),
+    /// The core awaits the answer to a link's frame before it sends many more, which bounds these.
+    Act(Vec<(LinkId, LinkAction)>),
+}
+
+/// The lanes and their links end when the last clone is dropped.
+#[derive(Clone)]
+pub(super) struct Lanes(Vec<mpsc::UnboundedSender<Order>>);
+
+impl Lanes {
+    pub(super) fn start(count: usize, inbox: &Arc<Inbox>, traffic: &Traffic) -> std::io::Result<Self> {
+        let start = |_| {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            let runtime = builder.enable_all().on_thread_park(|| std::thread::sleep(REST)).build()?;
+            let ((sender, orders), inbox, traffic) = (mpsc::unbounded_channel(), Arc::clone(inbox), traffic.clone());
+            let run = move || {
+                let lane = Rc::new(Lane { links: RefCell::default(), inbox, traffic });
+                LocalSet::new().block_on(&runtime, lane.run(orders));
+            };
+            std::thread::Builder::new().name("links".into()).spawn(run).map(|_| sender)
+        };
+        (0..count).map(start).collect::<Result<_, _>>().map(Self)
+    }
+
+    fn place(&self, link: LinkId) -> usize {
+        link.0 as usize % self.0.len()
+    }
+
+    pub(super) fn serve(&self, link: LinkId, incoming: Incoming) {
+        self.0[self.place(link)].send(Order::Serve(link, Box::new(incoming))).ok();
+    }
+
+    pub(super) fn act(&self, actions: impl Iterator<Item = (LinkId, LinkAction)>) {
+        let mut shares: Vec<_> = self.0.iter().map(|_| Vec::new()).collect();
+        actions.for_each(|action| shares[self.place(action.0)].push(action));
+        for (lane, share) in self.0.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+            lane.send(Order::Act(share)).ok();
+        }
+    }
+
+    /// Ready if a lane has failed.
+    pub(super) async fn stopped(&self) {
+        futures::future::select_all(self.0.iter().map(|lane| Box::pin(lane.closed()))).await;
+    }
+}
+
+struct Lane {
+    links: RefCell<HashMap<LinkId, Rc<RefCell<Link>>>>,
+    inbox: Arc<Inbox>,
+    traffic: Traffic,
+}
+
+impl Lane {
+    async fn run(self: Rc<Self>, mut orders: mpsc::UnboundedReceiver<Order>) {
+        while let Some(order) = orders.recv().await {
+            match order {
+                Order::Serve(id, incoming) => drop(spawn_local(Rc::clone(&self).serve(id, *incoming))),
+                Order::Act(actions) => {
+                    // The runtime would otherwise refuse a task's 129th write.
+                    unconstrained(async { actions.into_iter().for_each(|(id, action)| self.act(id, action)) }).await;
+                    yield_now().await;
+                }
+            }
+        }
+    }
+
+    fn act(&self, id: LinkId, action: LinkAction) {
+        let links = self.links.borrow();
+        let Some(link) = links.get(&id) else { return };
+        match action {
+            LinkAction::Send(messages) => {
+                if let Some(ToAgent::Rejected(reason)) = messages.first() {
+                    throttled!(warn, %reason, "rejected an agent");
+                }
+                link.borrow_mut().send(&messages);
+            }
+            LinkAction::Close => link.borrow_mut().close(Ok(())),
+        }
+    }
+
+    async fn serve(self: Rc<Self>, id: LinkId, incoming: Incoming) {
+        let (stream, peer) = match async { incoming.move_here()?.handshake().await }.await {
+            Ok(accepted) => accepted,
+            Err(error) => return throttled!(warn, %error, "refused a connection"),
+        };
+        let address = peer.address;
+        let link = Rc::new(RefCell::new(Link::new(id, stream, peer, self.traffic.clone())));
+        self.links.borrow_mut().insert(id, Rc::clone(&link));
+        self.inbox.push(Event::Opened(id));
+        let _open = Open(&self, id);
+        if let Err(error) = Link::serve(&link, &self.inbox).await {
+            throttled!(warn, %address, error = %format!("{error:#}"), "an agent's link ended");
+        }
+    }
+}
+
+/// Closes a link however its task ends.
+struct Open<'a>(&'a Lane, LinkId);
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        self.0.links.borrow_mut().remove(&self.1);
+        self.0.inbox.push(Event::Closed(self.1));
+    }
+}
