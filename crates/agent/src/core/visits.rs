@@ -13,6 +13,8 @@ const EXPORTED_HORIZONS: u64 = 5;
 const LONGEST_HORIZONS: u64 = 24 * 60;
 /// An exporter's visit that is open this long may be a Begin that was sent again after its End.
 const RESENT_MS: u64 = 5_000;
+/// A Begin is read at most this long after an End that another thread wrote.
+const OVERTAKEN_MS: u64 = 1_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Visit {
@@ -35,18 +37,21 @@ pub struct Visits {
     len: usize,
     /// Further visits are recorded as usual, but nothing fires for them and they do not count as running.
     limit: usize,
+    /// When an End last found no room. Its Begin may be still to come.
+    end_dropped_ms: Option<u64>,
 }
 
 impl Visits {
     pub fn new(key: ClusterKey, limit: usize) -> Self {
-        Self { by_trace: new_map(key), len: 0, limit }
+        Self { by_trace: new_map(key), len: 0, limit, end_dropped_ms: None }
     }
 
     pub fn begin(&mut self, header: &Header, process: Option<u64>, now_ms: u64) {
         let (id, flags) = (header.visit, header.flags);
+        let doubted_ms = self.end_dropped_ms.filter(|dropped_ms| now_ms < dropped_ms + OVERTAKEN_MS).and(Some(now_ms));
         self.pair(
             header.trace,
-            Visit { id, process, since_ms: now_ms, doubted_ms: None, flags, ended: false, checked: false },
+            Visit { id, process, since_ms: now_ms, doubted_ms, flags, ended: false, checked: false },
         );
     }
 
@@ -68,9 +73,10 @@ impl Visits {
     fn pair(&mut self, trace: TraceId, half: Visit) {
         use std::collections::hash_map::Entry;
         let has_room = self.len < self.limit;
+        let mut leave_out = || self.end_dropped_ms = self.end_dropped_ms.max(half.ended.then_some(half.since_ms));
         match self.by_trace.entry(trace) {
             Entry::Vacant(entry) if has_room => drop(entry.insert([half].into())),
-            Entry::Vacant(_) => return,
+            Entry::Vacant(_) => return leave_out(),
             Entry::Occupied(mut entry) => match entry.get().iter().rposition(|visit| visit.id == half.id) {
                 Some(place) if entry.get()[place].ended != half.ended => {
                     entry.get_mut().swap_remove(place);
@@ -81,7 +87,8 @@ impl Visits {
                     return;
                 }
                 None if has_room => entry.get_mut().push(half),
-                _ => return,
+                None => return leave_out(),
+                Some(_) => return,
             },
         }
         self.len += 1;
