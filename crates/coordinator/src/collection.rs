@@ -383,7 +383,7 @@ impl Collection {
 
     /// Builds on a stored revision. Returns false if no later one can be made.
     pub(crate) fn build_on(&mut self, prior: Prior, shared: &mut Shared) -> bool {
-        let Some((skeleton, mut stored)) = Skeleton::decode(&prior.skeleton) else { return false };
+        let Some((skeleton, mut stored, sealed)) = Skeleton::decode(&prior.skeleton) else { return false };
         if prior.revision >= MAX_REVISIONS || skeleton.bytes > MAX_TRACE_BYTES {
             return false;
         }
@@ -392,7 +392,11 @@ impl Collection {
         self.class = skeleton.class;
         ours.into_iter().for_each(|note| self.add_note(note));
         Title::keep_better(&mut self.title, skeleton.title.clone());
-        self.born = self.born.min(self.read_at - millis(prior.age_ms) - millis(skeleton.doubt_ms));
+        // The store dates a revision by its commit, which an outage can put long after its seal.
+        let committed_at = self.read_at - millis(prior.age_ms);
+        let sealed_at =
+            sealed.filter(|sealed| sealed.sealer == self.attempt.sealer).map_or(committed_at, |sealed| sealed.at);
+        self.born = self.born.min(sealed_at - millis(skeleton.doubt_ms));
         self.begun_by = self.begun_by.min(shared.now - millis(prior.age_ms) - millis(skeleton.age_ms));
 
         let (whole, hosts) = (stored.whole_visits(), stored.hosts());

@@ -10,7 +10,7 @@ use crate::collection::{Collection, Phase, Rolled, Sealed};
 use crate::proof::{Case, HIDDEN_CALLS};
 use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
-use crate::skeleton::{Skeleton, Suspect};
+use crate::skeleton::{Moment, Skeleton, Suspect};
 use crate::time::{
     ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT, Time,
     WALK_LIMIT, millis,
@@ -74,6 +74,7 @@ impl Collection {
             evidence,
             walk,
             fleet,
+            stored_gaps: self.base.as_ref().map_or(&[], |base| &base.gaps),
             born: self.born,
             begun_by: self.begun_by,
             default_export_delay: shared.default_export_delay(),
@@ -325,6 +326,7 @@ impl Collection {
         self.sealed.is_complete = gaps.is_empty();
         self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
         self.phase = Phase::Sealing;
+        let moment = (!gaps.is_empty()).then_some(Moment { sealer: self.attempt.sealer, at: shared.now });
         let seal = Arc::new(Seal {
             trace: self.trace,
             attempt: self.attempt,
@@ -335,7 +337,7 @@ impl Collection {
             gaps,
             triggers: self.notes.clone(),
             headline: self.headline(),
-            skeleton: skeleton.encode(&self.evidence),
+            skeleton: skeleton.encode(&self.evidence, moment),
         });
         self.spool.lent_to = Some(Arc::clone(&seal));
         shared.to_store.push(StoreRequest::Seal(seal));

@@ -1,6 +1,6 @@
 //! Reaching a verdict: what a trace lacks, which host has it, and why it is not here.
 
-use backtrail_model::{Crumb, GapReason, HostId, Text};
+use backtrail_model::{Crumb, Gap, GapReason, HostId, Text};
 
 use crate::edges::{Edge, Shape};
 use crate::evidence::{End, Evidence, Visit};
@@ -15,12 +15,16 @@ const STRANGERS_LISTED: usize = 32;
 /// Flips in [`Openings::signature`] while some host's missing records may be calls.
 pub(crate) const HIDDEN_CALLS: u64 = 2;
 const NOT_EXPORTED: &str = "has not exported its visit, or its SDK dropped it";
+const LOST_RECORDS: &str =
+    "has lost records from about the time of this request; nothing shows that they were part of it";
 
 /// Everything that a verdict depends on, apart from the roll call.
 pub(crate) struct Case<'a> {
     pub evidence: &'a Evidence,
     pub walk: &'a Walk,
     pub fleet: &'a Fleet,
+    /// Those of the revision that this one builds on.
+    pub stored_gaps: &'a [Gap],
     /// No record that is still to be found is older than this.
     pub born: Time,
     pub begun_by: Time,
@@ -142,10 +146,12 @@ impl Case<'_> {
             }
         }
         // These will never say more, so each is listed however many they are.
-        for host in self.fleet.lossy_since(self.born).filter(|&host| is_suspect(host) && !self.fleet[host].departed) {
-            let detail =
-                "has lost records from about the time of this request; nothing shows that they were part of it";
-            verdict.add(Some(host), GapReason::Unverified, detail);
+        let lossy = self.fleet.lossy_since(self.born).filter(|&host| !self.fleet[host].departed);
+        // A loss that one revision has counted against the trace stands, however another coordinator dates the two.
+        let stored = self.stored_gaps.iter().filter(|gap| gap.detail == LOST_RECORDS);
+        let stored = stored.filter_map(|gap| self.fleet.find(HostId::of(gap.host.as_ref()?)));
+        for host in lossy.chain(stored).filter(|&host| is_suspect(host)) {
+            verdict.add(Some(host), GapReason::Unverified, LOST_RECORDS);
         }
     }
 

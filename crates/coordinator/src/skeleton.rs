@@ -6,11 +6,20 @@ use smallvec::SmallVec;
 
 use crate::evidence::Evidence;
 use crate::headline::Title;
+use crate::time::Time;
 
-/// The first byte of a skeleton. The rest is postcard: a [`Skeleton`], then its [`Evidence`].
+/// The first byte of a skeleton. The rest is postcard: a [`Skeleton`], its [`Evidence`], and, if it has
+/// gaps, a [`Moment`].
 const VERSION: u8 = 1;
 /// Larger evidence is left out, and the next revision proves itself afresh from what the hosts still hold.
 const MAX_FACTS: usize = 200_000;
+
+/// When a seal was made, on a clock that only the process that made it can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    pub sealer: u64,
+    pub at: Time,
+}
 
 /// A host that a gap names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,18 +47,20 @@ pub(crate) struct Skeleton {
 }
 
 impl Skeleton {
-    pub(crate) fn encode(&self, evidence: &Evidence) -> Vec<u8> {
+    pub(crate) fn encode(&self, evidence: &Evidence, sealed: Option<Moment>) -> Vec<u8> {
         let none = Evidence::default();
         let evidence = if evidence.len() <= MAX_FACTS { evidence } else { &none };
         let mut bytes = Vec::with_capacity(128 + 64 * evidence.len());
         bytes.push(VERSION);
         backtrail_wire::frame::append(&(self, evidence), &mut bytes);
+        sealed.inspect(|sealed| backtrail_wire::frame::append(sealed, &mut bytes));
         bytes
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Option<(Self, Evidence)> {
-        let (skeleton, mut evidence): (Self, Evidence) = postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+    pub(crate) fn decode(bytes: &[u8]) -> Option<(Self, Evidence, Option<Moment>)> {
+        let ((skeleton, mut evidence), rest): ((Self, Evidence), _) =
+            postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
         evidence.join_stored_streams();
-        Some((skeleton, evidence))
+        Some((skeleton, evidence, postcard::from_bytes(rest).ok()))
     }
 }
