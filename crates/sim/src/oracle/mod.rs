@@ -73,6 +73,7 @@ pub struct Oracle {
     pub pinned: BTreeMap<(TraceId, usize), Time>,
     /// Traces that some node said it had refused.
     pub refused: BTreeSet<TraceId>,
+    pub store_was_full: BTreeSet<TraceId>,
     pub violations: Vec<Violation>,
 }
 
@@ -110,7 +111,10 @@ impl Oracle {
 
     pub fn sent_down(&mut self, message: &ToAgent) {
         match *message {
-            ToAgent::Release { trace, outcome: Outcome::Refused { .. }, .. } => drop(self.refused.insert(trace)),
+            ToAgent::Release { trace, outcome: Outcome::Refused { reason, .. }, .. } => {
+                self.refused.insert(trace);
+                self.store_was_full.extend((reason == RefusalReason::StoreFull).then_some(trace));
+            }
             ToAgent::Release { trace, outcome: Outcome::Stored { .. } | Outcome::Closed, .. }
                 if !self.revisions.contains_key(&trace) =>
             {

@@ -54,9 +54,13 @@ impl Oracle {
                 self.check_deadlines(trace, end);
             }
             let Some(revisions) = self.revisions.get(&trace.id) else { continue };
+            let case = Case { truth: end.truth, trace, revisions };
             if !self.refused.contains(&trace.id) {
-                let case = Case { truth: end.truth, trace, revisions };
                 self.violations.extend(case.check_final(end.now, is_faultless).err());
+            }
+            // Only a full store or a small pool may refuse a stored trace's late work.
+            if !self.store_was_full.contains(&trace.id) && end.scenario.pool_bytes > 1 << 20 {
+                self.violations.extend(case.check_running(end.now, |host| end.pins[host].is_some()).err());
             }
             if is_faultless {
                 self.check_needless_gaps(trace, end);

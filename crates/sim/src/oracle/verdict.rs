@@ -193,6 +193,21 @@ impl Case<'_> {
         }
     }
 
+    /// A host that is up at the end and lost nothing has made good its `running` gap, whatever the faults.
+    pub fn check_running(&self, now: Time, is_up: impl Fn(usize) -> bool) -> Result<(), Violation> {
+        let is_done = |visit: &Visit| !visit.exported && visit.ended < now && self.truth.is_intact(visit, now);
+        for host in (0..self.truth.hosts.len()).filter(|&host| is_up(host)) {
+            let is_running =
+                |gap: &Gap| gap.reason == GapReason::Running && gap.host.as_deref() == Some(&host_name(host));
+            if self.revision().gaps.iter().any(is_running)
+                && self.trace.visits.iter().filter(|visit| visit.host == host).all(is_done)
+            {
+                return self.violation(Check::LateWorkLost, format!("{} is running for ever", host_name(host)));
+            }
+        }
+        Ok(())
+    }
+
     /// Judges the latest revision once all is quiet. Work that began after a verdict must be in a later one.
     pub fn check_final(&self, now: Time, is_faultless: bool) -> Result<(), Violation> {
         let (trace, revision) = (self.trace, self.revision());
