@@ -19,8 +19,10 @@
 //! dictionary  phrases, each a u16 length (its top bit is the encoder's) and its bytes, padded to a multiple of 8
 //! ```
 
+mod cursor;
 mod decode;
 mod encode;
+mod hex;
 mod phrases;
 
 pub use decode::decode;
@@ -140,7 +142,7 @@ mod tests {
                 let mut digits = *b"0123456789abcdef";
                 digits[place] = byte;
                 let expected = matches!(byte, b'0'..=b'9' | b'a'..=b'f').then_some(digits);
-                assert_eq!(encode::pack_hex(&digits).map(decode::unpack_hex), expected);
+                assert_eq!(hex::pack_hex(&digits).map(hex::unpack_hex), expected);
             }
         }
     }

@@ -4,24 +4,84 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::warm;
 
+const SHORT: usize = 32;
 const RECENT: usize = 2_048;
 /// A field enters the dictionary in this many blocks' time, so that one request's IDs do not.
 const BLOCKS_TO_ADMIT: u8 = 3;
 const LONGEST_PHRASE: usize = 2_048;
 /// A *run* is a phrase from a long value. It is found by its first bytes, and serves for as far as it matches.
-pub const RUN_KEY: usize = 32;
+pub const RUN_KEY: usize = SHORT;
 const LONGEST_RUN: usize = 254;
 const RUN: u16 = 1 << 15;
 
 /// The phrase at a place in a dictionary, and whether it is a run.
-#[inline]
-pub fn phrase(dictionary: &[u8], place: u16) -> Option<(&[u8], bool)> {
+#[inline(always)]
+fn phrase(dictionary: &[u8], place: u16) -> Option<(&[u8], bool)> {
     let (head, rest) = dictionary.get(usize::from(place) * 8..)?.split_first_chunk()?;
     let head = u16::from_le_bytes(*head);
     Some((rest.get(..usize::from(head & !RUN))?, head & RUN != 0))
 }
 
+/// The dictionary from a phrase's first byte on, and the phrase's length, which may lie past the end.
+#[inline(always)]
+pub fn phrase_and_rest(dictionary: &[u8], place: u16) -> Option<(&[u8], usize)> {
+    let (head, rest) = dictionary.get(usize::from(place) * 8..)?.split_first_chunk()?;
+    Some((rest, usize::from(u16::from_le_bytes(*head) & !RUN)))
+}
+
+/// Up to [`SHORT`] bytes, padded with zeros, so that hashing and comparing them takes no loop or call.
+#[derive(Clone, Copy)]
+struct Short(u128, u128);
+
+impl Short {
+    #[inline(always)]
+    fn whole(bytes: &[u8; SHORT]) -> Self {
+        let (halves, _) = bytes.as_chunks();
+        Self(u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1]))
+    }
+
+    /// `len` bytes of ones.
+    #[inline(always)]
+    fn mask(len: usize) -> Self {
+        static ONES_THEN_ZEROS: [[u8; SHORT]; 2] = [[0xff; SHORT], [0; SHORT]];
+        Self::whole(ONES_THEN_ZEROS.as_flattened()[SHORT - len..].first_chunk().expect("half the table is left"))
+    }
+
+    #[inline(always)]
+    fn and(self, mask: Self) -> Self {
+        Self(self.0 & mask.0, self.1 & mask.1)
+    }
+
+    #[inline(always)]
+    fn is(self, other: Self) -> bool {
+        (self.0 ^ other.0) | (self.1 ^ other.1) == 0
+    }
+
+    #[inline(always)]
+    fn hash(self) -> u64 {
+        let fold = |half: u128| {
+            let product = u128::from(half as u64) * (half >> 64);
+            product as u64 ^ (product >> 64) as u64
+        };
+        fold(self.0 ^ 0x243f_6a88_85a3_08d3_1319_8a2e_0370_7344) ^ fold(self.1 ^ 0xa409_3822_299f_31d0_082e_fa98_ec4e_6c89)
+    }
+}
+
+fn hash_of(bytes: &[u8]) -> u64 {
+    if bytes.len() > SHORT {
+        return xxh3_64(bytes);
+    }
+    let mut padded = [0; SHORT];
+    padded[..bytes.len()].copy_from_slice(bytes);
+    Short::whole(&padded).hash()
+}
+
+#[inline(always)]
 fn common_len(one: &[u8], other: &[u8]) -> usize {
+    let most = one.len().min(other.len());
+    if one[..most] == other[..most] {
+        return most;
+    }
     let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
     let len = 8 * words.take_while(|(one, other)| one == other).count();
     len + one[len..].iter().zip(&other[len..]).take_while(|(one, other)| one == other).count()
@@ -75,7 +135,7 @@ impl Phrases {
     fn index(&mut self) {
         let (mut phrases, mut place) = (Vec::new(), 0);
         while let Some((bytes, is_run)) = phrase(&self.dictionary, place) {
-            phrases.push((place, xxh3_64(if is_run { &bytes[..RUN_KEY.min(bytes.len())] } else { bytes })));
+            phrases.push((place, hash_of(if is_run { &bytes[..RUN_KEY.min(bytes.len())] } else { bytes })));
             place += (2 + bytes.len()).div_ceil(8) as u16;
         }
         (self.known, self.count) = (vec![0; (4 * phrases.len()).next_power_of_two().max(64)], 0);
@@ -95,13 +155,34 @@ impl Phrases {
     }
 
     /// Looks for `block[at..end]` in the dictionary and in the block so far, and notes that it was seen.
-    #[inline]
+    #[inline(always)]
     pub fn find(&mut self, block: &[u8], at: usize, end: usize) -> Option<Found> {
-        let bytes = &block[at..end];
-        if bytes.len() > LONGEST_PHRASE {
-            return None;
+        let len = end - at;
+        let (..=SHORT, Some(ample)) = (len, block[at..].first_chunk()) else { return self.find_any(block, at, end) };
+        let mask = Short::mask(len);
+        let short = Short::whole(ample).and(mask);
+        let hash = short.hash();
+        let entry = self.known[hash as usize & (self.known.len() - 1)];
+        if entry & !0x7fff == Self::mark(hash)
+            && let place = entry as u16 & 0x7fff
+            && let Some((rest, known_len)) = phrase_and_rest(&self.dictionary, place)
+            && let Some(known) = rest.first_chunk()
+            && known_len == len
+            && Short::whole(known).and(mask).is(short)
+        {
+            return Some(Found::Phrase(place));
         }
-        let hash = xxh3_64(bytes);
+        self.find_hashed(hash, block, at, end)
+    }
+
+    #[inline(never)]
+    fn find_any(&mut self, block: &[u8], at: usize, end: usize) -> Option<Found> {
+        (end - at <= LONGEST_PHRASE).then(|| self.find_hashed(hash_of(&block[at..end]), block, at, end))?
+    }
+
+    #[inline(never)]
+    fn find_hashed(&mut self, hash: u64, block: &[u8], at: usize, end: usize) -> Option<Found> {
+        let bytes = &block[at..end];
         if let Some((place, _)) = self.look_up(hash, |phrase| phrase == bytes) {
             return Some(Found::Phrase(place));
         }
@@ -114,7 +195,7 @@ impl Phrases {
     pub fn find_run(&mut self, block: &[u8], at: usize, end: usize) -> Option<(u16, usize)> {
         let bytes = &block[at..end];
         let key = bytes.first_chunk::<RUN_KEY>()?;
-        let hash = xxh3_64(key);
+        let hash = Short::whole(key).hash();
         if let Some((place, phrase)) = self.look_up(hash, |phrase| phrase.first_chunk() == Some(key)) {
             return Some((place, common_len(phrase, bytes)));
         }
@@ -123,7 +204,7 @@ impl Phrases {
         (blocks >= BLOCKS_TO_ADMIT).then(|| Some((self.admit(hash, run, RUN)?, run.len())))?
     }
 
-    #[inline]
+    #[inline(always)]
     fn look_up(&self, hash: u64, is_wanted: impl Fn(&[u8]) -> bool) -> Option<(u16, &[u8])> {
         let (mut slot, mask) = (hash as usize, self.known.len() - 1);
         while let entry @ 1.. = self.known[slot & mask] {
@@ -139,13 +220,16 @@ impl Phrases {
         None
     }
 
-    /// The same for bytes that belong to one request, and so never enter the dictionary.
-    #[inline]
-    pub fn find_in_block<const N: usize>(&mut self, block: &[u8], at: usize, bytes: &[u8; N]) -> Option<Found> {
-        self.sight(xxh3_64(bytes), block, at, bytes).0
+    /// The same for `N` bytes that belong to one request, and so never enter the dictionary.
+    #[inline(always)]
+    pub fn find_in_block<const N: usize>(&mut self, block: &[u8], at: usize) -> Option<Found> {
+        let bytes = block[at..].first_chunk::<N>()?;
+        let mut padded = [0; SHORT];
+        padded[..N].copy_from_slice(bytes);
+        self.sight(Short::whole(&padded).hash(), block, at, bytes).0
     }
 
-    #[inline]
+    #[inline(always)]
     fn sight(&mut self, hash: u64, block: &[u8], at: usize, bytes: &[u8]) -> (Option<Found>, u8) {
         let now = Sighting { tag: (hash >> 32) as u32, at: at as u16, block: self.block, blocks: 1 };
         let sighting = &mut self.recent[hash as usize % RECENT];

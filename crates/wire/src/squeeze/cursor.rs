@@ -1,0 +1,67 @@
+//! Writing short pieces into a buffer that is already long enough.
+//!
+//! Most pieces are a few bytes. A copy of a fixed length is two instructions where one of any length is a call, so
+//! the cursor copies [`SLACK`] bytes where it can, and the next piece overwrites the excess.
+
+pub const SLACK: usize = 32;
+
+/// Each write returns `None` if it does not fit.
+pub struct Cursor<'a> {
+    room: &'a mut [u8],
+    len: usize,
+}
+
+impl<'a> Cursor<'a> {
+    #[inline(always)]
+    pub fn new(room: &'a mut [u8]) -> Self {
+        Self { room, len: 0 }
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline(always)]
+    pub fn put<const N: usize>(&mut self, bytes: [u8; N]) -> Option<()> {
+        *self.room.get_mut(self.len..)?.first_chunk_mut()? = bytes;
+        self.len += N;
+        Some(())
+    }
+
+    /// Writes the first `len` of `bytes`.
+    #[inline(always)]
+    pub fn put_start(&mut self, bytes: &[u8], len: usize) -> Option<()> {
+        let room = self.room.get_mut(self.len..)?;
+        match (len, bytes.first_chunk::<SLACK>(), room.first_chunk_mut()) {
+            (..=SLACK, Some(ample), Some(room)) => *room = *ample,
+            _ => room.get_mut(..len)?.copy_from_slice(bytes.get(..len)?),
+        }
+        self.len += len;
+        Some(())
+    }
+
+    /// Writes again the `len` bytes that begin `distance` back.
+    #[inline(always)]
+    pub fn put_earlier(&mut self, distance: usize, len: usize) -> Option<()> {
+        let (written, room) = self.room.split_at_mut_checked(self.len)?;
+        Cursor::new(room).put_start(written.get(self.len.checked_sub(distance)?..)?, len)?;
+        self.len += len;
+        Some(())
+    }
+
+    #[inline(always)]
+    pub fn put_varint(&mut self, mut value: usize) -> Option<()> {
+        while value >= 0x80 {
+            self.put([value as u8 | 0x80])?;
+            value >>= 7;
+        }
+        self.put([value as u8])
+    }
+
+    /// Sets bits of a byte that was written before.
+    #[inline(always)]
+    pub fn amend(&mut self, place: usize, bits: u8) {
+        self.room[place] |= bits;
+    }
+}
