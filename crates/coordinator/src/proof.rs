@@ -65,7 +65,6 @@ impl Case<'_> {
         self.judge_loose_spans(&shape, &mut verdict);
         if verdict.findings.is_empty() && !shape.has_root && !shape.has_outside_parent {
             verdict.add(None, GapReason::Unverified, "the request's entry was not found");
-            verdict.has_lost_entry = true;
         }
         for finding in verdict.findings.iter_mut().filter(|finding| finding.reason == GapReason::Evicted) {
             if finding.host.is_some_and(|host| self.has_lost_only_a_pool(host)) {
@@ -80,14 +79,24 @@ impl Case<'_> {
             GapReason::Unanswered => finding.host.is_some_and(|host| self.fleet[host].lost_at >= self.born),
             GapReason::Unverified => false,
         };
-        if verdict.findings.iter().any(may_hide_calls) {
+        let has_hidden_calls = verdict.findings.iter().any(may_hide_calls);
+        if has_hidden_calls {
             let openings = &mut verdict.openings;
             (openings.audience, openings.suspects, openings.expects_more) = (Audience::Fleet, Audience::Fleet, true);
             openings.export_delay = openings.export_delay.max(self.fleet.export_delay(None));
             openings.signature ^= HIDDEN_CALLS;
-            verdict.has_lost_entry = !shape.has_root;
         }
+        verdict.has_lost_entry = !shape.has_root && (has_hidden_calls || !self.is_entry_outside(&shape));
         verdict
+    }
+
+    /// Whether all that stands in the entry's place is a parent from outside, with no sign that it was one of ours.
+    fn is_entry_outside(&self, shape: &Shape<'_>) -> bool {
+        let is_empty_handed = |asked: &Asked| asked.has_claimed && !self.evidence.has_host(self.fleet[asked.host].id);
+        shape.has_outside_parent
+            && shape.orphans.iter().all(|orphan| orphan.call.is_none())
+            && !self.walk.iter().any(is_empty_handed)
+            && (self.evidence.loose().next().is_some() || !self.fleet.has_uncounted_spans())
     }
 
     /// Whether a lost pool is the one thing that can explain records missing from the host.
@@ -447,7 +456,6 @@ impl Case<'_> {
         } else if hosts.is_empty() && may_hide_stock_sdk && self.fleet.has_uncounted_spans() {
             let detail = "a parent span was not found, and may belong to an SDK that keeps no counts";
             verdict.add(None, GapReason::Unverified, detail);
-            verdict.has_lost_entry = !shape.has_root;
         }
     }
 }
