@@ -22,6 +22,8 @@ enum Command {
         /// Plants a protocol bug.
         #[arg(long)]
         bug: Option<Bug>,
+        #[command(flatten)]
+        mix: Mix,
     },
     /// Prints one seed's scenario, and every message about the first trace that breaks a promise.
     Explain {
@@ -31,21 +33,36 @@ enum Command {
         trace: Option<backtrail_model::TraceId>,
         #[arg(long)]
         bug: Option<Bug>,
+        #[command(flatten)]
+        mix: Mix,
     },
     /// Counts the messages and bytes that a load of flagged requests costs.
     Cost(Load),
 }
 
+#[derive(clap::Args, Clone, Copy)]
+struct Mix {
+    /// Adds lost pools, full rings, late triggers and open calls to each seed.
+    #[arg(long)]
+    harsh: bool,
+}
+
+impl Mix {
+    fn scenario(self, seed: u64) -> Scenario {
+        if self.harsh { Scenario::harsh(seed) } else { Scenario::of_seed(seed) }
+    }
+}
+
 fn main() -> ExitCode {
     let is_clean = match Command::parse() {
-        Command::Seeds { count, first, bug } => seeds(first..first.saturating_add(count), bug),
+        Command::Seeds { count, first, bug, mix } => seeds(first..first.saturating_add(count), bug, mix),
         Command::Cost(load) => {
             let cost = load.measure();
             println!("{cost}");
             cost.violations == 0
         }
-        Command::Explain { seed, trace, bug } => {
-            let scenario = Scenario::of_seed(seed);
+        Command::Explain { seed, trace, bug, mix } => {
+            let scenario = mix.scenario(seed);
             println!("{scenario:?}");
             let violations = run(&scenario, bug, None).violations;
             run(&scenario, bug, trace.or(violations.iter().find_map(|violation| violation.trace)).or(Some(0.into())));
@@ -56,9 +73,9 @@ fn main() -> ExitCode {
     if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn seeds(range: std::ops::Range<u64>, bug: Option<Bug>) -> bool {
+fn seeds(range: std::ops::Range<u64>, bug: Option<Bug>, mix: Mix) -> bool {
     let outcomes: Vec<(u64, Outcome)> =
-        range.into_par_iter().map(|seed| (seed, run(&Scenario::of_seed(seed), bug, None))).collect();
+        range.into_par_iter().map(|seed| (seed, run(&mix.scenario(seed), bug, None))).collect();
     let mut failures = BTreeMap::<Check, Vec<_>>::new();
     for (seed, outcome) in &outcomes {
         if let Some(first) = outcome.violations.first() {

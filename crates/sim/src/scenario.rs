@@ -104,7 +104,32 @@ const FAULT_KINDS: [FaultKind; 23] = {
     ]
 };
 
+/// The faults that lose records, and the calls that only a roll call can follow.
+const LOSSES: [FaultKind; 4] = [FaultKind::LosePool, FaultKind::LosePool, FaultKind::LoseHost, FaultKind::FillRing];
+const OPEN_HOPS: [Hop; 4] = [Hop::Redelivered, Hop::Queue, Hop::Mirrored, Hop::Timeout];
+
 impl Scenario {
+    /// The seed's scenario made harder where most bugs have been: records are lost on a few hosts, among late triggers
+    /// and calls that crumbs do not show.
+    pub fn harsh(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::of_seed(seed), &mut SmallRng::seed_from_u64(!seed));
+        let workload = &mut scenario.workload;
+        (workload.late, workload.requests) = (0.3, workload.requests.min(120));
+        workload.hops.extend(OPEN_HOPS.choose(rng));
+        for _ in 0..rng.random_range(2..7) {
+            let kinds = if rng.random_bool(0.7) { &LOSSES[..] } else { &FAULT_KINDS[..] };
+            let longest = *[100 * MS, 2 * SECOND, 20 * SECOND].choose(rng).expect("not empty");
+            scenario.faults.push(Fault {
+                at: START - 100 * MS + rng.random_range(0..workload.period + 2 * SECOND),
+                lasts: rng.random_range(MS..longest),
+                kind: *kinds.choose(rng).expect("not empty"),
+                host: rng.random_range(0..scenario.hosts.min(3)),
+                coordinator: rng.random_range(0..scenario.coordinators),
+            });
+        }
+        scenario
+    }
+
     pub fn of_seed(seed: u64) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (hosts, coordinators) = (rng.random_range(2..=12), rng.random_range(1..=3));
