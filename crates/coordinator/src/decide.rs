@@ -326,7 +326,9 @@ impl Collection {
         self.sealed.is_complete = gaps.is_empty();
         self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
         self.phase = Phase::Sealing;
-        let moment = (!gaps.is_empty()).then_some(Moment { sealer: self.attempt.sealer, at: shared.now });
+        // Where crumbs prove a trace whole, no later visit is expected, and no loss needs dating.
+        let moment = (!gaps.is_empty() || self.rolled.is_some())
+            .then_some(Moment { sealer: self.attempt.sealer, at: shared.now });
         let seal = Arc::new(Seal {
             trace: self.trace,
             attempt: self.attempt,

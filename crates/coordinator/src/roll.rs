@@ -60,6 +60,8 @@ impl Audience {
 
     pub(crate) fn includes(&self, fleet: &Fleet, host: HostIndex) -> bool {
         match self {
+            // A host that has named no service yet, such as one with a new pool, may be running any.
+            Self::Services(_) if fleet[host].services.is_empty() => true,
             Self::Services(services) => services.iter().any(|&service| fleet[host].runs(service)),
             Self::Fleet => true,
         }

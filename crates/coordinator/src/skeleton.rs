@@ -8,8 +8,8 @@ use crate::evidence::Evidence;
 use crate::headline::Title;
 use crate::time::Time;
 
-/// The first byte of a skeleton. The rest is postcard: a [`Skeleton`], its [`Evidence`], and, if it has
-/// gaps, a [`Moment`].
+/// The first byte of a skeleton. The rest is postcard: a [`Skeleton`], its [`Evidence`], and, unless
+/// crumbs proved it whole, a [`Moment`].
 const VERSION: u8 = 1;
 /// Larger evidence is left out, and the next revision proves itself afresh from what the hosts still hold.
 const MAX_FACTS: usize = 200_000;
