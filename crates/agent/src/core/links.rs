@@ -12,9 +12,24 @@ use super::{Agent, Now};
 
 const PING_AFTER_MS: u64 = 300;
 const SILENT_AFTER_MS: u64 = 400;
-const ALLOWANCE_DUE_MS: u64 = 200;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
+
+/// An answer that needs no credit.
+#[derive(Debug)]
+pub enum Owed {
+    /// The pin's hash.
+    Piece(u64),
+    RollAnswer(Box<RollCall>),
+    Pong,
+}
+
+#[derive(Debug)]
+pub struct RollCall {
+    pub round: u64,
+    pub watched: u32,
+    pub fingerprints: Bytes,
+}
 
 #[derive(Debug, Default)]
 pub struct Link {
@@ -26,8 +41,8 @@ pub struct Link {
     pub draining: bool,
     pub shedding: Shedding,
     pub credit: i64,
-    /// When a stream last used up its allowance.
-    pub held_back_ms: Option<u64>,
+    /// Until then, a large piece expects more credit or allowance.
+    pub streaming_until_ms: u64,
     /// Subscriptions and unanswered offers.
     pub outstanding: usize,
     /// A status report has gone out since the coordinator was last heard.
@@ -37,11 +52,12 @@ pub struct Link {
     pinged_ms: Option<u64>,
     /// The generation of each source as this link knows it, or zero.
     pub sources_sent: Vec<u32>,
-    /// Subscriptions with records to send, by class, and those that are owed a piece.
+    /// Subscriptions with records to send, by class.
     pub turns: [VecDeque<u64>; Class::ALL.len()],
-    pub owed: Vec<u64>,
-    pub roll_calls: Vec<(u64, u32, Bytes)>,
-    pub pings: usize,
+    /// In the order in which they must go out.
+    pub owed: VecDeque<Owed>,
+    /// Roll calls and pings that join `owed` behind the pieces of the next review.
+    pub questions: Vec<Owed>,
     pub out: Vec<ToCoordinator>,
 }
 
@@ -66,8 +82,8 @@ impl Link {
         self.pinged_ms.map(|pinged_ms| pinged_ms + SILENT_AFTER_MS).or(ping_ms).filter(|_| self.is_live())
     }
 
-    pub fn has_turns(&self) -> bool {
-        self.credit > 0 && self.turns.iter().any(|turns| !turns.is_empty())
+    fn has_work(&self) -> bool {
+        !self.owed.is_empty() || self.credit > 0 && self.turns.iter().any(|turns| !turns.is_empty())
     }
 }
 
@@ -149,12 +165,12 @@ impl Links {
             let has_crumbs = usize::from(subscription.crumbs_sent) < pin.crumbs.len();
             subscription.owed |= has_more && (has_crumbs || !subscription.told_more);
             subscription.owed |= pin.evicted && !subscription.told_evicted;
-            link.owed.extend(subscription.owed.then_some(hash));
+            link.owed.extend(subscription.owed.then_some(Owed::Piece(hash)));
         }
     }
 
     pub fn deadline_ms(&self, now_ms: u64) -> Option<u64> {
-        self.iter().filter_map(|link| if link.has_turns() { Some(now_ms) } else { link.silence_due_ms() }).min()
+        self.iter().filter_map(|link| if link.has_work() { Some(now_ms) } else { link.silence_due_ms() }).min()
     }
 }
 
@@ -204,9 +220,9 @@ impl Agent {
         self.links.iter().any(|link| link.credit <= 0 && link.turns.iter().any(|turns| !turns.is_empty()))
     }
 
-    /// Whether a large trace is being pulled, so that its next allowance should find the agent awake.
-    pub fn awaits_allowance(&self) -> bool {
-        self.links.iter().filter_map(|link| link.held_back_ms).any(|at_ms| self.now.ms < at_ms + ALLOWANCE_DUE_MS)
+    /// Whether a large trace is being pulled, so that its next credit or allowance should find the agent awake.
+    pub fn is_streaming(&self) -> bool {
+        self.links.iter().any(|link| self.now.ms < link.streaming_until_ms)
     }
 
     /// Notes a sign of life. Returns whether the link is up.

@@ -23,7 +23,7 @@ use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, Tra
 use backtrail_ring::Fired;
 use backtrail_rules::{Judge, Rules};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
-use links::Links;
+use links::{Links, Owed, RollCall};
 use pins::Pins;
 use report::Reports;
 use saved::{Changes, Totals};
@@ -211,7 +211,7 @@ impl Agent {
         match message {
             ToAgent::Ask { trace, ticket, trigger } => self.ask(link, trace, ticket, trigger),
             ToAgent::RollCall { round, watched, fingerprints } => {
-                self.links[link].roll_calls.push((round, watched, fingerprints));
+                self.links[link].questions.push(Owed::RollAnswer(Box::new(RollCall { round, watched, fingerprints })));
             }
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
             ToAgent::Credit(bytes) => self.links[link].credit += i64::from(bytes),
@@ -223,12 +223,13 @@ impl Agent {
                 self.pins.touch_all();
             }
             ToAgent::Rejected(_) => self.link_down(now, link),
-            ToAgent::Ping => self.links[link].pings += 1,
+            ToAgent::Ping => self.links[link].questions.push(Owed::Pong),
             ToAgent::Pong => {}
         }
     }
 
-    /// Acts on the time and on everything passed in since the last call, and commits.
+    /// Acts on the time and on everything passed in since the last call, and commits. It sends a bounded amount, and
+    /// leaves the rest to a deadline that is the present.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
         if now.ms >= self.sweep_ms {

@@ -79,6 +79,7 @@ impl Agent {
             return self.links.starting_until_ms(now_ms);
         };
         let has_earlier = standing.is_some_and(|offered| usize::from(offered.link) == owner);
+        pin.read_up(&mut self.pool, self.now);
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
             let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.crumbs.clone() };

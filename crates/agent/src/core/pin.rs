@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Now;
+use crate::pool::Pool;
 
 /// A pin lists at most this many other hosts. The coordinator finds any more in the records themselves.
 const MOST_CRUMBS: usize = 4096;
@@ -90,6 +91,8 @@ pub struct Pin {
     pub carried: usize,
     pub evicted: bool,
     pub crumbs: SmallVec<[Crumb; 8]>,
+    /// `crumbs` and the age may lack what the records from before the pin say. See [`Pin::read_up`].
+    pub unread: bool,
     /// The piece's age at some moment, and that moment.
     age: Option<(u64, u64)>,
     pub pending: SmallVec<[Pending; 1]>,
@@ -117,6 +120,18 @@ pub struct Pin {
     pub unsaved: bool,
 }
 
+/// The time since a record that came at `came_ms` was written, by whichever clock makes it longer.
+#[inline]
+pub fn age_of(record: &Record<'_>, came_ms: u64, now: Now) -> u64 {
+    let age_ms = now.ms.saturating_sub(came_ms);
+    match record.body {
+        Body::Begin { start_unix_ns: start @ 1.., .. } => {
+            age_ms.max((now.unix_us / 1_000).saturating_sub(start / 1_000_000))
+        }
+        _ => age_ms,
+    }
+}
+
 impl Pin {
     /// What a pin with no trigger counts for: at least the length of its journal entry.
     pub const BASE_CHARGE: usize = 72;
@@ -132,6 +147,7 @@ impl Pin {
             carried: 0,
             evicted: false,
             crumbs: SmallVec::new(),
+            unread: false,
             age: None,
             pending: SmallVec::new(),
             asked: None,
@@ -166,14 +182,27 @@ impl Pin {
         self.class = classes.fold(self.class, Class::max);
     }
 
+    /// Learns from the records that were there before the pin. Most pins never need it: their piece goes out whole,
+    /// and the coordinator finds the crumbs in that.
+    pub fn read_up(&mut self, pool: &mut Pool, now: Now) {
+        if !std::mem::take(&mut self.unread) {
+            return;
+        }
+        for place in 0..self.parts.len() {
+            let Some(extent) = self.parts[place].extent else { continue };
+            // Extents of spans alone name no host, so a giant trace is not decompressed for this.
+            if place == 0 || pool.log.is_structural(extent) {
+                let came_ms = pool.log.extent_ms(extent);
+                let records = pool.log.read(&pool.memory, extent, self.trace);
+                records.for_each(|(record, _)| self.learn(&record, came_ms, now));
+            }
+        }
+    }
+
     /// Learns the hosts and the time that a record names. It came at `came_ms`.
     #[inline]
     pub fn learn(&mut self, record: &Record<'_>, came_ms: u64, now: Now) {
-        let mut age_ms = now.ms.saturating_sub(came_ms);
-        if let Body::Begin { start_unix_ns: start @ 1.., .. } = record.body {
-            age_ms = age_ms.max((now.unix_us / 1_000).saturating_sub(start / 1_000_000));
-        }
-        self.raise_age(age_ms, now.ms);
+        self.raise_age(age_of(record, came_ms, now), now.ms);
         for crumb in record.crumbs() {
             if self.crumbs.len() < MOST_CRUMBS && !self.crumbs.contains(&crumb) {
                 self.crumbs.push(crumb);

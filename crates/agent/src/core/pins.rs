@@ -250,7 +250,7 @@ impl Keeper for Pins {
 }
 
 impl Agent {
-    /// A pin on all that the pool holds of the trace, not yet in the table.
+    /// A pin on all that the pool holds of the trace, not yet in the table. It takes the index alone.
     pub(super) fn gather(&mut self, trace: TraceId, hash: u64) -> Box<Pin> {
         let (mut pin, pool) = (Box::new(Pin::new(trace, self.now.ms)), &mut self.pool);
         pin.parts.extend(pool.log.extents(hash).map(|extent| Part { extent: Some(extent), carried: 0 }));
@@ -260,17 +260,8 @@ impl Agent {
             pin.raise_age(self.now.ms.saturating_sub(earliest_ms.max(pool.created_ms)), self.now.ms);
         }
         (pin.version, pin.unstored) = (pin.parts.len() as u64, !pin.parts.is_empty());
-        for place in 0..pin.parts.len() {
-            let Some(extent) = pin.parts[place].extent else { continue };
-            pin.bytes += pool.log.extent_len(extent) as u64;
-            // Extents of spans alone name no host, so a giant trace is pinned without being decompressed.
-            if place == 0 || pool.log.is_structural(extent) {
-                let came_ms = pool.log.extent_ms(extent);
-                pool.log
-                    .read(&pool.memory, extent, trace)
-                    .for_each(|(record, _)| pin.learn(&record, came_ms, self.now));
-            }
-        }
+        pin.unread = pin.unstored;
+        pin.bytes = pin.parts.iter().filter_map(|part| Some(pool.log.extent_len(part.extent?) as u64)).sum();
         pin
     }
 

@@ -4,11 +4,20 @@ use backtrail_model::record::Body;
 use backtrail_model::{Fingerprint, Source, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{INITIAL_ALLOWANCE, MAX_PIECE_BYTES, Piece, RollAnswer, ToCoordinator};
 
-use super::pin::{Offered, Subscription};
+use super::links::{Link, Owed, RollCall};
+use super::pin::{Offered, Subscription, age_of};
 use super::{Agent, sources};
 
-/// One `advance` sends about this much on a link at most, so that rings and other links never wait long.
-const MOST_AT_ONCE: i64 = 2 << 20;
+/// One `advance` does about this much work on a link's turns, and as much on its answers, so that however far behind
+/// the agent is, rings are drained and asks pinned within a few milliseconds of CPU.
+const SLICE_BYTES: usize = 512 << 10;
+/// Finding and reading a piece costs about as much as sending this many bytes.
+const PIECE_WORK: usize = 2 << 10;
+/// A piece with this much left to send needs several round trips, and the agent stays awake for each of them.
+const LARGE_PIECE_BYTES: u64 = 1 << 20;
+const LARGE_ROUND_TRIP_MS: u64 = 2_000;
+/// A smaller one that has used up its allowance is waited for this long.
+const ROUND_TRIP_MS: u64 = 200;
 
 impl Agent {
     pub(super) fn ask(&mut self, link: usize, trace: TraceId, ticket: Ticket, trigger: Trigger) {
@@ -48,27 +57,38 @@ impl Agent {
         }
     }
 
-    /// Sends what the link is due: pieces by class and in turn, then answers to its roll calls, then to its pings.
+    /// Sends a slice of what the link is due: pieces by class and in turn, and then the answers that it is owed.
     pub(super) fn serve(&mut self, link: usize) {
-        let floor = (self.links[link].credit - MOST_AT_ONCE).max(0);
-        while self.links[link].credit > floor
+        let mut work = 0;
+        while work < SLICE_BYTES
+            && self.links[link].credit > 0
             && let Some(hash) = self.links[link].turns.iter_mut().rev().find_map(|turns| turns.pop_front())
         {
-            self.send_piece(link, hash, true);
+            work += self.send_piece(link, hash, true);
         }
-        let mut owed = std::mem::take(&mut self.links[link].owed);
-        owed.drain(..).for_each(|hash| self.send_piece(link, hash, false));
-        self.links[link].owed = owed;
+        let Link { owed, questions, .. } = &mut self.links[link];
+        owed.extend(questions.drain(..));
+        let mut work = 0;
+        while work < SLICE_BYTES
+            && let Some(owed) = self.links[link].owed.pop_front()
+        {
+            match owed {
+                Owed::Piece(hash) => work += self.send_piece(link, hash, false),
+                Owed::RollAnswer(call) => work += self.answer_roll_call(link, &call),
+                Owed::Pong => self.links[link].out.push(ToCoordinator::Pong),
+            }
+        }
         self.trim_turns(link);
-        for (round, watched, batch) in std::mem::take(&mut self.links[link].roll_calls) {
-            let hits = self.pool.sift(&batch).into_iter().filter(|&(_, called)| self.has_news(link, called));
-            let hits = hits.map(|(place, _)| place).collect();
-            let answer = RollAnswer { round, hits, loss_ms_ago: self.loss_ms_ago() };
-            self.links[link].out.push(ToCoordinator::RollAnswer(answer));
-            self.watch(&batch, watched as usize);
-        }
-        let link = &mut self.links[link];
-        link.out.extend(std::iter::repeat_n(ToCoordinator::Pong, std::mem::take(&mut link.pings)));
+    }
+
+    /// Returns its work.
+    fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
+        let hits = self.pool.sift(&call.fingerprints).into_iter().filter(|&(_, called)| self.has_news(link, called));
+        let hits = hits.map(|(place, _)| place).collect();
+        let answer = RollAnswer { round: call.round, hits, loss_ms_ago: self.loss_ms_ago() };
+        self.links[link].out.push(ToCoordinator::RollAnswer(answer));
+        self.watch(&call.fingerprints, call.watched as usize);
+        call.fingerprints.len()
     }
 
     /// Subscriptions that end while a link has no credit leave their turns behind.
@@ -98,22 +118,25 @@ impl Agent {
         loss_ms.map(|loss_ms| self.now.ms.saturating_sub(loss_ms))
     }
 
-    /// Sends the subscription's next records if it is its turn, and otherwise the empty piece that it may be owed.
-    fn send_piece(&mut self, link: usize, hash: u64, is_turn: bool) {
+    /// Sends the subscription's next records if it is its turn, and otherwise the piece that it may be owed. That is
+    /// empty unless there is credit for all of it. Returns its work.
+    fn send_piece(&mut self, link: usize, hash: u64, is_turn: bool) -> usize {
         let loss_ms_ago = self.loss_ms_ago();
-        let Some(pin) = self.pins.get_mut(hash) else { return };
-        let Some(place) = pin.subscription(link) else { return };
+        let Some(pin) = self.pins.get_mut(hash) else { return 0 };
+        let Some(place) = pin.subscription(link) else { return 0 };
         let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
-        let has_records = is_turn && std::mem::take(&mut subscription.queued) && subscription.caught_up != pin.version;
+        let left = pin.bytes.saturating_sub(subscription.sent);
+        let may_send = is_turn || subscription.owed && link.credit > 0 && left <= MAX_PIECE_BYTES as u64;
+        let has_records = may_send && std::mem::take(&mut subscription.queued) && subscription.caught_up != pin.version;
         if !std::mem::take(&mut subscription.owed) && !has_records {
-            return;
+            return 0;
         }
-        let mut records = Vec::new();
+        let (mut records, mut age_ms) = (Vec::new(), None);
         if has_records {
-            records.reserve(pin.bytes.saturating_sub(subscription.sent).min(MAX_PIECE_BYTES as u64) as usize);
+            records.reserve(left.min(MAX_PIECE_BYTES as u64) as usize);
             let redactor = self.judge.redactor();
             'parts: while let Some(part) = pin.parts.get(subscription.part as usize) {
-                let mut offset = 0;
+                let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
                 let stream = part.extent.map(|extent| self.pool.log.read(&self.pool.memory, extent, pin.trace));
                 for (record, bytes) in stream.into_iter().flatten() {
                     offset += bytes.len() as u32;
@@ -131,6 +154,9 @@ impl Agent {
                         break 'parts;
                     }
                     subscription.offset = offset;
+                    if pin.unread {
+                        age_ms = age_ms.max(Some(age_of(&record, came_ms, self.now)));
+                    }
                     let number = record.header.source;
                     if matches!(record.body, Body::Begin { .. } | Body::Span(_))
                         && let Some(held) = self.sources.get(number)
@@ -155,9 +181,15 @@ impl Agent {
         if more && subscription.enqueue() {
             link.turns[pin.class as usize].push_back(hash);
         }
-        if more && has_records && subscription.sent >= subscription.allowed {
-            link.held_back_ms = Some(self.now.ms);
+        if more && has_records && (left > LARGE_PIECE_BYTES || subscription.sent >= subscription.allowed) {
+            let wait_ms = if left > LARGE_PIECE_BYTES { LARGE_ROUND_TRIP_MS } else { ROUND_TRIP_MS };
+            link.streaming_until_ms = link.streaming_until_ms.max(self.now.ms + wait_ms);
         }
+        age_ms.into_iter().for_each(|age_ms| pin.raise_age(age_ms, self.now.ms));
+        if more {
+            pin.read_up(&mut self.pool, self.now);
+        }
+        let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + records.len());
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
         link.credit -= records.len() as i64;
@@ -172,5 +204,6 @@ impl Agent {
             evicted: pin.evicted,
             loss_ms_ago,
         }));
+        work
     }
 }

@@ -65,7 +65,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     tokio::spawn(intake.serve(crumb, exporter, stop_serving.clone()));
 
     let alarm = Alarm::new().context("cannot make a timer")?;
-    let mut turns = Turns { shared: &shared, exports, alarm, pace: Pace::default() };
+    let mut turns = Turns { shared: &shared, exports, alarm, pace: Pace::default(), rest_until_ms: 0, has_exports: false };
     let all_links_ms = now().ms + ALL_LINKS_MS;
     let serving = turns.until(|host, now| {
         let open = host.links.iter().filter(|link| link.is_open()).count();
@@ -134,6 +134,10 @@ struct Turns<'a> {
     exports: mpsc::Receiver<backtrail_otlp::Batch>,
     alarm: Alarm,
     pace: Pace,
+    /// Until then, exports are taken and rings drained, but no turn.
+    rest_until_ms: u64,
+    /// Some were taken since the last turn.
+    has_exports: bool,
 }
 
 impl Turns<'_> {
@@ -146,7 +150,11 @@ impl Turns<'_> {
             let Some((due_ms, rest_ms)) = turn else { return };
             next_ms = due_ms;
             if rest_ms > 0 {
-                self.rest(now().ms + rest_ms);
+                let now_ms = now().ms;
+                self.rest_until_ms = now_ms + rest_ms;
+                if self.pace.may_sleep(now_ms) {
+                    self.sleep(self.rest_until_ms);
+                }
             }
             // Even when turns are due without a pause, other tasks must run and the runtime must look at the sockets.
             if rest_ms > 0 || next_ms <= now().ms {
@@ -157,14 +165,22 @@ impl Turns<'_> {
 
     fn poll_work(&mut self, context: &mut task::Context<'_>, next_ms: u64) -> Poll<()> {
         let mut host = lock(self.shared);
-        let mut has_work = host.poll_links(context);
         while let Poll::Ready(Some(export)) = self.exports.poll_recv(context) {
             let now = now();
             host.take_export(now, export);
             self.pace.exported(now.ms);
-            has_work = true;
+            self.has_exports = true;
         }
-        if has_work || now().ms >= next_ms {
+        let now = now();
+        if now.ms < self.rest_until_ms {
+            let Host { agent, drain, .. } = &mut *host;
+            if now.ms >= drain.due_ms() {
+                drain.run(agent, now);
+            }
+            self.alarm.wake_at(context, self.rest_until_ms.min(drain.due_ms()));
+            return Poll::Pending;
+        }
+        if host.poll_links(context) | std::mem::take(&mut self.has_exports) || now.ms >= next_ms {
             return Poll::Ready(());
         }
         self.alarm.wake_at(context, next_ms);
@@ -185,7 +201,7 @@ impl Turns<'_> {
         }
         Some(if host.poll_links(context) || next_ms <= now.ms {
             (0, 0)
-        } else if host.links.iter().all(Link::is_flushed) && !host.agent.awaits_allowance() {
+        } else if host.links.iter().all(Link::is_flushed) && !host.agent.is_streaming() {
             let streamed_bytes = if host.agent.awaits_credit() { host.agent.sent_bytes() - sent_before } else { 0 };
             (next_ms, self.pace.rest_ms(now.ms, streamed_bytes))
         } else {
@@ -194,7 +210,7 @@ impl Turns<'_> {
     }
 
     /// Only drains the rings. Waiting in the runtime would end with the next frame, which is the wake-up to be saved.
-    fn rest(&mut self, until_ms: u64) {
+    fn sleep(&mut self, until_ms: u64) {
         let mut host = lock(self.shared);
         let Host { agent, drain, .. } = &mut *host;
         loop {

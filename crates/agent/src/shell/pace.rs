@@ -15,20 +15,25 @@ const STARVED_LATENESS: Duration = Duration::from_millis(1);
 const BURST: u64 = 16;
 /// A turn that sends this much and runs out of credit is part of a stream, which a rest would slow.
 const LARGE_TURN_BYTES: u64 = 96 << 10;
-/// An exporter waits for each of its requests, so there is no rest for this long after one.
+/// An exporter waits for each of its requests, so the thread does not sleep for this long after one.
 const AFTER_EXPORT_MS: u64 = 1_000;
 
 #[derive(Debug, Default)]
 pub struct Pace {
     /// When the turns so far would have ended, had each taken [`TURN_MS`].
     paid_until_ms: u64,
-    no_rest_until_ms: u64,
+    no_sleep_until_ms: u64,
     lateness: Duration,
 }
 
 impl Pace {
     pub fn exported(&mut self, now_ms: u64) {
-        self.no_rest_until_ms = now_ms + AFTER_EXPORT_MS;
+        self.no_sleep_until_ms = now_ms + AFTER_EXPORT_MS;
+    }
+
+    /// Whether a rest may stop the whole thread, and not only its turns.
+    pub fn may_sleep(&self, now_ms: u64) -> bool {
+        now_ms >= self.no_sleep_until_ms
     }
 
     pub fn woke(&mut self, late_by: Duration) {
@@ -38,7 +43,7 @@ impl Pace {
 
     /// How long to rest after a turn that ran out of credit after this many record bytes, or else zero.
     pub fn rest_ms(&mut self, now_ms: u64, streamed_bytes: u64) -> u64 {
-        if streamed_bytes >= LARGE_TURN_BYTES || now_ms < self.no_rest_until_ms {
+        if streamed_bytes >= LARGE_TURN_BYTES {
             self.paid_until_ms = self.paid_until_ms.min(now_ms + (BURST - 2) * TURN_MS);
             return 0;
         }
