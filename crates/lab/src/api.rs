@@ -1,13 +1,13 @@
 //! A client of the product's HTTP APIs, which are all that the checker sees of it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use backtrail_model::{Class, TraceId};
 use bytes::{Buf, Bytes, BytesMut};
 use reqwest::{Client, RequestBuilder, Response, StatusCode};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
 const QUICK: Duration = Duration::from_secs(2);
 const PATIENT: Duration = Duration::from_secs(30);
@@ -47,6 +47,46 @@ pub struct Counts {
 }
 
 pub type Ledger = BTreeMap<Class, Counts>;
+
+/// A row of the ledger's refusals.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Refused {
+    pub class: Class,
+    pub reason: String,
+    pub host: Option<String>,
+    pub count: u64,
+}
+
+/// A revision as the store's index has it.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Stamp {
+    pub complete: bool,
+    #[serde(deserialize_with = "time")]
+    pub stored_at: SystemTime,
+}
+
+fn time<'de, D: Deserializer<'de>>(from: D) -> Result<SystemTime, D::Error> {
+    humantime::parse_rfc3339(&String::deserialize(from)?).map_err(serde::de::Error::custom)
+}
+
+/// What a host says of its pool.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub struct Pool {
+    pub history_ms: Option<u32>,
+    pub evicting: Option<bool>,
+}
+
+/// A node's Prometheus text.
+pub struct Metrics(String);
+
+impl Metrics {
+    /// The sum of the series whose names and labels have all of these.
+    pub fn sum(&self, parts: &[&str]) -> f64 {
+        let series =
+            self.0.lines().filter(|line| !line.starts_with('#') && parts.iter().all(|part| line.contains(part)));
+        series.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok()).sum()
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Status {
@@ -113,14 +153,32 @@ impl Api {
         Ok(body.chunks(2).map(|pair| Status { readable: pair[0] > 0, complete: pair[1] == 1 }).collect())
     }
 
-    /// An error where the store cannot know, which [`Self::statuses`] does not tell from "not stored".
-    pub async fn is_stored(&self, store: &str, trace: TraceId) -> Result<bool> {
-        let ids = serde_json::json!({"trace_ids": [trace.to_string()]});
+    /// Each trace's revisions. `None` where the store cannot know, which [`Self::statuses`] does not tell from none.
+    pub async fn stamps(&self, store: &str, traces: &[TraceId]) -> Result<Vec<Option<Vec<Stamp>>>> {
+        #[derive(Deserialize)]
+        struct Entry {
+            state: String,
+            #[serde(default)]
+            revisions: Vec<Stamp>,
+        }
+        #[derive(Deserialize)]
+        struct Answer {
+            traces: Vec<Entry>,
+        }
+        let ids = serde_json::json!({"trace_ids": traces.iter().map(TraceId::to_string).collect::<Vec<_>>()});
         let request = self.client.post(format!("{store}/api/v1/bulk/status")).json(&ids).timeout(QUICK);
-        let answer: serde_json::Value = self.send(request).await?.error_for_status()?.json().await?;
-        let state = &answer["traces"][0]["state"];
-        ensure!(state == "stored" || state == "absent", "the trace's state is {state}");
-        Ok(state == "stored")
+        let answer: Answer = self.send(request).await?.error_for_status()?.json().await?;
+        ensure!(answer.traces.len() == traces.len(), "{} states for {} traces", answer.traces.len(), traces.len());
+        Ok(answer.traces.into_iter().map(|entry| (entry.state != "unavailable").then_some(entry.revisions)).collect())
+    }
+
+    pub async fn metrics(&self, node: &str) -> Result<Metrics> {
+        Ok(Metrics(self.get(format!("{node}/metrics"), QUICK).await?.error_for_status()?.text().await?))
+    }
+
+    pub async fn pools(&self, store: &str) -> Result<Vec<Pool>> {
+        let response = self.get(format!("{store}/api/v1/fleet"), QUICK).await?.error_for_status()?;
+        Ok(Vec::deserialize(&response.json::<serde_json::Value>().await?["hosts"])?)
     }
 
     /// `revision` is a number or `latest`.
@@ -142,10 +200,11 @@ impl Api {
         Ok(())
     }
 
-    pub async fn ledger(&self, store: &str) -> Result<Ledger> {
+    pub async fn ledger(&self, store: &str) -> Result<(Ledger, Vec<Refused>)> {
         let response = self.get(format!("{store}/api/v1/ledger"), QUICK).await?.error_for_status()?;
         let json: serde_json::Value = response.json().await?;
-        Class::ALL.into_iter().map(|class| Ok((class, Counts::deserialize(&json[class.name()])?))).collect()
+        let counts = Class::ALL.into_iter().map(|class| Ok((class, Counts::deserialize(&json[class.name()])?)));
+        Ok((counts.collect::<Result<_>>()?, Vec::deserialize(&json["refusals"])?))
     }
 }
 

@@ -1,15 +1,15 @@
 //! A cluster's processes on this machine: those of `backtrail up`, and those that the lab starts itself.
 
 use std::fs::File;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use backtrail_node::Role;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::usage::Meter;
 
@@ -90,11 +90,21 @@ pub fn product() -> Result<PathBuf> {
     Ok(path)
 }
 
+/// The end of a node that the lab started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Death {
+    pub name: String,
+    /// By SIGKILL, or it stopped in good order as it does on SIGTERM.
+    pub was_ended: bool,
+    pub last_words: String,
+}
+
 /// The processes and the folder of one run. Dropping it ends the former and removes the latter.
 pub struct Site {
     /// Stopped in order, so that it frees the agents' pools.
     up: Option<Child>,
-    children: Vec<Child>,
+    /// With their names.
+    children: Vec<(String, Child)>,
     pub dir: PathBuf,
     pub logs: PathBuf,
 }
@@ -127,8 +137,24 @@ impl Site {
     pub fn start(&mut self, node: &mut Node) -> Result<()> {
         let child = self.spawn(&node.name, &node.command)?;
         node.pid = child.id();
-        self.children.push(child);
+        self.children.push((node.name.clone(), child));
         Ok(())
+    }
+
+    /// The nodes that have ended since the last call.
+    pub fn deaths(&mut self) -> Vec<Death> {
+        let mut ended = Vec::new();
+        self.children.retain_mut(|(name, child)| {
+            let status = child.try_wait().ok().flatten();
+            ended.extend(status.map(|status| (name.clone(), status)));
+            status.is_none()
+        });
+        let death = |(name, status): (String, ExitStatus)| Death {
+            was_ended: status.success() || status.signal() == Some(Signal::KILL.as_raw()),
+            last_words: format!("{status}: {}", self.last_words(&name)),
+            name,
+        };
+        ended.into_iter().map(death).collect()
     }
 
     pub fn last_words(&self, name: &str) -> String {
@@ -161,8 +187,8 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        self.children.iter_mut().for_each(|child| _ = child.kill());
-        self.children.iter_mut().for_each(|child| _ = child.wait());
+        self.children.iter_mut().for_each(|(_, child)| _ = child.kill());
+        self.children.iter_mut().for_each(|(_, child)| _ = child.wait());
         if let Some(mut up) = self.up.take() {
             kill_process(Pid::from_child(&up), Signal::TERM).ok();
             up.wait().ok();

@@ -12,11 +12,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
+use crate::cluster::Death;
 use crate::player::Message;
 use crate::truth::Facts;
 use crate::usage::Usage;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const MAX_FRAME: usize = 256 << 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(100);
@@ -32,6 +33,7 @@ pub struct Bulletin {
     pub sent_ms: u32,
     pub facts: Vec<Facts>,
     pub usage: Vec<Usage>,
+    pub deaths: Vec<Death>,
     pub is_last: bool,
 }
 

@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::cluster::Death;
 use crate::link::{self, Bulletin, Links, Packet};
 use crate::load::{Schedule, Share, Stream};
-use crate::player::{Performance, Player, Remote, Setup, USUAL_RING_BYTES};
+use crate::player::{Performance, Player, Remote, Setup};
 use crate::truth::{Clock, Facts};
 use crate::usage::Usage;
 
@@ -59,6 +60,7 @@ pub struct Part {
     pub threads: usize,
     pub automatic_triggers: bool,
     pub is_mortal: bool,
+    pub max_ring_bytes: u64,
 }
 
 impl Part {
@@ -68,7 +70,7 @@ impl Part {
         Ok(Arc::new(Player::new(Setup {
             load: Arc::new(self.script.schedule().with_share(share)),
             data_dirs: self.script.placement.iter().zip(&self.data_dirs).map(own).collect(),
-            max_ring_bytes: USUAL_RING_BYTES,
+            max_ring_bytes: self.max_ring_bytes,
             automatic_triggers: self.automatic_triggers,
             is_mortal: self.is_mortal,
         })?))
@@ -110,6 +112,7 @@ impl Part {
         clock: Clock,
         listener: TcpListener,
         mut usage: UnboundedReceiver<Usage>,
+        mut deaths: impl FnMut() -> Vec<Death>,
     ) -> Result<()> {
         let (sender, mut facts) = unbounded_channel();
         let played = self.play(player, clock, listener, sender, drop);
@@ -129,6 +132,9 @@ impl Part {
             (bulletin.sent_ms, bulletin.is_last) = (clock.ms(), facts.is_closed());
             bulletin.facts.extend(std::iter::from_fn(|| facts.try_recv().ok()));
             bulletin.usage.extend(std::iter::from_fn(|| usage.try_recv().ok()));
+            if bulletin.is_last || !bulletin.usage.is_empty() {
+                bulletin.deaths = deaths();
+            }
             let is_empty = bulletin.facts.is_empty() && bulletin.usage.is_empty();
             if is_empty && !bulletin.is_last && sent_ms.is_some_and(|ms| bulletin.sent_ms < ms + HEARTBEAT_MS) {
                 continue;

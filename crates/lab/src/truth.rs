@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
 use backtrail_model::Class;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::load::Key;
@@ -45,6 +46,12 @@ impl Clock {
 
     pub fn ms(&self) -> u32 {
         (self.us() / 1000) as u32
+    }
+
+    /// Of a time on another machine's clock.
+    pub fn ms_at(&self, time: SystemTime) -> u32 {
+        let unix_us = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        (unix_us.saturating_sub(self.start_unix_us) / 1000) as u32
     }
 
     pub fn until(&self, us: u64) -> Duration {
@@ -95,6 +102,8 @@ pub struct Totals {
     pub visits: u64,
     pub spans: u64,
     pub span_bytes: u64,
+    /// By class: the triggers of requests that are not tracked.
+    pub untracked_triggers: [u64; 3],
     /// Trails in requests and replies.
     pub header_bytes: u64,
     pub longest_header: u64,
@@ -113,6 +122,7 @@ impl Totals {
         self.visits += other.visits;
         self.spans += other.spans;
         self.span_bytes += other.span_bytes;
+        self.untracked_triggers.iter_mut().zip(other.untracked_triggers).for_each(|(sum, more)| *sum += more);
         self.header_bytes += other.header_bytes;
         self.calls_lost += other.calls_lost;
         self.longest_header = self.longest_header.max(other.longest_header);
@@ -137,6 +147,13 @@ pub struct Page {
     pub triggers: Vec<TriggerFact>,
 }
 
+impl Page {
+    /// The page must be sorted.
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        self.visits.chunk_by(|a, b| a.key == b.key).map(|facts| facts[0].key)
+    }
+}
+
 /// Every fact of a run.
 #[derive(Debug, Default)]
 pub struct Book {
@@ -156,6 +173,15 @@ impl Book {
             self.pages.entry(page(trigger.key)).or_default().triggers.push(trigger);
         }
         self.totals.add(facts.totals);
+    }
+
+    /// Puts each page in order of key. A visit's facts keep their order.
+    pub fn sort(&mut self) {
+        let mut pages: Vec<&mut Page> = self.pages.values_mut().collect();
+        pages.par_iter_mut().for_each(|page| {
+            page.visits.sort_by_key(|fact| fact.key);
+            page.triggers.sort_by_key(|fact| fact.key);
+        });
     }
 
     pub fn triggers(&self) -> impl Iterator<Item = &TriggerFact> {

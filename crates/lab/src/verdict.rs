@@ -11,22 +11,18 @@ use futures::future::join_all;
 use crate::check::audit::Audit;
 use crate::check::deadlines::{self, DEADLINE_MS};
 use crate::check::expectations::Evidence;
+use crate::check::misses::Misses;
 use crate::check::{Circumstances, Harm, Promise, ledger};
 use crate::cluster::eventually;
 use crate::report::{Cost, Report, Setting};
 use crate::scenario::Expect;
 use crate::truth::Totals;
 use crate::usage::Timeline;
-use crate::watch::{Sighting, Subject, Watched, Watcher};
+use crate::watch::{Sighting, Subject, Watched};
 
 /// How long after a load its last traces may take to settle: a seal's deadline, and a late offer's.
 const SETTLE: Duration = Duration::from_secs(25);
 const STORE_RETURN: Duration = Duration::from_secs(60);
-
-/// Watches on until the last request's deadline, unless everything is complete before.
-pub async fn watch_out(watcher: Watcher, subject: &Subject, is_timed: bool) -> Result<Watched> {
-    watcher.finish(subject.clock.ms() + if is_timed { DEADLINE_MS } else { 1000 }).await
-}
 
 /// How much is judged.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -105,7 +101,12 @@ impl Trial {
         });
         let mut audited = audit.run(SETTLE).await?;
         let mut findings = std::mem::take(&mut audited.findings);
-        let (ledger, unbalanced) = ledger::check(&audit, &audited, SETTLE).await;
+        let ((accounts, unbalanced), misses) =
+            tokio::join!(ledger::check(&audit, &audited, SETTLE), audit.misses(&audited));
+        let misses = misses.unwrap_or_else(|error| {
+            findings.add(Promise::Durable, "unreadable", format!("{error:#}"));
+            Misses::default()
+        });
         findings.merge(unbalanced);
         troubles.into_iter().for_each(|(kind, detail)| findings.add(Promise::Scenario, kind, detail));
         absent.into_iter().for_each(|(store, _)| findings.add(Promise::Scenario, "store node not ready", store));
@@ -115,7 +116,7 @@ impl Trial {
                 .iter()
                 .for_each(|host| findings.add(Promise::Scenario, "ring overflowed", format!("host-{host}")));
         }
-        let mut report = Report::new(setting, &audit, &audited, ledger, &timeline);
+        let mut report = Report::new(setting, &audit, &audited, accounts, misses, &timeline);
         Evidence { report: &report, audit: &audit, audited: &audited, timeline: &timeline }
             .check(&expects, &mut findings);
         report.set_findings(findings);

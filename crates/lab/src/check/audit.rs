@@ -9,15 +9,14 @@ use backtrail_model::Class;
 use futures::{StreamExt, stream};
 
 use super::{Case, Circumstances, Finding, Findings, Promise, Revision, Tally};
-use crate::api::{Api, Frame};
-use crate::load::{Key, Load};
+use crate::api::Frame;
+use crate::load::{Key, Load, Request};
 use crate::random::mix;
-use crate::truth::{Book, NEVER};
+use crate::truth::{Book, NEVER, Page};
 use crate::watch::{Read, Subject, Watched};
 
 /// Past this many pages, the other store nodes are compared on an even sample of this many.
 const PAGES_COMPARED: usize = 256;
-const MAX_UNFLAGGED_CHECKED: u64 = 4_000_000;
 const RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,16 +40,22 @@ pub struct Outcome {
     pub is_harmed: bool,
     /// Its first trigger was fired on a host that was never struck.
     pub has_safe_trigger: bool,
+    /// One of its triggers cannot have been lost with its host.
+    pub is_owed: bool,
+    /// Its spans or its refusal were read back. Otherwise its fate is known only from the store's index.
+    pub is_read: bool,
+    /// When the store says that it committed the first revision; [`NEVER`] if it was not asked.
+    pub stamped_ms: u32,
 }
 
 #[derive(Debug, Default)]
 pub struct Audited {
     pub findings: Findings,
-    /// In order of key.
+    /// Of every flagged request that is tracked, in order of key.
     pub outcomes: Vec<Outcome>,
-    /// Flagged or not.
-    pub traces_stored: u64,
-    /// Every tracked request was read back.
+    /// Tracked requests that the lab did not flag, and that fired by a crash.
+    pub unflagged_stored: u64,
+    /// The fate of every request that can have been stored is known.
     pub is_whole: bool,
     pub later_revisions: u64,
     pub spans_checked: u64,
@@ -68,7 +73,7 @@ impl Audited {
     fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
         self.outcomes.extend(other.outcomes);
-        self.traces_stored += other.traces_stored;
+        self.unflagged_stored += other.unflagged_stored;
         self.later_revisions += other.later_revisions;
         self.spans_checked += other.spans_checked;
         self.compared_on_every_store += other.compared_on_every_store;
@@ -93,6 +98,7 @@ pub struct Audit {
 impl Audit {
     /// What is merely not there yet is looked for again, for as long as `patience`.
     pub async fn run(self: &Arc<Self>, patience: Duration) -> Result<Audited> {
+        let census = self.census().await?;
         let mut audited = Audited::default();
         let pages = self.watched.book.pages.keys().step_by(self.one_in);
         let mut work: Vec<(u64, Option<Vec<Key>>)> = pages.map(|&page| (page, None)).collect();
@@ -103,7 +109,15 @@ impl Audit {
             .map(|stream| Key::new(stream, 0).bits() / Book::PAGE)
             .collect();
         work.sort_by_key(|&(page, _)| (!few.contains(&page), mix(page, 0)));
-        let (start, mut pages_begun) = (Instant::now(), 0);
+        // Before even those come the requests that were not seen complete in time.
+        let by_page = |keys: &[Key]| -> Vec<(u64, Option<Vec<Key>>)> {
+            let page = |key: &Key| key.bits() / Book::PAGE;
+            keys.chunk_by(|a, b| page(a) == page(b)).map(|keys| (page(&keys[0]), Some(keys.to_vec()))).collect()
+        };
+        let suspects = self.suspects(&census);
+        work.splice(0..0, by_page(&suspects));
+        let suspects: Arc<[Key]> = suspects.into();
+        let start = Instant::now();
         let compare_one_in = work.len().div_ceil(PAGES_COMPARED).max(1);
         let workers = crate::cores().div_ceil(2).max(2);
         let mut first_round_ended: Option<Instant> = None;
@@ -112,19 +126,20 @@ impl Audit {
             let is_last = is_last || start.elapsed() > self.time_limit;
             // The last look at what is unsettled has time of its own.
             let limit = if is_last { start.elapsed() + patience } else { self.time_limit };
-            let is_first = first_round_ended.is_none();
             let mut work_left = work.into_iter();
             let examine = |(turn, (page, keys)): (usize, (u64, Option<Vec<Key>>))| {
-                let (audit, compare) = (self.clone(), turn % compare_one_in == 0);
-                tokio::spawn(
-                    async move { audit.page(page, keys, turn / compare_one_in + turn, compare, is_last).await },
-                )
+                let (audit, suspects, compare) = (self.clone(), suspects.clone(), turn % compare_one_in == 0);
+                tokio::spawn(async move {
+                    let is_other = |key: &Key| suspects.binary_search(key).is_err();
+                    let keys =
+                        keys.unwrap_or_else(|| audit.watched.book.pages[&page].keys().filter(is_other).collect());
+                    audit.page(page, keys, turn / compare_one_in + turn, compare, is_last).await
+                })
             };
             let in_time = std::iter::from_fn(|| (start.elapsed() < limit).then(|| work_left.next())?);
             let mut parts = stream::iter(in_time.enumerate()).map(examine).buffer_unordered(workers);
             while let Some(part) = parts.next().await {
                 audited.merge(part?);
-                pages_begun += usize::from(is_first);
             }
             drop(parts);
             let put_off: Vec<Key> = work_left.flat_map(|(_, keys)| keys).flatten().collect();
@@ -138,36 +153,34 @@ impl Audit {
                 audited.unsettled.extend(put_off);
             }
             first_round_ended.get_or_insert_with(Instant::now);
-            let (unsettled, page) = (std::mem::take(&mut audited.unsettled), |key: &Key| key.bits() / Book::PAGE);
-            work = unsettled.chunk_by(|a, b| page(a) == page(b)).map(|k| (page(&k[0]), Some(k.to_vec()))).collect();
+            work = by_page(&std::mem::take(&mut audited.unsettled));
             if !work.is_empty() {
                 tokio::time::sleep(RETRY).await;
             }
         }
-        let is_readable = !audited.findings.kinds.contains_key(&(Promise::Durable, "unreadable"));
-        audited.is_whole = is_readable && pages_begun == self.watched.book.pages.len();
-        audited.outcomes.sort_unstable_by_key(|outcome| outcome.key);
-        if let Err(error) = self.untracked(&mut audited).await {
+        if let Err(error) = self.complete(census, &mut audited).await.and(self.unflagged(&mut audited).await) {
             audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}"));
         }
+        let is_readable = !audited.findings.kinds.contains_key(&(Promise::Durable, "unreadable"));
+        audited.is_whole = is_readable && streams.iter().all(|stream| stream.tracked || !stream.flagged);
         Ok(audited)
     }
 
-    async fn page(&self, page: u64, only: Option<Vec<Key>>, turn: usize, compare: bool, is_last: bool) -> Audited {
-        let page = &self.watched.book.pages[&page];
-        let (mut visits, mut triggers) = (page.visits.clone(), page.triggers.clone());
-        visits.sort_by_key(|fact| fact.key);
-        triggers.sort_by_key(|fact| fact.key);
-        let keys = only.unwrap_or_else(|| visits.chunk_by(|a, b| a.key == b.key).map(|facts| facts[0].key).collect());
-        let requests: Vec<_> = keys.iter().map(|&key| self.subject.schedule.request(key)).collect();
+    /// `requests` are the plans of `keys`, and `page` has their facts in order of key.
+    pub(super) fn cases<'a>(&'a self, page: &'a Page, keys: &[Key], requests: &'a [Arc<Request>]) -> Vec<Case<'a>> {
         fn of<T>(facts: &[T], key: Key, key_of: impl Fn(&T) -> Key) -> &[T] {
             &facts[facts.partition_point(|fact| key_of(fact) < key)..facts.partition_point(|fact| key_of(fact) <= key)]
         }
-        let case = |(&key, request)| {
-            let (visits, triggers) = (of(&visits, key, |fact| fact.key), of(&triggers, key, |fact| fact.key));
-            Case::new(Arc::as_ref(request), self.subject.schedule.cast(), &self.circumstances, visits, triggers)
+        let case = |(&key, request): (&Key, &'a Arc<Request>)| {
+            let (visits, triggers) = (of(&page.visits, key, |fact| fact.key), of(&page.triggers, key, |fact| fact.key));
+            Case::new(request, self.subject.schedule.cast(), &self.circumstances, visits, triggers)
         };
-        let cases: Vec<_> = keys.iter().zip(&requests).map(case).collect();
+        keys.iter().zip(requests).map(case).collect()
+    }
+
+    async fn page(&self, page: u64, keys: Vec<Key>, turn: usize, compare: bool, is_last: bool) -> Audited {
+        let requests: Vec<_> = keys.iter().map(|&key| self.subject.schedule.request(key)).collect();
+        let cases = self.cases(&self.watched.book.pages[&page], &keys, &requests);
         let mut audited = Audited::default();
         match self.examine(&keys, &cases, turn, compare, is_last).await {
             Ok(examined) => audited = examined,
@@ -249,25 +262,33 @@ impl Audit {
     }
 
     fn count(&self, audited: &mut Audited, key: Key, case: &Case<'_>, fate: Fate, latest: &Revision<'_>) {
-        audited.traces_stored += u64::from(matches!(fate, Fate::Stored | Fate::Expired));
+        audited.unflagged_stored += u64::from(case.triggers.is_empty() && matches!(fate, Fate::Stored | Fate::Expired));
         if let Some(reason) = latest.head.reason.as_ref().filter(|_| fate == Fate::Refused) {
             *audited.refusals.entry(reason.clone()).or_default() += 1;
         }
         audited.later_revisions += u64::from(latest.head.revision > 1);
         audited.spans_checked += latest.tally.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>();
-        let first = case.triggers.iter().min_by_key(|trigger| trigger.at_us);
-        audited.outcomes.extend(case.triggers.iter().map(|trigger| trigger.class).max().map(|class| Outcome {
+        audited.outcomes.extend(self.outcome(key, case, fate).map(|outcome| Outcome { is_read: true, ..outcome }));
+    }
+
+    /// `None` for a request that was not flagged.
+    pub(super) fn outcome(&self, key: Key, case: &Case<'_>, fate: Fate) -> Option<Outcome> {
+        let first = case.triggers.iter().min_by_key(|trigger| trigger.at_us)?;
+        Some(Outcome {
             key,
             fate,
-            class,
+            class: case.triggers.iter().map(|trigger| trigger.class).max()?,
             spans: case.request.spans() as u32,
             ended_ms: case.ended_ms(),
             is_harmed: case.is_harmed(),
-            has_safe_trigger: first.is_some_and(|fact| !self.circumstances.harms.contains_key(&fact.host)),
-        }));
+            has_safe_trigger: !self.circumstances.harms.contains_key(&first.host),
+            is_owed: case.is_owed(),
+            is_read: false,
+            stamped_ms: NEVER,
+        })
     }
 
-    fn may_have_expired(&self, key: Key, at_ms: u32) -> bool {
+    pub(super) fn may_have_expired(&self, key: Key, at_ms: u32) -> bool {
         let fired_ms = self.watched.sighting(key).fired_ms;
         self.circumstances.retention_ms.is_some_and(|retention_ms| at_ms.saturating_sub(fired_ms) >= retention_ms)
     }
@@ -275,7 +296,7 @@ impl Audit {
     fn fate(&self, key: Key, case: &Case<'_>, first: &Revision<'_>) -> (Fate, Vec<Finding>) {
         let (head, is_flagged) = (&first.head, !case.triggers.is_empty());
         let was_acknowledged = self.watched.sighting(key).readable_ms != NEVER;
-        let is_owed = case.triggers.iter().any(|trigger| !self.circumstances.harm(trigger.host).loses_data());
+        let is_owed = case.is_owed();
         let (fate, problem) = match head.state.as_str() {
             _ if head.revision > 0 && (is_flagged || case.may_have_fired_unseen()) => (Fate::Stored, None),
             _ if head.revision > 0 => (Fate::Stored, Some((Promise::Scenario, "unflagged request stored"))),
@@ -326,22 +347,5 @@ impl Audit {
         };
         let detail = format!("{} at {} ms: {:?}", self.subject.schedule.trace(read.key), read.at_ms, read.head);
         Some(Finding { promise: Promise::Durable, kind, detail })
-    }
-
-    async fn untracked(&self, audited: &mut Audited) -> Result<()> {
-        let schedule = &self.subject.schedule;
-        for (number, stream) in schedule.streams.iter().enumerate().filter(|(_, stream)| !stream.tracked) {
-            let indexes =
-                (0..stream.requests()).step_by(stream.requests().div_ceil(MAX_UNFLAGGED_CHECKED).max(1) as usize);
-            let traces: Vec<_> = indexes.map(|index| schedule.trace(Key::new(number, index))).collect();
-            for (turn, traces) in traces.chunks(Api::MAX_BULK).enumerate() {
-                let statuses = self.subject.store_api.statuses(&self.stores[turn % self.stores.len()], traces).await?;
-                for (trace, _) in traces.iter().zip(statuses).filter(|(_, status)| status.readable) {
-                    audited.findings.add(Promise::Scenario, "unflagged request stored", trace.to_string());
-                }
-            }
-            audited.unflagged_checked += traces.len() as u64;
-        }
-        Ok(())
     }
 }

@@ -15,9 +15,14 @@ pub fn ran_on(outcome: &Outcome, sighting: Sighting) -> bool {
     outcome.ended_ms > sighting.fired_ms.saturating_add(RAN_ON_MS) && !(outcome.is_harmed && outcome.ended_ms == NEVER)
 }
 
-/// From the first trigger, or from the end of a request that ran on; [`NEVER`] if it was never seen complete.
+/// The first trigger, or the end of a request that ran on.
+pub fn counted_from_ms(outcome: &Outcome, sighting: Sighting) -> u32 {
+    if ran_on(outcome, sighting) { outcome.ended_ms } else { sighting.fired_ms }
+}
+
+/// [`NEVER`] if it was never seen complete.
 pub fn complete_after_ms(outcome: &Outcome, sighting: Sighting) -> u32 {
-    let from_ms = if ran_on(outcome, sighting) { outcome.ended_ms } else { sighting.fired_ms };
+    let from_ms = counted_from_ms(outcome, sighting);
     if sighting.complete_ms == NEVER { NEVER } else { sighting.complete_ms.saturating_sub(from_ms) }
 }
 

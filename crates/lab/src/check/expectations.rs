@@ -77,9 +77,9 @@ impl Evidence<'_> {
                 unless(holds, format!("{other:?} ms against {base:?} ms"))
             }
             Expect::KeepsUp(name) => {
-                let rate = |stream: &StreamReport| stream.figures.stored as f64 / (stream.until_s - stream.from_s);
-                let (own, best) = (rate(self.stream(name).1), report.by_stream.iter().map(rate).fold(0.0, f64::max));
-                unless(own >= 0.9 * best, format!("{own:.0} stored/s against {best:.0}"))
+                let own = self.stream(name).1.stored_per_s;
+                let best = report.best_stored_per_s;
+                unless(own > 0.0 && own >= 0.9 * best, format!("{own:.0} stored/s against {best:.0}"))
             }
             Expect::NoMoreTraffic(base, other) => {
                 // Status reports are seconds apart, so a short window may hold one more of them.

@@ -83,6 +83,11 @@ impl<'a> Case<'a> {
         !self.circumstances.harms.is_empty() && self.places().any(|place| overlaps(self.harm(place)))
     }
 
+    /// One of its triggers cannot have been lost with its host.
+    pub fn is_owed(&self) -> bool {
+        self.triggers.iter().any(|trigger| !self.circumstances.harm(trigger.host).loses_data())
+    }
+
     /// An application on its path died, and may have fired without the lab learning of it.
     pub fn may_have_fired_unseen(&self) -> bool {
         self.places().any(|place| self.harm(place).application_died)

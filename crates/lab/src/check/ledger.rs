@@ -1,27 +1,63 @@
 //! Holds the product's ledger against the lab's own count of triggers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use backtrail_model::Class;
+use serde::Serialize;
 
 use super::audit::{Audit, Audited, Fate};
 use super::{Findings, Promise};
-use crate::api::Ledger;
+use crate::api::{Ledger, Refused};
 
 const RETRY: Duration = Duration::from_millis(250);
 
+/// The product's count of triggers, and the lab's.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Accounts {
+    pub ledger: Ledger,
+    pub triggers_fired: BTreeMap<Class, u64>,
+    /// Those of them that may have been lost with their hosts.
+    pub triggers_in_doubt: BTreeMap<Class, u64>,
+    /// By class and reason.
+    pub triggers_refused: BTreeMap<String, u64>,
+    pub hosts_with_refusals: usize,
+}
+
+impl Accounts {
+    fn new(ledger: Ledger, refusals: &[Refused], fired: [(u64, u64); 3]) -> Self {
+        let mut triggers_refused = BTreeMap::new();
+        for Refused { class, reason, count, .. } in refusals {
+            *triggers_refused.entry(format!("{} {reason}", class.name())).or_default() += count;
+        }
+        let by_class =
+            |count: fn((u64, u64)) -> u64| Class::ALL.map(|class| (class, count(fired[class as usize]))).into();
+        Self {
+            ledger,
+            triggers_fired: by_class(|(certain, doubtful)| certain + doubtful),
+            triggers_in_doubt: by_class(|(_, doubtful)| doubtful),
+            triggers_refused,
+            hosts_with_refusals: refusals.iter().map(|row| &row.host).collect::<BTreeSet<_>>().len(),
+        }
+    }
+}
+
 /// The ledger is a few seconds stale, so it is read again until it is right or `patience` is over.
-pub async fn check(audit: &Audit, audited: &Audited, patience: Duration) -> (Ledger, Findings) {
+pub async fn check(audit: &Audit, audited: &Audited, patience: Duration) -> (Accounts, Findings) {
     let (start, fired) = (Instant::now(), fired(audit));
     loop {
         let mut findings = Findings::default();
         let ledger = audit.subject.ledger().await;
         match &ledger {
-            Ok(ledger) => compare(ledger, fired, audit, audited, &mut findings),
+            Ok((ledger, refusals)) => {
+                compare(ledger, fired, audit, audited, &mut findings);
+                compare_refusals(ledger, refusals, audit, &mut findings).await;
+            }
             Err(error) => findings.add(Promise::Counted, "ledger unavailable", format!("{error:#}")),
         }
         if findings.kinds.is_empty() || start.elapsed() > patience {
-            return (ledger.unwrap_or_default(), findings);
+            let (ledger, refusals) = ledger.unwrap_or_default();
+            return (Accounts::new(ledger, &refusals, fired), findings);
         }
         tokio::time::sleep(RETRY).await;
     }
@@ -29,12 +65,34 @@ pub async fn check(audit: &Audit, audited: &Audited, patience: Duration) -> (Led
 
 /// For each class: the triggers that the ledger must know of, and those that may have been lost with their hosts.
 fn fired(audit: &Audit) -> [(u64, u64); 3] {
-    let mut fired = [(0, 0); 3];
+    let may_be_lost = audit.circumstances.harms.values().any(|harm| harm.loses_data());
+    let untracked = audit.watched.book.totals.untracked_triggers;
+    let mut fired = untracked.map(|count| if may_be_lost { (0, count) } else { (count, 0) });
     for trigger in audit.watched.book.triggers() {
         let (harm, (certain, doubtful)) = (audit.circumstances.harm(trigger.host), &mut fired[trigger.class as usize]);
         *(if harm.loses_data() { doubtful } else { certain }) += 1;
     }
     fired
+}
+
+/// The refusals by class, reason and host must add up, and the largest must show in its host's metrics too.
+async fn compare_refusals(ledger: &Ledger, refusals: &[Refused], audit: &Audit, findings: &mut Findings) {
+    for (class, counts) in ledger {
+        let listed: u64 = refusals.iter().filter(|row| row.class == *class).map(|row| row.count).sum();
+        if listed != counts.refused {
+            findings.add(Promise::Counted, "refusals not listed", format!("{listed} of {} {class:?}", counts.refused));
+        }
+    }
+    let host = |row: &Refused| row.host.as_deref()?.strip_prefix("host-")?.parse::<u32>().ok();
+    let unharmed = refusals.iter().filter_map(|row| Some((row, host(row)?)));
+    let unharmed = unharmed.filter(|(_, host)| !audit.circumstances.harms.contains_key(host));
+    if let Some((row, host)) = unharmed.max_by_key(|(row, _)| row.count) {
+        let metrics = audit.subject.agent_api.metrics(&audit.subject.agents[host as usize]).await;
+        let shown = metrics.map(|metrics| metrics.sum(&["triggers_refused_total", row.class.name(), &row.reason]));
+        if !shown.as_ref().is_ok_and(|&shown| shown as u64 == row.count) {
+            findings.add(Promise::Counted, "refusals not in the metrics", format!("{shown:?} against {row:?}"));
+        }
+    }
 }
 
 fn compare(ledger: &Ledger, fired: [(u64, u64); 3], audit: &Audit, audited: &Audited, findings: &mut Findings) {
@@ -65,7 +123,9 @@ fn compare(ledger: &Ledger, fired: [(u64, u64); 3], audit: &Audit, audited: &Aud
         require(may_refuse || counts.refused == 0, "refusals without cause", format!("no {class:?} may be refused"));
     }
     if audited.is_whole && !may_fire_unseen {
-        let (stored, traces) = (ledger.values().map(|counts| counts.stored).sum::<u64>(), audited.traces_stored);
+        let flagged = audited.outcomes.iter().filter(|outcome| matches!(outcome.fate, Fate::Stored | Fate::Expired));
+        let traces = flagged.count() as u64 + audited.unflagged_stored;
+        let stored = ledger.values().map(|counts| counts.stored).sum::<u64>();
         let is_exact =
             harms().next().is_none() && !audit.circumstances.collection_harmed && !audit.circumstances.refuses;
         let holds = if is_exact { stored == traces } else { stored <= traces };

@@ -2,12 +2,14 @@
 //! product reaches a verdict.
 
 pub mod audit;
+mod census;
 pub mod deadlines;
 pub mod expectations;
 mod findings;
 mod harm;
 mod judge;
 pub mod ledger;
+pub mod misses;
 mod tally;
 #[cfg(test)]
 mod tests;

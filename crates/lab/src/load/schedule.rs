@@ -18,7 +18,7 @@ pub struct Stream {
     pub per_s: f64,
     /// Its requests fire their triggers.
     pub flagged: bool,
-    /// Its requests cross machines, and what they did is recorded. Every flagged stream is tracked.
+    /// Its requests cross machines, and what they did is recorded. Of other streams only the triggers are counted.
     pub tracked: bool,
 }
 
@@ -29,6 +29,20 @@ impl Stream {
 
     pub fn unflagged(self) -> Self {
         Self { flagged: false, tracked: false, ..self }
+    }
+
+    /// Its requests are timed and read back.
+    pub fn is_followed(&self) -> bool {
+        self.flagged && self.tracked
+    }
+
+    /// The most requests that the streams start in one second.
+    pub fn peak_per_s(streams: &[Self]) -> f64 {
+        let at = |second: f64| {
+            let running = streams.iter().filter(|stream| (stream.from_s..stream.until_s).contains(&second));
+            running.map(|stream| stream.per_s).sum()
+        };
+        streams.iter().map(|stream| at(stream.from_s)).fold(1.0, f64::max)
     }
 
     pub fn requests(&self) -> u64 {
@@ -112,8 +126,10 @@ impl Load for Schedule {
     fn request(&self, key: Key) -> Arc<Request> {
         let (stream, mut random) = (&self.streams[key.stream()], self.random(key));
         let mut visits = stream.shape.visits(&self.topology, &mut random);
-        for visit in visits.iter_mut().filter(|_| !stream.flagged) {
-            (visit.trigger, visit.error) = (None, false);
+        for visit in visits.iter_mut().filter(|_| !stream.is_followed()) {
+            if !stream.flagged {
+                (visit.trigger, visit.error) = (None, false);
+            }
             if !stream.tracked && !self.is_own[visit.process as usize] {
                 visit.process = self.share.hosts[random.below(self.share.hosts.len() as u32) as usize];
                 visit.operation = self.topology.operation(visit.process, visit.operation);

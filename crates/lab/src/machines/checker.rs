@@ -10,13 +10,12 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::Machine;
-use super::layout::HTTP_PORT;
 use super::presence::Presence;
 use crate::check::Circumstances;
 use crate::cluster::{eventually, product};
 use crate::link::{self, Bulletin, Packet};
 use crate::report::Setting;
-use crate::scenario::STORM_SHARE;
+use crate::scenario::Step;
 use crate::truth::{Facts, NEVER};
 use crate::usage::Usage;
 use crate::verdict::{self, Trial};
@@ -27,7 +26,7 @@ const SKEW_MS: u32 = 100;
 const LAST_WORD_MS: u32 = 30_000;
 
 pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
-    let Machine { args, layout, credentials, clock, part } = machine;
+    let Machine { args, programme, layout, credentials, clock, part } = machine;
     let (sender, bulletins) = unbounded_channel();
     let heard_at = *clock;
     link::listen(listener, part.script.digest(*clock), move |packet| {
@@ -35,50 +34,54 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
             sender.send((bulletin, heard_at.ms())).ok();
         }
     });
-    let store_url = |machine: u32| layout.addresses[machine as usize].url(HTTP_PORT);
     let subject = Arc::new(Subject {
         schedule: part.script.schedule(),
         clock: *clock,
         store_api: credentials.api(Role::Store)?,
-        stores: Stores::new(layout.machines(Role::Store).map(store_url)),
+        stores: Stores::new(layout.nodes(Role::Store).map(|node| node.url())),
         agent_api: credentials.api(Role::Agent)?,
         agents: (0..args.hosts).map(|host| layout.agent(host)).map(|(address, port)| address.url(port)).collect(),
+        coordinator_api: credentials.api(Role::Coordinator)?,
+        coordinators: layout.nodes(Role::Coordinator).map(|node| node.url()).collect(),
     });
     for stream in part.script.streams.iter().filter(|stream| stream.flagged) {
-        println!("From {} s to {} s: {}, {} flagged/s.", stream.from_s, stream.until_s, stream.name, stream.per_s);
+        println!("From {} s to {} s: {}, {:.0} flagged/s.", stream.from_s, stream.until_s, stream.name, stream.per_s);
     }
     found_store(machine, &subject).await?;
 
     let (facts, received) = unbounded_channel();
     let watcher = Watcher::start(subject.clone(), received);
     let (presences, usage) = gather(machine, bulletins, facts).await;
-    let watched = verdict::watch_out(watcher, &subject, !args.checking.untimed).await?;
+    let watched = watcher.finish(!args.checking.untimed).await?;
 
-    for store in layout.machines(Role::Store).filter(|&store| !presences[store as usize].is_done()) {
-        subject.stores.set_member(&store_url(store), false);
+    for store in layout.nodes(Role::Store) {
+        let presence = &presences[store.machine as usize];
+        if !presence.is_done() || presence.deaths.iter().any(|(_, death)| death.name == store.name) {
+            subject.stores.set_member(&store.url(), false);
+        }
     }
-    let is_overload = args.storm > STORM_SHARE;
-    let (mut circumstances, faults) = circumstances(machine, &presences);
-    circumstances.refuses |= is_overload;
+    let (circumstances, faults) = circumstances(machine, &presences);
     let setting = Setting {
-        scenario: "machines".into(),
+        scenario: programme.scenario.name.into(),
         seed: part.script.seed,
-        seconds: args.seconds(),
+        seconds: programme.size.seconds,
         hosts: args.hosts,
         coordinators: args.coordinators as usize,
-        stores: args.stores as usize,
+        stores: layout.nodes(Role::Store).count(),
         machines: layout.addresses.len(),
         cores_of_checker: crate::cores(),
-        pool_size: args.pool_size,
+        pool_size: programme.pool_size,
         store_medium: format!("{} of each store machine", args.dir.display()),
         tls: true,
         timed: !args.checking.untimed,
         faults,
     };
     let (timeline, checking) = (usage.into_iter().collect(), args.checking);
-    let (expects, troubles) = Default::default();
-    let trial =
-        Trial { subject, watched, circumstances, setting, timeline, expects, delays: is_overload, checking, troubles };
+    let (expects, delays) = (programme.scenario.expects.to_vec(), programme.scenario.delays);
+    let deaths = presences.iter().flat_map(|presence| &presence.deaths).filter(|(_, death)| !death.was_ended);
+    let troubles = deaths.map(|(_, death)| ("node died by itself", format!("{}: {}", death.name, death.last_words)));
+    let troubles = troubles.collect();
+    let trial = Trial { subject, watched, circumstances, setting, timeline, expects, delays, checking, troubles };
     verdict::publish(&trial.judge().await?, args.report.as_deref())
 }
 
@@ -134,9 +137,17 @@ async fn gather(
 }
 
 fn circumstances(machine: &Machine, presences: &[Presence]) -> (Circumstances, Vec<String>) {
-    let (mut circumstances, mut faults) = (Circumstances { skew_ms: SKEW_MS, ..Circumstances::default() }, Vec::new());
+    let (scenario, seconds) = (&machine.programme.scenario, machine.programme.size.seconds);
+    let step = |Step(at, act, who): &Step| format!("{:.0} ms: {act:?} {who:?}", 1e3 * at * seconds);
+    let mut faults: Vec<String> = scenario.steps.iter().map(step).collect();
+    let mut circumstances =
+        Circumstances { skew_ms: SKEW_MS, collection_harmed: !faults.is_empty(), ..scenario.circumstances() };
     for (index, presence) in (0..).zip(presences) {
         let Some(role) = machine.layout.role(index) else { continue };
+        for (by_ms, death) in &presence.deaths {
+            circumstances.collection_harmed |= role != Role::Agent;
+            faults.push(format!("by {by_ms} ms: {} on machine {index} had ended", death.name));
+        }
         for harm in presence.harms() {
             circumstances.collection_harmed |= role != Role::Agent;
             // A host that is cut off for long runs out of room for its pins.

@@ -13,8 +13,8 @@ use crate::load::Topology;
 
 const USUAL_PORT: u16 = 7400;
 /// Counted from a machine's own port, on which the lab listens. Its agents serve HTTP from `HTTP_PORT` up.
-pub const NODE_PORT: u16 = 1;
-pub const HTTP_PORT: u16 = 2;
+const NODE_PORT: u16 = 1;
+const HTTP_PORT: u16 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -53,6 +53,21 @@ impl Address {
     }
 }
 
+/// Where a coordinator or a store node runs. Its ports are counted from the machine's own.
+pub struct Place<'a> {
+    pub name: String,
+    pub machine: u32,
+    pub address: &'a Address,
+    pub node_port: u16,
+    pub http_port: u16,
+}
+
+impl Place<'_> {
+    pub fn url(&self) -> String {
+        self.address.url(self.http_port)
+    }
+}
+
 pub struct Layout {
     pub addresses: Vec<Address>,
     /// For each host, its machine.
@@ -61,10 +76,16 @@ pub struct Layout {
     seats: Vec<u16>,
     /// Indexed by role.
     machines: [Range<u32>; 3],
+    stores_per_machine: u16,
 }
 
 impl Layout {
-    pub fn new(addresses: Vec<Address>, stores: u32, coordinators: u32, hosts: u32) -> Result<Self> {
+    pub fn new(
+        addresses: Vec<Address>,
+        (stores, stores_per_machine): (u32, u16),
+        coordinators: u32,
+        hosts: u32,
+    ) -> Result<Self> {
         let players = 1 + stores + coordinators..addresses.len() as u32;
         ensure!(
             !players.is_empty(),
@@ -73,10 +94,10 @@ impl Layout {
         );
         let count = players.len() as u32;
         ensure!(count <= hosts, "there are {count} machines for {hosts} hosts: give more hosts or fewer addresses");
-        let last_port = u32::from(HTTP_PORT) + hosts.div_ceil(count);
+        let last_port = u32::from(HTTP_PORT) + hosts.div_ceil(count).max(2 * u32::from(stores_per_machine));
         ensure!(
             addresses.iter().all(|at| u32::from(at.port) + last_port <= 65_535),
-            "a port is too high for its agents"
+            "a port is too high for its nodes"
         );
         // The busiest hosts first, each to the machine that has the fewest visits and still has room.
         let (topology, mut order) = (Topology::new(hosts), Vec::from_iter(0..hosts));
@@ -92,7 +113,13 @@ impl Layout {
                     .then(|| Reverse((visits + (1e9 * topology.popularity(host)) as u64, machine, seat + 1))),
             );
         }
-        Ok(Self { addresses, placement, seats, machines: [players.clone(), 1 + stores..players.start, 1..1 + stores] })
+        Ok(Self {
+            addresses,
+            placement,
+            seats,
+            stores_per_machine,
+            machines: [players.clone(), 1 + stores..players.start, 1..1 + stores],
+        })
     }
 
     pub fn machines(&self, role: Role) -> Range<u32> {
@@ -104,12 +131,22 @@ impl Layout {
         Role::ALL.into_iter().find(|&role| self.machines(role).contains(&machine))
     }
 
+    /// The nodes of a role other than the agents, in order of their numbers.
+    pub fn nodes(&self, role: Role) -> impl Iterator<Item = Place<'_>> {
+        let each = if role == Role::Store { self.stores_per_machine } else { 1 };
+        let seats = self.machines(role).flat_map(move |machine| (0..each).map(move |seat| (machine, seat)));
+        seats.enumerate().map(move |(number, (machine, seat))| Place {
+            name: format!("{role}-{number}"),
+            machine,
+            address: &self.addresses[machine as usize],
+            node_port: NODE_PORT + 2 * seat,
+            http_port: HTTP_PORT + 2 * seat,
+        })
+    }
+
     /// The addresses of a role's nodes, as a flag takes them.
     pub fn peers(&self, role: Role) -> String {
-        self.machines(role)
-            .map(|machine| self.addresses[machine as usize].dialled(NODE_PORT))
-            .collect::<Vec<_>>()
-            .join(",")
+        self.nodes(role).map(|node| node.address.dialled(node.node_port)).collect::<Vec<_>>().join(",")
     }
 
     /// The host's machine, and its agent's HTTP port there.
@@ -124,7 +161,7 @@ mod tests {
 
     #[test]
     fn machines_get_equally_many_hosts_and_about_equally_many_visits() {
-        let layout = Layout::new(vec!["machine".parse().unwrap(); 102], 3, 2, 2000).unwrap();
+        let layout = Layout::new(vec!["machine".parse().unwrap(); 102], (3, 1), 2, 2000).unwrap();
         let topology = Topology::new(2000);
         for machine in layout.machines(Role::Agent) {
             let hosts: Vec<u32> = (0..2000).filter(|&host| layout.placement[host as usize] == machine).collect();

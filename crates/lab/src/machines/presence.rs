@@ -1,6 +1,7 @@
 //! What befell a machine, as far as its bulletins tell.
 
 use crate::check::Harm;
+use crate::cluster::Death;
 use crate::link::Bulletin;
 use crate::truth::NEVER;
 
@@ -16,6 +17,8 @@ pub struct Presence {
     heard_ms: u32,
     is_done: bool,
     harms: Vec<Harm>,
+    /// Nodes that ended while the machine ran on, and when that was noticed.
+    pub deaths: Vec<(u32, Death)>,
 }
 
 impl Presence {
@@ -27,6 +30,7 @@ impl Presence {
             self.harms.push(span(Harm::SILENT));
         }
         (self.next_sequence, self.sent_ms, self.heard_ms) = (bulletin.sequence + 1, bulletin.sent_ms, now_ms);
+        self.deaths.extend(bulletin.deaths.iter().map(|death| (bulletin.sent_ms, death.clone())));
         self.is_done = bulletin.is_last;
     }
 

@@ -71,7 +71,7 @@ impl Player {
         let least = (RINGS_BUDGET / (own.count() as u64).next_power_of_two()).clamp(MIN_RING_BYTES, USUAL_RING_BYTES);
         let recorder = |(process, peak): (&crate::load::Process, u64)| {
             let Some(data_dir) = &setup.data_dirs[process.host as usize] else { return Ok(Recorder::default()) };
-            let ring_bytes = peak.saturating_mul(2).clamp(least, setup.max_ring_bytes).next_power_of_two();
+            let ring_bytes = peak.saturating_mul(2).max(least).min(setup.max_ring_bytes).next_power_of_two();
             let builder = Recorder::builder(&process.service).data_dir(data_dir).ring_bytes(ring_bytes as usize);
             let built = builder.automatic_triggers(setup.automatic_triggers).build();
             built.with_context(|| format!("cannot make a ring in {}", data_dir.display()))

@@ -19,6 +19,7 @@ use super::message::{CallId, Delivery, Message};
 use super::{Performance, Player};
 use crate::content::{Content, Value};
 use crate::load::{Cast, Hop, Key, Request, Visit};
+use crate::random::mix;
 use crate::truth::{Facts, NEVER, TriggerFact, VisitFact, id_digest};
 
 /// A thread sleeps at least this long, so that it takes events in batches.
@@ -32,6 +33,8 @@ const BATCH_BYTES: u64 = 32 << 10;
 const BATCH_US: u64 = 200;
 /// A call to another machine is given up this long after its reply was due, and is not served if it is older.
 const REMOTE_PATIENCE_US: u64 = 2_000_000;
+const LARGE_PLANS: usize = 1024;
+const LARGE_PLAN_VISITS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
@@ -74,6 +77,7 @@ pub struct Stage<'a> {
     stays: Slab<Stay>,
     awaited: Slab<Awaited>,
     delayed_triggers: Slab<(Arc<Request>, Key, u32)>,
+    large_plans: Vec<Option<(Key, Arc<Request>)>>,
     serial: u64,
     content: Content,
     facts: Facts,
@@ -106,6 +110,7 @@ impl<'a> Stage<'a> {
             stays,
             awaited,
             delayed_triggers,
+            large_plans: vec![None; LARGE_PLANS],
             // A process that is started again must not take the replies of its former life.
             serial: performance.clock.us() << 20,
             content,
@@ -235,9 +240,25 @@ impl<'a> Stage<'a> {
         self.planned_us = self.now_us;
         match message {
             Message::Call(delivery) if delivery.sent_us + REMOTE_PATIENCE_US < self.now_us => {}
-            Message::Call(delivery) => self.accept(self.player.setup.load.request(delivery.key), delivery),
+            Message::Call(delivery) => {
+                let request = self.plan(delivery.key);
+                self.accept(request, delivery)
+            }
             Message::Reply { call, trail } => self.conclude(call.slot as usize, call.serial, Some(&trail)),
         }
+    }
+
+    /// A large request calls one machine many times, and making its plan each time would cost the square of its size.
+    fn plan(&mut self, key: Key) -> Arc<Request> {
+        let known = &mut self.large_plans[mix(key.bits(), 0) as usize % LARGE_PLANS];
+        if let Some((_, request)) = known.as_ref().filter(|(of, _)| *of == key) {
+            return request.clone();
+        }
+        let request = self.player.setup.load.request(key);
+        if request.visits.len() >= LARGE_PLAN_VISITS {
+            *known = Some((key, request.clone()));
+        }
+        request
     }
 
     fn accept(&mut self, request: Arc<Request>, delivery: Delivery) {
@@ -420,6 +441,9 @@ impl<'a> Stage<'a> {
         let reason = Reason { operation: &self.cast.operations[plan.operation as usize], error };
         self.player.recorders[plan.process as usize].trigger(request.trace, class, reason);
         let host = self.cast.processes[plan.process as usize].host;
-        self.facts.triggers.push(TriggerFact { key, host, class, at_us: self.now_us });
+        match self.player.setup.load.is_tracked(key.stream()) {
+            true => self.facts.triggers.push(TriggerFact { key, host, class, at_us: self.now_us }),
+            false => self.facts.totals.untracked_triggers[class as usize] += 1,
+        }
     }
 }

@@ -10,17 +10,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use backtrail_node::{Role, parse};
-use clap::builder::{PossibleValue, PossibleValuesParser};
 use clap::value_parser;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::unbounded_channel;
 
 use self::saboteur::{APPLICATIONS, Saboteur};
 use crate::api::Api;
-use crate::check::Circumstances;
 use crate::cluster::{Node, Site, eventually};
-use crate::load::Topology;
+use crate::load::{Stream, Topology};
 use crate::part::{CHECKER, Part, Script};
+use crate::player::USUAL_RING_BYTES;
 use crate::random::Random;
 use crate::report::Setting;
 use crate::scenario::{self, Scenario, Size, Who};
@@ -34,8 +33,8 @@ const VICTIMS: u32 = 1;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    #[arg(value_parser = PossibleValuesParser::new(scenario::all().map(|s| PossibleValue::new(s.name).help(s.about))))]
-    scenario: String,
+    #[arg(value_parser = scenario::parser(|_| true))]
+    scenario: &'static Scenario,
 
     /// The number of agents
     #[arg(long, value_name = "N", default_value_t = 200)]
@@ -107,14 +106,8 @@ struct Run<'a> {
 
 /// Tells whether the run passed.
 pub async fn run(args: Args) -> Result<bool> {
-    let scenario = scenario::all().find(|scenario| scenario.name == args.scenario).context("no such scenario")?;
-    let size = Size {
-        hosts: args.hosts,
-        rps: args.rps.map_or(scenario.rps_per_host * f64::from(args.hosts), f64::from),
-        seconds: args.seconds.map_or(scenario.seconds, f64::from),
-        flagged: args.flagged.unwrap_or(scenario.flagged),
-        victims: Topology::new(args.hosts).victims((scenario.victims)(args.hosts)),
-    };
+    let scenario = args.scenario;
+    let size = scenario.size(args.hosts, args.rps, args.seconds, args.flagged)?;
     let mut setting = Setting {
         scenario: scenario.name.into(),
         seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
@@ -134,7 +127,6 @@ pub async fn run(args: Args) -> Result<bool> {
         setting.coordinators >= scenario.coordinators as usize && setting.stores >= scenario.stores as usize;
     let (coordinators, stores) = (scenario.coordinators, scenario.stores);
     ensure!(has_spares || !has_faults, "this scenario needs {coordinators} coordinators and {stores} store nodes");
-    ensure!(size.flagged > 0.0 || scenario.flagged == 0.0, "this scenario needs flagged requests");
     if let Some(path) = &args.report {
         std::fs::write(path, "").with_context(|| format!("cannot write {}", path.display()))?;
     }
@@ -155,11 +147,9 @@ impl Run<'_> {
     }
 
     async fn saboteur<'s>(&self, site: &'s mut Site) -> Result<Saboteur<'s>> {
-        let Scenario { evicts, refuses, fires_on_crash, retention_s, .. } = *self.scenario;
         let (manifest, meter) = (site.up(self.up_flags()).await?, Meter::default());
         manifest.nodes.iter().for_each(|node| node.meter(&meter));
         let [agents, coordinators, stores] = Role::ALL.map(|role| manifest.with_role(role));
-        let retention_ms = retention_s.map(|seconds| seconds * 1000);
         let mut saboteur = Saboteur {
             site,
             nodes: [agents, coordinators, stores, Vec::new()],
@@ -168,7 +158,7 @@ impl Run<'_> {
             meter,
             random: Random::new(self.setting.seed),
             relay: None,
-            circumstances: Circumstances { evicts, refuses, fires_on_crash, retention_ms, ..Circumstances::default() },
+            circumstances: self.scenario.circumstances(),
             history: Vec::new(),
             ended: Vec::new(),
         };
@@ -181,7 +171,7 @@ impl Run<'_> {
         let place = |host| if is_apart && self.size.victims.contains(&host) { VICTIMS } else { CHECKER };
         let victims_address = is_apart.then(saboteur::free_address).transpose()?;
         let streams = (self.scenario.streams)(&self.size);
-        let peak_rps = streams.iter().map(|stream| stream.per_s).fold(self.size.rps, f64::max);
+        let peak_rps = Stream::peak_per_s(&streams);
         let script = Script {
             seed: self.setting.seed,
             streams,
@@ -198,6 +188,7 @@ impl Run<'_> {
             threads: self.args.threads.map_or((peak_rps / 8_000.0).ceil() as usize, usize::from),
             automatic_triggers: false,
             is_mortal: false,
+            max_ring_bytes: USUAL_RING_BYTES,
         })
     }
 
@@ -234,6 +225,8 @@ impl Run<'_> {
             stores: Stores::new(urls(Role::Store)),
             agent_api: saboteur.api.clone(),
             agents: urls(Role::Agent).collect(),
+            coordinator_api: saboteur.api.clone(),
+            coordinators: urls(Role::Coordinator).collect(),
         });
         let mut usage = saboteur.meter.start(clock, self.size.seconds as u32 + 2);
 
@@ -244,7 +237,7 @@ impl Run<'_> {
         });
         let struck = saboteur.strike(self.scenario.steps, self.size.seconds, clock, &subject.stores);
         tokio::try_join!(played, struck)?;
-        let watched = verdict::watch_out(watcher, &subject, self.setting.timed).await?;
+        let watched = watcher.finish(self.setting.timed).await?;
         let disk_kept = self.await_expiry(&saboteur.nodes[Role::Store as usize]).await;
         let died = self.unexpected_deaths(&saboteur);
         let dead_stores = saboteur.nodes[Role::Store as usize].iter().filter(|store| !store.is_running());
@@ -293,6 +286,6 @@ pub async fn play(path: &Path) -> Result<()> {
     let player = part.player()?;
     ensure!(player.attach(|_| true).await, "the agents did not find the applications' rings");
     let listener = TcpListener::bind(&part.script.addresses[part.machine as usize]).await?;
-    part.play_and_report(&player, Clock::starting_at(start_unix_us), listener, unbounded_channel().1).await?;
+    part.play_and_report(&player, Clock::starting_at(start_unix_us), listener, unbounded_channel().1, Vec::new).await?;
     std::future::pending().await
 }

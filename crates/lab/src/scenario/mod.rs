@@ -4,9 +4,12 @@ mod faults;
 mod hidden;
 mod loads;
 
+use anyhow::{Context, Result, ensure};
 use backtrail_node::Role;
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 
-use crate::load::{Mix, Shape, Stream};
+use crate::check::Circumstances;
+use crate::load::{Mix, Shape, Stream, Topology};
 
 /// The share of a fleet's requests that an incident flags, and that a normal peak does.
 pub const STORM_SHARE: f64 = 0.05;
@@ -78,7 +81,7 @@ pub enum Expect {
     CompleteWithin(&'static str, u32),
     /// The second stream's p99 wait is at most twice the first's.
     WaitAtMostDoubled(&'static str, &'static str),
-    /// While this stream runs, traces are stored within a tenth of the best rate of the run.
+    /// While this stream runs, traces are stored within a tenth of the best rate that the run held for five seconds.
     KeepsUp(&'static str),
     /// The second stream makes no more traffic between nodes than the first.
     NoMoreTraffic(&'static str, &'static str),
@@ -154,6 +157,26 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// What is not given is the scenario's own.
+    pub fn size(&self, hosts: u32, rps: Option<u32>, seconds: Option<u32>, flagged: Option<f64>) -> Result<Size> {
+        let flagged = flagged.unwrap_or(self.flagged);
+        ensure!(flagged > 0.0 || self.flagged == 0.0, "this scenario needs flagged requests");
+        Ok(Size {
+            hosts,
+            rps: rps.map_or(self.rps_per_host * f64::from(hosts), f64::from),
+            seconds: seconds.map_or(self.seconds, f64::from),
+            flagged,
+            victims: Topology::new(hosts).victims((self.victims)(hosts)),
+        })
+    }
+
+    /// Before any fault.
+    pub(crate) fn circumstances(&self) -> Circumstances {
+        let Self { evicts, refuses, fires_on_crash, retention_s, .. } = *self;
+        let retention_ms = retention_s.map(|seconds| seconds * 1000);
+        Circumstances { evicts, refuses, fires_on_crash, retention_ms, ..Circumstances::default() }
+    }
+
     /// One for each 20,000 flagged requests a second, unless the scenario is about a single one.
     pub fn coordinators_for(&self, size: &Size) -> u32 {
         let needed = (size.rps * size.flagged / 20_000.0).ceil() as u32;
@@ -161,7 +184,7 @@ impl Scenario {
     }
 }
 
-const STORM: Scenario = Scenario {
+pub(crate) const STORM: Scenario = Scenario {
     name: "storm",
     about: "An incident: 37.5 flagged requests a second for each host, with several triggers each",
     rps_per_host: REAL_RPS_PER_HOST * STORM_SHARE,
@@ -185,4 +208,11 @@ const STORM: Scenario = Scenario {
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {
     [loads::SCENARIOS, faults::SCENARIOS, hidden::SCENARIOS].into_iter().flatten()
+}
+
+/// Reads the name of one of the scenarios that are `offered`.
+pub fn parser(offered: fn(&Scenario) -> bool) -> impl TypedValueParser<Value = &'static Scenario> {
+    let names = all().filter(|scenario| offered(scenario)).map(|s| PossibleValue::new(s.name).help(s.about));
+    PossibleValuesParser::new(names)
+        .try_map(|name| all().find(|scenario| scenario.name == name).context("no such scenario"))
 }

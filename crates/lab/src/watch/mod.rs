@@ -4,6 +4,7 @@
 mod pins;
 mod poller;
 mod readers;
+mod tier;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,10 +13,11 @@ use std::time::{Duration, Instant};
 use backtrail_model::TraceId;
 use bytes::Bytes;
 pub use pins::PinProbe;
-pub use poller::{Sighting, Watched, Watcher, is_finely_polled};
+pub use poller::{Polling, Sighting, Watched, Watcher, is_finely_polled};
 pub use readers::Read;
+pub use tier::Work;
 
-use crate::api::{Api, Ledger, Status};
+use crate::api::{Api, Ledger, Refused, Stamp, Status};
 use crate::load::Schedule;
 use crate::truth::Clock;
 
@@ -31,6 +33,8 @@ pub struct Subject {
     pub agent_api: Api,
     /// The URL of each host's agent.
     pub agents: Vec<String>,
+    pub coordinator_api: Api,
+    pub coordinators: Vec<String>,
 }
 
 /// The URLs of the store nodes that belong to the cluster.
@@ -85,8 +89,13 @@ impl Subject {
         self.stores.ask(|store| async move { self.store_api.statuses(&store, traces).await }).await
     }
 
-    pub async fn is_stored(&self, trace: TraceId) -> anyhow::Result<bool> {
-        self.stores.ask(|store| async move { self.store_api.is_stored(&store, trace).await }).await
+    pub async fn stamps(&self, traces: &[TraceId]) -> anyhow::Result<Vec<Option<Vec<Stamp>>>> {
+        self.stores.ask(|store| async move { self.store_api.stamps(&store, traces).await }).await
+    }
+
+    /// `None` where the store cannot say.
+    pub async fn is_stored(&self, trace: TraceId) -> Option<bool> {
+        Some(!self.stamps(&[trace]).await.ok()?.pop()??.is_empty())
     }
 
     /// A plain read from any store node.
@@ -94,7 +103,7 @@ impl Subject {
         self.stores.ask(|store| async move { self.store_api.trace(&store, trace).await }).await
     }
 
-    pub async fn ledger(&self) -> anyhow::Result<Ledger> {
+    pub async fn ledger(&self) -> anyhow::Result<(Ledger, Vec<Refused>)> {
         self.stores.ask(|store| async move { self.store_api.ledger(&store).await }).await
     }
 }

@@ -43,11 +43,11 @@ pub async fn probe(subject: Arc<Subject>, key: Key, fired_ms: u32, is_overdue: b
                 let Ok(pinned) = subject.agent_api.is_pinned(&subject.agents[found.host as usize], trace).await else {
                     continue;
                 };
-                let stored = if pinned { Ok(true) } else { subject.is_stored(trace).await };
+                let stored = if pinned { Some(true) } else { subject.is_stored(trace).await };
                 match stored {
-                    Ok(true) => return PinProbe { pinned_ms: subject.clock.ms(), ..found },
-                    Ok(false) => found.missing_ms = Some(asked_ms),
-                    Err(_) => {}
+                    Some(true) => return PinProbe { pinned_ms: subject.clock.ms(), ..found },
+                    Some(false) => found.missing_ms = Some(asked_ms),
+                    None => {}
                 }
             }
             found

@@ -8,22 +8,27 @@ use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
 
 use super::Subject;
 use super::pins::{self, PinProbe};
 use super::readers::{self, Reads};
+use super::tier::{self, Tier};
 use crate::api::{Api, Status};
+use crate::check::deadlines::DEADLINE_MS;
 use crate::load::{Key, Load, Stream};
 use crate::random::mix;
-use crate::truth::{Book, Facts, NEVER};
+use crate::truth::{Book, Facts, NEVER, TriggerFact};
 
 const TICK_MS: u32 = 20;
 const FINELY_POLLED_PER_S: f64 = 1000.0;
 const COARSE_AGES_MS: [u32; 4] = [2500, 7500, 9000, 9700];
 /// A request that plans to take this long is polled on, since its deadline counts from its end.
 const LONG_REQUEST_US: u64 = 2_000_000;
+/// What a call between machines may add to that plan.
+const CALL_US: u64 = 20_000;
 const LONG_REQUEST_POLL_MS: u32 = 2000;
 const RETRY_MS: u32 = 100;
 const MAX_POLLS_AT_ONCE: usize = 64;
@@ -38,11 +43,22 @@ pub struct Sighting {
     pub fired_ms: u32,
     pub readable_ms: u32,
     pub complete_ms: u32,
+    /// When the last poll was sent that found it absent or incomplete; zero if none did.
+    pub lacking_ms: u32,
+    /// When the last poll was sent that got an answer.
+    pub asked_ms: u32,
     is_overdue: bool,
 }
 
 impl Sighting {
-    const NONE: Self = Self { fired_ms: NEVER, readable_ms: NEVER, complete_ms: NEVER, is_overdue: false };
+    const NONE: Self = Self {
+        fired_ms: NEVER,
+        readable_ms: NEVER,
+        complete_ms: NEVER,
+        lacking_ms: 0,
+        asked_ms: NEVER,
+        is_overdue: false,
+    };
 }
 
 pub fn is_finely_polled(stream: &Stream, key: Key) -> bool {
@@ -55,6 +71,21 @@ pub struct Watched {
     sightings: Vec<Vec<Sighting>>,
     pub pins: Vec<PinProbe>,
     pub reads: Reads,
+    pub tier: Tier,
+    pub polling: Polling,
+}
+
+/// How well the poller kept its own times.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Polling {
+    pub lookups: u64,
+    /// Requests to a store node that failed, and were made again.
+    pub failures: u64,
+    /// The longest from a trigger until the poller knew of it.
+    pub news_max_ms: u32,
+    /// The longest that a poll was sent after its time.
+    pub late_max_ms: u32,
+    pub answer_max_ms: u32,
 }
 
 impl Watched {
@@ -68,36 +99,55 @@ impl Watched {
 }
 
 pub struct Watcher {
+    close: oneshot::Sender<()>,
     finish: oneshot::Sender<u32>,
-    task: JoinHandle<Watched>,
+    task: JoinHandle<anyhow::Result<Watched>>,
 }
 
 impl Watcher {
-    pub fn start(subject: Arc<Subject>, facts: mpsc::UnboundedReceiver<Facts>) -> Self {
+    pub fn start(subject: Arc<Subject>, mut facts: mpsc::UnboundedReceiver<Facts>) -> Self {
         let (finish, finished) = oneshot::channel();
-        let flagged = |stream: &Stream| if stream.flagged { stream.requests() as usize } else { 0 };
+        let flagged = |stream: &Stream| if stream.is_followed() { stream.requests() as usize } else { 0 };
         let sightings = subject.schedule.streams.iter().map(|stream| vec![Sighting::NONE; flagged(stream)]).collect();
         let (acknowledged, to_read) = mpsc::channel(1);
         let readers = tokio::spawn(readers::run(subject.clone(), to_read));
+        let tier = tokio::spawn(tier::run(subject.clone()));
+        // The book takes gigabytes of fresh memory in a storm, which must not hold up the polls.
+        let (news, heard) = mpsc::unbounded_channel();
+        let (close, mut closed) = oneshot::channel::<()>();
+        let keeper = tokio::spawn(async move {
+            let mut book = Book::default();
+            while let Some(facts) = tokio::select! { biased; facts = facts.recv() => facts, _ = &mut closed => None } {
+                let ended_ms = facts.visits.iter().map(|visit| visit.ended_ms).filter(|&ms| ms != NEVER).max();
+                news.send((facts.triggers.clone(), ended_ms.unwrap_or_default())).ok();
+                book.add(facts);
+            }
+            book.sort();
+            book
+        });
         let (due, polls, probes) = Default::default();
         let watched = Watched { sightings, ..Watched::default() };
-        let poller = Poller { subject, watched, due, polls, probes, probes_left: [0; 2], acknowledged };
+        let poller =
+            Poller { subject, watched, due, polls, probes, probes_left: [0; 2], last_event_ms: 0, acknowledged };
         let task = tokio::spawn(async {
-            let watched = poller.run(facts, finished).await;
-            Watched { reads: readers.await.unwrap_or_default(), ..watched }
+            let watched = poller.run(heard, finished).await;
+            Ok(Watched { book: keeper.await?, reads: readers.await?, tier: tier.await?, ..watched })
         });
-        Self { finish, task }
+        Self { close, finish, task }
     }
 
-    /// Goes on until every flagged request is complete or `until_ms` has come. Every fact must have been sent.
-    pub async fn finish(self, until_ms: u32) -> anyhow::Result<Watched> {
-        self.finish.send(until_ms).ok();
-        Ok(self.task.await?)
+    /// Goes on until every flagged request is complete or past its deadline. Every fact must have been sent.
+    pub async fn finish(self, is_timed: bool) -> anyhow::Result<Watched> {
+        drop(self.close);
+        self.finish.send(if is_timed { DEADLINE_MS } else { 1000 }).ok();
+        self.task.await?
     }
 }
 
-/// The keys asked for, the answer if there was one, and when it came.
-type Poll = (Vec<Key>, Option<Vec<Status>>, u32);
+/// The keys asked for, the answer if there was one, and when it was asked and came.
+type Poll = (Vec<Key>, Option<Vec<Status>>, u32, u32);
+/// Triggers, and the latest end of a visit.
+type News = (Vec<TriggerFact>, u32);
 
 struct Poller {
     subject: Arc<Subject>,
@@ -107,27 +157,30 @@ struct Poller {
     probes: JoinSet<Vec<PinProbe>>,
     /// In this tick: from the trigger on, and overdue.
     probes_left: [usize; 2],
+    /// The latest trigger or end of a visit.
+    last_event_ms: u32,
     acknowledged: mpsc::Sender<Key>,
 }
 
 impl Poller {
-    async fn run(mut self, mut facts: mpsc::UnboundedReceiver<Facts>, mut finish: oneshot::Receiver<u32>) -> Watched {
+    async fn run(mut self, mut news: mpsc::UnboundedReceiver<News>, mut finish: oneshot::Receiver<u32>) -> Watched {
         let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS.into()));
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
-        let (mut until_ms, mut is_over) = (None, false);
+        let (mut patience_ms, mut is_over) = (None, false);
         while !(is_over && self.polls.is_empty()) {
             tokio::select! {
-                Some(facts) = facts.recv() => self.note(facts),
-                Some(Ok(poll)) = self.polls.join_next() => self.answered(poll),
-                Some(Ok(probes)) = self.probes.join_next() => self.watched.pins.extend(probes),
-                ms = &mut finish, if until_ms.is_none() => until_ms = Some(ms.unwrap_or_default()),
-                _ = ticks.tick(), if !is_over => {
-                    let now_ms = self.subject.clock.ms();
-                    let is_idle = self.due.is_empty() && self.polls.is_empty();
-                    is_over = facts.is_empty() && until_ms.is_some_and(|until_ms| is_idle || now_ms >= until_ms);
-                    self.poll(if is_over { NEVER } else { now_ms });
-                }
-            }
+                           Some(news) = news.recv() => self.note(news),
+                           Some(Ok(poll)) = self.polls.join_next() => self.answered(poll),
+                           Some(Ok(probes)) = self.probes.join_next() => self.watched.pins.extend(probes),
+                           ms = &mut finish, if patience_ms.is_none() => patience_ms = Some(ms.unwrap_or_default()),
+                           _ = ticks.tick(), if !is_over => {
+                               let now_ms = self.subject.clock.ms();
+                               let is_idle = self.due.is_empty() && self.polls.is_empty();
+                               let has_waited = patience_ms.is_some_and(|ms| is_idle || now_ms >= self.last_event_ms + ms);
+            is_over = news.is_closed() && news.is_empty() && has_waited;
+                               self.poll(if is_over { NEVER } else { now_ms });
+                           }
+                       }
         }
         self.watched.pins.extend(self.probes.join_all().await.into_iter().flatten());
         self.watched
@@ -137,8 +190,13 @@ impl Poller {
         &mut self.watched.sightings[key.stream()][key.index() as usize]
     }
 
-    fn note(&mut self, facts: Facts) {
-        for trigger in &facts.triggers {
+    fn note(&mut self, (triggers, ended_ms): News) {
+        let now_ms = self.subject.clock.ms();
+        self.last_event_ms = self.last_event_ms.max(ended_ms);
+        for trigger in &triggers {
+            self.last_event_ms = self.last_event_ms.max(trigger.at_ms());
+            let news_max_ms = &mut self.watched.polling.news_max_ms;
+            *news_max_ms = now_ms.saturating_sub(trigger.at_ms()).max(*news_max_ms);
             let sighting = self.sighting(trigger.key);
             let is_first = sighting.fired_ms == NEVER;
             sighting.fired_ms = sighting.fired_ms.min(trigger.at_ms());
@@ -147,7 +205,6 @@ impl Poller {
                 self.probe(trigger.key, false);
             }
         }
-        self.watched.book.add(facts);
     }
 
     fn probe(&mut self, key: Key, is_overdue: bool) {
@@ -165,7 +222,7 @@ impl Poller {
         let coarse = COARSE_AGES_MS.into_iter().find(|&coarse| coarse > age_ms);
         let schedule = &self.subject.schedule;
         let is_long = || {
-            schedule.request(key).visits.iter().map(|visit| visit.work_us + visit.delay_us).sum::<u64>()
+            schedule.request(key).visits.iter().map(|visit| visit.work_us + visit.delay_us + CALL_US).sum::<u64>()
                 > LONG_REQUEST_US
         };
         let next_age_ms = match coarse {
@@ -176,6 +233,7 @@ impl Poller {
                 (age_ms + (age_ms / 25).min(500)).min(coarse.unwrap_or(NEVER))
             }
             Some(coarse) => coarse,
+            None if is_long() => age_ms + LONG_REQUEST_POLL_MS,
             None => return,
         };
         self.due.push(Reverse((fired_ms + next_age_ms, key)));
@@ -185,6 +243,9 @@ impl Poller {
         // Ordinary probes take every third tick, so that they cost the agents next to nothing.
         self.probes_left = [usize::from((until_ms / TICK_MS).is_multiple_of(3)), OVERDUE_PROBES_PER_TICK];
         while self.polls.len() < MAX_POLLS_AT_ONCE {
+            let asked_ms = self.subject.clock.ms();
+            let late_ms = self.due.peek().map_or(0, |Reverse((ms, _))| asked_ms.saturating_sub(*ms));
+            self.watched.polling.late_max_ms = self.watched.polling.late_max_ms.max(late_ms);
             let next = || self.due.peek().is_some_and(|Reverse((ms, _))| *ms <= until_ms).then(|| self.due.pop())?;
             let keys: Vec<Key> = std::iter::from_fn(next).take(Api::MAX_BULK).map(|Reverse((_, key))| key).collect();
             if keys.is_empty() {
@@ -193,19 +254,25 @@ impl Poller {
             let subject = self.subject.clone();
             self.polls.spawn(async move {
                 let traces: Vec<_> = keys.iter().map(|&key| subject.schedule.trace(key)).collect();
-                (keys, subject.statuses(&traces).await.ok(), subject.clock.ms())
+                (keys, subject.statuses(&traces).await.ok(), asked_ms, subject.clock.ms())
             });
         }
     }
 
-    fn answered(&mut self, (keys, statuses, at_ms): Poll) {
+    fn answered(&mut self, (keys, statuses, asked_ms, at_ms): Poll) {
+        let polling = &mut self.watched.polling;
+        polling.lookups += keys.len() as u64;
+        polling.failures += u64::from(statuses.is_none());
+        polling.answer_max_ms = polling.answer_max_ms.max(at_ms - asked_ms);
         let Some(statuses) = statuses else {
             return self.due.extend(keys.into_iter().map(|key| Reverse((at_ms + RETRY_MS, key))));
         };
         for (key, status) in keys.into_iter().zip(statuses) {
             let sighting = self.sighting(key);
-            if status.complete {
-                sighting.complete_ms = at_ms;
+            sighting.asked_ms = asked_ms;
+            match status.complete {
+                true => sighting.complete_ms = at_ms,
+                false => sighting.lacking_ms = asked_ms,
             }
             if status.readable && sighting.readable_ms == NEVER {
                 sighting.readable_ms = at_ms;

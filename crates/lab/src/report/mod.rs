@@ -1,20 +1,25 @@
 //! The figures of a run. `docs/lab.md` explains each field.
 
+mod text;
+
 use std::collections::BTreeMap;
-use std::fmt;
 
 use backtrail_model::Class;
 use serde::Serialize;
 
-use crate::api::Ledger;
+use crate::api::Pool;
 use crate::check::audit::{Audit, Audited, Fate, Outcome};
 use crate::check::deadlines::{self, DEADLINE_MS};
+use crate::check::ledger::Accounts;
+use crate::check::misses::Misses;
 use crate::check::{Findings, Promise};
 use crate::scenario::REAL_RPS_PER_HOST;
 use crate::truth::NEVER;
-use crate::usage::{LAB, ROLES, Timeline, Usage};
-use crate::watch::is_finely_polled;
+use crate::usage::{ROLES, Timeline, Usage};
+use crate::watch::{Polling, Work, is_finely_polled};
 
+/// The best rate is the best that was held for so many seconds.
+const BEST_OF_S: usize = 5;
 const SIZES: [(&str, u32); 4] = [
     ("1 to 39 spans", 40),
     ("40 to 199 spans", 200),
@@ -48,10 +53,12 @@ pub struct Figures {
     pub flagged: u64,
     pub stored: u64,
     pub refused: u64,
+    pub missed: u64,
     pub complete_in_10s: Option<f64>,
     pub stored_p50_ms: Option<u32>,
     pub stored_p99_ms: Option<u32>,
     pub stored_max_ms: Option<u32>,
+    pub slowest_by_store_ms: Option<u32>,
     pub stored_after_end_p99_ms: Option<u32>,
     pub waits_sampled: usize,
 }
@@ -80,10 +87,34 @@ pub struct StreamReport {
     pub from_s: f64,
     pub until_s: f64,
     pub planned_per_s: f64,
+    pub stored_per_s: f64,
     #[serde(flatten)]
     pub figures: Figures,
     #[serde(flatten)]
     pub cost: Cost,
+}
+
+/// One second of the load. Arrays are in the order of [`ROLES`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Second {
+    pub second: usize,
+    /// Of the requests whose first trigger fell in it.
+    pub flagged: u64,
+    pub errors_refused: u64,
+    pub slow_refused: u64,
+    pub slow_admitted: u64,
+    #[serde(flatten)]
+    pub work: Work,
+    pub cores: [f64; 4],
+    pub memory_mib: [u64; 4],
+}
+
+/// What the hosts last reported before the load ended.
+#[derive(Clone, Debug, Serialize)]
+pub struct Pools {
+    pub evicting: usize,
+    /// Of those that evict: the least, the median and the most.
+    pub history_ms: [Option<u32>; 3],
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -130,6 +161,7 @@ pub struct Report {
     #[serde(flatten)]
     pub figures: Figures,
     pub flagged_per_s: f64,
+    pub best_stored_per_s: f64,
     pub traces_per_s_per_coordinator_core: f64,
     pub pin_max_ms: Option<u32>,
     pub read_p99_ms: Option<f64>,
@@ -146,10 +178,15 @@ pub struct Report {
     pub gaps: BTreeMap<String, u64>,
     pub later_revisions: u64,
     pub refusals: BTreeMap<String, u64>,
-    pub ledger: Ledger,
+    #[serde(flatten)]
+    pub accounts: Accounts,
     pub by_role: BTreeMap<&'static str, RoleCost>,
     pub load: LoadReport,
+    pub pools: Pools,
     pub checked: Checked,
+    pub polling: Polling,
+    pub misses: Misses,
+    pub by_second: Vec<Second>,
 }
 
 fn percentile(values: &mut [u32], share: f64) -> Option<u32> {
@@ -159,6 +196,40 @@ fn percentile(values: &mut [u32], share: f64) -> Option<u32> {
 
 fn mean(seconds: &[Usage], of: impl Fn(&Usage) -> f64) -> f64 {
     (1e3 * seconds.iter().map(of).sum::<f64>() / seconds.len().max(1) as f64).round() / 1e3
+}
+
+fn stored_per_s(seconds: &[Work]) -> f64 {
+    (seconds.iter().map(|work| work.stored).sum::<u64>() as f64 / seconds.len().max(1) as f64).round()
+}
+
+impl Pools {
+    fn of(pools: &[Pool]) -> Self {
+        let evicting = pools.iter().filter(|pool| pool.evicting == Some(true));
+        let mut histories: Vec<u32> = evicting.filter_map(|pool| pool.history_ms).collect();
+        Self { evicting: histories.len(), history_ms: [0.0, 0.5, 1.0].map(|share| percentile(&mut histories, share)) }
+    }
+}
+
+impl Second {
+    fn all(audit: &Audit, audited: &Audited, timeline: &Timeline) -> Vec<Self> {
+        let second = |(second, &work): (usize, &Work)| {
+            let usage = timeline.0.get(second).copied().unwrap_or_default();
+            let (cores, memory_mib) =
+                (usage.cpu_s.map(|cpu_s| (100.0 * cpu_s).round() / 100.0), usage.memory.map(|bytes| bytes >> 20));
+            Self { second, flagged: 0, errors_refused: 0, slow_refused: 0, slow_admitted: 0, work, cores, memory_mib }
+        };
+        let mut seconds: Vec<Self> = audit.watched.tier.seconds.iter().enumerate().map(second).collect();
+        for outcome in &audited.outcomes {
+            let Some(second) = seconds.get_mut(audit.watched.sighting(outcome.key).fired_ms as usize / 1000) else {
+                continue;
+            };
+            second.flagged += 1;
+            second.errors_refused += u64::from((outcome.class, outcome.fate) == (Class::Error, Fate::Refused));
+            second.slow_refused += u64::from((outcome.class, outcome.fate) == (Class::Slow, Fate::Refused));
+            second.slow_admitted += u64::from((outcome.class, outcome.fate) == (Class::Slow, Fate::Stored));
+        }
+        seconds
+    }
 }
 
 impl Cost {
@@ -186,6 +257,9 @@ impl Figures {
             if deadlines::ran_on(outcome, sighting) == ran_on {
                 timed += 1;
                 in_time += u64::from(deadlines::complete_after_ms(outcome, sighting) <= DEADLINE_MS);
+                let stamped =
+                    (outcome.stamped_ms != NEVER).then(|| outcome.stamped_ms.saturating_sub(sighting.fired_ms));
+                figures.slowest_by_store_ms = figures.slowest_by_store_ms.max(stamped);
                 let stream = &audit.subject.schedule.streams[outcome.key.stream()];
                 if sighting.readable_ms != NEVER && is_finely_polled(stream, outcome.key) {
                     waits.push(sighting.readable_ms.saturating_sub(sighting.fired_ms));
@@ -196,6 +270,7 @@ impl Figures {
         let [stored_p50_ms, stored_p99_ms, stored_max_ms] = [0.5, 0.99, 1.0].map(|share| percentile(&mut waits, share));
         let complete_in_10s = (timed > 0).then(|| in_time as f64 / timed as f64);
         Self {
+            missed: timed - in_time,
             complete_in_10s,
             stored_p50_ms,
             stored_p99_ms,
@@ -218,6 +293,8 @@ impl LoadReport {
             100.0 * share
         );
         let kept = if setting.machines > 1 { "; unflagged requests stayed within one machine" } else { "" };
+        let is_flood = streams.iter().any(|stream| stream.flagged && !stream.tracked);
+        let flood = if is_flood { ", and so did the flagged ones that were not followed" } else { "" };
         Self {
             requests_planned: streams.iter().map(|stream| stream.requests()).sum(),
             requests: totals.requests,
@@ -231,22 +308,33 @@ impl LoadReport {
             calls_lost: totals.calls_lost,
             hosts_whose_ring_overflowed: totals.overflowed.len(),
             share_of_real_traffic: (1e4 * share).round() / 1e4,
-            thinning: format!("{}{kept}", if share < 0.98 { &thinned } else { "none" }),
+            thinning: format!("{}{kept}{flood}", if share < 0.98 { &thinned } else { "none" }),
         }
     }
 }
 
 impl Report {
-    pub fn new(setting: Setting, audit: &Audit, audited: &Audited, ledger: Ledger, timeline: &Timeline) -> Self {
+    pub fn new(
+        setting: Setting,
+        audit: &Audit,
+        audited: &Audited,
+        accounts: Accounts,
+        misses: Misses,
+        timeline: &Timeline,
+    ) -> Self {
         let those =
             |keep: &dyn Fn(&Outcome) -> bool| Figures::of(audit, audited.outcomes.iter().filter(|o| keep(o)), false);
         let size = |outcome: &Outcome| SIZES[SIZES.partition_point(|&(_, limit)| limit <= outcome.spans)].0;
         let is_present = |figures: &Figures| figures.flagged > 0;
+        let work = &audit.watched.tier.seconds;
         let stream_report = |(number, stream): (usize, &crate::load::Stream)| StreamReport {
             name: stream.name.clone(),
             from_s: stream.from_s,
             until_s: stream.until_s,
             planned_per_s: stream.per_s,
+            stored_per_s: stored_per_s(
+                work.get(stream.from_s.ceil() as usize..stream.until_s as usize).unwrap_or_default(),
+            ),
             figures: those(&|outcome| outcome.key.stream() == number),
             cost: Cost::of(timeline.between(stream.from_s, stream.until_s)),
         };
@@ -261,11 +349,13 @@ impl Report {
         let p99_ms = |mut us: Vec<u32>| percentile(&mut us, 0.99).map(|us| f64::from(us) / 1e3);
         let pins: Vec<u32> = deadlines::pins(audit, audited).map(|pin| pin.at_most_ms).collect();
         let flagged = audit.watched.flagged().count() as f64;
+        let read = audited.outcomes.iter().filter(|outcome| outcome.is_read).count();
         let ran_on = audited.outcomes.iter().filter(|o| deadlines::ran_on(o, audit.watched.sighting(o.key)));
         Self {
             figures: those(&|_| true),
             flagged_per_s: (flagged / setting.seconds.max(audit.watched.book.totals.last_start_us as f64 / 1e6))
                 .round(),
+            best_stored_per_s: work.windows(BEST_OF_S).map(stored_per_s).fold(0.0, f64::max),
             traces_per_s_per_coordinator_core: (flagged / seconds.iter().map(|usage| usage.cpu_s[1]).sum::<f64>())
                 .round(),
             pin_max_ms: pins.iter().copied().max(),
@@ -290,11 +380,15 @@ impl Report {
             gaps: audited.gaps.clone(),
             later_revisions: audited.later_revisions,
             refusals: audited.refusals.clone(),
-            ledger,
+            accounts,
             by_role: ROLES.into_iter().zip((0..).map(role_cost)).collect(),
             load,
+            pools: Pools::of(&audit.watched.tier.pools),
+            polling: audit.watched.polling,
+            misses,
+            by_second: Second::all(audit, audited, timeline),
             checked: Checked {
-                share_of_flagged: if flagged > 0.0 { audited.outcomes.len() as f64 / flagged } else { 1.0 },
+                share_of_flagged: if flagged > 0.0 { read as f64 / flagged } else { 1.0 },
                 spans: audited.spans_checked,
                 traces_on_every_store: audited.compared_on_every_store,
                 unflagged_requests: audited.unflagged_checked,
@@ -312,64 +406,5 @@ impl Report {
         let problem =
             |((promise, kind), (count, examples))| Problem { promise: Promise::name(promise), kind, count, examples };
         self.problems = findings.kinds.into_iter().map(problem).collect();
-    }
-}
-
-fn or_dash(value: Option<impl fmt::Display>) -> String {
-    value.map_or("-".into(), |value| value.to_string())
-}
-
-impl fmt::Display for Figures {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let share = or_dash(self.complete_in_10s.map(|share| format!("{:.3}%", (share * 1e5).floor() / 1e3)));
-        let [p50, p99, max] = [self.stored_p50_ms, self.stored_p99_ms, self.stored_max_ms].map(or_dash);
-        write!(f, "{} flagged, {} refused, {share} complete in 10 s; ", self.flagged, self.refused)?;
-        write!(
-            f,
-            "stored after p50 {p50}, p99 {p99}, max {max} ms (p99 {} from the request's end)",
-            or_dash(self.stored_after_end_p99_ms)
-        )
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { setting, load, checked, .. } = self;
-        let Setting { scenario, hosts, seconds, seed, store_medium, .. } = setting;
-        writeln!(f, "{scenario}: {hosts} hosts, {seconds} s, seed {seed}, store on {store_medium}")?;
-        let (requests, flagged, lag) = (load.requests_per_s, self.flagged_per_s, load.lag_max_ms);
-        writeln!(f, "load      {requests} requests/s, {flagged} flagged/s, at most {lag} ms behind")?;
-        writeln!(f, "thinning  {}", load.thinning)?;
-        setting.faults.iter().take(20).try_for_each(|fault| writeln!(f, "fault     {fault}"))?;
-        writeln!(f, "traces    {}", self.figures)?;
-        for stream in self.by_stream.iter().filter(|stream| (1..self.figures.flagged).contains(&stream.figures.flagged))
-        {
-            writeln!(f, "          {}: {}", stream.name, stream.figures)?;
-        }
-        if self.ran_on.flagged > 0 {
-            writeln!(f, "          ran on: {}", self.ran_on)?;
-        }
-        writeln!(f, "gaps      {:?} in first revisions; {} traces have later ones", self.gaps, self.later_revisions)?;
-        if self.figures.refused > 0 {
-            writeln!(f, "refusals  {:?}, as lookups gave them", self.refusals)?;
-        }
-        let (pin, read, search) = (or_dash(self.pin_max_ms), or_dash(self.read_p99_ms), or_dash(self.search_p99_ms));
-        writeln!(f, "times     slowest pin {pin} ms, read p99 {read} ms, search p99 {search} ms")?;
-        for role in ROLES {
-            let RoleCost { cores, peak_memory_bytes, largest_process_bytes, .. } = self.by_role[role];
-            let (all, largest) = (peak_memory_bytes >> 20, largest_process_bytes >> 20);
-            let note = if role == ROLES[LAB] { ", rings included" } else { "" };
-            writeln!(f, "cost      {role}: {cores:.2} cores, {all} MiB{note}, largest process {largest} MiB")?;
-        }
-        writeln!(f, "          {} traces/s for each coordinator core", self.traces_per_s_per_coordinator_core)?;
-        writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)?;
-        let (spans, unflagged, pins, reads) = (checked.spans, checked.unflagged_requests, checked.pins, checked.reads);
-        write!(f, "checked   {:.1}% of the flagged traces: {spans} spans; ", 100.0 * checked.share_of_flagged)?;
-        writeln!(f, "{unflagged} unflagged requests, {pins} pins, {reads} reads under load")?;
-        for Problem { promise, kind, count, examples } in &self.problems {
-            writeln!(f, "VIOLATION {promise}: {kind} ({count})")?;
-            examples.iter().try_for_each(|example| writeln!(f, "          {example}"))?;
-        }
-        write!(f, "{}", if self.problems.is_empty() { "passed" } else { "FAILED" })
     }
 }

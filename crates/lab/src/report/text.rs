@@ -1,0 +1,108 @@
+//! The report as it is printed.
+
+use std::fmt;
+
+use super::{Figures, Pools, Problem, Report, RoleCost, Setting, StreamReport};
+use crate::usage::{LAB, ROLES};
+
+const MISSES_SHOWN: usize = 6;
+
+fn or_dash(value: Option<impl fmt::Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let share = or_dash(self.complete_in_10s.map(|share| format!("{:.3}%", (share * 1e5).floor() / 1e3)));
+        let [p50, p99, max] = [self.stored_p50_ms, self.stored_p99_ms, self.stored_max_ms].map(or_dash);
+        write!(
+            f,
+            "{} flagged, {} refused, {} missed, {share} complete in 10 s; ",
+            self.flagged, self.refused, self.missed
+        )?;
+        write!(
+            f,
+            "stored after p50 {p50}, p99 {p99}, max {max} ms (p99 {} from the end; slowest of all {})",
+            or_dash(self.stored_after_end_p99_ms),
+            or_dash(self.slowest_by_store_ms)
+        )
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { setting, load, checked, .. } = self;
+        let Setting { scenario, hosts, seconds, seed, store_medium, .. } = setting;
+        writeln!(f, "{scenario}: {hosts} hosts, {seconds} s, seed {seed}, store on {store_medium}")?;
+        let (requests, flagged, lag) = (load.requests_per_s, self.flagged_per_s, load.lag_max_ms);
+        writeln!(f, "load      {requests} requests/s, {flagged} flagged/s, at most {lag} ms behind")?;
+        writeln!(f, "thinning  {}", load.thinning)?;
+        setting.faults.iter().take(20).try_for_each(|fault| writeln!(f, "fault     {fault}"))?;
+        writeln!(f, "traces    {}", self.figures)?;
+        for stream in self.by_stream.iter().filter(|stream| (1..self.figures.flagged).contains(&stream.figures.flagged))
+        {
+            writeln!(f, "          {}: {}", stream.name, stream.figures)?;
+        }
+        let classes = self.by_class.iter().map(|(class, figures)| (class.name(), figures));
+        for (name, figures) in classes.chain(self.by_size.iter().map(|(&size, figures)| (size, figures))) {
+            writeln!(f, "          {name}: {figures}")?;
+        }
+        if self.on_unharmed_hosts.flagged < self.figures.flagged {
+            writeln!(f, "          on unharmed hosts: {}", self.on_unharmed_hosts)?;
+        }
+        if self.ran_on.flagged > 0 {
+            writeln!(f, "          ran on: {}", self.ran_on)?;
+        }
+        if self.misses.count > 0 {
+            writeln!(f, "misses    {:?}; {} examined", self.misses.causes, self.misses.examined.len())?;
+            self.misses.examined.iter().take(MISSES_SHOWN).try_for_each(|miss| writeln!(f, "          {miss}"))?;
+        }
+        writeln!(f, "polls     {:?}", self.polling)?;
+        for (class, counts) in self.accounts.ledger.iter().filter(|(_, counts)| counts.fired > 0) {
+            writeln!(
+                f,
+                "ledger    {}: the lab fired {}; {counts:?}",
+                class.name(),
+                self.accounts.triggers_fired[class]
+            )?;
+        }
+        writeln!(f, "gaps      {:?} in first revisions; {} traces have later ones", self.gaps, self.later_revisions)?;
+        if self.figures.refused > 0 {
+            writeln!(f, "refusals  {:?}, as lookups gave them", self.refusals)?;
+            let (triggers, hosts) = (&self.accounts.triggers_refused, self.accounts.hosts_with_refusals);
+            writeln!(f, "          {triggers:?} triggers on {hosts} hosts, by the ledger")?;
+        }
+        let (pin, read, search) = (or_dash(self.pin_max_ms), or_dash(self.read_p99_ms), or_dash(self.search_p99_ms));
+        writeln!(f, "times     slowest pin {pin} ms, read p99 {read} ms, search p99 {search} ms")?;
+        for role in ROLES {
+            let RoleCost { cores, peak_memory_bytes, largest_process_bytes, .. } = self.by_role[role];
+            let (all, largest) = (peak_memory_bytes >> 20, largest_process_bytes >> 20);
+            let note = if role == ROLES[LAB] { ", rings included" } else { "" };
+            writeln!(f, "cost      {role}: {cores:.2} cores, {all} MiB{note}, largest process {largest} MiB")?;
+        }
+        let (per_core, best) = (self.traces_per_s_per_coordinator_core, self.best_stored_per_s);
+        writeln!(f, "          {per_core} traces/s for each coordinator core; at best {best} stored/s")?;
+        let is_phase = |stream: &&StreamReport| stream.figures.flagged > 0 && stream.until_s - stream.from_s > 2.0;
+        for StreamReport { name, stored_per_s, cost, .. } in self.by_stream.iter().filter(is_phase) {
+            let [agents, coordinators, stores] = [cost.agent_cores, cost.coordinator_cores, cost.store_cores];
+            write!(
+                f,
+                "          during {name}: {stored_per_s} stored/s, {:.1} MB/s; ",
+                cost.network_bytes_per_s / 1e6
+            )?;
+            writeln!(f, "cores: agents {agents:.2}, coordinators {coordinators:.2}, store nodes {stores:.2}")?;
+        }
+        if let Pools { evicting, history_ms: [Some(least), Some(median), Some(most)] } = self.pools {
+            writeln!(f, "pools     {evicting} evict, and hold {least} to {most} ms; the median is {median}")?;
+        }
+        writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)?;
+        let (spans, unflagged, pins, reads) = (checked.spans, checked.unflagged_requests, checked.pins, checked.reads);
+        write!(f, "checked   {:.1}% of the flagged traces: {spans} spans; ", 100.0 * checked.share_of_flagged)?;
+        writeln!(f, "{unflagged} unflagged requests, {pins} pins, {reads} reads under load")?;
+        for Problem { promise, kind, count, examples } in &self.problems {
+            writeln!(f, "VIOLATION {promise}: {kind} ({count})")?;
+            examples.iter().try_for_each(|example| writeln!(f, "          {example}"))?;
+        }
+        write!(f, "{}", if self.problems.is_empty() { "passed" } else { "FAILED" })
+    }
+}
