@@ -96,8 +96,15 @@ impl Part {
             send: Box::new(move |machine, message| links.send(machine, Packet::Load(message))),
         });
         let stop_us = (script.stop_s * 1e6) as u64;
-        let (inbox, played) =
-            player.play(Performance { clock, threads: self.threads, stop_us, may_skip: true, remote, facts });
+        let (inbox, played) = player.play(Performance {
+            clock,
+            threads: self.threads,
+            stop_us,
+            may_skip: true,
+            shortest_sleep: Duration::from_millis(1),
+            remote,
+            facts,
+        });
         link::listen(listener, run, move |packet| match packet {
             Packet::Load(message) => inbox.deliver(message),
             Packet::Bulletin(bulletin) => bulletins(bulletin),

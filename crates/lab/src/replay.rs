@@ -64,6 +64,7 @@ pub async fn run(args: Args) -> Result<()> {
         threads,
         stop_us: u64::MAX / 4,
         may_skip: false,
+        shortest_sleep: Duration::from_micros(250),
         remote: None,
         facts: sender,
     });

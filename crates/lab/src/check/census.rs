@@ -1,6 +1,7 @@
 //! The fate of every request, from the polls and the store's index, since a large run can read back only a sample.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,10 +20,10 @@ use crate::truth::{NEVER, Page};
 
 /// So many of the requests that missed their deadline are read back before any other, and explained.
 pub const MAX_SUSPECTS: usize = 500;
-/// The store is asked when it committed so many of the requests that were seen last.
+/// The store is asked when it committed so many of the requests: those whose pins are in doubt, and those seen last.
 const MAX_STAMPED: usize = 100_000;
 const MAX_UNFLAGGED_CHECKED: u64 = 4_000_000;
-const LOOKUPS_AT_ONCE: usize = 8;
+const LOOKUPS_AT_ONCE: usize = 24;
 const LOOKUP_TRIES: usize = 3;
 
 impl Audit {
@@ -94,8 +95,15 @@ impl Audit {
         let mut unread: Vec<&mut Outcome> = audited.outcomes.iter_mut().filter(|outcome| !outcome.is_read).collect();
         let keys: Vec<Key> = unread.iter().map(|outcome| outcome.key).collect();
         let statuses = self.look_up(&keys, async |traces| self.subject.statuses(traces).await).await?;
+        // The quick lookup may come from a replica that is behind, so an absence that would be a violation is confirmed.
+        let may_be_absent = |outcome: &Outcome| outcome.fate != Fate::Stored && self.circumstances.refuses;
+        let doubts =
+            unread.iter().zip(&statuses).filter(|(outcome, status)| !status.readable && !may_be_absent(outcome));
+        let doubts: Vec<Key> = doubts.map(|(outcome, _)| outcome.key).collect();
+        let stamps = self.stamps(&doubts).await?;
         for (outcome, status) in unread.iter_mut().zip(statuses) {
-            let (fate, problem) = match (status.readable, outcome.fate) {
+            let is_stamped = || doubts.binary_search(&outcome.key).is_ok_and(|place| !stamps[place].is_empty());
+            let (fate, problem) = match (status.readable || is_stamped(), outcome.fate) {
                 (true, _) => (Fate::Stored, None),
                 (_, Fate::Stored) if self.may_have_expired(outcome.key, self.subject.clock.ms()) => {
                     (Fate::Expired, None)
@@ -113,10 +121,12 @@ impl Audit {
         }
 
         let mut stored: Vec<&mut Outcome> = audited.outcomes.iter_mut().filter(|o| o.fate == Fate::Stored).collect();
+        let unsure = self.watched.pins.iter().filter(|probe| !probe.unpinned_ms.is_empty());
+        let unsure: HashSet<Key> = unsure.map(|probe| probe.key).collect();
         if stored.len() > MAX_STAMPED {
             stored.select_nth_unstable_by_key(MAX_STAMPED, |outcome| {
                 let sighting = self.watched.sighting(outcome.key);
-                Reverse(sighting.readable_ms.saturating_sub(sighting.fired_ms))
+                Reverse((unsure.contains(&outcome.key), sighting.readable_ms.saturating_sub(sighting.fired_ms)))
             });
             stored.truncate(MAX_STAMPED);
         }

@@ -27,15 +27,15 @@ pub fn complete_after_ms(outcome: &Outcome, sighting: Sighting) -> u32 {
 }
 
 /// The time from a trigger to its pin on one host.
-pub struct PinTime {
-    probe: PinProbe,
+pub struct PinTime<'a> {
+    probe: &'a PinProbe,
     at_least_ms: u32,
     pub at_most_ms: u32,
 }
 
 /// The probes of pins that were owed: the trace was admitted, and a live host had begun a visit before the trigger.
-pub fn pins<'a>(audit: &'a Audit, audited: &'a Audited) -> impl Iterator<Item = PinTime> + 'a {
-    audit.watched.pins.iter().filter_map(|&probe| {
+pub fn pins<'a>(audit: &'a Audit, audited: &'a Audited) -> impl Iterator<Item = PinTime<'a>> + 'a {
+    audit.watched.pins.iter().filter_map(|probe| {
         let outcome =
             audited.outcomes[audited.outcomes.binary_search_by_key(&probe.key, |outcome| outcome.key).ok()?];
         let (request, fired_ms) =
@@ -43,8 +43,10 @@ pub fn pins<'a>(audit: &'a Audit, audited: &'a Audited) -> impl Iterator<Item = 
         let began_ms =
             audit.watched.book.began_ms(probe.key, |visit| request.visits[visit as usize].process == probe.host)?;
         let is_owed = outcome.fate == Fate::Stored && outcome.has_safe_trigger && began_ms <= fired_ms;
-        let is_telling = probe.missing_ms.is_some() || !probe.is_overdue && probe.pinned_ms != NEVER;
-        let at_least_ms = probe.missing_ms.unwrap_or_default().saturating_sub(fired_ms);
+        let unstored_ms = if outcome.stamped_ms == NEVER { 0 } else { outcome.stamped_ms };
+        let missing_ms = probe.last_missing_ms(unstored_ms.saturating_sub(audit.circumstances.skew_ms));
+        let is_telling = missing_ms.is_some() || !probe.is_overdue && probe.pinned_ms != NEVER;
+        let at_least_ms = missing_ms.unwrap_or_default().saturating_sub(fired_ms);
         let at_most_ms = if probe.pinned_ms == NEVER { at_least_ms } else { probe.pinned_ms.saturating_sub(fired_ms) };
         let is_live = !audit.circumstances.harms.contains_key(&probe.host);
         (is_owed && is_telling && is_live).then_some(PinTime { probe, at_least_ms, at_most_ms })

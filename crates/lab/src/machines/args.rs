@@ -103,7 +103,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", default_value = "32MiB", value_parser = parse::size)]
     pub ring_size: u64,
 
-    /// The player's threads on each machine with hosts [default: one for each 4,000 requests a second, and at most
+    /// The player's threads on each machine with hosts [default: one for each 8,000 requests a second, and at most
     /// one a core]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub threads: Option<u16>,

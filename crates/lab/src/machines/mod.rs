@@ -28,7 +28,7 @@ use crate::scenario::{Scenario, Who};
 use crate::truth::Clock;
 use crate::usage::Meter;
 
-const REQUESTS_PER_THREAD: f64 = 4_000.0;
+const REQUESTS_PER_THREAD: f64 = 8_000.0;
 /// Keeps a machine under 7,000 writes a second however many peers it has.
 const BATCH_US_PER_MACHINE: u64 = 150;
 

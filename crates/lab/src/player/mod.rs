@@ -60,6 +60,8 @@ pub struct Performance {
     pub stop_us: u64,
     /// Requests that are far behind their time may be left out.
     pub may_skip: bool,
+    /// A thread sleeps at least this long, so that it takes events in batches.
+    pub shortest_sleep: Duration,
     pub remote: Option<Remote>,
     pub facts: UnboundedSender<Facts>,
 }

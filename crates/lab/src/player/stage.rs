@@ -22,8 +22,6 @@ use crate::load::{Cast, Hop, Key, Request, Visit};
 use crate::random::mix;
 use crate::truth::{Facts, NEVER, TriggerFact, VisitFact, id_digest};
 
-/// A thread sleeps at least this long, so that it takes events in batches.
-const SHORTEST_SLEEP: Duration = Duration::from_micros(250);
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 /// A generated request that is later than this is left out, so that a run on too small a machine still ends.
 const MAX_LAG_US: u64 = 10_000_000;
@@ -145,7 +143,8 @@ impl<'a> Stage<'a> {
             let has_news = !self.facts.visits.is_empty() || !self.facts.triggers.is_empty();
             let wake_us =
                 next_us.unwrap_or(stop_us).min(if has_news { self.reported_us + REPORT_INTERVAL_US } else { u64::MAX });
-            let first = messages.recv_timeout(clock.until(wake_us).clamp(SHORTEST_SLEEP, LONGEST_SLEEP));
+            let first =
+                messages.recv_timeout(clock.until(wake_us).clamp(self.performance.shortest_sleep, LONGEST_SLEEP));
             first.into_iter().chain(messages.try_iter()).for_each(|message| self.receive(message));
         }
         self.abandon();
