@@ -80,7 +80,8 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
     let (expects, delays) = (programme.scenario.expects.to_vec(), programme.scenario.delays);
     let deaths = presences.iter().flat_map(|presence| &presence.deaths).filter(|(_, death)| !death.was_ended);
     let troubles = deaths.map(|(_, death)| ("node died by itself", format!("{}: {}", death.name, death.last_words)));
-    let troubles = troubles.collect();
+    let unheard = (1..presences.len()).filter(|&index| !presences[index].was_heard());
+    let troubles = troubles.chain(unheard.map(|index| ("machine never heard", format!("machine {index}")))).collect();
     let trial = Trial { subject, watched, circumstances, setting, timeline, expects, delays, checking, troubles };
     verdict::publish(&trial.judge().await?, args.report.as_deref())
 }

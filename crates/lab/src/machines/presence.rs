@@ -39,6 +39,10 @@ impl Presence {
         !self.is_done && now_ms < self.heard_ms + patience_ms
     }
 
+    pub fn was_heard(&self) -> bool {
+        self.next_sequence > 0
+    }
+
     pub fn is_done(&self) -> bool {
         self.is_done
     }
