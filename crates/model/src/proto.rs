@@ -32,8 +32,15 @@ impl<'a> Fields<'a> {
 impl<'a> Iterator for Fields<'a> {
     type Item = (u32, Value<'a>);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
+        if let &[tag @ 8..0x80, len @ ..0x80, ref rest @ ..] = self.rest
+            && tag & 7 == 2
+        {
+            let (bytes, rest) = rest.split_at_checked(len.into())?;
+            self.rest = rest;
+            return Some((u32::from(tag >> 3), Value::Bytes(bytes)));
+        }
         let mut rest = self.rest;
         let tag = u32::try_from(read_varint(&mut rest)?).ok().filter(|&tag| tag >= 8)?;
         let value = match tag & 7 {

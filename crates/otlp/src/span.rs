@@ -81,10 +81,18 @@ fn copy<'a>(span: &'a [u8], out: &mut Vec<u8>) -> Result<Option<Facts<'a>>, Fail
     let (mut facts, mut previous) = (Facts::default(), 0);
     // Fields that need no change are copied in runs. `run` is where the present one began.
     let (mut run, mut rest) = (span, span);
+    if let Some((trace, after)) = short_field(0x0a, span) {
+        facts.trace = trace;
+        (run, (rest, previous)) = (after, facts.note_plain_head(after));
+    }
     while !rest.is_empty() {
-        if let Some(after) = skip_plain_attribute(rest).filter(|_| previous <= ATTRIBUTES) {
-            (rest, previous) = (after, ATTRIBUTES);
-            continue;
+        if previous <= ATTRIBUTES {
+            while let Some(after) = skip_plain_attribute(rest) {
+                (rest, previous) = (after, ATTRIBUTES);
+            }
+            if rest.is_empty() {
+                break;
+            }
         }
         let mut fields = Fields::new(rest);
         let (number, value) = fields.next().ok_or(Failure::Malformed)?;
@@ -117,6 +125,38 @@ enum Change {
 }
 
 impl<'a> Facts<'a> {
+    /// Notes the fields between the trace ID and the attributes, as far as they are canonical. Returns what follows,
+    /// and the number of the last. Each field has a test of its own here, which the processor learns to predict.
+    #[inline(always)]
+    fn note_plain_head(&mut self, fields: &'a [u8]) -> (&'a [u8], u32) {
+        let mut state = (fields, 1);
+        self.note_if_plain::<0x12>(&mut state);
+        self.note_if_plain::<0x1a>(&mut state);
+        self.note_if_plain::<0x22>(&mut state);
+        self.note_if_plain::<0x2a>(&mut state);
+        self.note_if_plain::<0x30>(&mut state);
+        self.note_if_plain::<0x39>(&mut state);
+        self.note_if_plain::<0x41>(&mut state);
+        state
+    }
+
+    #[inline(always)]
+    fn note_if_plain<const TAG: u8>(&mut self, (rest, previous): &mut (&'a [u8], u32)) {
+        let field = match (TAG & 7, *rest) {
+            (0, &[tag, value @ ..0x80, ref after @ ..]) if tag == TAG => Some((Value::Varint(value.into()), after)),
+            (1, &[tag, ref after @ ..]) if tag == TAG => {
+                after.split_first_chunk().map(|(&value, after)| (Value::Fixed64(u64::from_le_bytes(value)), after))
+            }
+            (2, fields) => short_field(TAG, fields).map(|(bytes, after)| (Value::Bytes(bytes), after)),
+            _ => None,
+        };
+        if let Some((value, after)) = field
+            && self.note((TAG >> 3).into(), value) == Change::None
+        {
+            (*rest, *previous) = (after, (TAG >> 3).into());
+        }
+    }
+
     #[inline(always)]
     fn note(&mut self, number: u32, value: Value<'a>) -> Change {
         match (number, value) {

@@ -1,14 +1,13 @@
 //! The agent's side: which spans fire a trigger, and the durations that it reports.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
 
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
 use backtrail_model::{Cause, Class, Sketch, Source, Text, Threshold, TraceId};
 
 use crate::file::BuiltIn;
-use crate::operations::{self, Operations};
+use crate::operations::{self, Map, Operations};
 use crate::{Redactor, Rules, bucket, label};
 
 const MAX_OPERATIONS: usize = 2048;
@@ -39,7 +38,7 @@ pub struct Judge {
 
 #[derive(Debug, Default)]
 struct Operation {
-    unreported: BTreeMap<u16, u32>,
+    unreported: Map<u16, u32>,
     seen_ms: u64,
     report_ms: u64,
     report_interval_ms: u64,
@@ -157,7 +156,8 @@ impl Judge {
         self.has_samples = false;
         for (service, name, operation) in self.operations.iter_mut() {
             if !operation.unreported.is_empty() && now_ms >= operation.report_ms {
-                let buckets = std::mem::take(&mut operation.unreported).into_iter().collect();
+                let mut buckets: Vec<_> = std::mem::take(&mut operation.unreported).into_iter().collect();
+                buckets.sort_unstable();
                 sketches.push(Sketch { service: service.clone(), operation: name.clone(), buckets });
                 operation.report_interval_ms =
                     (operation.report_interval_ms + REPORT_STEP_MS).min(LONGEST_REPORT_INTERVAL_MS);

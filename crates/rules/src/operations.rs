@@ -1,7 +1,5 @@
 //! A bounded table by service and operation. Names come from clients, and may hold an ID each.
 
-use std::collections::BTreeMap;
-
 use backtrail_model::Text;
 
 use crate::label::shortened;
@@ -9,6 +7,9 @@ use crate::label::shortened;
 /// The name under which a service's operations are pooled once the table has no room for them.
 pub const OTHER_OPERATIONS: &str = "(other operations)";
 const MAX_NAME_LEN: usize = 128;
+
+/// Its order is repeatable, for the simulator. The bounds on its size bound what colliding names can cost.
+pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// A service's or operation's name as the table keeps it.
 pub fn name(bytes: &[u8]) -> Text {
@@ -18,7 +19,7 @@ pub fn name(bytes: &[u8]) -> Text {
 /// Holds at most `max_total` named operations, and a pool for each of at most `max_total` services.
 #[derive(Debug)]
 pub struct Operations<T> {
-    services: BTreeMap<Text, BTreeMap<Text, T>>,
+    services: Map<Text, Map<Text, T>>,
     total: usize,
     max_total: usize,
     max_per_service: usize,
@@ -26,7 +27,7 @@ pub struct Operations<T> {
 
 impl<T: Default> Operations<T> {
     pub fn new(max_total: usize, max_per_service: usize) -> Self {
-        Self { services: BTreeMap::new(), total: 0, max_total, max_per_service }
+        Self { services: Map::default(), total: 0, max_total, max_per_service }
     }
 
     pub fn get_mut(&mut self, service: &str, operation: &str) -> Option<&mut T> {
@@ -60,6 +61,6 @@ impl<T: Default> Operations<T> {
             operations.retain(|_, entry| keep(entry, is_full));
             !operations.is_empty()
         });
-        self.total = self.services.values().map(BTreeMap::len).sum();
+        self.total = self.services.values().map(Map::len).sum();
     }
 }

@@ -59,6 +59,7 @@ impl Agent {
     pub(super) fn take_records(&mut self, process: Option<u64>, numbers: &[Option<u32>], bytes: &[u8]) -> u64 {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
         let (mut run, mut dropped, mut loose, mut flagged) = (Run::default(), 0, false, Vec::new());
+        self.warm_watches(bytes);
         for parsed in records(bytes) {
             let Ok((record @ Record { header, body }, bytes)) = parsed else {
                 dropped += 1;

@@ -57,7 +57,8 @@ pub struct Link {
     /// In the order in which they must go out.
     pub owed: VecDeque<Owed>,
     /// Roll calls and pings that join `owed` behind the pieces of the next review.
-    pub questions: Vec<Owed>,
+    pub roll_calls: Vec<Owed>,
+    pub pings: usize,
     pub out: Vec<ToCoordinator>,
 }
 

@@ -211,7 +211,7 @@ impl Agent {
         match message {
             ToAgent::Ask { trace, ticket, trigger } => self.ask(link, trace, ticket, trigger),
             ToAgent::RollCall { round, watched, fingerprints } => {
-                self.links[link].questions.push(Owed::RollAnswer(Box::new(RollCall { round, watched, fingerprints })));
+                self.links[link].roll_calls.push(Owed::RollAnswer(Box::new(RollCall { round, watched, fingerprints })));
             }
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
             ToAgent::Credit(bytes) => self.links[link].credit += i64::from(bytes),
@@ -223,7 +223,7 @@ impl Agent {
                 self.pins.touch_all();
             }
             ToAgent::Rejected(_) => self.link_down(now, link),
-            ToAgent::Ping => self.links[link].questions.push(Owed::Pong),
+            ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong => {}
         }
     }

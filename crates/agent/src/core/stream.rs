@@ -66,8 +66,8 @@ impl Agent {
         {
             work += self.send_piece(link, hash, true);
         }
-        let Link { owed, questions, .. } = &mut self.links[link];
-        owed.extend(questions.drain(..));
+        let Link { owed, roll_calls, pings, .. } = &mut self.links[link];
+        owed.extend(roll_calls.drain(..).chain((0..std::mem::take(pings)).map(|_| Owed::Pong)));
         let mut work = 0;
         while work < SLICE_BYTES
             && let Some(owed) = self.links[link].owed.pop_front()

@@ -1,5 +1,6 @@
 //! The traces whose later records must be reported: those that were stored lately, and those that roll calls named.
 
+use backtrail_model::record::Record;
 use backtrail_model::{Class, Fingerprint, TraceId};
 
 use super::Agent;
@@ -55,6 +56,23 @@ impl Agent {
             let hashes = Fingerprint::read_all(group).map(|fingerprint| fingerprint.0 << 24);
             self.pool.called.extend(&mut self.pool.memory, hashes, self.now.ms);
         }
+    }
+
+    /// Fetches what [`Agent::pin_if_watched`] will look at for these records, which otherwise misses the cache several
+    /// times in a row for each trace.
+    pub(super) fn warm_watches(&self, mut records: &[u8]) {
+        let sets = [&self.pool.stored, &self.pool.called];
+        if sets.iter().all(|set| set.is_small()) {
+            return;
+        }
+        let (mut fingerprints, mut last) = (Vec::with_capacity(WATCHED_TOGETHER), TraceId::default());
+        while let Ok((Record { header, .. }, len)) = Record::parse(records) {
+            if std::mem::replace(&mut last, header.trace) != header.trace {
+                fingerprints.push(self.settings.key.fingerprint(header.trace));
+            }
+            records = &records[len..];
+        }
+        sets.iter().filter(|set| !set.is_small()).for_each(|set| set.warm_matches(&self.pool.memory, &fingerprints));
     }
 
     #[inline]

@@ -92,13 +92,25 @@ impl Chains {
         std::hint::black_box(heads.fold(0, |all, head| all ^ head));
     }
 
+    /// The newest entry in this fingerprint's bucket.
+    #[inline]
+    pub fn newest(&self, fingerprint: Fingerprint) -> Option<u64> {
+        let place = self.heads.get(self.bucket(fingerprint))?.wrapping_sub(self.first as u32);
+        ((place as usize) < self.steps.len()).then(|| self.first + u64::from(place))
+    }
+
+    #[inline]
+    pub fn step(&self, number: u64) -> u32 {
+        self.steps[(number - self.first) as usize]
+    }
+
     /// The entries that may have this fingerprint, newest first.
     #[inline]
     pub fn candidates(&self, fingerprint: Fingerprint) -> impl Iterator<Item = u64> {
-        let head = self.heads.get(self.bucket(fingerprint)).map(|head| head.wrapping_sub(self.first as u32) as usize);
-        let newest = head.filter(|&place| place < self.steps.len());
-        let before = |&place: &usize| place.checked_sub(self.steps[place] as usize).filter(|&earlier| earlier < place);
-        std::iter::successors(newest, before).map(|place| self.first + place as u64)
+        let before = |&number: &u64| {
+            number.checked_sub(self.step(number).into()).filter(|earlier| (self.first..number).contains(earlier))
+        };
+        std::iter::successors(self.newest(fingerprint), before)
     }
 }
 

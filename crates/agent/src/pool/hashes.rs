@@ -12,6 +12,7 @@ use super::chains::{Chains, fingerprint};
 use super::{Memory, Region, Unusable};
 
 const SEGMENTS: u64 = 32;
+const SMALL: usize = 2_048;
 const HEAD: usize = 0;
 const TAIL: usize = 8;
 const FORGOTTEN: usize = 16;
@@ -75,6 +76,19 @@ impl Hashes {
     /// Fetches what adding these will touch.
     pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
         self.chains.warm(fingerprints);
+    }
+
+    /// Its index is likely to stay in the cache.
+    pub fn is_small(&self) -> bool {
+        self.numbers().count() < SMALL
+    }
+
+    /// Fetches the buckets of these, and then their first entries.
+    pub fn warm_matches(&self, memory: &Memory, wanted: &[Fingerprint]) {
+        self.warm(wanted.iter().copied());
+        let newest: Vec<u64> = wanted.iter().filter_map(|&wanted| self.chains.newest(wanted)).collect();
+        let touch = |all, &number| all ^ self.get(memory, number) ^ u64::from(self.chains.step(number));
+        std::hint::black_box(newest.iter().fold(0, touch));
     }
 
     fn time_at(&self, number: u64) -> usize {

@@ -122,6 +122,11 @@ impl Index {
         self.chains.forget_before(first);
     }
 
+    /// Fetches the buckets of these.
+    pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
+        self.chains.warm(fingerprints);
+    }
+
     /// The extents with this fingerprint and their numbers, newest first.
     #[inline]
     pub fn matches(&self, wanted: Fingerprint) -> impl Iterator<Item = (u64, Extent)> {

@@ -127,7 +127,13 @@ impl Pool {
     /// The fingerprints of a batch that the log or the evicted set may have, and their places in it.
     pub fn sift(&mut self, batch: &[u8]) -> Vec<(u32, Fingerprint)> {
         let (index, evicted, memory) = (self.log.index(), &self.evicted, &self.memory);
-        let [extents, lost] = self.sieve.begin_update([index.numbers(), evicted.numbers()]);
+        let queues = [index.numbers(), evicted.numbers()];
+        if !self.sieve.is_worth_updating(&queues, batch.len() / Fingerprint::BYTES) {
+            index.warm(Fingerprint::read_all(batch));
+            evicted.warm(Fingerprint::read_all(batch));
+            return (0..).zip(Fingerprint::read_all(batch)).collect();
+        }
+        let [extents, lost] = self.sieve.begin_update(queues);
         self.sieve.extend(extents.map(|number| index.get(number).hash));
         self.sieve.extend(lost.map(|number| evicted.get(memory, number)));
         self.sieve.sift(Fingerprint::read_all(batch))

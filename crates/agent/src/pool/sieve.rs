@@ -1,7 +1,8 @@
 //! A Bloom filter in front of the index and the evicted set, so that a roll call's "no" costs one cache miss.
 //!
-//! Only roll calls bring it up to date, so a host that gets none pays nothing. It cannot forget, and is built again
-//! once it is full: after at least half as many new traces as it was built from.
+//! Only roll calls bring it up to date, and only once probing without it has cost as much as that would. So a host that
+//! gets few pays little. It cannot forget, and is built again once it is full: after at least half as many new traces
+//! as it was built from.
 
 use std::ops::Range;
 
@@ -13,6 +14,8 @@ use super::chains::fingerprint;
 const TRACES_A_WORD: usize = 6;
 /// Words are read this many at a time before any is looked at, so that their cache misses overlap.
 const GROUP: usize = 64;
+/// A probe of the indexes themselves costs about as much as adding this many traces.
+const PROBE_COST: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct Sieve {
@@ -21,12 +24,22 @@ pub struct Sieve {
     traces: usize,
     /// For each of the two queues that it covers, the number of the first entry that it lacks.
     ends: [u64; 2],
+    /// The fingerprints asked about since it was last up to date.
+    probes: usize,
 }
 
 impl Sieve {
+    /// Whether to bring it up to date with these queues for a batch of this many fingerprints.
+    pub fn is_worth_updating(&mut self, queues: &[Range<u64>; 2], probes: usize) -> bool {
+        let lacks = queues.iter().zip(self.ends).map(|(queue, end)| (queue.start.max(end)..queue.end).count());
+        self.probes += probes;
+        self.probes * PROBE_COST >= lacks.sum()
+    }
+
     /// Takes the numbers of each queue's entries, and returns those that the caller must now add.
     pub fn begin_update(&mut self, mut queues: [Range<u64>; 2]) -> [Range<u64>; 2] {
         let count = |queues: &[Range<u64>; 2]| queues.iter().map(|queue| queue.clone().count()).sum::<usize>();
+        self.probes = 0;
         let ends = std::mem::replace(&mut self.ends, [queues[0].end, queues[1].end]);
         let new = [0, 1].map(|place| queues[place].start.max(ends[place])..queues[place].end);
         if self.traces + count(&new) < self.words.len() * TRACES_A_WORD {

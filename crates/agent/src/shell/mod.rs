@@ -65,7 +65,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     tokio::spawn(intake.serve(crumb, exporter, stop_serving.clone()));
 
     let alarm = Alarm::new().context("cannot make a timer")?;
-    let mut turns = Turns { shared: &shared, exports, alarm, pace: Pace::default(), rest_until_ms: 0, has_exports: false };
+    let mut turns =
+        Turns { shared: &shared, exports, alarm, pace: Pace::default(), rest_until_ms: 0, has_exports: false };
     let all_links_ms = now().ms + ALL_LINKS_MS;
     let serving = turns.until(|host, now| {
         let open = host.links.iter().filter(|link| link.is_open()).count();

@@ -14,7 +14,8 @@ pub fn pack_hex(digits: &[u8; 16]) -> Option<[u8; 8]> {
 #[inline(always)]
 pub fn unpack_hex(packed: [u8; 8]) -> [u8; 16] {
     let packed = u64::from_le_bytes(packed);
-    let nibbles = u8x16::from_array((u128::from(packed) | u128::from(packed >> 4) << 64).to_le_bytes()) & u8x16::splat(15);
+    let nibbles =
+        u8x16::from_array((u128::from(packed) | u128::from(packed >> 4) << 64).to_le_bytes()) & u8x16::splat(15);
     let is_number = nibbles.min(u8x16::splat(9)).simd_eq(nibbles);
     (nibbles + u8x16::splat(b'a' - 10) - (is_number & u8x16::splat(b'a' - 10 - b'0'))).to_array()
 }

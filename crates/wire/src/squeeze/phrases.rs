@@ -63,7 +63,8 @@ impl Short {
             let product = u128::from(half as u64) * (half >> 64);
             product as u64 ^ (product >> 64) as u64
         };
-        fold(self.0 ^ 0x243f_6a88_85a3_08d3_1319_8a2e_0370_7344) ^ fold(self.1 ^ 0xa409_3822_299f_31d0_082e_fa98_ec4e_6c89)
+        fold(self.0 ^ 0x243f_6a88_85a3_08d3_1319_8a2e_0370_7344)
+            ^ fold(self.1 ^ 0xa409_3822_299f_31d0_082e_fa98_ec4e_6c89)
     }
 }
 

@@ -96,6 +96,7 @@ fn a_stream_stops_at_its_allowance_and_others_pass_it() {
     rig.ask(0, 2, Class::Slow);
     assert_eq!(sent(&mut rig), span(2, 0, 50).len() as u64);
     rig.allow(0, 1, u64::MAX);
+    rig.wait(0);
     assert_eq!(first + sent(&mut rig), (0..2000).map(|number| span(1, number, 468).len() as u64).sum::<u64>());
 }
 
@@ -201,6 +202,36 @@ fn a_ping_is_answered_after_the_pieces_and_answers_of_its_frame() {
     rig.ask(0, 1, Class::Slow);
     use ToCoordinator::{Piece, Pong, RollAnswer};
     assert!(matches!(rig.sent[..], [(0, Piece(_)), (0, RollAnswer(_)), (0, Pong)]), "{:?}", rig.sent);
+}
+
+#[test]
+fn a_heap_of_asks_is_pinned_at_once_and_answered_in_slices_before_its_ping() {
+    for credit in [0, u32::MAX] {
+        let mut rig = Rig::new(64 << 20);
+        let replies: Vec<_> = (1..=3_000).map(|trace| reply_from(trace, trace)).collect();
+        replies.iter().zip(1..).for_each(|((reply, _), trace)| rig.record(&[reply.clone(), span(trace, 0, 1_500)]));
+        rig.receive(0, ToAgent::Credit(credit));
+        rig.sent.clear();
+        for trace in 1..=3_000 {
+            let trigger = foreign(Class::Slow);
+            rig.agent.receive(rig.now, 0, ToAgent::Ask { trace: id(trace), ticket: Ticket(trace), trigger });
+        }
+        assert!((1..=3_000).all(|trace| rig.is_pinned(trace)));
+        rig.receive(0, ToAgent::Ping);
+        assert!(rig.sent.len() < 600 && rig.agent.deadline_ms() <= rig.now.ms, "{} at once", rig.sent.len());
+        rig.wait(0);
+        assert_eq!(rig.sent.last(), Some(&(0, ToCoordinator::Pong)));
+        let mut pieces = rig.pieces();
+        pieces.sort_by_key(|piece| piece.ticket.0);
+        assert_eq!(pieces.len(), 3_000);
+        for (piece, (reply, crumb)) in pieces.iter().zip(&replies) {
+            assert!(if piece.more {
+                credit == 0 && piece.crumbs == [*crumb]
+            } else {
+                piece.records.starts_with(reply)
+            });
+        }
+    }
 }
 
 #[test]

@@ -23,6 +23,8 @@ use super::{Memory, Region};
 
 /// A block takes no records after this long, so that its times stand for theirs.
 const LONGEST_OPEN_MS: u64 = 1_000;
+/// Records that fill all the hot slots within this time are a flood: none would still be hot when it is asked for.
+const FLOOD_LAP_MS: u64 = 15;
 /// Each extent counts as at least this much of the cold ring, which bounds the index when records are tiny.
 const EXTENT_WEIGHT: usize = 64;
 
@@ -67,6 +69,9 @@ pub struct Log {
     open: bool,
     /// The open block's header in the pool is behind the one here.
     unsynced: bool,
+    /// When the present lap of the hot slots began, and the blocks opened since.
+    lap: (u64, u64),
+    flooded_until_ms: u64,
     transaction: u64,
     index: Index,
     noted: Box<[u64; evict::NOTED]>,
@@ -98,6 +103,8 @@ impl Log {
             large: VecDeque::new(),
             open: false,
             unsynced: false,
+            lap: (0, 0),
+            flooded_until_ms: 0,
             transaction: 1,
             index: Index::default(),
             noted: Box::new([0; evict::NOTED]),
@@ -185,7 +192,12 @@ impl Log {
 
     fn open_block<K: Keeper>(&mut self, around: &mut Surroundings<'_, K>, now_ms: u64) {
         self.close_block(around.memory);
-        if self.hot_blocks.len() as u64 == self.hot.slots {
+        if self.is_flooded(now_ms) {
+            // One slot is used again and again, so that records are written and compressed within the cache.
+            (0..self.hot_blocks.len()).for_each(|_| self.cool_oldest(around));
+            self.bounds.hot_end += self.hot.slots - 1;
+            self.bounds.hot_first = self.bounds.hot_end;
+        } else if self.hot_blocks.len() as u64 == self.hot.slots {
             // Several blocks share the cost of fetching the dictionary.
             self.packer.warm();
             (0..self.hot.slots / 4).for_each(|_| self.cool_oldest(around));
@@ -197,6 +209,15 @@ impl Log {
         self.hot_blocks.push_back(self.next_block());
         self.blocks.push_back(Block { head, place: Place::Hot(slot), extents: self.index.end()..self.index.end() });
         self.open = true;
+    }
+
+    /// Counts a new block.
+    fn is_flooded(&mut self, now_ms: u64) -> bool {
+        self.lap.1 += 1;
+        if self.lap.1 > self.hot.slots && now_ms < std::mem::replace(&mut self.lap, (now_ms, 0)).0 + FLOOD_LAP_MS {
+            self.flooded_until_ms = now_ms + 2 * FLOOD_LAP_MS;
+        }
+        now_ms < self.flooded_until_ms
     }
 
     fn new_head(&self, now_ms: u64) -> Head {
