@@ -8,6 +8,7 @@ use backtrail_wire::store::{Prior, StoreRequest};
 
 use crate::credit::bulk_window;
 use crate::evidence::{Call, Evidence, STORED_STREAM, Visit, VisitId};
+use crate::fetch::{fetch, fetch_end};
 use crate::fleet::{Fleet, HostIndex};
 use crate::headline::Title;
 use crate::intake::{Digest, Facts};
@@ -277,12 +278,25 @@ impl Collection {
         self.was_pulling && self.asks_open > 0 && !self.is_over_limit
     }
 
-    /// Reads the memory that a piece will need. Done for a whole frame first, its cache misses overlap.
-    pub(crate) fn fetch(&self) {
-        let visit = self.evidence.visits.last().map(|visit| visit.spans);
-        let call = self.evidence.calls.last().map(|call| call.number);
-        let hosts = self.walk.iter().take(16).fold(0, |sum, asked| sum ^ asked.generation);
-        std::hint::black_box((visit, call, hosts, self.spool.buffered, self.first.is_some(), self.born));
+    pub(crate) fn fetch_for_piece(&self) {
+        fetch(self.walk.iter().as_slice());
+        fetch_end(&self.evidence.visits);
+        fetch_end(&self.evidence.calls);
+        self.spool.fetch_ends();
+    }
+
+    pub(crate) fn fetch_for_decision(&self) {
+        fetch(self.walk.iter().as_slice());
+        fetch(&self.evidence.visits[..]);
+        fetch(&self.evidence.calls[..]);
+        fetch(&self.notes[..]);
+        self.title.as_deref().inspect(|&title| fetch(title));
+    }
+
+    pub(crate) fn fetch_for_end(&self) {
+        fetch(self.walk.iter().as_slice());
+        fetch(&self.evidence.calls[..]);
+        self.spool.lent_to.as_deref().inspect(|&seal| fetch(seal));
     }
 
     pub(crate) fn add_piece(&mut self, index: HostIndex, digest: Digest, facts: &mut Facts, shared: &mut Shared) {
@@ -343,10 +357,13 @@ impl Collection {
 
     /// Lets a host send more, unless this one trace is far ahead of the store.
     fn allow(&mut self, index: HostIndex, shared: &mut Shared) {
+        if self.walk.entry(index).received < INITIAL_ALLOWANCE / 2 {
+            return;
+        }
         let whole_window = bulk_window(&shared.fleet);
         let window = INITIAL_ALLOWANCE.max(whole_window / self.walk.len() as u64);
         let asked = self.walk.entry(index);
-        if asked.received < INITIAL_ALLOWANCE / 2 || asked.received + window / 2 <= asked.allowed {
+        if asked.received + window / 2 <= asked.allowed {
             return;
         }
         if self.spool.held() > whole_window {

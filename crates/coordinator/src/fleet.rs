@@ -9,6 +9,7 @@ use foldhash::HashMap;
 
 use crate::credit::Window;
 use crate::evidence::{Sent, ServiceId};
+use crate::fetch::fetch_end;
 use crate::time::{LONG_AGO, SILENCE, Time, millis};
 
 /// A host's place in the fleet's table.
@@ -213,6 +214,7 @@ impl Fleet {
         }
         link.urgent |= !matches!(message, ToAgent::Release { ticket: Some(_), .. } | ToAgent::Credit(_));
         link.outbox.push(message);
+        fetch_end(&link.outbox);
     }
 
     /// Finds or adds the host, or says why it cannot join.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use backtrail_model::proto::{self, SpanHead, Value};
 use backtrail_model::record::{self, Body, LOOSE_VISIT, Record, flag};
 use backtrail_model::trail::{Crumbs, Trail};
-use backtrail_model::{Crumb, HostId, Source, SpanGroup, Text};
+use backtrail_model::{Crumb, HostId, Source, SpanGroup, Text, Ticket};
 use backtrail_wire::link::{Piece, ToCoordinator};
 use backtrail_wire::uplink::Received;
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::evidence::{Begin, Call, CallId, End, Mark, Reply, Sent, ServiceId, Target, Visit, VisitId};
+use crate::fetch::fetch;
 use crate::headline::Title;
 
 /// A link that defines more sources than this is closed, and starts afresh.
@@ -50,6 +51,26 @@ pub struct Inbound {
 pub(crate) enum Message {
     Piece(Digest),
     Other(ToCoordinator),
+}
+
+impl Inbound {
+    /// Another core has written it.
+    pub(crate) fn fetch(&self) {
+        fetch(&self.messages[..]);
+        fetch(&self.facts.visits[..]);
+        fetch(&self.facts.calls[..]);
+        fetch(&self.facts.crumbs[..]);
+        fetch(&self.facts.spans[..]);
+    }
+}
+
+impl Message {
+    pub(crate) fn ticket(&self) -> Option<Ticket> {
+        match self {
+            Self::Piece(digest) => Some(digest.piece.ticket),
+            Self::Other(_) => None,
+        }
+    }
 }
 
 /// What the pieces of one [`Inbound`] held, end to end.

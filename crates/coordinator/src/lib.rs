@@ -10,6 +10,7 @@ mod credit;
 mod decide;
 mod edges;
 mod evidence;
+mod fetch;
 mod fleet;
 mod headline;
 mod intake;

@@ -7,6 +7,7 @@ use backtrail_wire::store::StoreRequest;
 use bytes::BytesMut;
 
 use crate::evidence::VisitId;
+use crate::fetch::fetch_end;
 use crate::shared::Shared;
 
 /// Spans go to the store ahead of the seal once there are this many bytes of them.
@@ -37,6 +38,11 @@ impl Spool {
 
     pub(crate) fn is_flushed(&self) -> bool {
         self.unacknowledged.is_empty()
+    }
+
+    pub(crate) fn fetch_ends(&self) {
+        fetch_end(&self.groups);
+        fetch_end(&self.visits);
     }
 
     pub(crate) fn push(&mut self, visit: VisitId, group: SpanGroup, shared: &mut Shared) {

@@ -7,11 +7,14 @@ use backtrail_model::{Attempt, Ticket, TraceId};
 use foldhash::{HashMap, HashSet};
 
 use crate::collection::Collection;
+use crate::fetch::fetch;
 use crate::time::{NEVER, Time, millis};
 
 /// A ticket is a slot's number in these low bits, and above them the count of the slot's uses.
 const SLOT_BITS: u32 = 20;
 pub(crate) const MAX_SLOTS: usize = 1 << SLOT_BITS;
+/// This many collections fit in the nearest cache.
+pub(crate) const FETCHED_AT_ONCE: usize = 8;
 /// Stored traces are remembered for between one and two of these periods, and at most this many for each.
 const MEMORY_PERIOD: Time = millis(30_000);
 const MEMORY_SIZE: usize = 1_500_000;
@@ -52,6 +55,15 @@ impl Table {
 
     pub(crate) fn get(&mut self, ticket: Ticket) -> Option<&mut Collection> {
         self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.as_deref_mut()
+    }
+
+    /// Fetches the tickets' collections, and then through `parts` what they point to.
+    pub(crate) fn fetch(&self, tickets: impl Iterator<Item = Ticket> + Clone, parts: impl Fn(&Collection)) {
+        let slots = tickets.filter_map(|ticket| self.slots.get(slot(ticket)));
+        slots.clone().for_each(fetch);
+        let collections = slots.filter_map(|(_, collection)| collection.as_deref());
+        collections.clone().for_each(fetch);
+        collections.for_each(parts);
     }
 
     /// As [`Self::get`], and has the collection looked at in the next tick.

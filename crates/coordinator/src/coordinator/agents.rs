@@ -5,11 +5,12 @@ use std::time::Duration;
 use backtrail_model::{Cause, RefusalReason, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, RollAnswer, ToAgent, ToCoordinator};
 
-use crate::collection::{Phase, Standing};
+use crate::collection::{Collection, Phase, Standing};
 use crate::fleet::{HostIndex, LinkId};
 use crate::intake::{Digest, Facts, Inbound, Message};
 use crate::roll::RoundState;
 use crate::shared::Shared;
+use crate::table::FETCHED_AT_ONCE;
 use crate::time::{Time, millis};
 
 use super::Coordinator;
@@ -37,12 +38,13 @@ impl Coordinator {
                     matches!(message, ToCoordinator::Pong | ToCoordinator::RollAnswer(_) | ToCoordinator::Hello { .. })
                 }
             });
-        for message in &messages {
-            if let Message::Piece(digest) = message {
-                self.table.get(digest.piece.ticket).inspect(|collection| collection.fetch());
+        let mut messages = messages.into_iter();
+        for place in 0.. {
+            if place % FETCHED_AT_ONCE == 0 {
+                let tickets = messages.as_slice().iter().take(FETCHED_AT_ONCE).filter_map(Message::ticket);
+                self.table.fetch(tickets, Collection::fetch_for_piece);
             }
-        }
-        for message in messages {
+            let Some(message) = messages.next() else { break };
             match (message, host) {
                 (Message::Piece(digest), Some(host)) => self.handle_piece(host, digest, &mut facts),
                 (Message::Other(ToCoordinator::Hello { info, key_check, pool_age_ms }), _) => {

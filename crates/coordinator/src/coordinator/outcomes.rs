@@ -7,6 +7,7 @@ use backtrail_wire::link::{Outcome, ToAgent};
 use backtrail_wire::store::{Manual, ManualOutcome, Prior, SealResult, StoreReply, StoreRequest};
 
 use crate::collection::{Collection, Phase, Standing};
+use crate::table::FETCHED_AT_ONCE;
 
 use super::Coordinator;
 
@@ -25,6 +26,19 @@ impl Coordinator {
         collection.add_trigger(trigger, cause, &self.shared.fleet);
         collection.manual.push(trigger.id);
         collection.is_recheck = true;
+    }
+
+    pub(crate) fn handle_store_replies(&mut self, now: Duration, replies: Vec<StoreReply>) {
+        let sealed = |reply: &StoreReply| match reply {
+            StoreReply::Seal { attempt, .. } => Some(attempt.ticket),
+            _ => None,
+        };
+        let mut replies = replies.into_iter();
+        while replies.len() > 0 {
+            let tickets = replies.as_slice().iter().take(FETCHED_AT_ONCE).filter_map(sealed);
+            self.table.fetch(tickets, Collection::fetch_for_end);
+            replies.by_ref().take(FETCHED_AT_ONCE).for_each(|reply| self.handle_store(now, reply));
+        }
     }
 
     pub fn handle_store(&mut self, now: Duration, reply: StoreReply) {

@@ -7,6 +7,7 @@ use backtrail_wire::link::ToAgent;
 
 use crate::collection::{Collection, Phase, Standing};
 use crate::decide::Next;
+use crate::table::FETCHED_AT_ONCE;
 use crate::time::{Time, millis};
 
 use super::Coordinator;
@@ -43,8 +44,9 @@ impl Coordinator {
         let mut woken = Vec::new();
         self.shared.rolls.tick(&mut self.shared.fleet, now, &mut woken);
         self.table.touch_all(woken);
-        for ticket in self.table.take_due(now, DECISIONS_PER_TICK) {
-            self.advance(ticket);
+        for tickets in self.table.take_due(now, DECISIONS_PER_TICK).chunks(FETCHED_AT_ONCE) {
+            self.table.fetch(tickets.iter().copied(), Collection::fetch_for_decision);
+            tickets.iter().for_each(|&ticket| self.advance(ticket));
         }
         let shared = &mut self.shared;
         if shared.stats.held_bytes < shared.settings.memory {

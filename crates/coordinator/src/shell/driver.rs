@@ -92,7 +92,13 @@ impl Driver {
         loop {
             self.inbox.swap(&mut events, self.core.is_idle());
             let woke = Instant::now();
-            events.drain(..).for_each(|event| self.handle(woke - began, event));
+            let mut waiting = events.drain(..);
+            while let Some(event) = waiting.next() {
+                if let Some(Event::Messages(_, next)) = waiting.as_slice().first() {
+                    next.fetch();
+                }
+                self.handle(woke - began, event);
+            }
             // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
             self.core.tick(woke - began);
             self.send();
@@ -125,7 +131,7 @@ impl Driver {
                 self.links.remove(&link);
                 self.core.handle_link_closed(now, link);
             }
-            Event::Store(replies) => replies.into_iter().for_each(|reply| self.core.handle_store(now, reply)),
+            Event::Store(replies) => self.core.handle_store_replies(now, replies),
         }
     }
 

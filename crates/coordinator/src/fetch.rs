@@ -1,0 +1,29 @@
+//! Asking for memory before it is needed. A storm's traces do not fit in the cache, and a miss costs more than the work
+//! on a piece; misses that are asked for together overlap.
+
+const LINE: usize = 64;
+/// A giant trace's arrays are walked in order, which the processor foresees by itself.
+const MOST_BYTES: usize = 8 << 10;
+
+#[inline]
+fn bytes(start: *const u8, len: usize) {
+    let skew = start.addr() % LINE;
+    for offset in (0..skew + len.min(MOST_BYTES)).step_by(LINE) {
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset).wrapping_sub(skew));
+    }
+}
+
+#[inline]
+pub(crate) fn fetch<T: ?Sized>(value: &T) {
+    if size_of_val(value) > 0 {
+        bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    }
+}
+
+/// The place after the last item, where the next will go.
+#[inline]
+pub(crate) fn fetch_end<T>(items: &[T]) {
+    if !items.is_empty() {
+        bytes(items.as_ptr_range().end.cast(), size_of::<T>());
+    }
+}
