@@ -9,6 +9,11 @@ use crate::{Agent, Batch, Feed, Now};
 
 /// Drains aim to find no ring fuller than this, which leaves room for a burst and for a late wake-up.
 const TARGET_FULLNESS: f32 = 1.0 / 24.0;
+/// A request that wakes on the agent's core waits for the whole drain, so drains also aim to find no more than this,
+/// which takes about a tenth of a millisecond.
+const BRIEF_BYTES: u64 = 32 << 10;
+/// Only a ring that is filling up is drained more often than this, since each wake-up costs as much as several visits.
+const BRIEF_MS: u64 = 5;
 /// The longest that a trigger waits in its ring. It does not grow on an idle host: a burst of 100 MB/s must fit in a
 /// default ring for this long, and then for as long as the drain takes.
 const LONGEST_MS: u64 = 50;
@@ -52,9 +57,8 @@ impl Drain {
             self.once(agent, now);
         }
         let longest_ms = if self.rings.is_empty() { NO_RINGS_MS } else { LONGEST_MS };
-        let wanted_ms = ((now.ms - self.last_ms).max(1) as f32 * TARGET_FULLNESS / drained.fullest) as u64;
         // It speeds up at once and slows down by steps, since bursts come in groups.
-        self.interval_ms = wanted_ms.min(2 * self.interval_ms + 1).clamp(1, longest_ms);
+        self.interval_ms = wanted_ms(now.ms - self.last_ms, drained).min(2 * self.interval_ms + 1).clamp(1, longest_ms);
         self.last_ms = now.ms;
     }
 
@@ -81,5 +85,29 @@ impl Drain {
         self.rings.commit();
         self.bytes += drained.bytes as u64;
         drained
+    }
+}
+
+/// The interval that suits the traffic which a drain found after `elapsed_ms`.
+fn wanted_ms(elapsed_ms: u64, drained: Drained) -> u64 {
+    let elapsed_ms = elapsed_ms.max(1);
+    let roomy_ms = (elapsed_ms as f32 * TARGET_FULLNESS / drained.fullest) as u64;
+    roomy_ms.min((elapsed_ms * BRIEF_BYTES / (drained.bytes as u64).max(1)).max(BRIEF_MS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drains_are_rare_when_quiet_brief_when_busy_and_hurried_only_by_a_filling_ring() {
+        let at_rate = |bytes_a_second: usize, ring_bytes: usize| {
+            let bytes = bytes_a_second / 100;
+            wanted_ms(10, Drained { bytes, fullest: bytes as f32 / ring_bytes as f32, again: false })
+        };
+        assert!(at_rate(0, 32 << 20) > LONGEST_MS && at_rate(500_000, 32 << 20) > LONGEST_MS);
+        assert_eq!(at_rate(2_000_000, 32 << 20), 16);
+        assert_eq!(at_rate(17_000_000, 32 << 20), BRIEF_MS);
+        assert_eq!(at_rate(17_000_000, 1 << 20), 2);
     }
 }
