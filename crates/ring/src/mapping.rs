@@ -13,7 +13,11 @@ use std::{io, ptr};
 use libc::{c_int, c_void};
 use memmap2::{MmapOptions, MmapRaw};
 
-use crate::layout::{CHUNKS_OFFSET, Geometry, Header, MAGIC, SOURCES_CAPACITY, SOURCES_OFFSET};
+use crate::layout::{CHUNKS_OFFSET, Geometry, Header, LANES, MAGIC, SMALL_CHUNKS, SOURCES_CAPACITY, SOURCES_OFFSET};
+
+/// The agent's core was the last to touch the lines ahead, and an atomic operation waits for every earlier store.
+/// Asking for them this many bytes early hides that wait.
+const PREFETCH_AHEAD: usize = 4096;
 
 pub struct Mapping {
     map: MmapRaw,
@@ -66,33 +70,64 @@ impl Mapping {
         self.geometry.place(chunk).1
     }
 
-    /// The caller has claimed the chunk. Bytes beyond its capacity are ignored.
+    /// Appends `head` and `tails` as one to a lane or a small chunk, unless that would take more than the usual steps.
     #[inline(always)]
-    pub fn write(&self, chunk: usize, position: u64, bytes: &[u8]) {
-        let (start, capacity) = self.geometry.place(chunk);
-        let at = position as usize & (capacity - 1);
-        if bytes.len() <= capacity - at {
-            return self.copy_in(start + at, bytes);
+    pub fn append_quickly<const HEAD: usize, const TAILS: usize>(
+        &self,
+        chunk: usize,
+        head: [u8; HEAD],
+        tails: [&[u8]; TAILS],
+    ) -> bool {
+        let Some(cursor) = self.header().cursors[..LANES + SMALL_CHUNKS].get(chunk) else { return false };
+        let len = HEAD + tails.iter().map(|tail| tail.len()).sum::<usize>();
+        let (start, capacity) = self.geometry.small_place(chunk);
+        let Some(position) = cursor.claim_quickly(len as u64, capacity as u64) else { return false };
+        let offset = start + (position as usize & (capacity - 1));
+        self.copy_in(offset, &head);
+        let mut end = offset + HEAD;
+        for tail in tails {
+            self.copy_in(end, tail);
+            end += tail.len();
         }
-        let (first, wrapped) = bytes.split_at(capacity - at);
-        self.copy_in(start + at, first);
-        self.copy_in(start, &wrapped[..wrapped.len().min(at)]);
+        cursor.publish(position + len as u64);
+        self.prefetch(offset + PREFETCH_AHEAD, len.min(PREFETCH_AHEAD));
+        true
     }
 
-    /// Asks for the cache lines of `len` bytes from `position` on, for writing. It does not follow a wrap.
-    #[inline]
-    pub fn prefetch(&self, chunk: usize, position: u64, len: usize) {
-        let (start, capacity) = self.geometry.place(chunk);
-        let _first = self.map.as_ptr().wrapping_add(start + (position as usize & (capacity - 1)));
-        for _offset in (0..len).step_by(256) {
+    /// Appends `parts` as one, if the chunk is free and has room.
+    pub fn append(&self, chunk: usize, parts: &[&[u8]]) -> bool {
+        let (header, len) = (self.header(), parts.iter().map(|part| part.len() as u64).sum());
+        let ((start, capacity), cursor) = (self.geometry.place(chunk), &header.cursors[chunk]);
+        let Some(mut position) = cursor.claim(len, capacity as u64, &header.active, 1 << chunk) else { return false };
+        for part in parts {
+            let at = position as usize & (capacity - 1);
+            let (first, wrapped) = part.split_at(part.len().min(capacity - at));
+            self.copy_in(start + at, first);
+            self.copy_in(start, wrapped);
+            position += part.len() as u64;
+        }
+        cursor.publish(position);
+        true
+    }
+
+    /// Asks for the cache lines of about `len` bytes from `offset` on, for writing.
+    #[inline(always)]
+    fn prefetch(&self, offset: usize, len: usize) {
+        let mut next = self.map.as_ptr().wrapping_add(offset);
+        let end = next.wrapping_add(len);
+        loop {
             // SAFETY: a prefetch changes no memory or register, and never faults.
             #[cfg(target_arch = "x86_64")]
             unsafe {
                 std::arch::asm!(
-                    "prefetchw [{0}]; prefetchw [{0} + 64]; prefetchw [{0} + 128]; prefetchw [{0} + 192]",
-                    in(reg) _first.wrapping_add(_offset),
+                    "prefetchw [{0}]; prefetchw [{0} + 64]; prefetchw [{0} + 128]",
+                    in(reg) next,
                     options(nostack, preserves_flags, readonly),
                 );
+            }
+            next = next.wrapping_add(3 * 64);
+            if next >= end {
+                return;
             }
         }
     }
@@ -122,7 +157,7 @@ impl Mapping {
         self.copy_out(SOURCES_OFFSET + from.min(SOURCES_CAPACITY), to.min(SOURCES_CAPACITY).saturating_sub(from), out);
     }
 
-    #[inline]
+    #[inline(always)]
     fn copy_in(&self, offset: usize, bytes: &[u8]) {
         debug_assert!(offset + bytes.len() <= self.map.len());
         // SAFETY: each caller keeps the range inside one chunk or the source table, to which no reference exists.

@@ -1,5 +1,6 @@
 //! The application's side. Appending takes no lock that could be waited for, and makes no system call.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -21,19 +22,30 @@ use crate::{RINGS_FOLDER, dead};
 /// How long a replaced ring is kept, for threads that were about to append to it.
 const RETIRED_FOR: Duration = Duration::from_secs(10);
 
-/// The agent's core was the last to touch the lines ahead, and an atomic operation waits for every earlier store.
-/// Asking for them this many bytes early hides that wait.
-const PREFETCH_AHEAD: usize = 4096;
-
 /// The chunk that a thread tries first. Each thread keeps one, and may use it with any number of writers.
-#[derive(Clone, Copy, Debug)]
-pub struct Lane(usize);
+#[derive(Debug)]
+pub struct Lane(Cell<usize>);
+
+impl Lane {
+    const UNUSED: usize = usize::MAX;
+
+    pub const fn new() -> Self {
+        Self(Cell::new(Self::UNUSED))
+    }
+
+    /// The first use spreads threads over the small chunks.
+    fn chunk(&self) -> usize {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        if self.0.get() == Self::UNUSED {
+            self.0.set(LANES + THREADS.fetch_add(1, Ordering::Relaxed) % SMALL_CHUNKS);
+        }
+        self.0.get()
+    }
+}
 
 impl Default for Lane {
-    /// Spreads threads over the small chunks.
     fn default() -> Self {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        Self(LANES + THREADS.fetch_add(1, Ordering::Relaxed) % SMALL_CHUNKS)
+        Self::new()
     }
 }
 
@@ -112,9 +124,24 @@ impl Writer {
 
     /// Appends `count` whole records, or drops and counts them if no chunk has room.
     #[inline]
-    pub fn append(&self, lane: &mut Lane, records: &[u8], count: u64) -> bool {
+    pub fn append(&self, lane: &Lane, records: &[u8], count: u64) -> bool {
         let ring = self.ring();
-        try_append(ring, lane.0, records) || append_elsewhere(ring, lane, records, DROPPED_RECORDS, count)
+        ring.append_quickly(lane.0.get(), [], [records])
+            || append_anywhere(ring, lane, &[records], DROPPED_RECORDS, count)
+    }
+
+    /// As [`Writer::append`], for one record that is put together in the ring itself.
+    #[inline(always)]
+    pub fn append_parts<const HEAD: usize, const TAILS: usize>(
+        &self,
+        lane: &Lane,
+        head: impl Fn() -> [u8; HEAD],
+        tails: [&[u8]; TAILS],
+    ) -> bool {
+        const { assert!(TAILS <= 2) };
+        let (ring, tail) = (self.ring(), |place| tails.get(place).copied().unwrap_or_default());
+        ring.append_quickly(lane.0.get(), head(), tails)
+            || append_anywhere(ring, lane, &[&head(), tail(0), tail(1)], DROPPED_RECORDS, 1)
     }
 
     /// Appends a trigger to its class's lane or failing that to any chunk, or drops and counts it.
@@ -122,7 +149,7 @@ impl Writer {
         let (ring, class) = (self.ring(), firing.class as usize);
         let mut buffer = [0; fired::MAX_LEN];
         let record = firing.encode(&mut buffer);
-        try_append(ring, class, record) || append_elsewhere(ring, &mut Lane(LANES), record, class, 1)
+        ring.append(class, &[record]) || append_anywhere(ring, &Lane(Cell::new(LANES)), &[record], class, 1)
     }
 
     /// The agent's crumb, or [`UNKNOWN_CRUMB`] until an agent has found a ring. A replacement ring that none has
@@ -201,11 +228,11 @@ impl Writer {
     }
 
     fn take_over(&self, old: &Mapping) {
-        let (mut reader, mut harvest, mut lane) = (Reader::new(old), Harvest::default(), Lane(LANES));
+        let (mut reader, mut harvest, lane) = (Reader::new(old), Harvest::default(), Lane(Cell::new(LANES)));
         reader.read(old, false, &mut harvest);
         reader.commit(old);
         for (_, bytes) in record::records(&harvest.records).flatten() {
-            self.append(&mut lane, bytes, 1);
+            self.append(&lane, bytes, 1);
         }
         for fired in &harvest.triggers {
             let [rule, operation, error] =
@@ -292,28 +319,15 @@ impl Upkeep {
     }
 }
 
-#[inline(always)]
-fn try_append(ring: &Mapping, chunk: usize, bytes: &[u8]) -> bool {
-    let (header, len) = (ring.header(), bytes.len() as u64);
-    let cursor = &header.cursors[chunk];
-    let Some(position) = cursor.claim(len, ring.capacity(chunk) as u64, &header.active, 1 << chunk) else {
-        return false;
-    };
-    ring.write(chunk, position, bytes);
-    cursor.publish(position + len);
-    ring.prefetch(chunk, position + PREFETCH_AHEAD as u64, bytes.len().min(PREFETCH_AHEAD));
-    true
-}
-
-/// Tries the other small chunks and then the large ones, and moves the thread to the first that has room.
+/// Tries the lane's chunk, the other small ones and then the large ones, and moves the lane to the first that has room.
 #[cold]
-fn append_elsewhere(ring: &Mapping, lane: &mut Lane, bytes: &[u8], counter: usize, count: u64) -> bool {
-    let from = lane.0 - LANES;
-    let small = (1..=SMALL_CHUNKS).map(|step| LANES + (from + step) % SMALL_CHUNKS);
-    match small.chain(LANES + SMALL_CHUNKS..CHUNKS).find(|&chunk| try_append(ring, chunk, bytes)) {
+fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], counter: usize, count: u64) -> bool {
+    let from = lane.chunk() - LANES;
+    let small = (0..=SMALL_CHUNKS).map(|step| LANES + (from + step) % SMALL_CHUNKS);
+    match small.chain(LANES + SMALL_CHUNKS..CHUNKS).find(|&chunk| ring.append(chunk, parts)) {
         // Staying in a large chunk would take the room of large spans.
         Some(chunk) if chunk >= LANES + SMALL_CHUNKS => {}
-        Some(chunk) => lane.0 = chunk,
+        Some(chunk) => lane.0.set(chunk),
         None => {
             ring.header().dropped.0[counter].fetch_add(count, Ordering::Relaxed);
             return false;

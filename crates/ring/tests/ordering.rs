@@ -23,7 +23,8 @@ impl Chunk {
     }
 
     fn append(&self, byte: u8) -> Option<u8> {
-        let position = self.cursor.claim(1, self.bytes.len() as u64, &self.active, 1)?;
+        let (cursor, capacity) = (&self.cursor, self.bytes.len() as u64);
+        let position = cursor.claim_quickly(1, capacity).or_else(|| cursor.claim(1, capacity, &self.active, 1))?;
         // SAFETY: loom checks that the access is exclusive.
         self.bytes[position as usize % self.bytes.len()].with_mut(|cell| unsafe { *cell = byte });
         self.cursor.publish(position + 1);

@@ -18,7 +18,7 @@ fn writer(folder: &Path, ring_bytes: usize) -> Writer {
 }
 
 /// Appends a record that is known by its number, and whose content follows from it.
-fn append(writer: &Writer, lane: &mut Lane, number: u64, len: usize) -> bool {
+fn append(writer: &Writer, lane: &Lane, number: u64, len: usize) -> bool {
     let (header, mut bytes) = (Header { trace: 1.into(), visit: number, source: 0, flags: 0 }, Vec::new());
     Record { header, body: Body::Span(&vec![number as u8; len]) }.append_to(&mut bytes);
     writer.append(lane, &bytes, 1)
@@ -84,7 +84,7 @@ impl Agent {
 fn either_side_may_start_first_and_a_dead_ring_is_read_then_removed() {
     let folder = tempdir().unwrap();
     let early = writer(folder.path(), 64 << 10);
-    append(&early, &mut Lane::default(), 1, 10);
+    append(&early, &Lane::default(), 1, 10);
     assert_eq!(fs::metadata(&ring_files(folder.path())[0]).unwrap().permissions().mode() & 0o777, 0o600);
     assert_eq!(Crumb::from_text(&early.crumb()), None);
     let mut agent = Agent::new(folder.path(), 5, 0);
@@ -95,12 +95,12 @@ fn either_side_may_start_first_and_a_dead_ring_is_read_then_removed() {
     // Many rings come within one tick of the folder's time stamp.
     for number in 2..50 {
         let late = writer(folder.path(), 64 << 10);
-        append(&late, &mut Lane::default(), number, 10);
+        append(&late, &Lane::default(), number, 10);
         let mut seen = Seen::default();
         agent.read(1, &mut seen);
         assert_eq!(seen.records, [number]);
     }
-    append(&early, &mut Lane::default(), 50, 10);
+    append(&early, &Lane::default(), 50, 10);
     drop(early);
     assert_eq!(agent.audit(), Seen { records: vec![50], closed: 49, ..Seen::default() });
     assert!(ring_files(folder.path()).is_empty() && agent.rings.is_empty());
@@ -111,7 +111,7 @@ fn a_parked_chunk_is_read_without_an_audit() {
     let folder = tempdir().unwrap();
     let (writer, mut agent) = (writer(folder.path(), 64 << 10), Agent::new(folder.path(), 1, 0));
     (0..2).for_each(|_| assert_eq!(agent.audit(), Seen::default()));
-    append(&writer, &mut Lane::default(), 1, 10);
+    append(&writer, &Lane::default(), 1, 10);
     fire(&writer, Class::Slow, 2);
     let mut seen = Seen::default();
     agent.read(1, &mut seen);
@@ -122,14 +122,14 @@ fn a_parked_chunk_is_read_without_an_audit() {
 fn a_flood_of_records_and_slow_triggers_leaves_room_for_errors() {
     let folder = tempdir().unwrap();
     let (writer, mut agent) = (writer(folder.path(), 64 << 10), Agent::new(folder.path(), 1, 0));
-    let mut lane = Lane::default();
-    let records = (0..1000).filter(|&number| append(&writer, &mut lane, number, 96)).count();
+    let lane = Lane::default();
+    let records = (0..1000).filter(|&number| append(&writer, &lane, number, 96)).count();
     let slow = (0..1000).filter(|&number| fire(&writer, Class::Slow, number)).count();
     assert!(records * 128 > 60 << 10 && fire(&writer, Class::Error, 0) && fire(&writer, Class::Manual, 0));
     let seen = agent.audit();
     assert_eq!((seen.records.len(), seen.dropped), (records, 1000 - records as u64));
     assert_eq!((seen.triggers.len(), seen.dropped_triggers), (slow + 2, [1000 - slow as u64, 0, 0]));
-    assert!(append(&writer, &mut lane, 7, writer.max_append() - record::HEADER_LEN));
+    assert!(append(&writer, &lane, 7, writer.max_append() - record::HEADER_LEN));
     assert_eq!(agent.audit().records, [7]);
 }
 
@@ -139,7 +139,7 @@ fn everything_arrives_exactly_once_wherever_the_agent_is_killed() {
         let (folder, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(seed));
         let writers = [(); 2].map(|()| writer(folder.path(), 64 << 10));
         let (mut expected, mut pool, mut committed, mut number) = (Seen::default(), Seen::default(), 0, 0);
-        let (mut agent, mut lane) = (Agent::new(folder.path(), 1, 0), Lane::default());
+        let (mut agent, lane) = (Agent::new(folder.path(), 1, 0), Lane::default());
         for round in (0..100).rev() {
             let (mut stored, mut sequence) = (pool.clone(), committed);
             for _ in 0..random.random_range(1..3) {
@@ -150,7 +150,7 @@ fn everything_arrives_exactly_once_wherever_the_agent_is_killed() {
                     match random.random_ratio(1, 5) {
                         true if fire(writer, Class::Error, number) => expected.triggers.push(number),
                         true => expected.dropped_triggers[1] += 1,
-                        false if append(writer, &mut lane, number, len) => expected.records.push(number),
+                        false if append(writer, &lane, number, len) => expected.records.push(number),
                         false => expected.dropped += 1,
                     }
                 }
@@ -184,9 +184,9 @@ fn concurrent_records_arrive_whole_once_and_before_what_follows_them() {
     let (stop, mut all) = (AtomicBool::new(false), std::collections::HashSet::new());
     let write = |thread: u64| {
         // Changing lanes puts consecutive records in different chunks.
-        let (mut lanes, mut number) = ([(); 3].map(|()| Lane::default()), thread << 32);
+        let (lanes, mut number) = ([(); 3].map(|()| Lane::default()), thread << 32);
         while !stop.load(Ordering::Relaxed) {
-            if append(&writer, &mut lanes[number as usize % 3], number, number as usize % 700) {
+            if append(&writer, &lanes[number as usize % 3], number, number as usize % 700) {
                 number += 1;
             }
             thread::yield_now();
@@ -220,14 +220,14 @@ fn a_truncated_ring_kills_neither_side_and_is_replaced() {
         let victim = writer(folder.path(), 1 << 20);
         let file = File::options().write(true).open(&ring_files(folder.path())[0]).unwrap();
         let (neighbour, mut agent) = (writer(folder.path(), 64 << 10), Agent::new(folder.path(), 1, 0));
-        let mut lane = Lane::default();
-        append(&victim, &mut lane, 1, 10);
+        let lane = Lane::default();
+        append(&victim, &lane, 1, 10);
         file.set_len(len).unwrap();
-        append(&victim, &mut lane, 2, 10);
-        append(&neighbour, &mut lane, 3, 10);
+        append(&victim, &lane, 2, 10);
+        append(&neighbour, &lane, 3, 10);
         assert_eq!(agent.audit(), Seen { records: vec![3], corrupt: true, ..Seen::default() });
         victim.maintain(Instant::now()).unwrap();
-        append(&victim, &mut lane, 4, 10);
+        append(&victim, &lane, 4, 10);
         assert_eq!(agent.audit(), Seen { records: vec![4], dropped: 1, corrupt: true, closed: 1, ..Seen::default() });
         assert_eq!((agent.audit(), agent.rings.len()), (Seen::default(), 2));
     }
@@ -238,14 +238,14 @@ fn what_was_unread_when_the_folder_was_removed_reaches_the_next_agent() {
     for old_agent_lives in [false, true] {
         let folder = tempdir().unwrap();
         let data_dir = folder.path().join("agent");
-        let (writer, mut lane) = (writer(&data_dir, 64 << 10), Lane::default());
-        append(&writer, &mut lane, 1, 10);
+        let (writer, lane) = (writer(&data_dir, 64 << 10), Lane::default());
+        append(&writer, &lane, 1, 10);
         let mut agent = Agent::new(&data_dir, 1, 0);
         agent.audit();
         let agent = old_agent_lives.then_some(agent);
         fs::remove_dir_all(&data_dir).unwrap();
-        append(&writer, &mut lane, 2, 10);
-        append(&writer, &mut lane, 3, 1 << 20);
+        append(&writer, &lane, 2, 10);
+        append(&writer, &lane, 3, 1 << 20);
         fire(&writer, Class::Error, 4);
         (0..2).for_each(|_| writer.maintain(Instant::now()).unwrap());
         assert_eq!(Crumb::from_text(&writer.crumb()), Some(Crumb { host: HostId::of("host-0"), epoch_tag: 0 }));
@@ -262,11 +262,11 @@ fn random_damage_harms_only_its_own_ring() {
         let (folder, mut random) = (tempdir().unwrap(), SmallRng::seed_from_u64(seed));
         let victim = writer(folder.path(), 64 << 10);
         let file = File::options().write(true).open(&ring_files(folder.path())[0]).unwrap();
-        let (neighbour, mut lane) = (writer(folder.path(), 64 << 10), Lane::default());
+        let (neighbour, lane) = (writer(folder.path(), 64 << 10), Lane::default());
         let mut agent = Agent::new(folder.path(), 1, 0);
         for round in 0..6 {
             for number in 0..100 {
-                append(&victim, &mut lane, number, random.random_range(0..300));
+                append(&victim, &lane, number, random.random_range(0..300));
                 fire(&victim, Class::Slow, number);
             }
             for _ in 0..random.random_range(1..30) {
@@ -278,7 +278,7 @@ fn random_damage_harms_only_its_own_ring() {
                 drop(agent);
                 agent = Agent::new(folder.path(), 1, u64::MAX);
             }
-            append(&neighbour, &mut lane, 7_000_000 + round, 10);
+            append(&neighbour, &lane, 7_000_000 + round, 10);
             let seen = agent.audit();
             assert!(seen.records.contains(&(7_000_000 + round)), "seed {seed}");
             noticed += usize::from(seen.corrupt);
@@ -306,7 +306,7 @@ fn a_crash_loop_without_an_agent_leaves_few_rings_and_counts_the_rest() {
     let folder = tempdir().unwrap();
     for number in 0..100 {
         let writer = writer(folder.path(), 64 << 10);
-        append(&writer, &mut Lane::default(), number, 10);
+        append(&writer, &Lane::default(), number, 10);
         fire(&writer, Class::Error, number);
     }
     let seen = Agent::new(folder.path(), 1, 0).audit();

@@ -4,12 +4,11 @@ use std::sync::atomic::Ordering;
 
 use backtrail_model::record::{HEADER_LEN, flag, kind};
 
-use crate::encode::Buffer;
 use crate::local::Local;
 use crate::span::Context;
 use crate::text::HeaderText;
 use crate::trail::{self, Back, MAX_REPLY_LEN};
-use crate::visit::{self, Visit};
+use crate::visit;
 use crate::w3c::{self, MAX_TRACESTATE_LEN, TRACEPARENT_LEN, Traceparent};
 
 /// What the caller knows of a call's receiver. Either may be empty, but each helps to name a host that never replies.
@@ -60,17 +59,12 @@ impl Context {
         };
         // Half a name would name someone else.
         let [dialled, service] = [peer.dialled, peer.service].map(|text| if text.len() > 255 { "" } else { text });
+        let head = || -> [u8; HEADER_LEN + 13] {
+            let fields = [&self.span.to_le_bytes()[..], &number.to_le_bytes(), &[dialled.len() as u8]];
+            visit.head(kind::CALL, flags, fields, dialled.len() + service.len())
+        };
         Local::with(|local| {
-            append(&visit, local, |record| {
-                const FIXED_LEN: usize = HEADER_LEN + 13;
-                let (fixed, len) = (record.block::<FIXED_LEN>(), FIXED_LEN + dialled.len() + service.len());
-                fixed[..HEADER_LEN].copy_from_slice(&visit.header(flags).to_bytes(kind::CALL, len));
-                fixed[HEADER_LEN..][..8].copy_from_slice(&self.span.to_le_bytes());
-                fixed[HEADER_LEN + 8..][..4].copy_from_slice(&number.to_le_bytes());
-                fixed[HEADER_LEN + 12] = dialled.len() as u8;
-                record.push(dialled.as_bytes());
-                record.push(service.as_bytes());
-            });
+            visit.shared.writer.append_parts(&local.lane, head, [dialled.as_bytes(), service.as_bytes()])
         });
         Call { context: Context { visit: Some(visit), span: self.span }, number }
     }
@@ -129,22 +123,9 @@ impl Call {
             visit.was_served.store(true, Ordering::Relaxed);
         }
         let (trail, flags) = (back.map_or(&[][..], |back| back.text), if direct { flag::DIRECT } else { 0 });
-        Local::with(|local| {
-            append(&visit, local, |record| {
-                *record.block() = visit.header(flags).to_bytes(kind::REPLY, HEADER_LEN + 4 + trail.len());
-                *record.block() = self.number.to_le_bytes();
-                record.push(trail);
-            });
-            visit::release(visit, 1, local);
-        });
+        let head =
+            || -> [u8; HEADER_LEN + 4] { visit.head(kind::REPLY, flags, [&self.number.to_le_bytes()], trail.len()) };
+        Local::with(|local| visit.shared.writer.append_parts(&local.lane, head, [trail]));
+        visit::release(visit, 1);
     }
-}
-
-#[inline(always)]
-fn append(visit: &Visit, local: &mut Local, write: impl FnOnce(&mut Buffer)) {
-    let mut draft = local.drafts.take().unwrap_or_default();
-    write(&mut draft.buffer);
-    visit.append(local, &draft.buffer, 1);
-    draft.buffer.clear();
-    local.drafts.put(draft);
 }

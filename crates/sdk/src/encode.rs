@@ -1,15 +1,13 @@
 //! Writing OTLP protobuf straight into a record.
 
-use std::ops::Range;
-
 use backtrail_model::proto::{self, Fields, Value as Field};
 use bytemuck::Pod;
 use wide::u8x16;
 
 use crate::value::{Attributes, Value};
 
-/// A new buffer's size, which holds a typical span.
-const INITIAL_BYTES: usize = 1024;
+/// The bytes that a buffer holds in itself, which is more than nearly any span takes.
+const NEAR_BYTES: usize = 2048;
 /// A buffer that grew past this shrinks again after use.
 const MAX_KEPT_BYTES: usize = 8 << 10;
 /// An attribute of less than this has one-byte lengths throughout.
@@ -17,139 +15,145 @@ const SHORT: usize = 128;
 /// The bytes that a short attribute takes besides its key and its value's content.
 const SHORT_OVERHEAD: usize = 7;
 const SHORT_TEXT: usize = 64;
-/// A quick attribute's lengths fit in two bytes.
-const MAX_QUICK_TEXT: usize = (1 << 14) - 2 * SHORT;
-/// A buffer grows by this much more than it must.
-pub const SPARE_BYTES: usize = 512;
 const MAX_VARINT_LEN: usize = 10;
+/// As `near_len`: the content has moved to `far`.
+const MOVED: u32 = u32::MAX;
 
-/// Bytes that are all initialised, so that writing a few fields costs one bounds check.
+/// Bytes that lie in the buffer itself until they outgrow it. A quick write then follows no pointer, and makes one
+/// comparison with a constant.
+#[repr(C)]
 pub struct Buffer {
-    bytes: Vec<u8>,
-    len: usize,
+    far: Vec<u8>,
+    near_len: u32,
+    near: [u8; NEAR_BYTES],
 }
 
 impl Default for Buffer {
     fn default() -> Self {
-        Self { bytes: vec![0; INITIAL_BYTES], len: 0 }
+        Self { far: Vec::new(), near_len: 0, near: [0; _] }
     }
 }
 
 impl Buffer {
-    #[inline]
+    #[inline(always)]
     pub fn len(&self) -> usize {
-        self.len
+        self.as_bytes().len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.bytes[..self.len]
+        self.near.get(..self.near_len as usize).unwrap_or(&self.far)
     }
 
-    #[inline]
+    #[inline(always)]
+    fn as_mut_bytes(&mut self) -> &mut [u8] {
+        self.near.get_mut(..self.near_len as usize).unwrap_or(&mut self.far)
+    }
+
+    #[inline(always)]
+    pub fn has_moved(&self) -> bool {
+        self.near_len as usize > NEAR_BYTES
+    }
+
     pub fn clear(&mut self) {
-        self.len = 0;
-        if self.bytes.len() > MAX_KEPT_BYTES {
-            self.shrink();
+        self.near_len = 0;
+        self.far.clear();
+        if self.far.capacity() > MAX_KEPT_BYTES {
+            self.far = Vec::new();
         }
     }
 
-    #[cold]
-    fn shrink(&mut self) {
-        *self = Self::default();
-    }
-
-    #[inline]
-    pub fn truncate(&mut self, len: usize) {
-        self.len = self.len.min(len);
-    }
-
-    /// The place of the next `len` bytes. No buffer nears 4 GiB, and the cast tells the compiler that the sum cannot
-    /// overflow, which saves a check on every write.
+    /// Keeps the first `len` bytes of [`Buffer::start`] as the whole content. The buffer has not moved.
     #[inline(always)]
-    fn next(&self, len: usize) -> Range<usize> {
-        let start = self.len as u32 as usize;
-        start..start + len
+    pub fn restart(&mut self, len: usize) {
+        self.near_len = len as u32;
     }
 
-    /// The next `len` bytes, which do not count as written yet.
+    /// The place of the first `N` bytes, written or not, of a buffer that has not moved. They outlast a `clear`.
     #[inline(always)]
-    fn room(&mut self, len: usize) -> &mut [u8] {
-        let next = self.next(len);
-        if self.bytes.len() < next.end {
-            return self.grow(len);
-        }
-        &mut self.bytes[next]
-    }
-
-    #[cold]
-    fn grow(&mut self, len: usize) -> &mut [u8] {
-        self.bytes.resize(self.len + len + SPARE_BYTES, 0);
-        &mut self.bytes[self.len..][..len]
-    }
-
-    /// Makes room for quick attributes.
-    pub fn reserve(&mut self) {
-        self.room(SHORT);
-    }
-
-    /// Appends `N` bytes for the caller to fill.
-    #[inline(always)]
-    pub fn block<const N: usize>(&mut self) -> &mut [u8; N] {
-        let next = self.next(N);
-        if self.bytes.len() < next.end {
-            self.grow(N);
-        }
-        self.len = next.end;
-        self.bytes[next].first_chunk_mut().expect("the range has this length")
+    pub fn start<const N: usize>(&mut self) -> &mut [u8; N] {
+        self.near.first_chunk_mut().expect("it is short")
     }
 
     /// Bytes that were written before.
     #[inline(always)]
     pub fn at<const N: usize>(&mut self, offset: usize) -> &mut [u8; N] {
-        self.bytes[offset..offset + N].first_chunk_mut().expect("the bytes were written")
+        let bytes = if self.has_moved() { &mut self.far[..] } else { &mut self.near };
+        bytes[offset..].first_chunk_mut().expect("the bytes were written")
+    }
+
+    /// The next `len` bytes, which do not count as written yet, if they need no move.
+    #[inline(always)]
+    fn room(&mut self, len: usize) -> Option<&mut [u8]> {
+        let start = self.near_len as usize;
+        if start > NEAR_BYTES.checked_sub(len)? { None } else { Some(&mut self.near[start..start + len]) }
     }
 
     #[inline(always)]
     pub fn push(&mut self, bytes: &[u8]) {
-        let end = self.len + bytes.len();
-        copy(&mut self.room(bytes.len())[..bytes.len()], bytes);
-        self.len = end;
+        let end = self.near_len.wrapping_add(bytes.len() as u32);
+        let Some(room) = self.room(bytes.len()) else { return self.push_far(bytes) };
+        copy(room, bytes);
+        self.near_len = end;
     }
 
-    #[inline]
-    pub fn varint(&mut self, value: u64) {
-        self.len += put_varint(self.room(MAX_VARINT_LEN), value);
+    #[cold]
+    #[inline(never)]
+    fn push_far(&mut self, bytes: &[u8]) {
+        if let Some(near) = self.near.get(..self.near_len as usize) {
+            self.far.extend_from_slice(near);
+            self.near_len = MOVED;
+        }
+        self.far.extend_from_slice(bytes);
+    }
+
+    fn varint(&mut self, value: u64) {
+        let mut bytes = [0; MAX_VARINT_LEN];
+        let len = put_varint(&mut bytes, value);
+        self.push(&bytes[..len]);
     }
 
     /// The tag and length of a field of bytes. `number` is below 16.
-    #[inline(always)]
     pub fn open(&mut self, number: u8, len: usize) {
         if len < SHORT {
-            *self.block() = [number << 3 | 2, len as u8];
+            self.push(&[number << 3 | 2, len as u8]);
         } else {
-            *self.block() = [number << 3 | 2];
+            self.push(&[number << 3 | 2]);
             self.varint(len as u64);
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub fn bytes_field(&mut self, number: u8, bytes: &[u8]) {
         self.open(number, bytes.len());
         self.push(bytes);
     }
 
+    /// As [`Buffer::bytes_field`], for a field that is written often and is nearly always short.
+    #[inline(always)]
+    pub fn quick_bytes_field(&mut self, number: u8, bytes: &[u8]) {
+        let end = self.near_len.wrapping_add(2 + bytes.len() as u32);
+        match self.room(SHORT) {
+            Some(room) if bytes.len() <= SHORT_TEXT => {
+                room[..2].copy_from_slice(&[number << 3 | 2, bytes.len() as u8]);
+                copy(&mut room[2..][..bytes.len()], bytes);
+                self.near_len = end;
+            }
+            _ => self.bytes_field(number, bytes),
+        }
+    }
+
     pub fn varint_field(&mut self, number: u8, value: u64) {
-        *self.block() = [number << 3];
+        self.push(&[number << 3]);
         self.varint(value);
     }
 
     pub fn fixed64_field(&mut self, number: u8, value: u64) {
-        *self.block() = [number << 3 | 1];
-        *self.block() = value.to_le_bytes();
+        self.push(&[number << 3 | 1]);
+        self.push(&value.to_le_bytes());
     }
 
-    /// Writes a `KeyValue` as field `number` if it is simple and the buffer need not grow, as is nearly always so.
+    /// Writes a `KeyValue` as field `number` if it is simple and the buffer need not move, as is nearly always so.
     #[inline(always)]
     pub fn quick_attribute(&mut self, number: u8, key: &str, value: Value<'_>) -> bool {
         let most = match value {
@@ -161,8 +165,8 @@ impl Buffer {
         if SHORT_OVERHEAD + key.len() + most >= SHORT {
             return false;
         }
-        let next = self.next(SHORT);
-        let Some(room) = self.bytes.get_mut(next.clone()) else { return false };
+        let before = self.near_len;
+        let Some(room) = self.room(SHORT) else { return false };
         let (head, content) = room.split_at_mut(SHORT_OVERHEAD + key.len());
         let (tag, len) = match value {
             Value::Text(text) => {
@@ -184,28 +188,31 @@ impl Buffer {
         head[..4].copy_from_slice(&(start + ((len as u32) << 8)).to_le_bytes());
         copy(&mut head[4..4 + key.len()], key.as_bytes());
         head[4 + key.len()..].copy_from_slice(&[2 << 3 | 2, len as u8 + 1, tag]);
-        self.len = next.start + total;
+        self.near_len = before + total as u32;
         true
     }
 
     /// Gives the three lengths around the text two bytes each, which protobuf allows even where one would do.
-    #[inline(always)]
+    #[inline(never)]
     fn text_attribute(&mut self, number: u8, key: &str, text: &str) -> bool {
-        let total = SHORT_OVERHEAD + 4 + key.len() + text.len();
-        if key.len() >= SHORT || text.len() >= MAX_QUICK_TEXT {
+        if key.len() >= SHORT || text.len() >= NEAR_BYTES {
             return false;
         }
-        let next = self.next(total);
-        let Some(room) = self.bytes.get_mut(next.clone()) else { return false };
-        let open = |number: u8, len: usize| [number << 3 | 2, len as u8 | 0x80, (len >> 7) as u8];
-        let (head, content) = room.split_at_mut(total - text.len());
-        let (start, rest) = head.split_at_mut(5);
-        start[..3].copy_from_slice(&open(number, total - 3));
-        start[3..].copy_from_slice(&[1 << 3 | 2, key.len() as u8]);
-        copy(&mut rest[..key.len()], key.as_bytes());
-        rest[key.len()..].copy_from_slice([open(2, text.len() + 3), open(1, text.len())].as_flattened());
-        content.copy_from_slice(text.as_bytes());
-        self.len = next.end;
+        let (before, total) = (self.near_len, SHORT_OVERHEAD + 4 + key.len() + text.len());
+        let Some(room) = self.room(total) else { return false };
+        let open = |number: u8, len: usize| {
+            let len = len as u32;
+            ((len + (len & !0x7f)) << 8 | 0x8000 | u32::from(number << 3 | 2)).to_le_bytes()
+        };
+        // Each word's last byte is overwritten by what follows.
+        room[..4].copy_from_slice(&open(number, total - 3));
+        room[3..5].copy_from_slice(&[1 << 3 | 2, key.len() as u8]);
+        let (place, rest) = room[5..].split_at_mut(key.len());
+        copy(place, key.as_bytes());
+        rest[..4].copy_from_slice(&open(2, text.len() + 3));
+        rest[3..7].copy_from_slice(&open(1, text.len()));
+        rest[6..].copy_from_slice(text.as_bytes());
+        self.near_len = before + total as u32;
         true
     }
 
@@ -241,14 +248,14 @@ impl Buffer {
     /// Removes the first field `number`, of the message that starts at `start`, whose content is `wanted`.
     #[cold]
     pub fn remove_field(&mut self, start: usize, number: u8, wanted: impl Fn(&[u8]) -> bool) {
-        let mut fields = Fields::new(&self.bytes[start..self.len]);
-        let mut from = start;
+        let bytes = self.as_mut_bytes();
+        let (mut fields, mut from) = (Fields::new(&bytes[start..]), start);
         while let Some(field) = fields.next() {
-            let to = self.len - fields.rest().len();
+            let to = bytes.len() - fields.rest().len();
             if matches!(field, (found, Field::Bytes(content)) if found == u32::from(number) && wanted(content)) {
-                self.bytes.copy_within(to..self.len, from);
-                self.len -= to - from;
-                return;
+                bytes.copy_within(to.., from);
+                let len = bytes.len() - (to - from);
+                return if self.has_moved() { self.far.truncate(len) } else { self.restart(len) };
             }
             from = to;
         }
@@ -340,15 +347,8 @@ fn copy(to: &mut [u8], from: &[u8]) {
         }
     }
     match from.len() {
-        65.. => to.copy_from_slice(from),
-        33.. => {
-            let last = from.len() - 32;
-            both_ends::<u8x16>(&mut to[..32], &from[..32]);
-            both_ends::<u8x16>(&mut to[last..][..32], &from[last..][..32]);
-        }
-        16.. => both_ends::<u8x16>(to, from),
-        8.. => both_ends::<u64>(to, from),
-        4.. => both_ends::<u32>(to, from),
+        16..=32 => both_ends::<u8x16>(to, from),
+        8..16 => both_ends::<u64>(to, from),
         _ => to.copy_from_slice(from),
     }
 }

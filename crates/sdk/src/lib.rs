@@ -24,6 +24,7 @@
 mod call;
 mod clock;
 mod current;
+mod draft;
 mod encode;
 mod handle;
 mod local;

@@ -1,13 +1,17 @@
 //! What each thread keeps for itself: its lane, its random numbers and spare buffers.
+//!
+//! The state starts as a constant and has no destructor, so using it needs no check. Whatever must happen once, or at
+//! the thread's exit, happens where a list runs empty or full.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
+use std::mem::{self, ManuallyDrop};
 use std::sync::Mutex;
 
 use backtrail_ring::Lane;
-use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 
-use crate::span::Draft;
+use crate::draft::Draft;
 use crate::visit::Visit;
 
 /// A thread that ends more spans than it begins passes its spares on in batches of this size.
@@ -22,91 +26,145 @@ static SPARE_VISITS: SharedSpares<Visit> = Mutex::new(Vec::new());
 
 pub struct Local {
     pub lane: Lane,
-    random: SmallRng,
+    /// Lehmer's generator: odd, or zero until its first use.
+    random: Cell<u128>,
     pub drafts: Spares<Draft>,
     pub visits: Spares<Visit>,
 }
 
+/// Frees the spares when the thread exits.
+struct Exit;
+
 thread_local! {
-    static LOCAL: RefCell<Local> = RefCell::new(Local::new());
+    static LOCAL: ManuallyDrop<Local> = const {
+        ManuallyDrop::new(Local {
+            lane: Lane::new(),
+            random: Cell::new(0),
+            drafts: Spares::new(&SPARE_DRAFTS),
+            visits: Spares::new(&SPARE_VISITS),
+        })
+    };
+    static EXIT: Exit = const { Exit };
+}
+
+impl Drop for Exit {
+    fn drop(&mut self) {
+        LOCAL.with(|local| (local.drafts.close(), local.visits.close()));
+    }
 }
 
 impl Local {
-    #[cold]
-    fn new() -> Self {
-        Self {
-            lane: Lane::default(),
-            random: SmallRng::from_os_rng(),
-            drafts: Spares::new(&SPARE_DRAFTS),
-            visits: Spares::new(&SPARE_VISITS),
-        }
-    }
-
-    /// A thread that is exiting, or that records from inside its allocator, gets a temporary state.
-    #[inline]
-    pub fn with<T>(work: impl FnOnce(&mut Self) -> T) -> T {
-        let work = Cell::new(Some(work));
-        let done = LOCAL.try_with(|local| {
-            let mut local = local.try_borrow_mut().ok()?;
-            work.take().map(|work| work(&mut local))
-        });
-        match done {
-            Ok(Some(done)) => done,
-            _ => Self::with_temporary(work.take().expect("the work has not run")),
-        }
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn with_temporary<T>(work: impl FnOnce(&mut Self) -> T) -> T {
-        work(&mut Self::new())
+    /// `work` runs outside `LocalKey::with`, which the compiler would not inline with that much in it.
+    #[inline(always)]
+    #[allow(unsafe_code)]
+    pub fn with<T>(work: impl FnOnce(&Self) -> T) -> T {
+        // SAFETY: the state has no destructor, so it lives as long as this thread, and nothing borrows it mutably.
+        work(unsafe { &*LOCAL.with(|local| &raw const **local) })
     }
 
     /// Never zero.
-    #[inline]
-    pub fn random_id(&mut self) -> u64 {
-        self.random.next_u64().max(1)
+    #[inline(always)]
+    pub fn random_id(&self) -> u64 {
+        self.random.set(self.random.get().wrapping_mul(0xda94_2042_e4dd_58b5));
+        match (self.random.get() >> 64) as u64 {
+            0 => self.seed(),
+            id => id,
+        }
+    }
+
+    #[cold]
+    fn seed(&self) -> u64 {
+        let mut seed = [0; 16];
+        OsRng.try_fill_bytes(&mut seed).expect("the system has random numbers");
+        self.random.set(u128::from_ne_bytes(seed) | 1);
+        self.random_id()
     }
 }
 
+/// Something that holds the link to the next spare while it is one itself.
+pub trait Spare {
+    fn next(&mut self) -> &mut Option<Box<Self>>;
+}
+
 pub struct Spares<T: 'static> {
-    own: Vec<Box<T>>,
+    first: Cell<Option<Box<T>>>,
+    /// How many more the list takes. It is zero until [`Exit`] is in place, and after it has run.
+    room: Cell<usize>,
     /// Only ever tried, so no thread waits for it.
     shared: &'static SharedSpares<T>,
 }
 
-impl<T> Spares<T> {
-    fn new(shared: &'static SharedSpares<T>) -> Self {
-        Self { own: Vec::with_capacity(4 * BATCH), shared }
+impl<T: Spare> Spares<T> {
+    const fn new(shared: &'static SharedSpares<T>) -> Self {
+        Self { first: Cell::new(None), room: Cell::new(0), shared }
     }
 
-    #[inline]
-    pub fn take(&mut self) -> Option<Box<T>> {
-        self.own.pop().or_else(|| self.refill())
+    #[inline(always)]
+    pub fn take(&self, make: impl FnOnce() -> Box<T>) -> Box<T> {
+        self.pop().unwrap_or_else(|| self.refill(make))
     }
 
-    #[inline]
-    pub fn put(&mut self, spare: Box<T>) {
-        if self.own.len() >= 2 * BATCH {
-            self.pass_on();
+    #[inline(always)]
+    pub fn put(&self, spare: Box<T>) {
+        match self.room.get() {
+            0 => self.pass_on(spare),
+            _ => self.push(spare),
         }
-        self.own.push(spare);
+    }
+
+    #[inline(always)]
+    fn pop(&self) -> Option<Box<T>> {
+        let mut spare = self.first.take()?;
+        // Here and below, what is forgotten is `None`, which the compiler cannot always see.
+        mem::forget(self.first.replace(spare.next().take()));
+        self.room.set(self.room.get() + 1);
+        Some(spare)
+    }
+
+    #[inline(always)]
+    fn push(&self, mut spare: Box<T>) {
+        mem::forget(mem::replace(spare.next(), self.first.take()));
+        mem::forget(self.first.replace(Some(spare)));
+        self.room.set(self.room.get() - 1);
+    }
+
+    /// Gives an empty list its room. False if the thread is exiting.
+    fn open(&self) -> bool {
+        EXIT.try_with(|_| self.room.set(2 * BATCH)).is_ok()
+    }
+
+    fn close(&self) {
+        while self.pop().is_some() {}
+        self.room.set(0);
     }
 
     #[cold]
-    fn refill(&mut self) -> Option<Box<T>> {
-        let mut shared = self.shared.try_lock().ok()?;
-        let keep = shared.len().saturating_sub(BATCH);
-        self.own.extend(shared.drain(keep..));
-        self.own.pop()
+    #[inline(never)]
+    fn refill(&self, make: impl FnOnce() -> Box<T>) -> Box<T> {
+        if self.open()
+            && let Ok(mut shared) = self.shared.try_lock()
+        {
+            let keep = shared.len().saturating_sub(BATCH);
+            shared.drain(keep..).for_each(|spare| self.push(spare));
+        }
+        self.pop().unwrap_or_else(make)
     }
 
     #[cold]
-    fn pass_on(&mut self) {
+    #[inline(never)]
+    fn pass_on(&self, spare: Box<T>) {
+        let Some(first) = self.pop() else {
+            if self.open() {
+                self.push(spare);
+            }
+            return;
+        };
+        let batch = [first, spare].into_iter().chain(std::iter::from_fn(|| self.pop())).take(BATCH);
         match self.shared.try_lock() {
-            Ok(mut shared) if shared.len() < MAX_SHARED => shared.extend(self.own.drain(BATCH..)),
-            Err(_) if self.own.len() < self.own.capacity() => {}
-            _ => self.own.truncate(BATCH),
+            Ok(mut shared) if shared.len() < MAX_SHARED => shared.extend(batch),
+            Ok(_) => batch.for_each(drop),
+            // Only the two in hand are freed, and the next time that the list is full the lock is tried again.
+            Err(_) => {}
         }
     }
 }

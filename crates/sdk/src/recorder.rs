@@ -66,7 +66,7 @@ impl Recorder {
             data_dir: env::var_os("BACKTRAIL_DATA_DIR").map_or(DEFAULT_DATA_DIR.into(), PathBuf::from),
             ring_bytes: DEFAULT_RING_BYTES,
             automatic: true,
-            resource: Buffer::default(),
+            resource: Box::default(),
             source: Source { scope: encode_scope("backtrail", env!("CARGO_PKG_VERSION"), &[]), ..Source::default() },
         };
         builder
@@ -144,7 +144,7 @@ pub struct Builder {
     data_dir: PathBuf,
     ring_bytes: usize,
     automatic: bool,
-    resource: Buffer,
+    resource: Box<Buffer>,
     source: Source,
 }
 

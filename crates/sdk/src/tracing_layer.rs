@@ -9,8 +9,8 @@ use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
 
+use crate::draft::EVENT_ATTRIBUTES;
 use crate::encode::Buffer;
-use crate::span::EVENT_ATTRIBUTES;
 use crate::{Inbound, Kind, Link, Recorder, Span, Value, current, with_current};
 
 /// Records `tracing` spans inside a visit as its spans, and events as theirs.

@@ -34,7 +34,7 @@ pub struct Down<'a> {
 }
 
 impl<'a> Down<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(value: &'a [u8]) -> Option<Self> {
         let (span, rest) = value.strip_prefix(&[VERSION])?.split_first_chunk::<16>()?;
         let digits = rest.iter().take(9).position(|&byte| !only(&[byte], HEX)).filter(|&digits| digits > 0)?;
