@@ -1,8 +1,9 @@
-//! Seals traces of 40 spans of 500 B into three store processes at a fixed rate, and reads a sample back from each.
+//! Seals traces of 40 spans of 500 B into store processes at a fixed rate, and reads a sample back from each.
 //!
 //! `cargo bench -p backtrail-store --bench ingest -- --rate 75000 --seconds 10 --dir DIR`
 
 use std::net::TcpListener;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use backtrail_node::{Node, NodeConfig, Role};
 use backtrail_store::{Config, DEFAULT_SHARDS, StoreClient};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use clap::Parser;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::time::sleep;
 
 #[global_allocator]
@@ -40,6 +42,12 @@ struct Options {
     /// Clients, each as one coordinator
     #[arg(long, default_value_t = 2)]
     clients: u64,
+    /// Store nodes
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..))]
+    stores: u16,
+    /// Holds each store node to this many CPUs of its own, from the first that this process may use, and the clients to the rest
+    #[arg(long)]
+    store_cpus: Option<NonZeroUsize>,
     /// Where the stores write [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -114,11 +122,21 @@ fn issue(dir: &Path, role: Role) -> anyhow::Result<PathBuf> {
     Ok(dir.join(role.name()))
 }
 
-fn start_stores(dir: &Path, tls: Option<PathBuf>) -> anyhow::Result<(Vec<Store>, Vec<String>)> {
-    let sockets = (0..6).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
+/// Threads and processes that the calling thread starts from now on are held to these CPUs.
+fn hold_to(cpus: &[usize]) -> anyhow::Result<()> {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|&cpu| set.set(cpu));
+    Ok(sched_setaffinity(None, &set)?)
+}
+
+fn start_stores(dir: &Path, options: &Options) -> anyhow::Result<(Vec<Store>, Vec<String>)> {
+    let (count, tls) = (usize::from(options.stores), options.tls.then(|| issue(dir, Role::Store)).transpose()?);
+    let allowed = sched_getaffinity(None)?;
+    let mut cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
+    let sockets = (0..2 * count).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
     let mut addresses: Vec<_> =
         sockets.into_iter().flat_map(|socket| socket.local_addr()).map(|it| it.to_string()).collect();
-    let https = addresses.split_off(3);
+    let https = addresses.split_off(count);
     let start = |(address, http): (&String, String)| {
         let data = dir.join(address.replace(':', "-"));
         backtrail_store::bootstrap(&data, address, &addresses, DEFAULT_SHARDS)?;
@@ -127,7 +145,12 @@ fn start_stores(dir: &Path, tls: Option<PathBuf>) -> anyhow::Result<(Vec<Store>,
         command.args(arguments).arg(data).envs(tls.iter().map(|tls| ("BACKTRAIL_TLS_DIR", tls)));
         // As in `backtrail store`, freed memory is kept.
         command.env("MIMALLOC_PURGE_DELAY", "-1");
-        Ok(Store { process: command.spawn()?, http })
+        if let Some(each) = options.store_cpus.map(usize::from) {
+            ensure!(each < cpus.len(), "there are too few CPUs for {count} stores of {each}, and the clients");
+            hold_to(cpus.drain(..each).as_slice())?;
+        }
+        let store = Store { process: command.spawn()?, http };
+        hold_to(&cpus).map(|()| store)
     };
     Ok((addresses.iter().zip(https).map(start).collect::<anyhow::Result<_>>()?, addresses))
 }
@@ -140,30 +163,29 @@ fn trace(seed: u64, number: u64) -> TraceId {
 fn main() -> anyhow::Result<()> {
     let runtime = |threads| tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
     if std::env::args().nth(1).as_deref() != Some("store") {
-        return runtime(4)?.block_on(drive());
+        let options = Options::parse();
+        let dir = tempfile::tempdir_in(options.dir.clone().unwrap_or_else(std::env::temp_dir))?;
+        let (stores, addresses) = start_stores(dir.path(), &options)?;
+        return runtime(4)?.block_on(drive(&options, dir.path(), &stores, &addresses));
     }
     let config = StoreOptions::parse_from(std::env::args().skip(1)).config;
     runtime(config.threads.get())?.block_on(backtrail_store::run(config, <_>::default()))
 }
 
-async fn drive() -> anyhow::Result<()> {
-    let (options, seed) = (Options::parse(), rand::random::<u64>());
-    let dir = tempfile::tempdir_in(options.dir.clone().unwrap_or_else(std::env::temp_dir))?;
-    let tls = |role| options.tls.then(|| issue(dir.path(), role)).transpose();
-    let (stores, addresses) = start_stores(dir.path(), tls(Role::Store)?)?;
-    let mut content = Content::default();
+async fn drive(options: &Options, dir: &Path, stores: &[Store], addresses: &[String]) -> anyhow::Result<()> {
+    let (seed, mut content) = (rand::random::<u64>(), Content::default());
     let samples: Vec<_> =
         (0..SAMPLES).map(|place| sample(seed.wrapping_add(place), options.spans, &mut content)).collect();
     let http = reqwest::Client::builder().no_proxy().build()?;
-    for store in &stores {
+    for store in stores {
         while !http.get(format!("http://{}/ready", store.http)).send().await.is_ok_and(|it| it.status() == 200) {
             sleep(Duration::from_millis(50)).await;
         }
     }
-    let config = NodeConfig { tls_dir: tls(Role::Coordinator)?, ..NodeConfig::default() };
+    let config = NodeConfig { tls_dir: options.tls.then(|| issue(dir, Role::Coordinator)).transpose()?, ..NodeConfig::default() };
     let nodes = (0..options.clients).map(|_| Node::new(&config, Role::Coordinator));
     let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
-    let mut clients: Vec<_> = nodes.iter().map(|node| StoreClient::start(&addresses, node)).collect();
+    let mut clients: Vec<_> = nodes.iter().map(|node| StoreClient::start(addresses, node)).collect();
     sleep(Duration::from_millis(500)).await;
 
     let pids: Vec<_> = stores.iter().map(|store| store.process.id()).chain([std::process::id()]).collect();
@@ -206,10 +228,11 @@ async fn drive() -> anyhow::Result<()> {
     let after = pids.iter().map(|&pid| usage(pid)).collect::<anyhow::Result<Vec<_>>>()?;
     let cores: Vec<_> =
         before.iter().zip(&after).map(|(before, after)| (after.cpu_seconds - before.cpu_seconds) / seconds).collect();
+    let (store_cores, client_cores) = (cores[..stores.len()].iter().sum::<f64>(), cores[stores.len()]);
 
     let mut reads_ms = Vec::new();
     for store in &stores[usize::from(options.signal.is_some())..] {
-        for _ in 0..200 {
+        for _ in 0..600 / stores.len() {
             let (trace, asked) = (trace(seed, rand::random_range(0..total)), Instant::now());
             let response = http.get(format!("http://{}/api/v1/traces/{trace}", store.http)).send().await?;
             let body = response.error_for_status()?.text().await?;
@@ -235,11 +258,11 @@ async fn drive() -> anyhow::Result<()> {
         at(&waits_ms, 1.0),
         at(&reads_ms, 0.5),
         at(&reads_ms, 0.99),
-        cores[3],
-        cores[..3].iter().sum::<f64>(),
+        client_cores,
+        store_cores,
         after[1].peak_mib,
-        cores[3] * seconds * 1e6 / total as f64,
-        cores[..3].iter().sum::<f64>() * seconds * 1e6 / total as f64,
+        client_cores * seconds * 1e6 / total as f64,
+        store_cores * seconds * 1e6 / total as f64,
         before.iter().zip(&after).map(|(before, after)| after.index_seconds - before.index_seconds).sum::<f64>() * 1e6
             / total as f64,
     );
