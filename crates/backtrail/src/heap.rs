@@ -1,52 +1,121 @@
 //! Memory that is ready before a storm needs it.
 //!
 //! The first touch of a page costs up to 3 s a gigabyte on a virtual machine. A node that grows as a storm begins
-//! stalls, falls behind, and so needs to grow further.
+//! stalls, falls behind, and so needs to grow further. So the allocator has two arenas: a warm one, which it fills first
+//! and never gives back, and one for the rest, whose free pages return to the system.
 
+use std::ffi::c_long;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
 use backtrail_node::parse;
-use rustix::mm::{Advice, madvise};
+use libmimalloc_sys as mi;
+use memmap2::{Advice, MmapMut, MmapRaw};
 
-/// `mi_option_purge_delay`, which the bindings do not name.
-const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// Small enough to come from the allocator's shared arenas, which any thread and any size can use again.
-const BLOCK_BYTES: usize = 16 << 20;
-const PAGE_BYTES: usize = 4096;
+/// Options that the bindings do not name.
+const PURGE_DELAY_MS: mi::mi_option_t = 15;
+const ARENA_RESERVE_KIB: mi::mi_option_t = 23;
+const USUAL_ARENA_KIB: c_long = 1 << 20;
+/// Address space only. The allocator tries its arenas in order only while it has two, so the second is its largest.
+const SECOND_ARENA_KIB: c_long = 16 << 20;
+/// Free memory beyond the warm arena is returned only this often, so that a storm's waves do not pay for it again.
+const RETURN_EVERY: Duration = Duration::from_secs(30);
+/// Arenas come in multiples of this.
+const ARENA_STEP: u64 = 32 << 20;
+/// Other threads cannot map memory while one step is being touched.
+const TOUCH_STEP: usize = 2 << 20;
+
+pub const COORDINATOR_BYTES: u64 = 2 << 30;
+pub const STORE_BYTES: u64 = 1 << 30;
 
 /// A coordinator's or store node's settings.
 #[derive(clap::Args)]
 pub struct Warmed<C: clap::Args> {
     #[command(flatten)]
     pub config: C,
-    /// Heap to touch at start, so that a storm does not wait for it. Unless this is 0, freed memory is kept too
-    #[arg(long, env = "BACKTRAIL_WARM_MEMORY", value_name = "SIZE", default_value = "1GiB", value_parser = parse::size)]
-    warm_memory: u64,
+    /// Heap to touch at start and keep, so that a storm does not wait for it [default: 2GiB for a coordinator and 1GiB
+    /// for a store node, or half of the memory that it may use if that is less]
+    #[arg(long, env = "BACKTRAIL_WARM_MEMORY", value_name = "SIZE", value_parser = parse::size)]
+    warm_memory: Option<u64>,
 }
 
 impl<C: clap::Args> Warmed<C> {
-    /// Warms the heap on a thread of its own, so that a restart is not delayed.
-    pub fn start(self) -> C {
-        if self.warm_memory > 0 {
-            #[allow(unsafe_code)]
-            // SAFETY: it stores one integer in the allocator's table of options, and -1 means "never".
-            unsafe {
-                libmimalloc_sys::mi_option_set(PURGE_DELAY, -1);
-            }
-            let blocks = self.warm_memory / BLOCK_BYTES as u64;
-            std::thread::spawn(move || {
-                std::hint::black_box((0..blocks).map(|_| warm_block()).collect::<Vec<_>>());
-            });
-        }
-        self.config
+    pub fn bytes(&self, default: u64) -> u64 {
+        self.warm_memory.unwrap_or_else(|| default.min(memory_limit() / 2))
     }
 }
 
-/// Huge pages too: a storm's working set is far beyond the TLB, whose misses a virtual machine pays for twice.
-fn warm_block() -> Vec<u8> {
-    let mut block = Vec::<u8>::with_capacity(BLOCK_BYTES);
-    let start = block.as_mut_ptr().map_addr(|address| address.next_multiple_of(PAGE_BYTES));
-    #[allow(unsafe_code)]
-    // SAFETY: the range lies within the block, and this advice changes no byte. Without it the block only stays slower.
-    unsafe { madvise(start.cast(), BLOCK_BYTES - PAGE_BYTES, Advice::LinuxHugepage) }.ok();
-    block.resize(BLOCK_BYTES, 1);
-    block
+/// The machine's memory, or the least that this process's control group and those above it allow.
+fn memory_limit() -> u64 {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let own = groups.lines().filter_map(|line| line.strip_prefix("0::/")).map(Path::new);
+    let files = own.flat_map(Path::ancestors).map(|group| group.join("memory.max"));
+    let files = files.chain(["memory/memory.limit_in_bytes".into()]);
+    let read = |file| std::fs::read_to_string(Path::new("/sys/fs/cgroup").join(file)).ok();
+    let machine = rustix::system::sysinfo();
+    let limits = files.filter_map(read).filter_map(|limit| limit.trim().parse().ok());
+    limits.fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+}
+
+/// The warm arena has to be the allocator's first, and Rust allocates before `main`. So until [`start`] the allocator
+/// may reserve no arena, and maps each page by itself.
+#[used]
+#[allow(unsafe_code)]
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = {
+    extern "C" fn defer_arenas() {
+        set_option(ARENA_RESERVE_KIB, 0);
+    }
+    defer_arenas
+};
+
+/// Every command calls it once, as soon as it knows how much warm memory it wants.
+pub fn start(warm_bytes: u64) -> anyhow::Result<()> {
+    if warm_bytes == 0 {
+        set_option(ARENA_RESERVE_KIB, USUAL_ARENA_KIB);
+        return Ok(());
+    }
+    let arena = add_arena(warm_bytes).context("cannot have that much --warm-memory")?;
+    set_option(ARENA_RESERVE_KIB, SECOND_ARENA_KIB);
+    set_option(PURGE_DELAY_MS, RETURN_EVERY.as_millis() as c_long);
+    // On a thread of its own, so that a restart is not delayed.
+    std::thread::Builder::new().name("heap".into()).spawn(|| tend(arena))?;
+    Ok(())
+}
+
+#[allow(unsafe_code)]
+fn set_option(option: mi::mi_option_t, value: c_long) {
+    // SAFETY: it stores one integer in the allocator's table of options, before any other thread runs.
+    unsafe { mi::mi_option_set(option, value) }
+}
+
+#[allow(unsafe_code)]
+fn add_arena(bytes: u64) -> anyhow::Result<&'static MmapRaw> {
+    ensure!(bytes <= memory_limit(), "it is more than this process may use");
+    let bytes = bytes.next_multiple_of(ARENA_STEP) as usize;
+    // The allocator aligns the start, and ignores what is left of a step at the end.
+    let arena = &*Box::leak(Box::new(MmapRaw::from(MmapMut::map_anon(bytes + TOUCH_STEP)?)));
+    // A storm's working set is far beyond the TLB, whose misses a virtual machine pays for twice.
+    arena.advise(Advice::HugePage).ok();
+    let (start, no_id) = (arena.as_mut_ptr().cast(), std::ptr::null_mut());
+    // SAFETY: the mapping is zeroed and writable, is never unmapped, and nothing else reads or writes it.
+    let is_added = unsafe { mi::mi_manage_os_memory_ex(start, arena.len(), true, true, true, -1, false, no_id) };
+    ensure!(is_added, "the allocator refused it");
+    Ok(arena)
+}
+
+#[allow(unsafe_code)]
+fn tend(arena: &MmapRaw) {
+    // This advice changes no byte, so the arena can be in use already.
+    let touch = |start| arena.advise_range(Advice::PopulateWrite, start, TOUCH_STEP);
+    if let Err(error) = (0..arena.len()).step_by(TOUCH_STEP).try_for_each(touch) {
+        eprintln!("warning: cannot touch the warm memory, which needs Linux 5.14: {error}");
+    }
+    // The allocator returns pages only while it is being used, and a node may be idle after a storm.
+    loop {
+        std::thread::sleep(RETURN_EVERY / 6);
+        // SAFETY: any thread may call it at any time, and it frees no block that is in use.
+        unsafe { mi::mi_collect(false) }
+    }
 }

@@ -101,6 +101,11 @@ fn act_as_store(command: &mut admin::Command, file: PathBuf) {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    heap::start(match &command {
+        Command::Coordinator(args) => args.role.bytes(heap::COORDINATOR_BYTES),
+        Command::Store(args) => args.role.bytes(heap::STORE_BYTES),
+        _ => 0,
+    })?;
     let (one_thread, all_cores) = (Builder::new_current_thread, Builder::new_multi_thread);
     match command {
         Command::Up(args) => process::block_on(one_thread(), up::run(args)),
@@ -114,12 +119,12 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Coordinator(args) => {
             let mut runtime = all_cores();
             runtime.worker_threads(args.role.config.worker_threads());
-            process::run_node(args, runtime, async |role, stop| backtrail_coordinator::run(role.start(), stop).await)
+            process::run_node(args, runtime, async |role, stop| backtrail_coordinator::run(role.config, stop).await)
         }
         Command::Store(args) => {
             let mut runtime = all_cores();
-            runtime.worker_threads(args.role.config.threads.get());
-            process::run_node(args, runtime, async |role, stop| backtrail_store::run(role.start(), stop).await)
+            runtime.worker_threads(args.role.config.worker_threads());
+            process::run_node(args, runtime, async |role, stop| backtrail_store::run(role.config, stop).await)
         }
         Command::Stores { settings, mut command } => {
             if let Some(file) = settings {
