@@ -140,10 +140,10 @@ fn start_stores(dir: &Path, options: &Options) -> anyhow::Result<(Vec<Store>, Ve
     let start = |(address, http): (&String, String)| {
         let data = dir.join(address.replace(':', "-"));
         backtrail_store::bootstrap(&data, address, &addresses, DEFAULT_SHARDS)?;
-        let arguments = ["store", "--listen", address, "--http", &http, "--data-dir"];
+        let arguments = ["store", "--listen", address, "--http", &http, "--peers", &addresses.join(","), "--data-dir"];
         let mut command = Command::new(std::env::current_exe()?);
         command.args(arguments).arg(data).envs(tls.iter().map(|tls| ("BACKTRAIL_TLS_DIR", tls)));
-        // As in `backtrail store`, freed memory is kept.
+        // As in `backtrail store`, whose warm memory would hold all of this.
         command.env("MIMALLOC_PURGE_DELAY", "-1");
         if let Some(each) = options.store_cpus.map(usize::from) {
             ensure!(each < cpus.len(), "there are too few CPUs for {count} stores of {each}, and the clients");
@@ -169,7 +169,7 @@ fn main() -> anyhow::Result<()> {
         return runtime(4)?.block_on(drive(&options, dir.path(), &stores, &addresses));
     }
     let config = StoreOptions::parse_from(std::env::args().skip(1)).config;
-    runtime(config.threads.get())?.block_on(backtrail_store::run(config, <_>::default()))
+    runtime(config.worker_threads())?.block_on(backtrail_store::run(config, <_>::default()))
 }
 
 async fn drive(options: &Options, dir: &Path, stores: &[Store], addresses: &[String]) -> anyhow::Result<()> {
@@ -182,7 +182,10 @@ async fn drive(options: &Options, dir: &Path, stores: &[Store], addresses: &[Str
             sleep(Duration::from_millis(50)).await;
         }
     }
-    let config = NodeConfig { tls_dir: options.tls.then(|| issue(dir, Role::Coordinator)).transpose()?, ..NodeConfig::default() };
+    let config = NodeConfig {
+        tls_dir: options.tls.then(|| issue(dir, Role::Coordinator)).transpose()?,
+        ..NodeConfig::default()
+    };
     let nodes = (0..options.clients).map(|_| Node::new(&config, Role::Coordinator));
     let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
     let mut clients: Vec<_> = nodes.iter().map(|node| StoreClient::start(addresses, node)).collect();

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::beat::{self, BEAT};
 use crate::protocol::Request;
 use crate::raft::Group;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
@@ -30,11 +31,18 @@ const PACK_ITEMS: usize = 4096;
 const MAX_ITEM_BYTES: usize = MAX_FRAME / 2;
 /// For each shard, the packs of seals and the packs of chunks that may be under way. Further items wait.
 const PACKS_IN_FLIGHT: usize = 4;
-/// A shard's seals leave at fixed intervals: the longest from `BUSY_RATE` items a second, and 3 ms when quiet.
-const LONGEST_PERIOD: Duration = Duration::from_millis(100);
-const MOST_HALVINGS: f64 = 5.0;
-const BUSY_RATE: f64 = 700.0;
+/// A shard's seals leave at fixed intervals: the longest once the cluster seals `BUSY_RATE` traces a second, and 4 ms
+/// when quiet.
+const LONGEST_PERIOD: Duration = Duration::from_millis(250);
+const MOST_HALVINGS: f64 = 6.0;
+const BUSY_RATE: f64 = 800.0;
+/// Where the longest period would gather more than this, half of it does as well, and a storm holds less memory.
+const AMPLE_BYTES: f64 = 1e6;
 const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
+/// While seals wait, new requests are looked at this often.
+const LONGEST_SLEEP: Duration = Duration::from_millis(25);
+/// Several coordinators' syncs that bring only counts leave together, at these intervals.
+const SYNC_PERIOD: Duration = Duration::from_millis(125);
 /// A call that its leader has not answered by then is made again. A change of leader does not wait for this.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -148,9 +156,9 @@ impl Lane {
     }
 
     /// The next pack's items, if they may leave and are many or have waited since before `departure`.
-    fn take(&mut self, departure: Instant) -> Option<(Vec<Write>, OwnedSemaphorePermit)> {
+    fn take(&mut self, departure: Instant, period: Duration) -> Option<(Vec<Write>, OwnedSemaphorePermit)> {
         let (oldest, is_full) = (self.writes.front()?.2, self.bytes >= PACK_BYTES);
-        let is_due = is_full || if self.fills { oldest.elapsed() >= LONGEST_PERIOD } else { oldest <= departure };
+        let is_due = is_full || if self.fills { oldest.elapsed() >= period } else { oldest <= departure };
         let flight = is_due.then(|| self.flights.clone().try_acquire_owned().ok())??;
         let (mut writes, mut bytes) = (Vec::new(), 0);
         while let Some((write, size, _)) = self.writes.pop_front() {
@@ -180,22 +188,22 @@ impl Rate {
     }
 
     /// It halves in steps, so that coordinators with much the same load choose the same.
-    fn period(&self) -> Duration {
-        let halvings = (BUSY_RATE / self.items).log2().ceil().clamp(0.0, MOST_HALVINGS);
+    fn period(&self, shards: u32, coordinators: usize) -> Duration {
+        let is_ample = self.bytes * LONGEST_PERIOD.as_secs_f64() > AMPLE_BYTES * f64::from(shards);
+        let halvings = (BUSY_RATE / (self.items * coordinators as f64)).log2().ceil();
+        let halvings = halvings.clamp(if is_ample { 1.0 } else { 0.0 }, MOST_HALVINGS);
         LONGEST_PERIOD.div_f64(halvings.exp2())
     }
-}
-
-/// The time since a shard's seals were last due to leave. The timetable follows the wall clock, so that every
-/// coordinator's pack reaches the leader together and they share one round of Raft. Clocks that differ cost only CPU.
-fn since_departure(period: Duration, shard: Group, shards: u32) -> Duration {
-    let offset = (LONGEST_PERIOD * shard / shards).as_micros() as u64;
-    Duration::from_micros((crate::unix_us() + offset) % period.as_micros() as u64)
 }
 
 impl Shared {
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    /// As the leader of the fleet's group counts them, and this one alone while there is no leader.
+    fn coordinators(&self, fleet: Group) -> usize {
+        self.view.leader(fleet).and_then(|leader| leader.fresh()).map_or(1, |status| status.coordinators.max(1))
     }
 
     async fn dispatch(self: Arc<Self>) {
@@ -240,23 +248,23 @@ impl Shared {
             }
             self.answer(answers);
 
-            let (period, mut until_next) = (rate.period(), LONGEST_PERIOD);
+            // Traces are spread evenly over the coordinators.
+            let coordinators = self.coordinators(shards);
+            let effort = Effort::for_rate(rate.bytes as u64 * coordinators as u64);
+            let (period, mut until_next) = (rate.period(shards, coordinators), LONGEST_SLEEP);
             for ([seals, chunks], shard) in lanes.iter_mut().zip(0..) {
-                let since = since_departure(period, shard, shards);
+                // Every coordinator's pack reaches the leader together, and they share one round of Raft.
+                let since = beat::since(period, LONGEST_PERIOD * shard / shards);
                 until_next = until_next.min(period - since);
                 let departure = Instant::now() - since;
-                while let Some((writes, flight)) = seals.take(departure).or_else(|| chunks.take(now)) {
-                    // Traces are spread evenly over the coordinators.
-                    let status = self.view.leader(shard).and_then(|leader| leader.fresh());
-                    let coordinators = status.map_or(1, |status| status.coordinators.max(1));
-                    let effort = Effort::for_rate(rate.bytes as u64 * coordinators as u64);
+                while let Some((writes, flight)) = seals.take(departure, period).or_else(|| chunks.take(now, period)) {
                     self.spawn(self.clone().write(shard, writes, effort, flight));
                 }
             }
             if lanes.iter().flatten().all(|lane| lane.writes.is_empty()) {
                 self.wake.notified().await;
             } else {
-                sleep(until_next.clamp(SHORTEST_SLEEP, LONGEST_PERIOD / 10)).await;
+                sleep(until_next.max(SHORTEST_SLEEP)).await;
             }
         }
     }
@@ -301,6 +309,10 @@ impl Shared {
             let notes = Message::new(&Request::Notes { refusals, thresholds }, []);
             self.view.live().into_iter().for_each(|(peer, _)| self.tell(peer, notes.clone()));
         }
+        let is_urgent = sync.registered.len() + sync.departed.len() + sync.manual_outcomes.len() > 0;
+        if !is_urgent && sync.roster_version > 0 && self.coordinators(fleet) > 1 {
+            beat::next(SYNC_PERIOD).await;
+        }
         let synced = self.insist(fleet, Request::Sync(sync), None).await;
         self.replies.send(vec![StoreReply::Sync(synced)]).ok();
     }
@@ -344,7 +356,7 @@ impl Shared {
                     });
                 }
             }
-            sleep(Duration::from_millis(250)).await;
+            beat::next(BEAT).await;
         }
     }
 

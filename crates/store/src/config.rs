@@ -47,12 +47,20 @@ pub struct Config {
     #[arg(value_parser = at_least_a_second)]
     pub rebuild_after: Duration,
 
-    /// Threads for Raft and ingest. The API has as many again, and disk work has its own
-    #[arg(long, env = "BACKTRAIL_THREADS", value_name = "COUNT", default_value = "4")]
-    pub threads: std::num::NonZeroUsize,
+    /// Threads for Raft and ingest. The API has as many again and at least four, and disk work has its own [default: 2,
+    /// or 1 with six --peers or more]
+    #[arg(long, env = "BACKTRAIL_THREADS", value_name = "COUNT")]
+    pub threads: Option<std::num::NonZeroUsize>,
 
     #[command(flatten)]
     pub api: backtrail_api::Config,
+}
+
+impl Config {
+    /// Threads wake each other, which costs more than it saves on a node that holds only some of the shards.
+    pub fn worker_threads(&self) -> usize {
+        self.threads.map_or(if self.peers.len() < 6 { 2 } else { 1 }, usize::from)
+    }
 }
 
 fn at_least_a_second(text: &str) -> Result<Duration, String> {

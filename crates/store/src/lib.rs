@@ -7,10 +7,12 @@
 //! [`shard`], [`fleet`], `layout`, `hearing` and `steering` hold the decisions, and do no I/O.
 
 pub mod admin;
+mod beat;
 mod client;
 mod config;
 mod disk;
 pub mod fleet;
+mod gathering;
 mod hearing;
 mod layout;
 mod node;

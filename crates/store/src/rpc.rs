@@ -77,13 +77,14 @@ async fn read_frame(input: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Me
     }
     let mut parts = Vec::with_capacity(count);
     for len in lens {
-        let mut part = Vec::with_capacity(len).limit(len);
+        let buffer = crate::disk::pack_buffer(len);
+        let (start, mut part) = (buffer.len(), buffer.limit(len));
         while part.has_remaining_mut() {
             if input.read_buf(&mut part).await? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
         }
-        parts.push(part.into_inner().into());
+        parts.push(Bytes::from(part.into_inner()).slice(start..));
     }
     Ok((call, Message(parts)))
 }

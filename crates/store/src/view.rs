@@ -3,25 +3,27 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_node::throttled;
 use bytes::Bytes;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
+use crate::beat::{self, BEAT};
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
 use crate::raft::Group;
 use crate::rpc::{Dialer, Link, Message};
 use crate::unavailable;
 
-const POLL: Duration = Duration::from_millis(250);
 /// The shortest time between two polls of a node, and between two tries of a call.
 const HURRIED_POLL: Duration = Duration::from_millis(25);
 /// Readers try a node last once its status is this old.
@@ -310,11 +312,14 @@ impl View {
 
 async fn poll(view: Weak<View>, peer: Arc<Peer>, hurry: Arc<Notify>) {
     while let Some(view) = view.upgrade() {
+        let asked = tokio::time::Instant::now();
         if !view.poll_once(&peer).await {
             return;
         }
         drop(view);
-        tokio::join!(sleep(HURRIED_POLL), async { timeout(POLL, hurry.notified()).await.ok() });
+        if let Either::Right(_) = select(pin!(beat::next(BEAT)), pin!(hurry.notified())).await {
+            sleep_until(asked + HURRIED_POLL).await;
+        }
     }
 }
 
@@ -348,11 +353,11 @@ mod tests {
         tokio::spawn(backtrail_store::run(Flags::parse_from(flags).config, <_>::default()));
 
         let security = Security::new(Some(&coordinator), Role::Coordinator).unwrap();
-        let (view, patience) = (View::start(Dialer::new(security, <_>::default()), None, &addresses), POLL * 240);
+        let (view, patience) = (View::start(Dialer::new(security, <_>::default()), None, &addresses), BEAT * 240);
         let (prior, fleet) = (Request::Prior(1.into()), Request::from(crate::protocol::Inner::Fleet));
         assert_eq!(view.call_leader::<Option<Prior>>(0, &prior, None, patience).await, Ok(None));
         while view.relay(0).is_none() {
-            sleep(POLL).await;
+            sleep(BEAT).await;
         }
         let relayed = |request| Message::new(&Request::Relay(0), Message::new(request, []).into_parts());
         let link = &view.relay(0).unwrap().control;

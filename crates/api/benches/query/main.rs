@@ -71,7 +71,7 @@ fn main() {
     let (mut options, mut runtime) = (Options::parse(), tokio::runtime::Builder::new_multi_thread());
     match options.child.take() {
         Some(Child::Store(config)) => {
-            let runtime = runtime.worker_threads(config.threads.get()).enable_all().build().unwrap();
+            let runtime = runtime.worker_threads(config.worker_threads()).enable_all().build().unwrap();
             runtime.block_on(backtrail_store::run(config, Default::default())).unwrap();
         }
         None => runtime.enable_all().build().unwrap().block_on(drive(options)),

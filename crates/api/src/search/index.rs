@@ -20,7 +20,7 @@ use crate::{Commit, Revision, Store, Stored, Unavailable};
 
 const SEGMENT_BYTES: usize = 4 << 20;
 const COMMITS_AT_ONCE: usize = 64;
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
 impl From<io::Error> for Unavailable {
     fn from(error: io::Error) -> Self {

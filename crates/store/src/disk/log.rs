@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::record::{self, FIRST_READ, PACK_OFFSET, PAGE, Pages};
+use super::record::{self, FIRST_READ, PACK_OFFSET, PAGE, Records};
 use super::segment::{self, Segment};
 use super::small;
 use super::writer::{self, Job};
@@ -27,6 +27,8 @@ const RECENT_BYTES: usize = 64 << 20;
 const RECENT_TIME: Duration = Duration::from_secs(2);
 /// One read returns about this much, or one entry.
 const READ_BYTES: u64 = 4 << 20;
+/// From memory it returns more, so that packs that were gathered stay in one round of Raft.
+const RECENT_READ_BYTES: u64 = 8 << 20;
 
 /// What stands for the entries that the log no longer has: a Raft snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -351,7 +353,7 @@ impl Log {
     pub fn read_recent(&self, range: Range<u64>) -> Option<Vec<Entry>> {
         let (state, mut bytes) = (self.shared.state.lock(), 0);
         let entries = state.recent_from(range.start)?.take_while(|entry| {
-            let fits = bytes < READ_BYTES && entry.log_id.index < range.end;
+            let fits = bytes < RECENT_READ_BYTES && entry.log_id.index < range.end;
             bytes += entry_len(entry) as u64;
             fits
         });
@@ -418,13 +420,12 @@ impl Log {
 
     /// Writes a good copy of an entry over the log's own.
     pub fn repair(&self, entry: &Entry) -> io::Result<()> {
-        let (_files, mut pages) = (self.shared.files.lock(), Pages::default());
-        let (record, index) = (record::encode(entry, &mut pages, 0), entry.log_id.index);
-        let place =
-            self.place(index).filter(|&(_, id, start, end)| id == entry.log_id && end - start == record.len() as u64);
+        let (_files, mut record) = (self.shared.files.lock(), Records::default());
+        let (len, index) = (record.push(entry) as u64, entry.log_id.index);
+        let place = self.place(index).filter(|&(_, id, start, end)| id == entry.log_id && end - start == len);
         let Some((first, _, start, _)) = place else { return Ok(()) };
         let file = segment::open(&segment::path(&self.shared.dir, first), true)?;
-        file.write_all_at(record, start)?;
+        record.write(&file, start)?;
         file.sync_data()
     }
 }

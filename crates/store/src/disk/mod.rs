@@ -14,6 +14,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
+pub use record::pack_buffer;
+
 /// Makes a folder that only its owner can enter, durably.
 pub fn create_dir(dir: &Path) -> io::Result<()> {
     if dir.is_dir() {

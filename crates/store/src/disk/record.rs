@@ -6,12 +6,15 @@
 //!         term; leader; time in µs; note length << 32 | pack length; checksum of pack and note
 //! ```
 
+use std::fs::File;
+use std::io::{self, IoSlice, Write};
+use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use backtrail_pack::{Directory, is_intact};
 use bytes::Bytes;
 use openraft::EntryPayload;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::small::VERSION;
 use crate::raft::{Command, Entry, LogId, log_id};
@@ -22,6 +25,11 @@ pub const PACK_OFFSET: usize = 2 * HEADER_LEN;
 
 /// This much of a record holds the directory of a pack of several hundred traces.
 pub const FIRST_READ: usize = 64 << 10;
+
+/// A smaller pack is copied.
+const LENT_BYTES: usize = 32 << 10;
+/// A larger buffer is freed after each write.
+const KEPT_BYTES: usize = 4 << 20;
 
 const BLANK: u8 = 0;
 const COMMAND: u8 = 1;
@@ -94,33 +102,90 @@ pub fn decode_head(read: impl Fn(Range<usize>) -> Option<Bytes>) -> Option<Entry
     is_whole.then_some(Entry { log_id: header.id, payload })
 }
 
-/// Writes the record into `pages` at a page boundary, and returns it.
-pub fn encode<'a>(entry: &Entry, pages: &'a mut Pages, at: usize) -> &'a [u8] {
-    let (kind, command) = match &entry.payload {
-        EntryPayload::Blank => (BLANK, Command::default()),
-        EntryPayload::Normal(command) => (COMMAND, command.clone()),
-        EntryPayload::Membership(nodes) => {
-            (MEMBERSHIP, Command { note: crate::encode(nodes).into(), ..<_>::default() })
+/// A buffer for a pack of this length, placed so that [`Records`] can write it from where it lies. The pack begins at
+/// the buffer's present length.
+pub fn pack_buffer(len: usize) -> Vec<u8> {
+    if len < LENT_BYTES {
+        return Vec::with_capacity(len);
+    }
+    let mut buffer = Vec::<u8>::with_capacity(len + PAGE);
+    buffer.resize(PACK_OFFSET.wrapping_sub(buffer.as_ptr().addr()) % PAGE, 0);
+    buffer
+}
+
+/// Consecutive records on their way to a file. The whole pages of a pack in a [`pack_buffer`] are not copied.
+#[derive(Default)]
+pub struct Records {
+    pages: Pages,
+    copied: usize,
+    /// Each with the place in `pages` before which it belongs.
+    lent: Vec<(usize, Bytes)>,
+}
+
+impl Records {
+    /// Returns the record's length.
+    pub fn push(&mut self, entry: &Entry) -> usize {
+        let (kind, command) = match &entry.payload {
+            EntryPayload::Blank => (BLANK, Command::default()),
+            EntryPayload::Normal(command) => (COMMAND, command.clone()),
+            EntryPayload::Membership(nodes) => {
+                (MEMBERSHIP, Command { note: crate::encode(nodes).into(), ..<_>::default() })
+            }
+        };
+        let Command { unix_us, note, pack } = &command;
+        let LogId { leader_id, index } = entry.log_id;
+        let (format, lengths) = (
+            xxh3_64(note) << 16 | u64::from(VERSION) << 8 | u64::from(kind),
+            (note.len() as u64) << 32 | pack.len() as u64,
+        );
+        let mut body = Xxh3Default::new();
+        body.update(pack);
+        body.update(note);
+        let words = [format, index, leader_id.term, leader_id.node_id, *unix_us, lengths, body.digest()];
+        let words = words.map(u64::to_le_bytes);
+        let header = [&xxh3_64(words.as_flattened()).to_le_bytes(), words.as_flattened()].concat();
+
+        let mut lent = 0..0;
+        if pack.len() >= LENT_BYTES && pack.as_ptr().addr() % PAGE == PACK_OFFSET {
+            lent = PAGE - PACK_OFFSET..(PACK_OFFSET + pack.len()) / PAGE * PAGE - PACK_OFFSET;
+            self.lent.push((self.copied + PAGE, pack.slice(lent.clone())));
         }
-    };
-    let Command { unix_us, note, pack } = command;
-    let record = &mut pages.first(at + (PACK_OFFSET + pack.len() + note.len()).next_multiple_of(PAGE))[at..];
-    let (headers, rest) = record.split_at_mut(PACK_OFFSET);
-    let (body, padding) = rest.split_at_mut(pack.len() + note.len());
-    body[..pack.len()].copy_from_slice(&pack);
-    body[pack.len()..].copy_from_slice(&note);
-    padding.fill(0);
-    let LogId { leader_id, index } = entry.log_id;
-    let (format, lengths) = (
-        xxh3_64(&note) << 16 | u64::from(VERSION) << 8 | u64::from(kind),
-        (note.len() as u64) << 32 | pack.len() as u64,
-    );
-    let words = [format, index, leader_id.term, leader_id.node_id, unix_us, lengths, xxh3_64(body)];
-    headers[8..HEADER_LEN].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
-    let checksum = xxh3_64(&headers[8..HEADER_LEN]);
-    headers[..8].copy_from_slice(&checksum.to_le_bytes());
-    headers.copy_within(..HEADER_LEN, HEADER_LEN);
-    record
+        let (len, start) = ((PACK_OFFSET + pack.len() + note.len()).next_multiple_of(PAGE), self.copied);
+        self.copied += len - lent.len();
+        let mut rest = &mut self.pages.first(self.copied)[start..];
+        for part in [&header[..], &header, &pack[..lent.start], &pack[lent.end..], note] {
+            rest.write_all(part).expect("the record has room for its parts");
+        }
+        rest.fill(0);
+        len
+    }
+
+    /// The bytes that are held in copies.
+    pub fn copied(&self) -> usize {
+        self.copied
+    }
+
+    /// Writes the records, and forgets them even if that fails.
+    pub fn write(&mut self, file: &File, mut offset: u64) -> io::Result<()> {
+        let (lent, mut start) = (std::mem::take(&mut self.lent), 0);
+        let (copied, mut slices) = (&*self.pages.first(std::mem::take(&mut self.copied)), Vec::new());
+        for (place, pages) in &lent {
+            slices.extend([&copied[start..*place], pages].map(IoSlice::new));
+            start = *place;
+        }
+        slices.push(IoSlice::new(&copied[start..]));
+        slices.retain(|slice| !slice.is_empty());
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, rest, offset))?;
+            offset += NonZeroUsize::new(written).ok_or(io::ErrorKind::WriteZero)?.get() as u64;
+            IoSlice::advance_slices(&mut rest, written);
+        }
+        if self.pages.memory.len() > KEPT_BYTES {
+            self.pages = Pages::default();
+        }
+        Ok(())
+    }
 }
 
 /// Page-aligned memory, as direct I/O needs.
@@ -142,10 +207,6 @@ impl Pages {
         &mut self.memory[self.start..][..len]
     }
 
-    pub fn capacity(&self) -> usize {
-        self.memory.len()
-    }
-
     pub fn into_bytes(self, len: usize) -> Bytes {
         Bytes::from(self.memory).slice(self.start..self.start + len)
     }
@@ -158,13 +219,41 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_pack_written_from_where_it_lies_gives_the_same_file_as_a_copy() {
+        let whole_pages = 9 * PAGE - PACK_OFFSET;
+        let lens = [0, 100, LENT_BYTES, whole_pages - 1, whole_pages, whole_pages + 1, 300_000];
+        let files = [true, false].map(|is_placed| {
+            let (file, mut records, mut entries) =
+                (tempfile::NamedTempFile::new().unwrap(), Records::default(), vec![]);
+            for (len, note) in lens.into_iter().flat_map(|len| [(len, ""), (len, "note")]) {
+                let mut buffer = pack_buffer(len + 1);
+                let start = buffer.len() + usize::from(!is_placed);
+                buffer.resize(start, 0);
+                buffer.extend((0..len).map(|place| (place % 251) as u8));
+                let command = Command { unix_us: 9, note: note.into(), pack: Bytes::from(buffer).slice(start..) };
+                let entry = Entry { log_id: log_id(1, 2, 3), payload: EntryPayload::Normal(command) };
+                entries.push((records.push(&entry), entry));
+            }
+            assert_eq!(records.lent.len(), if is_placed { 10 } else { 0 });
+            records.write(&crate::disk::segment::open(file.path(), true).unwrap(), 0).unwrap();
+            let whole = Bytes::from(std::fs::read(file.path()).unwrap());
+            let mut rest = whole.clone();
+            entries.into_iter().for_each(|(len, entry)| assert_eq!(decode(&rest.split_to(len)), Some(entry)));
+            whole
+        });
+        assert_eq!(files[0], files[1]);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
         #[test]
         fn a_damaged_record_is_never_misread(pack_len in 0..5000usize, bit in 0..PAGE * 8, cut in 0..3 * PAGE) {
             let command = Command { unix_us: 9, note: "note".into(), pack: vec![7; pack_len].into() };
             let entry = Entry { log_id: log_id(1, 2, 3), payload: EntryPayload::Normal(command) };
-            let mut record = encode(&entry, &mut Pages::default(), 0).to_vec();
+            let mut records = Records::default();
+            let len = records.push(&entry);
+            let mut record = records.pages.first(len).to_vec();
             record[bit / 8] ^= 1 << (bit % 8);
             record.truncate(cut);
             let body = PACK_OFFSET..PACK_OFFSET + pack_len + 4;

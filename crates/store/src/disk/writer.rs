@@ -11,18 +11,18 @@ use std::time::{Duration, Instant};
 use backtrail_node::throttled;
 
 use super::log::{Limits, Shared};
-use super::record::{self, Pages};
+use super::record::Records;
 use super::segment::{self, Segment};
 use super::small;
 use crate::raft::{Command, Entry, LogId, Vote, entry_len, log_id};
 
 /// The buffer is written out whenever it holds this much.
 const WRITE_BYTES: usize = 1 << 20;
-/// A larger buffer is freed when the log is idle.
-const KEPT_BUFFER_BYTES: usize = 4 << 20;
 /// Appends share a sync up to this many bytes.
 const SYNC_BYTES: usize = 8 << 20;
-const TICK: Duration = Duration::from_millis(250);
+const TICK: Duration = Duration::from_millis(500);
+/// For a log with no open segment, as most of a large cluster's are.
+const IDLE_TICK: Duration = Duration::from_secs(5);
 
 pub type Done = Box<dyn FnOnce() + Send>;
 
@@ -36,7 +36,7 @@ pub enum Job {
 /// The thread ends on [`Job::Close`], or when the sender is dropped.
 pub(super) fn start(shared: Arc<Shared>, limits: Limits) -> io::Result<mpsc::Sender<Job>> {
     let (jobs, queue) = mpsc::channel();
-    let writer = Writer { shared, limits, pages: Pages::default(), open: None, mark: None };
+    let writer = Writer { shared, limits, records: Records::default(), open: None, mark: None };
     std::thread::Builder::new().name("log-writer".into()).spawn(move || writer.run(&queue))?;
     Ok(jobs)
 }
@@ -50,7 +50,7 @@ pub fn load_mark(dir: &Path) -> io::Result<Option<LogId>> {
 struct Writer {
     shared: Arc<Shared>,
     limits: Limits,
-    pages: Pages,
+    records: Records,
     /// The last segment, while it takes records.
     open: Option<Open>,
     mark: Option<LogId>,
@@ -68,7 +68,8 @@ impl Writer {
     fn run(mut self, queue: &mpsc::Receiver<Job>) {
         let (mut ticked, mut held) = (Instant::now(), None);
         loop {
-            match held.take().map_or_else(|| queue.recv_timeout(TICK), Ok) {
+            let patience = if self.open.is_some() { TICK } else { IDLE_TICK };
+            match held.take().map_or_else(|| queue.recv_timeout(patience), Ok) {
                 Ok(Job::Append(mut entries, done)) => {
                     let mut waiting = vec![done];
                     while held.is_none() && entries.iter().map(entry_len).sum::<usize>() < SYNC_BYTES {
@@ -99,9 +100,6 @@ impl Writer {
                     self.tick();
                     drop(self);
                     return done();
-                }
-                Err(RecvTimeoutError::Timeout) if self.pages.capacity() > KEPT_BUFFER_BYTES => {
-                    self.pages = Pages::default()
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -143,11 +141,11 @@ impl Writer {
         let count = entries.iter().zip(first..).take_while(|(entry, index)| entry.log_id.index == *index).count();
         let (mut lens, mut total, mut buffered) = (Vec::new(), 0, 0);
         for entry in &entries[..count] {
-            let len = record::encode(entry, &mut self.pages, buffered).len();
+            let len = self.records.push(entry);
             lens.push(len);
             buffered += len;
-            if buffered >= WRITE_BYTES || lens.len() == count {
-                open.file.write_all_at(self.pages.first(buffered), open.len + total as u64)?;
+            if self.records.copied() >= WRITE_BYTES || lens.len() == count {
+                self.records.write(&open.file, open.len + total as u64)?;
                 total += std::mem::take(&mut buffered);
             }
         }

@@ -141,6 +141,9 @@ impl Context {
 
     async fn sync(&self, mut sync: Box<Sync>) -> Result<Synced, Unavailable> {
         let replica = self.fleet_replica()?;
+        if !sync.statuses.is_empty() {
+            self.syncs.join((), self.notes.coordinator_count(), async |all| all).await;
+        }
         let leader = replica.leadership()?;
         let propose = |sync| replica.propose_as(leader, Command::new(&Note::Sync(sync), Bytes::new()));
         if replica.fleet.lock().fleet.has_new_pool(&sync) {

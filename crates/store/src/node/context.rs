@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::metrics::Metrics;
 use super::notes::Notes;
 use crate::fleet::Dispatcher;
+use crate::gathering::Gathering;
 use crate::layout::Layout;
 use crate::protocol::{Disk, Status};
 use crate::raft::{Group, node_id};
@@ -56,6 +57,7 @@ pub struct Context {
     /// Held while a sync with a new pool is screened and committed.
     pub registering: tokio::sync::Mutex<()>,
     pub dispatcher: Mutex<Dispatcher>,
+    pub syncs: Gathering<(), ()>,
     pub notes: Notes,
     pub api: Mutex<Option<Api>>,
 }
@@ -85,6 +87,7 @@ impl Context {
             changing_layout: <_>::default(),
             registering: <_>::default(),
             dispatcher: <_>::default(),
+            syncs: <_>::default(),
             notes: <_>::default(),
             api: <_>::default(),
         })
@@ -147,7 +150,7 @@ impl Context {
             uptime_ms: self.started.elapsed().as_millis() as u64,
             is_stopping: self.stopping.is_cancelled(),
             disk: self.disk(),
-            coordinators: self.notes.coordinators().len(),
+            coordinators: self.notes.coordinator_count(),
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
             abandoned,

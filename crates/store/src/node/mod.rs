@@ -98,7 +98,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     if let Some(Cluster { address: owner, .. }) = saved.as_ref().filter(|saved| saved.address != address) {
         bail!("{} belongs to the node at {owner}: advertise that address, or empty it", config.data_dir.display());
     }
-    let threads = readers::Readers::start(config.threads.get())?;
+    let threads = readers::Readers::start(config.worker_threads())?;
     let readers = threads.handle();
     let context = Context::new(&config, &node, address, lock, readers);
     saved.iter().for_each(|saved| context.view.offer(&saved.layout));

@@ -79,6 +79,10 @@ impl Notes {
         names
     }
 
+    pub fn coordinator_count(&self) -> usize {
+        self.coordinators.lock().values().filter(|coordinator| coordinator.called.elapsed() < GONE).count()
+    }
+
     pub async fn await_queries(&self, client: u64, name: Text) -> Vec<(u64, TraceId)> {
         let wake = {
             let (mut coordinators, called) = (self.coordinators.lock(), Instant::now());

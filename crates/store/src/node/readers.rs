@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// On a busy core a reader gets about a third of the time that a writer does.
 const NICER_BY: i32 = 5;
+const LEAST_THREADS: usize = 4;
 /// Further disk reads and searches wait.
 const BLOCKING_THREADS: usize = 64;
 
@@ -18,7 +19,7 @@ impl Readers {
     pub fn start(threads: usize) -> io::Result<Self> {
         let nice = getpriority_process(None)? + NICER_BY;
         let runtime = Builder::new_multi_thread()
-            .worker_threads(threads)
+            .worker_threads(threads.max(LEAST_THREADS))
             .max_blocking_threads(BLOCKING_THREADS)
             .thread_name("reader")
             // On Linux this sets the calling thread's priority alone.

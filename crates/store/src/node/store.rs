@@ -28,6 +28,8 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// How long a replica is waited for when there is another way to answer.
 const SHORT_PATIENCE: Duration = Duration::from_millis(400);
 const SECOND_GLANCE_PATIENCE: Duration = Duration::from_secs(1);
+/// So few lookups cost less than handing them to another thread, and hold up only readers if they need the disk.
+const SHORT_GLANCE: usize = 64;
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Context {
@@ -103,7 +105,9 @@ impl Context {
         let shards = self.shards();
         let held: Vec<_> = (0..shards).map(|shard| self.replica(shard).ok()).collect();
         let glance = move |trace: TraceId| held[trace.shard(shards) as usize].as_ref()?.glance(trace);
-        blocking(move || traces.into_iter().map(glance).collect()).await
+        let is_short = traces.len() <= SHORT_GLANCE;
+        let glances = move || traces.into_iter().map(glance).collect();
+        if is_short { glances() } else { blocking(glances).await }
     }
 
     /// Fills in the missing glances from one node for each shard, with one call to each node.

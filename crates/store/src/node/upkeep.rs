@@ -1,7 +1,7 @@
 //! A node's chores: the layout, readiness, gauges, and reading the disk through to find damage early.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use backtrail_model::Class;
 use backtrail_node::{Node, throttled};
@@ -10,13 +10,16 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{CLUSTER_FILE, Cluster, Context};
+use crate::beat::{self, BEAT};
 use crate::disk::{self, small};
 use crate::layout::{Layout, Standing};
 use crate::raft::{Group, Note, entry_len, node_id};
 use crate::{blocking, unavailable};
 
-const TICK: Duration = Duration::from_millis(250);
-const MEASURE_EVERY: Duration = Duration::from_secs(2);
+/// Between two measurements of the data folder a node rests this many times as long as one took, within bounds.
+const MEASURE_REST: u32 = 500;
+const SHORTEST_REST: Duration = Duration::from_secs(2);
+const LONGEST_REST: Duration = Duration::from_secs(30);
 /// Each node reads all of its logs at this pace, first after the short pause and then after each long one.
 const SCRUB_BYTES_PER_S: f64 = 16e6;
 const FIRST_SCRUB: Duration = Duration::from_secs(60);
@@ -57,7 +60,7 @@ impl Context {
             if self.started.elapsed() < Duration::from_secs(3) {
                 self.view.hurry();
             }
-            sleep(TICK / 4).await;
+            sleep(BEAT / 4).await;
         }
     }
 
@@ -76,7 +79,7 @@ impl Context {
             self.share_abandoned();
             tokio::time::timeout(Duration::from_secs(2), self.follow_members()).await.ok();
             self.set_gauges(&layout);
-            sleep(TICK).await;
+            beat::next(BEAT).await;
         }
     }
 
@@ -154,9 +157,13 @@ impl Context {
     async fn measure(&self) {
         loop {
             let dir = self.data_dir.clone();
-            let bytes = blocking(move || disk::bytes_beside_logs(&dir)).await;
+            let measure = move || {
+                let began = Instant::now();
+                (disk::bytes_beside_logs(&dir), began.elapsed())
+            };
+            let (bytes, took) = blocking(measure).await;
             *self.other_bytes.lock() = bytes;
-            sleep(MEASURE_EVERY).await;
+            sleep((took * MEASURE_REST).clamp(SHORTEST_REST, LONGEST_REST)).await;
         }
     }
 

@@ -5,49 +5,27 @@ use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_model::TraceId;
-use backtrail_pack::{Directory, Part};
+use backtrail_pack::{Directory, Entry, Part};
 use backtrail_wire::store::SealResult;
 use bytes::Bytes;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::Replica;
 use crate::raft::{Command, Note};
-use crate::shard::decide;
+use crate::shard::{Decision, decide};
 
 /// A leader whose own disk is this far behind takes no more packs for now.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const FOLLOWER_PATIENCE: Duration = Duration::from_millis(250);
 const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
-/// While packs come at most `BUSY_GAP` apart, one waits this long for those that other coordinators sent with it.
-const GATHERING: Duration = Duration::from_millis(12);
-const BUSY_GAP: Duration = Duration::from_millis(150);
 /// A larger pack pays for its own round of Raft.
 const GATHERED_BYTES: usize = 1 << 20;
 
-/// When the last group of packs was or will be proposed. A round of Raft costs as much CPU as dozens of traces do.
-#[derive(Default)]
-pub struct Gathering(Mutex<Option<Instant>>);
-
-impl Gathering {
-    async fn join(&self) {
-        let now = Instant::now();
-        let end = {
-            let mut last = self.0.lock();
-            let end = match *last {
-                Some(end) if end > now => end,
-                Some(end) if now - end < BUSY_GAP => now + GATHERING,
-                _ => now,
-            };
-            *last.insert(end)
-        };
-        if end > now {
-            sleep_until(end.into()).await;
-        }
-    }
-}
+/// Packs' entries, which are decided together.
+pub type Gathering = crate::gathering::Gathering<Vec<Entry>, (Decision, Vec<Entry>)>;
 
 /// The traces with a seal that is decided and not yet applied.
 #[derive(Default)]
@@ -103,9 +81,10 @@ impl Replica {
         let _claim = claim.map_err(|_| self.problem("is still committing an earlier seal"))?;
 
         // The decision holds only in this term, in which everything earlier is applied.
-        let (leader, admits) = (self.leadership()?, self.admits());
-        let (decision, entries) =
-            self.with_index(move |index, horizon| Ok((decide(index, &entries, horizon, admits)?, entries))).await?;
+        let leader = self.leadership()?;
+        let expected = if pack.len() < GATHERED_BYTES { self.context.notes.coordinator_count() } else { 1 };
+        let decided = self.gathering.join(entries, expected, async |packs| self.decide(packs).await).await;
+        let (decision, entries) = decided.ok_or_else(|| self.problem("cannot read its index"))?;
         let metrics = &self.context.metrics;
         if decision.written.is_empty() {
             if self.barrier().await?.leader_id != leader {
@@ -114,9 +93,6 @@ impl Replica {
         } else {
             let is_first = |place: &&u32| matches!(entries[**place as usize].part, Part::Seal { base: 0, .. });
             let (traces, bytes) = (decision.written.iter().filter(is_first).count(), pack.len());
-            if bytes < GATHERED_BYTES {
-                self.gathering.join().await;
-            }
             self.propose_as(leader, Command::new(&Note::Written(decision.written), pack)).await?;
             metrics.traces.inc_by(traces as u64);
             metrics.pack_bytes.inc_by(bytes as u64);
@@ -130,5 +106,14 @@ impl Replica {
             }
         }
         Ok(decision.results)
+    }
+
+    /// Nothing if the index fails. The packs' claims keep any two from sealing the same trace.
+    async fn decide(self: &Arc<Self>, packs: Vec<Vec<Entry>>) -> Vec<(Decision, Vec<Entry>)> {
+        let admits = self.admits();
+        let decided = self.with_index(move |index, horizon| {
+            packs.into_iter().map(|entries| Ok((decide(index, &entries, horizon, admits)?, entries))).collect()
+        });
+        decided.await.unwrap_or_default()
     }
 }

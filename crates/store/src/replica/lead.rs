@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_model::Class;
+use backtrail_node::throttled;
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
@@ -12,13 +13,17 @@ use openraft::{BasicNode, ChangeMembers, Instant as _, LogIdOptionExt, ReadPolic
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Replica;
+use super::{Raft, Replica};
 use crate::protocol::Lead;
 use crate::raft::{Command, Leader, LogId, Note, node_id};
 use crate::steering::{Health, Role, Seat, Step, next_step};
 
 /// A leader that no quorum has answered for this long takes no more work.
 const QUORUM_SILENCE: Duration = Duration::from_secs(2);
+/// A leader that hears nothing for this long stops its heartbeats. It hands over at the next beat but not sooner than
+/// `DEAF_DOUBT`, in which a process that was itself stalled hears again.
+const DEAF: Duration = Duration::from_millis(600);
+const DEAF_DOUBT: Duration = Duration::from_millis(150);
 /// A replica is current if it has applied what its leader had this long ago.
 const LAG: Duration = Duration::from_secs(1);
 /// A node is gone once its address has refused connections for the first of these, or been silent for the second.
@@ -152,6 +157,43 @@ impl Replica {
         let mut applied = self.leading.applied.lock();
         applied.retain(|(at, _)| at.elapsed() < LAG);
         applied.push_back((Instant::now(), self.applied().index()));
+    }
+
+    /// If this replica leads, sends a heartbeat, or hands over if it has gone deaf. A deaf leader's heartbeats would keep
+    /// its followers from electing another.
+    pub(super) async fn keep_followers(&self, raft: &Raft, deaf_since: &mut Option<Instant>) -> anyhow::Result<()> {
+        let Ok(leader) = raft.as_leader() else {
+            *deaf_since = None;
+            return Ok(());
+        };
+        let is_heard = leader.last_quorum_acked().is_some_and(|acked| acked.elapsed() < DEAF);
+        match self.heir_if_deaf(raft).filter(|_| !is_heard) {
+            None => {
+                *deaf_since = None;
+                raft.trigger().heartbeat().await?;
+            }
+            Some(heir) if deaf_since.get_or_insert_with(Instant::now).elapsed() > DEAF_DOUBT => {
+                throttled!(warn, group = self.group, "the leader hears no other replica, and hands over");
+                *deaf_since = None;
+                raft.trigger().transfer_leader(heir).await?;
+            }
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    /// The voter with the longest log, if a quorum without this replica is silent but not known to be dead.
+    fn heir_if_deaf(&self, raft: &Raft) -> Option<u64> {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let membership = metrics.membership_config.membership();
+        let is_silent = |id: &u64| {
+            let peer = membership.get_node(id).map(|node| self.context.view.peer(&node.addr));
+            *id != self.context.id && peer.is_some_and(|peer| peer.is_late() && peer.seen().refused.is_none())
+        };
+        let silent: Vec<_> = membership.voter_ids().filter(is_silent).collect();
+        let matched = metrics.replication.as_ref().filter(|_| 2 * silent.len() > membership.voter_ids().count())?;
+        silent.into_iter().max_by_key(|id| matched.get(id))
     }
 
     /// Takes one step toward the layout, if this replica leads and there is one to take.

@@ -18,6 +18,7 @@ use tokio_util::task::TaskTracker;
 use super::network::Network;
 use super::storage::Storage;
 use super::{Raft, Replica};
+use crate::beat::{self, BEAT};
 use crate::disk::index::{Index, Progress};
 use crate::disk::log::{Limits, Log};
 use crate::hearing::{Finding, judge};
@@ -25,7 +26,6 @@ use crate::node::Context;
 use crate::raft::{Group, LogId, Membership, Vote, founding_entry, log_id, node_id};
 use crate::{blocking, disk, unix_us};
 
-const TICK: Duration = Duration::from_millis(250);
 const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
 const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
 /// The index is saved when it holds this many keys in memory, when a restart would read this much of the log, or when it
@@ -75,7 +75,7 @@ pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) 
         disk_work.close();
         disk_work.wait().await;
         blocking(move || replica.finish(&end)).await.with_context(|| format!("cannot close group {group}"))?;
-        if stop.run_until_cancelled(sleep(TICK)).await.is_none() {
+        if stop.run_until_cancelled(sleep(BEAT)).await.is_none() {
             return Ok(());
         }
     }
@@ -139,7 +139,7 @@ impl Replica {
         let steering = async {
             loop {
                 if self.steer().await.is_none() {
-                    sleep(TICK).await;
+                    beat::next(BEAT).await;
                 }
             }
         };
@@ -203,14 +203,14 @@ impl Replica {
                 }
                 Finding::Waiting(_) if began.elapsed() < Duration::from_secs(3) => {
                     context.view.hurry();
-                    sleep(TICK / 8).await;
+                    sleep(BEAT / 8).await;
                 }
                 Finding::Waiting(nodes) => {
                     if !nodes.is_empty() {
                         let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`";
                         throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
                     }
-                    sleep(TICK).await;
+                    sleep(BEAT).await;
                 }
             }
         }
@@ -219,8 +219,10 @@ impl Replica {
     async fn start_raft(self: &Arc<Self>) -> anyhow::Result<&Raft> {
         // A follower calls an election after the leader's lease, which is the longest timeout, and then a timeout.
         let config = openraft::Config {
-            heartbeat_interval: 150,
-            heartbeat_min_interval: Some(100),
+            // Heartbeats leave on the node's beat.
+            enable_tick: false,
+            heartbeat_interval: BEAT.as_millis() as u64,
+            heartbeat_min_interval: Some(140),
             election_timeout_min: 400,
             election_timeout_max: 700,
             enable_elect: self.log.last() >= *self.floor.lock(),
@@ -245,9 +247,11 @@ impl Replica {
     }
 
     async fn tend(&self, raft: &Raft, opened: Instant) -> anyhow::Result<End> {
-        let (context, mut needed) = (&self.context, Instant::now());
-        for tick in 0.. {
+        let (context, began) = (&self.context, Instant::now());
+        let (mut needed, mut deaf_since) = (began, None);
+        loop {
             raft.metrics().borrow_watched().running_state.clone()?;
+            self.keep_followers(raft, &mut deaf_since).await?;
             self.sample_applied();
             self.release_entries();
             if context.view.leader(self.group).is_none() {
@@ -262,9 +266,11 @@ impl Replica {
                 }
             }
             let may_stand = self.log.last() >= *self.floor.lock() && !context.is_unfit_to_lead();
-            raft.runtime_config().elect(may_stand);
+            if raft.runtime_config().is_elect_enabled() != may_stand {
+                raft.runtime_config().elect(may_stand);
+            }
             let is_first = context.places(self.group).first() == Some(&context.address);
-            if tick < 2 && may_stand && is_first && raft.current_leader().await.is_none() {
+            if began.elapsed() < BEAT * 3 / 2 && may_stand && is_first && raft.current_leader().await.is_none() {
                 raft.trigger().elect(true).await?;
             }
             if self.spent() > self.log.base().last {
@@ -275,9 +281,8 @@ impl Replica {
                 Some(_) => {}
                 None => needed = Instant::now(),
             }
-            sleep(TICK).await;
+            beat::next(BEAT).await;
         }
-        Ok(End::Reopen)
     }
 
     /// The last entry of the segments that can go: a shard's expired ones, or the fleet's closed ones.
@@ -299,7 +304,7 @@ impl Replica {
     async fn tidy(self: &Arc<Self>, disk_work: &TaskTracker) {
         let mut saved = Instant::now();
         loop {
-            sleep(TICK).await;
+            beat::next(BEAT).await;
             let unsaved = self.index.as_ref().map_or(0, Index::unsaved_keys);
             let is_much = unsaved > SAVE_KEYS || self.unsaved_bytes.load(Relaxed) > SAVE_LOG_BYTES;
             let is_due = is_much || (unsaved > 0 && saved.elapsed() > SAVE_TIME);

@@ -85,7 +85,7 @@ impl Cluster {
             retention: Duration::from_secs(3600),
             max_disk: None,
             rebuild_after: Duration::from_secs(600),
-            threads: 2.try_into().unwrap(),
+            threads: None,
             api: Default::default(),
         };
         (self.settings)(&mut config);
@@ -112,7 +112,7 @@ impl Cluster {
     pub fn run(&mut self, node: usize) {
         let store = &mut self.stores[node];
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(store.config.threads.get())
+            .worker_threads(store.config.worker_threads())
             .enable_all()
             .build()
             .unwrap();
