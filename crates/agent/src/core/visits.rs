@@ -47,8 +47,9 @@ impl Visits {
     }
 
     pub fn begin(&mut self, header: &Header, process: Option<u64>, now_ms: u64) {
-        let (id, flags) = (header.visit, header.flags);
         let doubted_ms = self.end_dropped_ms.filter(|dropped_ms| now_ms < dropped_ms + OVERTAKEN_MS).and(Some(now_ms));
+        // It may have ended already, so nothing fires for it.
+        let (id, flags) = (header.visit, if doubted_ms.is_some() { 0 } else { header.flags });
         self.pair(
             header.trace,
             Visit { id, process, since_ms: now_ms, doubted_ms, flags, ended: false, checked: false },
