@@ -211,10 +211,23 @@ impl Evidence {
     }
 
     pub(crate) fn spans(&self) -> u64 {
-        // A visit that outlives its host's pool has different spans in each pool.
-        let pools = self.visits.chunk_by(|a, b| (a.id, a.epoch_tag) == (b.id, b.epoch_tag));
-        let counted = pools.filter_map(|streams| streams.iter().map(|visit| u64::from(visit.spans)).max());
+        let counted = self.visits.chunk_by(|a, b| a.id == b.id).map(|streams| self.spans_of(streams));
         counted.sum::<u64>() + self.marks.iter().filter(|mark| mark.span != 0).count() as u64
+    }
+
+    /// A visit that outlives its host's pool has its first spans in one pool and its last in the next. Some may have
+    /// been read into both, and then none is missing, so the visit's own count is the answer.
+    fn spans_of(&self, streams: &[Visit]) -> u64 {
+        let pools = streams.chunk_by(|a, b| a.epoch_tag == b.epoch_tag);
+        let sum = pools.filter_map(|pool| pool.iter().map(|visit| u64::from(visit.spans)).max()).sum();
+        let Some(End::Counted(records)) = streams.iter().map(|visit| visit.end).max().filter(|_| streams.len() > 1)
+        else {
+            return sum;
+        };
+        let calls = &self.calls[self.calls.partition_point(|call| call.visit < streams[0].id)..];
+        let calls = calls.iter().take_while(|call| call.visit == streams[0].id);
+        let others: u64 = calls.map(|call| u64::from(call.sent.is_some()) + u64::from(call.reply.is_some())).sum();
+        sum.min(u64::from(records).saturating_sub(others))
     }
 
     /// Sorted.
