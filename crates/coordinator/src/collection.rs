@@ -405,6 +405,8 @@ impl Collection {
             return false;
         }
         self.first = Some(skeleton.first);
+        // What a running host had yet to send may prove to be stored already.
+        self.is_recheck |= prior.gaps.iter().any(|gap| gap.reason == GapReason::Running);
         let ours = std::mem::replace(&mut self.notes, prior.triggers);
         self.class = skeleton.class;
         ours.into_iter().for_each(|note| self.add_note(note));

@@ -7,7 +7,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use crate::collection::{Collection, Phase, Rolled, Sealed};
-use crate::proof::{Case, HIDDEN_CALLS};
+use crate::proof::{Case, HIDDEN_CALLS, PARENT_MARGIN};
 use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Moment, Skeleton, Suspect};
@@ -19,10 +19,6 @@ use crate::verdict::{Finding, Openings, Verdict};
 
 /// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
 const IDLE_CHECK: Time = millis(1000);
-/// A parent that is not here may have begun this long before the oldest piece that is, and may end this long after.
-const PARENT_MARGIN: Time = millis(1000);
-/// Where the entry is lost, the request may have begun this long before the oldest piece that any host remembers.
-const LOST_ENTRY_MARGIN: Time = millis(60_000);
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
@@ -173,9 +169,13 @@ impl Collection {
         let has_only_flapped =
             |rolled: &Rolled| rolled.signature == Some(signature ^ HIDDEN_CALLS) && rolled.audience == Audience::Fleet;
         // A trace that is still running at the last call will not be complete, whatever it has opened since.
+        // Nor will one that is partial at the deadline, and its late work must not call roll after roll.
+        let is_partial = verdict.findings.iter().any(|finding| finding.reason != GapReason::Unverified);
+        let deadline = self.start + DEADLINE;
         let covers = |rolled: &&Rolled| {
             (is_same(rolled) && rolled.at >= exported_at.min(last_call))
                 || (rolled.at >= last_call && ((is_running && rolled.signature.is_some()) || has_only_flapped(rolled)))
+                || (rolled.at >= deadline && is_partial && rolled.audience == Audience::Fleet)
         };
         if let Some(rolled) = self.rolled.as_ref().filter(covers) {
             match shared.rolls.state(rolled.round) {
@@ -187,15 +187,8 @@ impl Collection {
                     {
                         return Some(Next::Wait(until.min(last_call).min(now + IDLE_CHECK)));
                     }
-                    let margin = match (verdict.has_lost_entry, verdict.has_outside_parent) {
-                        (true, _) => LOST_ENTRY_MARGIN,
-                        (false, true) => PARENT_MARGIN,
-                        (false, false) => 0,
-                    };
                     let found = verdict.findings.len();
-                    // What came through an exporter may be dated only by its arrival.
-                    let margin = margin + if found > 0 { shared.fleet.export_delay(None) } else { 0 };
-                    Case { born: self.born - margin, ..self.case(shared) }.judge_roll(round, verdict);
+                    self.case(shared).judge_roll(round, verdict);
                     // A receiver that cannot answer may have called any host.
                     if verdict.findings.len() > found && rolled.audience != Audience::Fleet {
                         self.call_roll(
@@ -399,8 +392,9 @@ impl Collection {
     }
 }
 
-/// Whether a verdict on the same spans is worth a revision: it is complete, or a silent host has given its reason.
+/// Whether a verdict on the same spans is worth a revision: it is complete, or a gap that was open has been settled.
 fn is_better(gaps: &[Gap], stored: &[Gap]) -> bool {
-    let unreachable = |gaps: &[Gap]| gaps.iter().filter(|gap| gap.reason == GapReason::Unreachable).count();
-    (gaps.is_empty() && !stored.is_empty()) || unreachable(gaps) < unreachable(stored)
+    let count = |gaps: &[Gap], reason| gaps.iter().filter(|gap| gap.reason == reason).count();
+    let open = |gaps| (count(gaps, GapReason::Unreachable), count(gaps, GapReason::Running));
+    (gaps.is_empty() && !stored.is_empty()) || open(gaps) < open(stored)
 }

@@ -32,6 +32,8 @@ pub(crate) struct Shape<'a> {
     pub edges: Vec<Edge<'a>>,
     /// The visits whose caller is not here. A root has no caller, and is not among them.
     pub orphans: Vec<Begin>,
+    /// The parent of each orphan and loose span, with the child's host. Sorted.
+    pub bare_parents: Vec<(u64, HostId)>,
     /// Some visit or span has a parent that nothing here accounts for.
     pub has_outside_parent: bool,
     /// There is more than one such parent.
@@ -68,12 +70,12 @@ impl<'a> Shape<'a> {
             visits,
             edges,
             orphans: Vec::new(),
+            bare_parents: Vec::new(),
             has_outside_parent: false,
             has_outside_parents: false,
             has_blind_hop: false,
             has_root: false,
         };
-        // The parents of visits that came with no trail, and of loose spans, each with its child's host.
         let bare_parents = shape.match_trails();
         if !bare_parents.is_empty() || evidence.loose().next().is_some() {
             shape.match_parents(evidence, bare_parents);
@@ -111,10 +113,17 @@ impl<'a> Shape<'a> {
 
     /// Matches by parent span alone. Calls that share a span cannot be told apart, so they are matched by number.
     fn match_parents(&mut self, evidence: &Evidence, mut parents: Vec<(u64, HostId)>) {
-        // A visit that no trail accounts for can stand for one reply from its host.
-        let mut spare_visits = HashMap::<HostId, usize>::default();
-        parents.iter().for_each(|&(_, host)| *spare_visits.entry(host).or_default() += 1);
-        let mut take_visit = |host| spare_visits.get_mut(&host).filter(|left| **left > 0).map(|left| *left -= 1);
+        // A visit with no trail can stand for one reply from its host: to a call of its parent span, or to any call
+        // if its parent made none, since a hop may lie between.
+        let mut spare_visits = HashMap::<(Option<u64>, HostId), usize>::default();
+        for visit in &self.visits {
+            if let Some(Begin { parent_span: parent @ 1.., call: None, .. }) = visit.begin {
+                let is_caller = self.edges.binary_search_by_key(&parent, |edge| edge.sent.span).is_ok();
+                *spare_visits.entry((is_caller.then_some(parent), visit.id.host)).or_default() += 1;
+            }
+        }
+        let mut take_visit =
+            |key| spare_visits.get_mut(&key).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
         parents.extend(evidence.loose().map(|mark| (mark.parent_span, mark.visit.host)));
         let mut spans: Vec<u64> = evidence.marks.iter().map(|mark| mark.span).collect();
         spans.sort_unstable();
@@ -134,12 +143,14 @@ impl<'a> Shape<'a> {
             siblings.sort_by_key(|edge| (edge.call.reply.is_none(), edge.missing_replier.is_some_and(is_elsewhere)));
             for edge in siblings.iter_mut().filter(|edge| !edge.is_matched).take(run.len()) {
                 (edge.is_matched, edge.is_guessed) = (true, count > 1);
-                edge.missing_replier.take_if(|replier| take_visit(replier.host).is_some());
+                edge.missing_replier
+                    .take_if(|replier| take_visit((Some(parent), replier.host)) || take_visit((None, replier.host)));
             }
             if count == 0 && spans.binary_search(&parent).is_err() {
                 self.has_outside_parents |= std::mem::replace(&mut self.has_outside_parent, true);
             }
         }
+        self.bare_parents = parents;
     }
 }
 

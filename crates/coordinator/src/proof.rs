@@ -6,7 +6,7 @@ use crate::edges::{Edge, Shape};
 use crate::evidence::{End, Evidence, Visit};
 use crate::fleet::{Fleet, HostIndex};
 use crate::roll::{Audience, Round};
-use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, PATIENCE_UNNAMED, Time};
+use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, PATIENCE_UNNAMED, Time, millis};
 use crate::verdict::{Finding, Openings, Verdict};
 use crate::walk::{Asked, Walk};
 
@@ -14,6 +14,10 @@ use crate::walk::{Asked, Walk};
 const STRANGERS_LISTED: usize = 32;
 /// Flips in [`Openings::signature`] while some host's missing records may be calls.
 pub(crate) const HIDDEN_CALLS: u64 = 2;
+/// A parent that is not here may have begun this long before the oldest piece that is, and may end this long after.
+pub(crate) const PARENT_MARGIN: Time = millis(1000);
+/// A beginning that was lost may be this much older than the oldest piece that any host remembers.
+const UNDATED_MARGIN: Time = millis(60_000);
 const NOT_EXPORTED: &str = "has not exported its visit, or its SDK dropped it";
 const LOST_RECORDS: &str =
     "has lost records from about the time of this request; nothing shows that they were part of it";
@@ -37,7 +41,7 @@ impl Case<'_> {
     pub(crate) fn verdict(&self) -> Verdict {
         let shape = Shape::of(self.evidence);
         let mut verdict = Verdict { openings: self.openings(&shape), ..Verdict::default() };
-        verdict.has_outside_parent = shape.has_outside_parent;
+        (verdict.has_outside_parent, verdict.has_root) = (shape.has_outside_parent, shape.has_root);
         shape.visits.iter().filter(|visit| !visit.is_whole()).for_each(|visit| self.judge_visit(visit, &mut verdict));
         if verdict.findings.is_empty() && verdict.openings.audience.is_empty() {
             self.judge_cut_streams(&mut verdict);
@@ -45,7 +49,7 @@ impl Case<'_> {
         }
         let short_hosts = verdict.blamed();
         for orphan in &shape.orphans {
-            let caller = orphan.caller.and_then(|crumb| Some((self.known(crumb)?, crumb)));
+            let caller = orphan.caller.and_then(|crumb| Some((self.older_by(UNDATED_MARGIN).known(crumb)?, crumb)));
             if let Some((host, crumb)) = caller.filter(|(host, _)| short_hosts.binary_search(host).is_err()) {
                 self.judge_absent(host, Some(crumb), Absent::Caller, &mut verdict);
             }
@@ -58,7 +62,7 @@ impl Case<'_> {
                 nameless.push(edge);
             }
         }
-        shape.edges.iter().filter(|edge| edge.is_guessed).for_each(|edge| self.judge_guess(edge, &mut verdict));
+        shape.edges.iter().filter(|edge| edge.is_guessed).for_each(|edge| self.judge_guess(edge, &shape, &mut verdict));
         // A piece that is known to be evicted answers for one call whose receiver nothing else names.
         let evicted = self.judge_asked_hosts(&mut verdict);
         nameless.into_iter().skip(evicted).for_each(|edge| self.unanswered(edge, None, &mut verdict));
@@ -90,6 +94,10 @@ impl Case<'_> {
         verdict
     }
 
+    fn older_by(&self, margin: Time) -> Self {
+        Self { born: self.born - margin, ..*self }
+    }
+
     /// Whether all that stands in the entry's place is a parent from outside, with no sign that it was one of ours.
     fn is_entry_outside(&self, shape: &Shape<'_>) -> bool {
         let is_empty_handed = |asked: &Asked| asked.has_claimed && !self.evidence.has_host(self.fleet[asked.host].id);
@@ -104,24 +112,36 @@ impl Case<'_> {
         let host = &self.fleet[index];
         let may_lack_exports = host.info.export_delay_ms > 0 && self.evidence.has_host(host.id);
         let has_no_other_loss = !host.has_dropped_from_this_pool() && !may_lack_exports;
-        let is_in_time = host.lost_pool_since(self.born) && host.dropped_at < self.born;
+        let is_undated = |visit: &Visit| visit.id.host == host.id && !self.evidence.has_begin(visit.id);
+        let margin = if may_lack_exports && self.evidence.visits.iter().any(is_undated) { UNDATED_MARGIN } else { 0 };
+        let is_in_time = host.lost_pool_since(self.born - margin) && host.dropped_at < self.born;
         !self.has_evicted(index) && !host.lost_epochs.is_empty() && (has_no_other_loss || is_in_time)
     }
 
     /// Adds the hosts that could have received an open call and could not say whether they did.
     pub(crate) fn judge_roll(&self, round: &Round, verdict: &mut Verdict) {
         let found = verdict.findings.len();
-        self.judge_suspects(round, verdict);
-        // Such a host may have called any other.
-        if verdict.findings.len() > found && verdict.openings.suspects != Audience::Fleet {
-            verdict.openings.suspects = Audience::Fleet;
-            self.judge_suspects(round, verdict);
+        // What came through an exporter may be dated only by its arrival.
+        let export_delay = self.fleet.export_delay(None);
+        let margin = match (verdict.has_lost_entry, verdict.has_outside_parent) {
+            (true, _) => UNDATED_MARGIN,
+            (false, true) => PARENT_MARGIN,
+            (false, false) => 0,
+        };
+        let mut case = self.older_by(margin + if found > 0 { export_delay } else { 0 });
+        case.judge_suspects(round, verdict);
+        // Such a host may have called any other, and may have had the entry.
+        let wider = self.older_by(export_delay + if verdict.has_root { margin } else { UNDATED_MARGIN });
+        if verdict.findings.len() > found && (verdict.openings.suspects != Audience::Fleet || wider.born < case.born) {
+            (verdict.openings.suspects, case) = (Audience::Fleet, wider);
+            verdict.findings.truncate(found);
+            case.judge_suspects(round, verdict);
         }
         let is_declared = verdict.findings.iter().any(|finding| finding.reason != GapReason::Unverified);
         if let Some(suspect) = verdict.findings.get(found).filter(|_| verdict.has_nameless_caller && !is_declared) {
             let reason = match suspect.host {
                 _ if suspect.is_for_silence() => GapReason::Unreachable,
-                Some(host) if self.has_lost_only_a_pool(host) => GapReason::Crashed,
+                Some(host) if case.has_lost_only_a_pool(host) => GapReason::Crashed,
                 _ => GapReason::Evicted,
             };
             verdict.add(None, reason, "a caller is missing, and may have run on any host that is unverified");
@@ -140,7 +160,9 @@ impl Case<'_> {
     fn judge_suspects(&self, round: &Round, verdict: &mut Verdict) {
         let named = verdict.blamed();
         let suspects = verdict.openings.suspects.clone();
-        let is_suspect = |host: HostIndex| suspects.includes(self.fleet, host) && named.binary_search(&host).is_err();
+        // A host's list of services is lost with its pool.
+        let may_have_served = |host| suspects.includes(self.fleet, host) || self.fleet[host].lost_pool_since(self.born);
+        let is_suspect = |host: HostIndex| may_have_served(host) && named.binary_search(&host).is_err();
         let silent: Vec<_> = round.awaiting().filter(|&host| is_suspect(host)).take(STRANGERS_LISTED + 1).collect();
         if silent.len() > STRANGERS_LISTED {
             let detail = "many hosts did not answer the roll call; nothing shows that they served this request";
@@ -178,7 +200,7 @@ impl Case<'_> {
             openings.expects_more |= edge.sent.message || !edge.is_matched;
             openings.is_settled &= edge.is_settled;
             let state = edge.sent.span ^ u64::from(edge.call.number) << 1 ^ u64::from(edge.is_settled);
-            openings.signature = openings.signature.wrapping_add(xxhash_rust::xxh3::xxh3_64(&state.to_le_bytes()));
+            openings.signature = openings.signature.wrapping_add(hash(state));
             awaits_stranger |= !edge.is_matched && edge.call.reply.is_some_and(|reply| reply.replier.is_none());
             awaits_stranger |= edge.passed_stranger;
             any_open = true;
@@ -187,7 +209,10 @@ impl Case<'_> {
             (openings.audience, openings.suspects) = (Audience::Fleet, Audience::Fleet);
             openings.expects_more |= shape.has_outside_parent || !any_open || self.evidence.loose().next().is_some();
             openings.is_settled &= shape.visits.iter().all(|visit| visit.end != End::Open);
-            openings.signature ^= 1;
+            // A roll call does not cover the caller of a visit that came after it.
+            openings.signature =
+                shape.orphans.iter().fold(openings.signature, |sum, begin| sum.wrapping_add(hash(begin.parent_span)))
+                    ^ 1;
         }
         openings.export_delay = openings.suspects.export_delay(self.fleet);
         // A receiver whose records wait in an SDK may have called any host.
@@ -267,6 +292,14 @@ impl Case<'_> {
             End::Open if host.dropped_at >= if visit.begin.is_some() { self.born } else { LONG_AGO + 1 } => {
                 add(GapReason::Evicted, "dropped records during the visit, which may also still be running", NEVER);
             }
+            // An exporter may send a Begin again, after its End.
+            End::Open if host.info.export_delay_ms > 0 && host.lost_pool_since(self.begun_by) => {
+                add(
+                    GapReason::Crashed,
+                    "lost its pool during the request, and the visit may also still be running",
+                    NEVER,
+                );
+            }
             End::Open => add(GapReason::Running, "the visit had not ended", NEVER),
         }
     }
@@ -325,10 +358,10 @@ impl Case<'_> {
     }
 
     /// A match by parent span may be to a sibling's receiver, so it does not clear a dialled host that is in doubt.
-    fn judge_guess(&self, edge: &Edge<'_>, verdict: &mut Verdict) {
+    fn judge_guess(&self, edge: &Edge<'_>, shape: &Shape<'_>, verdict: &mut Verdict) {
         let Some(index) = self.fleet.dialled_by(edge.sent) else { return };
         let host = &self.fleet[index];
-        if !self.evidence.has_host(host.id)
+        if shape.bare_parents.binary_search(&(edge.sent.span, host.id)).is_err()
             && !self.judge_absent(index, None, Absent::Dialled, verdict)
             && host.lost_at >= self.born
         {
@@ -458,6 +491,10 @@ impl Case<'_> {
             verdict.add(None, GapReason::Unverified, detail);
         }
     }
+}
+
+fn hash(number: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes())
 }
 
 /// How the evidence names a host that lacks a visit.

@@ -42,6 +42,7 @@ pub(crate) struct Verdict {
     pub findings: Vec<Finding>,
     pub openings: Openings,
     pub has_outside_parent: bool,
+    pub has_root: bool,
     /// The entry visit is missing, and may not be a parent from outside, so the trace's age is not known.
     pub has_lost_entry: bool,
     /// A trail shows that a caller is missing, and does not say where it ran.
