@@ -54,7 +54,8 @@ impl Audit {
         let rank = |outcome: &Outcome| {
             let sighting = self.watched.sighting(outcome.key);
             let may_be_refused = self.circumstances.refuses && sighting.readable_ms == NEVER;
-            let has_gap = outcome.is_harmed && sighting.readable_ms.saturating_sub(sighting.fired_ms) <= DEADLINE_MS;
+            let has_gap = !self.circumstances.harms.is_empty()
+                && sighting.readable_ms.saturating_sub(sighting.fired_ms) <= DEADLINE_MS;
             let excuses = [may_be_refused, has_gap, !outcome.has_safe_trigger, outcome.is_harmed];
             (excuses, mix(outcome.key.bits(), 0), outcome.key)
         };

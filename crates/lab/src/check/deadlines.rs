@@ -3,7 +3,7 @@
 use super::audit::{Audit, Audited, Fate, Outcome};
 use super::{Findings, Promise};
 use crate::load::Load;
-use crate::truth::NEVER;
+use crate::truth::{Book, NEVER};
 use crate::watch::{PinProbe, Sighting};
 
 pub const DEADLINE_MS: u32 = 10_000;
@@ -58,7 +58,20 @@ pub fn check(audit: &Audit, audited: &Audited, delays: bool, findings: &mut Find
     let trace = |key| audit.subject.schedule.trace(key);
     for PinTime { probe, at_least_ms, .. } in pins(audit, audited).filter(|pin| pin.at_least_ms > PIN_DEADLINE_MS) {
         let fired_ms = audit.watched.sighting(probe.key).fired_ms;
-        let detail = format!("{} on host-{}, {at_least_ms} ms after {fired_ms} ms", trace(probe.key), probe.host);
+        let request = audit.subject.schedule.request(probe.key);
+        let visits = &request.visits;
+        let own = visits.iter().position(|visit| visit.process == probe.host);
+        let callers = std::iter::successors(own, |&place| (place > 0).then(|| visits[place].parent as usize)).skip(1);
+        let callers: Vec<u32> = callers.map(|place| visits[place].process).collect();
+        let triggers = audit.watched.book.pages[&(probe.key.bits() / Book::PAGE)].triggers.iter();
+        let triggers: Vec<_> =
+            triggers.filter(|fact| fact.key == probe.key).map(|fact| (fact.host, fact.at_ms())).collect();
+        let detail = format!(
+            "{} on host-{}, {at_least_ms} ms after {fired_ms} ms; called through hosts {callers:?}; (host, ms) fired {:?}",
+            request.trace,
+            probe.host,
+            &triggers[..triggers.len().min(8)]
+        );
         findings.add(Promise::Pinned, "not pinned in 2 s", detail);
     }
     let can_complete = audit.circumstances.harms.is_empty() && !audit.circumstances.evicts;

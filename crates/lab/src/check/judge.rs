@@ -5,7 +5,7 @@
 
 use super::{Circumstances, Finding, Harm, Promise, Tally};
 use crate::api::{Gap, Head};
-use crate::load::{Cast, Hop, Process, Request};
+use crate::load::{Cast, Hop, Process, Request, host_number};
 use crate::truth::{NEVER, TriggerFact, VisitFact};
 
 /// How long after a host's return it may still be called unreachable, while its agent dials again.
@@ -251,7 +251,7 @@ impl<'a> Case<'a> {
     }
 
     fn is_true(&self, revision: &Revision<'_>, gap: &Gap, cut_ms: u32) -> bool {
-        let host = gap.host.as_deref().and_then(|name| name.strip_prefix("host-")?.parse::<u32>().ok());
+        let host = gap.host.as_deref().and_then(host_number);
         let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
         let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
         let is_starved = self.circumstances.may_starve && host.is_some();

@@ -9,6 +9,7 @@ use serde::Serialize;
 use super::audit::{Audit, Audited, Fate};
 use super::{Findings, Promise};
 use crate::api::{Ledger, Refused};
+use crate::load::host_number;
 
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -83,7 +84,7 @@ async fn compare_refusals(ledger: &Ledger, refusals: &[Refused], audit: &Audit, 
             findings.add(Promise::Counted, "refusals not listed", format!("{listed} of {} {class:?}", counts.refused));
         }
     }
-    let host = |row: &Refused| row.host.as_deref()?.strip_prefix("host-")?.parse::<u32>().ok();
+    let host = |row: &Refused| host_number(row.host.as_deref()?);
     let unharmed = refusals.iter().filter_map(|row| Some((row, host(row)?)));
     let unharmed = unharmed.filter(|(_, host)| !audit.circumstances.harms.contains_key(host));
     if let Some((row, host)) = unharmed.max_by_key(|(row, _)| row.count) {

@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::audit::{Audit, Audited, Fate, Outcome};
 use super::deadlines::{DEADLINE_MS, counted_from_ms};
 use crate::api::{Frame, Gap, Head, Stamp};
-use crate::load::{Key, Load};
+use crate::load::{Key, Load, host_number};
 use crate::truth::NEVER;
 use crate::watch::Sighting;
 
@@ -28,6 +28,7 @@ pub enum Cause {
     /// By the store's clock it was in time, and no poll was sent between then and the deadline.
     PollerLate,
     Refused,
+    /// One of its hosts was struck, or every gap names a host that was.
     HostHarmed,
     /// The lab stopped playing while the request ran.
     NeverEnded,
@@ -64,14 +65,17 @@ pub struct Misses {
     pub examined: Vec<Miss>,
 }
 
-/// `complete_ms` is when the store says that it was first complete: `None` if it was not asked.
-fn cause(outcome: &Outcome, seen: Sighting, complete_ms: Option<u32>) -> Cause {
+/// `complete_ms` is when the store says that it was first complete: `None` if it was not asked. `may_be_harm` tells
+/// whether hosts that were struck can account for its gaps.
+fn cause(outcome: &Outcome, seen: Sighting, complete_ms: Option<u32>, may_be_harm: bool) -> Cause {
     let deadline_ms = counted_from_ms(outcome, seen).saturating_add(DEADLINE_MS);
     match (outcome.fate, complete_ms) {
         (Fate::Refused, _) => Cause::Refused,
         _ if outcome.is_harmed => Cause::HostHarmed,
         (Fate::Missing, _) => Cause::NotStored,
         _ if outcome.ended_ms == NEVER => Cause::NeverEnded,
+        (_, Some(_)) if may_be_harm && seen.readable_ms <= deadline_ms => Cause::HostHarmed,
+        (_, None) if may_be_harm && seen.readable_ms <= deadline_ms => Cause::NotExamined,
         (_, Some(NEVER)) => Cause::NeverComplete,
         (_, Some(ms)) if ms <= deadline_ms && seen.lacking_ms < deadline_ms => {
             if seen.complete_ms != NEVER && seen.asked_ms <= deadline_ms {
@@ -112,8 +116,12 @@ impl Audit {
         let after = |ms: u32| (ms != NEVER && ms != 0).then(|| i64::from(ms) - i64::from(seen.fired_ms));
         let stamped_ms = |stamp: &Stamp| self.subject.clock.ms_at(stamp.stored_at);
         let complete_ms = stamps.iter().find(|stamp| stamp.complete).map_or(NEVER, stamped_ms);
+        let harms = &self.circumstances.harms;
+        let is_harm = |gap: &Gap| {
+            gap.host.as_deref().and_then(host_number).map_or(!harms.is_empty(), |host| harms.contains_key(&host))
+        };
         Miss {
-            cause: cause(outcome, seen, Some(complete_ms)),
+            cause: cause(outcome, seen, Some(complete_ms), !head.gaps.is_empty() && head.gaps.iter().all(is_harm)),
             trace: schedule.trace(outcome.key).to_string(),
             stream: schedule.streams[outcome.key.stream()].name.clone(),
             class: outcome.class,
@@ -140,7 +148,8 @@ impl Audit {
         for outcome in audited.outcomes.iter().filter(|outcome| self.is_miss(outcome)) {
             let place = keys.binary_search(&outcome.key).ok();
             let miss = place.and_then(|place| Some(self.miss(outcome, heads.get(place)?, &stamps[place])));
-            let unexamined = || cause(outcome, self.watched.sighting(outcome.key), None);
+            let unexamined =
+                || cause(outcome, self.watched.sighting(outcome.key), None, !self.circumstances.harms.is_empty());
             *misses.causes.entry(miss.as_ref().map_or_else(unexamined, |miss| miss.cause)).or_default() += 1;
             misses.count += 1;
             misses.examined.extend(miss);

@@ -8,7 +8,7 @@ mod traffic;
 
 use std::sync::Arc;
 
-pub use plan::{Cast, Hop, Process, Request, Visit, host_name};
+pub use plan::{Cast, Hop, Process, Request, Visit, host_name, host_number};
 pub use replay_file::ReplayFile;
 pub use schedule::{Schedule, Share, Stream};
 use serde::{Deserialize, Serialize};

@@ -29,6 +29,10 @@ pub fn host_name(host: u32) -> String {
     format!("host-{host}")
 }
 
+pub fn host_number(name: &str) -> Option<u32> {
+    name.strip_prefix("host-")?.parse().ok()
+}
+
 /// How a request reaches a visit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Hop {
