@@ -70,6 +70,7 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
         stores: layout.nodes(Role::Store).count(),
         machines: layout.addresses.len(),
         cores_of_checker: crate::cores(),
+        cores_set_apart: [None; 2],
         pool_size: programme.pool_size,
         store_medium: format!("{} of each store machine", args.dir.display()),
         tls: true,

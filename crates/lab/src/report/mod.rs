@@ -38,6 +38,8 @@ pub struct Setting {
     pub stores: usize,
     pub machines: usize,
     pub cores_of_checker: usize,
+    /// For the coordinators, and for the store nodes.
+    pub cores_set_apart: [Option<usize>; 2],
     pub pool_size: u64,
     pub store_medium: String,
     pub tls: bool,

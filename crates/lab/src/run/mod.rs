@@ -1,5 +1,6 @@
 //! `backtrail-lab run`: one scenario on a cluster of its own, on this machine.
 
+mod cores;
 mod files;
 mod relay;
 mod saboteur;
@@ -14,6 +15,7 @@ use clap::value_parser;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::unbounded_channel;
 
+use self::cores::Cores;
 use self::saboteur::{APPLICATIONS, Saboteur};
 use crate::api::Api;
 use crate::cluster::{Node, Site, eventually};
@@ -22,7 +24,7 @@ use crate::part::{CHECKER, Part, Script};
 use crate::player::USUAL_RING_BYTES;
 use crate::random::Random;
 use crate::report::Setting;
-use crate::scenario::{self, Scenario, Size, Who};
+use crate::scenario::{self, Expect, Scenario, Size, Who};
 use crate::truth::Clock;
 use crate::usage::Meter;
 use crate::verdict::{self, Checking, Trial};
@@ -84,6 +86,14 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     stores: Option<u32>,
 
+    /// Hold the coordinators to so many cores, which nothing else of the run uses [default: the scenario's]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    coordinator_cores: Option<u16>,
+
+    /// Likewise the store nodes
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    store_cores: Option<u16>,
+
     /// The size of each agent's pool [default: the scenario's]
     #[arg(long, value_name = "SIZE", value_parser = parse::size)]
     pool_size: Option<u64>,
@@ -117,6 +127,13 @@ pub async fn run(args: Args) -> Result<bool> {
         stores: args.stores.unwrap_or(scenario.stores) as usize,
         machines: 1,
         cores_of_checker: crate::cores(),
+        // An untimed run may be on a machine that has no core to spare.
+        cores_set_apart: [
+            args.coordinator_cores
+                .map(usize::from)
+                .or((scenario.coordinator_cores)(&size).filter(|_| !args.checking.untimed)),
+            args.store_cores.map(usize::from),
+        ],
         pool_size: args.pool_size.map_or_else(|| parse::size(scenario.pool_size), Ok).map_err(anyhow::Error::msg)?,
         tls: args.up_flags.iter().any(|flag| flag == "--tls"),
         timed: !args.checking.untimed,
@@ -141,7 +158,9 @@ impl Run<'_> {
         let Setting { hosts, coordinators, stores, pool_size, .. } = self.setting;
         let sizes = format!("--hosts {hosts} --coordinators {coordinators} --stores {stores} --pool-size {pool_size}");
         let retention = self.scenario.retention_s.map(|seconds| (Role::Store, format!("--retention {seconds}s")));
-        let of_roles = (self.scenario.flags)(&self.size).into_iter().chain(retention);
+        let threads = self.setting.cores_set_apart[0].map(|cores| cores.div_ceil(coordinators));
+        let threads = threads.map(|threads| (Role::Coordinator, format!("--threads {threads}")));
+        let of_roles = (self.scenario.flags)(&self.size).into_iter().chain(retention).chain(threads);
         let of_roles = of_roles.map(|(role, flags)| format!("--{role}-flags={flags}"));
         sizes.split(' ').map(String::from).chain(of_roles).chain(self.args.up_flags.iter().cloned()).collect()
     }
@@ -164,6 +183,19 @@ impl Run<'_> {
         };
         saboteur.prepare(self.scenario.steps).await?;
         Ok(saboteur)
+    }
+
+    fn set_cores_apart(&self, nodes: &[Vec<Node>]) -> Result<()> {
+        let pids = |role: Role| nodes[role as usize].iter().map(|node| node.pid);
+        let (mut cores, mut others) = (Cores::all()?, Vec::from_iter(pids(Role::Agent).chain([std::process::id()])));
+        for (role, count) in [Role::Coordinator, Role::Store].into_iter().zip(self.setting.cores_set_apart) {
+            match count {
+                Some(count) => cores.set_apart(count, pids(role))?,
+                None => others.extend(pids(role)),
+            }
+        }
+        cores.share(others);
+        Ok(())
     }
 
     fn part(&self, agents: &[Node], own_address: String) -> Result<Part> {
@@ -208,6 +240,7 @@ impl Run<'_> {
 
     async fn on(self, site: &mut Site) -> Result<bool> {
         let mut saboteur = self.saboteur(site).await?;
+        self.set_cores_apart(&saboteur.nodes)?;
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let part = self.part(&saboteur.nodes[Role::Agent as usize], listener.local_addr()?.to_string())?;
         let player = part.player()?;
@@ -243,13 +276,14 @@ impl Run<'_> {
         let dead_stores = saboteur.nodes[Role::Store as usize].iter().filter(|store| !store.is_running());
         dead_stores.for_each(|store| subject.stores.set_member(&store.http, false));
 
+        let is_held_back = (self.scenario.coordinator_cores)(&self.size).is_some() && self.setting.timed;
         let trial = Trial {
             subject,
             watched,
             circumstances: saboteur.circumstances,
             setting: Setting { faults: saboteur.history, ..self.setting },
             timeline: std::iter::from_fn(|| usage.try_recv().ok()).collect(),
-            expects: self.scenario.expects.to_vec(),
+            expects: self.scenario.expects.iter().copied().chain(is_held_back.then_some(Expect::Refusals)).collect(),
             delays: self.scenario.delays,
             checking: self.args.checking,
             troubles: disk_kept.into_iter().chain(died).collect(),

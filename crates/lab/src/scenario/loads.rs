@@ -12,6 +12,13 @@ const OVERLOAD: Scenario = Scenario { seconds: 45.0, refuses: true, delays: true
 /// A normal peak, with its unflagged requests thinned away.
 const PEAK: Scenario = Scenario { rps_per_host: 8.25, seconds: 20.0, ..STORM };
 
+/// A coordinator core stores more than this many traces a second, and fewer than twice as many.
+const STORM_PER_CORE: f64 = 6000.0;
+
+fn cores_for_storm(size: &Size, share: f64) -> usize {
+    ((share * size.rps * size.flagged / STORM_PER_CORE) as usize).max(1)
+}
+
 /// Ordinary traces alone for a while, then beside `others`.
 fn beside(size: &Size, others: impl IntoIterator<Item = Stream>) -> Vec<Stream> {
     let ordinary = [("alone", (0.0, 0.3)), ("beside", (0.3, 1.0))];
@@ -101,6 +108,8 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "overload",
         about: "Twice the storm, mostly of slow requests",
         streams: |size| overload(size, Mix { errors: 0.1, ..Mix::USUAL }, 2.0),
+        least_rps: STORM_PER_CORE,
+        coordinator_cores: |size| Some(cores_for_storm(size, 1.0)),
         expects: HOLDS,
         ..OVERLOAD
     },
@@ -113,10 +122,11 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "overload-small-tier",
-        about: "A flood of one common error, at twice the storm, on a single coordinator with one thread",
+        about: "A flood of one common error, at twice the storm, on one coordinator with a quarter of the cores",
         streams: |size| overload(size, Mix { hot: true, errors: 0.9, inner_triggers: 0.0, ..Mix::USUAL }, 2.0),
         coordinators: 1,
-        flags: |_| vec![(Role::Coordinator, "--threads 1".into())],
+        least_rps: STORM_PER_CORE,
+        coordinator_cores: |size| Some(cores_for_storm(size, 0.25)),
         expects: HOLDS,
         ..OVERLOAD
     },

@@ -133,6 +133,8 @@ pub struct Scenario {
     pub name: &'static str,
     pub about: &'static str,
     pub rps_per_host: f64,
+    /// However few the hosts.
+    pub least_rps: f64,
     pub seconds: f64,
     pub flagged: f64,
     pub streams: fn(&Size) -> Vec<Stream>,
@@ -145,6 +147,8 @@ pub struct Scenario {
     /// The fewest.
     pub coordinators: u32,
     pub stores: u32,
+    /// On one machine: the cores to hold the coordinators to, so that the load is more than they can take.
+    pub coordinator_cores: fn(&Size) -> Option<usize>,
     pub pool_size: &'static str,
     /// Flags for the nodes of a role.
     pub flags: fn(&Size) -> Vec<(Role, String)>,
@@ -163,7 +167,7 @@ impl Scenario {
         ensure!(flagged > 0.0 || self.flagged == 0.0, "this scenario needs flagged requests");
         Ok(Size {
             hosts,
-            rps: rps.map_or(self.rps_per_host * f64::from(hosts), f64::from),
+            rps: rps.map_or((self.rps_per_host * f64::from(hosts)).max(self.least_rps), f64::from),
             seconds: seconds.map_or(self.seconds, f64::from),
             flagged,
             victims: Topology::new(hosts).victims((self.victims)(hosts)),
@@ -188,6 +192,7 @@ pub(crate) const STORM: Scenario = Scenario {
     name: "storm",
     about: "An incident: 37.5 flagged requests a second for each host, with several triggers each",
     rps_per_host: REAL_RPS_PER_HOST * STORM_SHARE,
+    least_rps: 0.0,
     seconds: 30.0,
     flagged: 1.0,
     streams: Size::usual,
@@ -197,6 +202,7 @@ pub(crate) const STORM: Scenario = Scenario {
     expects: &[],
     coordinators: 2,
     stores: 3,
+    coordinator_cores: |_| None,
     pool_size: "256MiB",
     flags: |_| Vec::new(),
     retention_s: None,
