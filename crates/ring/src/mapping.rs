@@ -70,27 +70,32 @@ impl Mapping {
         self.geometry.place(chunk).1
     }
 
-    /// Appends `head` and `tails` as one to a lane or a small chunk, unless that would take more than the usual steps.
+    /// Appends to a lane or a small chunk, unless that would take more than the usual steps.
     #[inline(always)]
-    pub fn append_quickly<const HEAD: usize, const TAILS: usize>(
+    pub fn append_quickly<const HEAD: usize, const PARTS: usize, const FOOT: usize>(
         &self,
         chunk: usize,
-        head: [u8; HEAD],
-        tails: [&[u8]; TAILS],
+        head: impl FnOnce() -> [u8; HEAD],
+        parts: [&[u8]; PARTS],
+        foot: impl FnOnce() -> [u8; FOOT],
     ) -> bool {
         let Some(cursor) = self.header().cursors[..LANES + SMALL_CHUNKS].get(chunk) else { return false };
-        let len = HEAD + tails.iter().map(|tail| tail.len()).sum::<usize>();
+        let len = HEAD + parts.iter().map(|part| part.len()).sum::<usize>() + FOOT;
         let (start, capacity) = self.geometry.small_place(chunk);
         let Some(position) = cursor.claim_quickly(len as u64, capacity as u64) else { return false };
-        let offset = start + (position as usize & (capacity - 1));
-        self.copy_in(offset, &head);
-        let mut end = offset + HEAD;
-        for tail in tails {
-            self.copy_in(end, tail);
-            end += tail.len();
+        let mut next = self.map.as_mut_ptr().wrapping_add(start + (position as usize & (capacity - 1)));
+        prefetch(next.wrapping_add(PREFETCH_AHEAD), len.min(PREFETCH_AHEAD));
+        let mut put = |bytes: &[u8]| {
+            // SAFETY: the claim found `len` bytes before the chunk's end, to which no reference exists.
+            unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), next, bytes.len()) };
+            next = next.wrapping_add(bytes.len());
+        };
+        put(&head());
+        for part in parts {
+            put(part);
         }
+        put(&foot());
         cursor.publish(position + len as u64);
-        self.prefetch(offset + PREFETCH_AHEAD, len.min(PREFETCH_AHEAD));
         true
     }
 
@@ -108,28 +113,6 @@ impl Mapping {
         }
         cursor.publish(position);
         true
-    }
-
-    /// Asks for the cache lines of about `len` bytes from `offset` on, for writing.
-    #[inline(always)]
-    fn prefetch(&self, offset: usize, len: usize) {
-        let mut next = self.map.as_ptr().wrapping_add(offset);
-        let end = next.wrapping_add(len);
-        loop {
-            // SAFETY: a prefetch changes no memory or register, and never faults.
-            #[cfg(target_arch = "x86_64")]
-            unsafe {
-                std::arch::asm!(
-                    "prefetchw [{0}]; prefetchw [{0} + 64]; prefetchw [{0} + 128]",
-                    in(reg) next,
-                    options(nostack, preserves_flags, readonly),
-                );
-            }
-            next = next.wrapping_add(3 * 64);
-            if next >= end {
-                return;
-            }
-        }
     }
 
     /// Appends `len` committed bytes of the chunk, at most its capacity, to `out`.
@@ -185,6 +168,27 @@ impl Mapping {
 impl Drop for Mapping {
     fn drop(&mut self) {
         GUARDED[self.guard].start.store(0, Ordering::SeqCst);
+    }
+}
+
+/// Asks for the cache lines of about `len` bytes from `next` on, for writing.
+#[inline(always)]
+fn prefetch(mut next: *const u8, len: usize) {
+    let end = next.wrapping_add(len);
+    loop {
+        // SAFETY: a prefetch changes no memory or register, and never faults.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::asm!(
+                "prefetchw [{0}]; prefetchw [{0} + 64]; prefetchw [{0} + 128]",
+                in(reg) next,
+                options(nostack, preserves_flags, readonly),
+            );
+        }
+        next = next.wrapping_add(3 * 64);
+        if next >= end {
+            return;
+        }
     }
 }
 

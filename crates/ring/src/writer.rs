@@ -123,25 +123,37 @@ impl Writer {
     }
 
     /// Appends `count` whole records, or drops and counts them if no chunk has room.
-    #[inline]
     pub fn append(&self, lane: &Lane, records: &[u8], count: u64) -> bool {
-        let ring = self.ring();
-        ring.append_quickly(lane.0.get(), [], [records])
-            || append_anywhere(ring, lane, &[records], DROPPED_RECORDS, count)
+        self.append_parts(lane, || [], [records], || [], count)
     }
 
-    /// As [`Writer::append`], for one record that is put together in the ring itself.
+    /// As [`Writer::append`], for records that are put together in the ring itself. The two ends come from
+    /// functions, so that they can go there from registers.
     #[inline(always)]
-    pub fn append_parts<const HEAD: usize, const TAILS: usize>(
+    pub fn append_parts<const HEAD: usize, const FOOT: usize, const PARTS: usize>(
         &self,
         lane: &Lane,
-        head: impl Fn() -> [u8; HEAD],
-        tails: [&[u8]; TAILS],
+        head: impl Copy + FnOnce() -> [u8; HEAD],
+        parts: [&[u8]; PARTS],
+        foot: impl Copy + FnOnce() -> [u8; FOOT],
+        count: u64,
     ) -> bool {
-        const { assert!(TAILS <= 2) };
-        let (ring, tail) = (self.ring(), |place| tails.get(place).copied().unwrap_or_default());
-        ring.append_quickly(lane.0.get(), head(), tails)
-            || append_anywhere(ring, lane, &[&head(), tail(0), tail(1)], DROPPED_RECORDS, 1)
+        self.ring().append_quickly(lane.0.get(), head, parts, foot)
+            || self.append_slowly(lane, (head, parts, foot), count)
+    }
+
+    /// The tuple is made only for this call. Separate arguments would be put on the stack for the quick way too.
+    #[cold]
+    #[inline(never)]
+    fn append_slowly<const HEAD: usize, const FOOT: usize, const PARTS: usize>(
+        &self,
+        lane: &Lane,
+        (head, parts, foot): (impl FnOnce() -> [u8; HEAD], [&[u8]; PARTS], impl FnOnce() -> [u8; FOOT]),
+        count: u64,
+    ) -> bool {
+        const { assert!(PARTS <= 2) };
+        let [first, second] = [0, 1].map(|place| parts.get(place).copied().unwrap_or_default());
+        append_anywhere(self.ring(), lane, &[&head(), first, second, &foot()], DROPPED_RECORDS, count)
     }
 
     /// Appends a trigger to its class's lane or failing that to any chunk, or drops and counts it.

@@ -8,6 +8,8 @@ use loom::thread;
 #[path = "../src/cursor.rs"]
 mod cursor;
 
+const LONE_WRITERS: [&[&[u8]]; 2] = [&[&[1, 2]], &[&[1, 3]]];
+
 /// A chunk whose records are one byte long. Loom fails the test if two accesses to a byte are not ordered.
 struct Chunk {
     cursor: cursor::Cursor,
@@ -24,7 +26,9 @@ impl Chunk {
 
     fn append(&self, byte: u8) -> Option<u8> {
         let (cursor, capacity) = (&self.cursor, self.bytes.len() as u64);
-        let position = cursor.claim_quickly(1, capacity).or_else(|| cursor.claim(1, capacity, &self.active, 1))?;
+        // The two ways of claiming share the step in which writers race, so only a lone writer's 3 tries both.
+        let quickly = if byte == 3 { cursor.claim_quickly(1, capacity) } else { None };
+        let position = quickly.or_else(|| cursor.claim(1, capacity, &self.active, 1))?;
         // SAFETY: loom checks that the access is exclusive.
         self.bytes[position as usize % self.bytes.len()].with_mut(|cell| unsafe { *cell = byte });
         self.cursor.publish(position + 1);
@@ -75,15 +79,19 @@ fn two_writers_never_share_a_byte() {
 
 #[test]
 fn a_byte_is_overwritten_only_after_it_was_read() {
-    check(1, &[&[1, 2]], |chunk, seen| (0..2).for_each(|_| chunk.drain(seen)));
+    for writers in LONE_WRITERS {
+        check(1, writers, |chunk, seen| (0..2).for_each(|_| chunk.drain(seen)));
+    }
 }
 
 #[test]
 fn parking_never_hides_a_record() {
-    check(2, &[&[1, 2]], |chunk, seen| {
-        for _ in 0..2 {
-            chunk.drain(seen);
-            chunk.cursor.park(seen.len() as u64, &chunk.active, 1);
-        }
-    });
+    for writers in LONE_WRITERS {
+        check(2, writers, |chunk, seen| {
+            for _ in 0..2 {
+                chunk.drain(seen);
+                chunk.cursor.park(seen.len() as u64, &chunk.active, 1);
+            }
+        });
+    }
 }

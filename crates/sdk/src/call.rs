@@ -6,9 +6,9 @@ use backtrail_model::record::{HEADER_LEN, flag, kind};
 
 use crate::local::Local;
 use crate::span::Context;
-use crate::text::HeaderText;
+use crate::text::{HeaderText, to_hex};
 use crate::trail::{self, Back, MAX_REPLY_LEN};
-use crate::visit;
+use crate::visit::{self, Visit};
 use crate::w3c::{self, MAX_TRACESTATE_LEN, TRACEPARENT_LEN, Traceparent};
 
 /// What the caller knows of a call's receiver. Either may be empty, but each helps to name a host that never replies.
@@ -59,12 +59,12 @@ impl Context {
         };
         // Half a name would name someone else.
         let [dialled, service] = [peer.dialled, peer.service].map(|text| if text.len() > 255 { "" } else { text });
-        let head = || -> [u8; HEADER_LEN + 13] {
-            let fields = [&self.span.to_le_bytes()[..], &number.to_le_bytes(), &[dialled.len() as u8]];
-            visit.head(kind::CALL, flags, fields, dialled.len() + service.len())
+        let (of, dialled_len, len) = (&*visit, dialled.len() as u8, dialled.len() + service.len());
+        let head = move || -> [u8; HEADER_LEN + 13] {
+            of.head(kind::CALL, flags, [&self.span.to_le_bytes(), &number.to_le_bytes(), &[dialled_len]], len)
         };
         Local::with(|local| {
-            visit.shared.writer.append_parts(&local.lane, head, [dialled.as_bytes(), service.as_bytes()])
+            visit.shared.writer.append_parts(&local.lane, head, [dialled.as_bytes(), service.as_bytes()], || [], 1)
         });
         Call { context: Context { visit: Some(visit), span: self.span }, number }
     }
@@ -93,11 +93,18 @@ impl Call {
     /// The request's `tracestate`: the trail, then other vendors' members.
     #[inline]
     pub fn tracestate(&self) -> HeaderText<MAX_TRACESTATE_LEN> {
-        let mut text = HeaderText::default();
-        if let Some(visit) = &self.context.visit {
-            trail::write_down(&mut text, self.context.span, self.number, &visit.shared.writer.crumb(), &visit.passed);
-            w3c::append_others(&mut text, &visit.others);
+        let Some(visit) = &self.context.visit else { return HeaderText::default() };
+        if self.number > 9 || !visit.others.is_empty() {
+            return self.long_tracestate(visit);
         }
+        trail::down(self.context.span, &[b'0' + self.number as u8], &visit.shared.writer.crumb(), &visit.passed)
+    }
+
+    #[inline(never)]
+    fn long_tracestate(&self, visit: &Visit) -> HeaderText<MAX_TRACESTATE_LEN> {
+        let digits = &to_hex(self.number.into())[15 - (self.number | 1).ilog2() as usize / 4..];
+        let mut text = trail::down(self.context.span, digits, &visit.shared.writer.crumb(), &visit.passed);
+        w3c::append_others(&mut text, &visit.others);
         text
     }
 
@@ -123,9 +130,9 @@ impl Call {
             visit.was_served.store(true, Ordering::Relaxed);
         }
         let (trail, flags) = (back.map_or(&[][..], |back| back.text), if direct { flag::DIRECT } else { 0 });
-        let head =
-            || -> [u8; HEADER_LEN + 4] { visit.head(kind::REPLY, flags, [&self.number.to_le_bytes()], trail.len()) };
-        Local::with(|local| visit.shared.writer.append_parts(&local.lane, head, [trail]));
+        let (of, number, len) = (&*visit, self.number, trail.len());
+        let head = move || -> [u8; HEADER_LEN + 4] { of.head(kind::REPLY, flags, [&number.to_le_bytes()], len) };
+        Local::with(|local| visit.shared.writer.append_parts(&local.lane, head, [trail], || [], 1));
         visit::release(visit, 1);
     }
 }

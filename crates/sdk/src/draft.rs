@@ -33,10 +33,10 @@ mod field {
 /// The field number of an `Event`'s attributes.
 pub const EVENT_ATTRIBUTES: u8 = 3;
 
-/// Where the values of the fixed fields lie in a span's record.
-const START_AT: usize = HEADER_LEN + 1;
-const END_AT: usize = START_AT + 9;
-const KIND_AT: usize = END_AT + 9;
+/// A span's record begins with its header and its two times, which go straight to the ring.
+const HEAD_LEN: usize = HEADER_LEN + 18;
+/// Where the values of the other fixed fields lie in a draft.
+const KIND_AT: usize = 1;
 const FLAGS_AT: usize = KIND_AT + 3;
 const ID_AT: usize = FLAGS_AT + 6;
 const PARENT_AT: usize = ID_AT + 10;
@@ -50,6 +50,7 @@ pub struct Draft {
     /// A Bloom filter of the attribute keys, so that setting a new key needs no search.
     keys: [u32; 8],
     next: Option<Box<Self>>,
+    start_unix_ns: u64,
     /// The length at which the span is full.
     limit: u32,
     flags: u8,
@@ -75,6 +76,7 @@ impl Draft {
         let mut draft = Box::new(Self {
             keys: [0; _],
             next: None,
+            start_unix_ns: 0,
             limit: 0,
             flags: 0,
             eventful: false,
@@ -84,27 +86,25 @@ impl Draft {
             buffer: Buffer::default(),
         });
         let fixed = draft.buffer.start::<FIXED_LEN>();
-        fixed[START_AT - 1] = field::START << 3 | 1;
-        fixed[END_AT - 1] = field::END << 3 | 1;
         fixed[KIND_AT - 1..FLAGS_AT].copy_from_slice(&[field::KIND << 3, 0, 0x85, 1]);
         fixed[ID_AT - 2..ID_AT].copy_from_slice(&[field::SPAN_ID << 3 | 2, 8]);
         draft
     }
 
+    /// A span begins as `Internal` unless it is its visit's own, which alone may have no `parent`.
     #[inline(always)]
     #[allow(clippy::too_many_arguments)]
     pub fn begin(&mut self, visit: &Visit, id: u64, parent: u64, name: &str, kind: Kind, flags: u8, start: u64) {
-        (self.keys, self.limit, self.flags) = ([0; _], visit.span_limit, flags);
+        (self.keys, self.start_unix_ns, self.limit, self.flags) = ([0; _], start, visit.span_limit, flags);
         // In OTLP's span flags, bit 8 says that bit 9 is known, and bit 9 that the parent is remote.
-        let remote = if flags & flag::TOP != 0 && parent != 0 { 3 } else { 1 };
+        let remote = if kind != Kind::Internal && parent != 0 { 3 } else { 1 };
         let fixed = self.buffer.start::<FIXED_LEN>();
-        fixed[START_AT..][..8].copy_from_slice(&start.to_le_bytes());
         fixed[KIND_AT] = kind as u8;
         fixed[FLAGS_AT..][..2].copy_from_slice(&[visit.trace_flags, remote]);
         fixed[ID_AT..][..8].copy_from_slice(&id.to_be_bytes());
         fixed[PARENT_AT - 2..PARENT_AT].copy_from_slice(&[field::PARENT << 3 | 2, 8]);
         fixed[PARENT_AT..].copy_from_slice(&parent.to_be_bytes());
-        self.buffer.restart(if parent == 0 { PARENT_AT - 2 } else { FIXED_LEN });
+        self.buffer.restart(if kind != Kind::Internal && parent == 0 { PARENT_AT - 2 } else { FIXED_LEN });
         self.buffer.quick_bytes_field(field::NAME, cut(name, MAX_NAME_LEN));
         if let [_comma, others @ ..] = visit.others.as_slice() {
             self.buffer.bytes_field(field::TRACE_STATE, others);
@@ -132,7 +132,7 @@ impl Draft {
     fn slow_attribute<'a>(&mut self, key: &str, value: impl Into<Value<'a>>) {
         let (value, (word, bits)) = (value.into(), key_bits(key.as_bytes()));
         if self.keys[word] & bits == bits {
-            self.buffer.remove_field(HEADER_LEN, field::ATTRIBUTES, |pair| key_of(pair) == Some(key.as_bytes()));
+            self.buffer.remove_field(field::ATTRIBUTES, |pair| key_of(pair) == Some(key.as_bytes()));
         }
         self.keys[word] |= bits;
         if self.has_room(field::ATTRIBUTES, attributes_len(&[(key, value)])) {
@@ -186,12 +186,12 @@ impl Draft {
     }
 
     pub fn set_name(&mut self, name: &str) {
-        self.buffer.remove_field(HEADER_LEN, field::NAME, |_| true);
+        self.buffer.remove_field(field::NAME, |_| true);
         self.buffer.bytes_field(field::NAME, cut(name, MAX_NAME_LEN));
     }
 
     pub fn set_start(&mut self, unix_ns: u64) {
-        *self.buffer.at(START_AT) = unix_ns.to_le_bytes();
+        self.start_unix_ns = unix_ns;
     }
 
     pub fn set_source(&mut self, source: u32) {
@@ -205,7 +205,7 @@ impl Draft {
     pub fn status(&mut self, failed: bool, message: &str) {
         self.eventful = true;
         if std::mem::replace(&mut self.has_status, true) {
-            self.buffer.remove_field(HEADER_LEN, field::STATUS, |_| true);
+            self.buffer.remove_field(field::STATUS, |_| true);
         }
         let message = cut(message, MAX_NAME_LEN);
         self.buffer.open(field::STATUS, field_len(message.len()) + 2);
@@ -218,14 +218,10 @@ impl Draft {
     /// if that is due.
     #[inline(always)]
     pub fn finish(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
-        if self.eventful || self.buffer.has_moved() {
+        if self.buffer.has_moved() || self.eventful {
             return self.finish_eventful(visit, end_unix_ns, records, lane);
         }
-        self.append(visit, visit.header(self.flags), end_unix_ns, records, lane);
-        // The End record may have moved it.
-        if records.is_some() && self.buffer.has_moved() {
-            self.buffer.clear();
-        }
+        self.append(visit, 0, end_unix_ns, records, lane);
     }
 
     /// Also fires for a span that failed at an entry.
@@ -238,11 +234,11 @@ impl Draft {
             }
         }
         const FIRES: u8 = flag::AUTOMATIC | flag::ENTRY | flag::FAILED;
-        let (fires, span_len) = (self.flags & FIRES == FIRES, self.buffer.len());
-        let header = Header { source: self.source, ..visit.header(self.flags | if fires { flag::FIRED } else { 0 }) };
-        self.append(visit, header, end_unix_ns, records, lane);
+        let fires = self.flags & FIRES == FIRES;
+        self.flags |= if fires { flag::FIRED } else { 0 };
+        self.append(visit, self.source, end_unix_ns, records, lane);
         if fires {
-            let head = SpanHead::scan(&self.buffer.as_bytes()[HEADER_LEN..span_len]);
+            let head = SpanHead::scan(self.buffer.as_bytes());
             visit.shared.fire(visit.trace, Class::Error, "failed", head.name, head.status_message);
         }
         (self.eventful, self.has_status, self.source, self.dropped) = (false, false, 0, [0; 3]);
@@ -250,17 +246,24 @@ impl Draft {
     }
 
     #[inline(always)]
-    fn append(&mut self, visit: &Visit, header: Header, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
-        let len = self.buffer.len();
-        let fixed = self.buffer.at::<{ END_AT + 8 }>(0);
-        // Two cores' counters may differ by a little.
-        let start = u64::from_le_bytes(*fixed[START_AT..].first_chunk().expect("it is longer"));
-        fixed[END_AT..].copy_from_slice(&end_unix_ns.max(start).to_le_bytes());
-        fixed[..HEADER_LEN].copy_from_slice(&header.to_bytes(kind::SPAN, len));
-        if let Some(records) = records {
-            self.buffer.push(&visit.end_record(records));
-        }
-        visit.shared.writer.append(lane, self.buffer.as_bytes(), 1 + u64::from(records.is_some()));
+    fn append(&self, visit: &Visit, source: u32, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
+        let (writer, fields) = (&visit.shared.writer, self.buffer.as_bytes());
+        let len = HEAD_LEN + fields.len();
+        let head = move || {
+            let (mut head, start_unix_ns) = ([0; HEAD_LEN], self.start_unix_ns);
+            let header = Header { source, ..visit.header(self.flags) };
+            head[..HEADER_LEN].copy_from_slice(&header.to_bytes(kind::SPAN, len));
+            head[HEADER_LEN] = field::START << 3 | 1;
+            head[HEADER_LEN + 1..][..8].copy_from_slice(&start_unix_ns.to_le_bytes());
+            head[HEADER_LEN + 9] = field::END << 3 | 1;
+            // Two cores' counters may differ by a little.
+            head[HEADER_LEN + 10..].copy_from_slice(&end_unix_ns.max(start_unix_ns).to_le_bytes());
+            head
+        };
+        match records {
+            None => writer.append_parts(lane, head, [fields], || [], 1),
+            Some(records) => writer.append_parts(lane, head, [fields], move || visit.end_record(records), 2),
+        };
     }
 }
 

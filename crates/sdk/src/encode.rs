@@ -193,7 +193,7 @@ impl Buffer {
     }
 
     /// Gives the three lengths around the text two bytes each, which protobuf allows even where one would do.
-    #[inline(never)]
+    #[inline(always)]
     fn text_attribute(&mut self, number: u8, key: &str, text: &str) -> bool {
         if key.len() >= SHORT || text.len() >= NEAR_BYTES {
             return false;
@@ -245,11 +245,11 @@ impl Buffer {
         }
     }
 
-    /// Removes the first field `number`, of the message that starts at `start`, whose content is `wanted`.
+    /// Removes the first field `number` whose content is `wanted`.
     #[cold]
-    pub fn remove_field(&mut self, start: usize, number: u8, wanted: impl Fn(&[u8]) -> bool) {
+    pub fn remove_field(&mut self, number: u8, wanted: impl Fn(&[u8]) -> bool) {
         let bytes = self.as_mut_bytes();
-        let (mut fields, mut from) = (Fields::new(&bytes[start..]), start);
+        let (mut fields, mut from) = (Fields::new(bytes), 0);
         while let Some(field) = fields.next() {
             let to = bytes.len() - fields.rest().len();
             if matches!(field, (found, Field::Bytes(content)) if found == u32::from(number) && wanted(content)) {
@@ -319,8 +319,8 @@ fn put_varint(out: &mut [u8], value: u64) -> usize {
         shapes
     };
     let Some(&(len, continued)) = SHAPES.get((value | 1).ilog2() as usize) else { return put_long_varint(out, value) };
-    // Each step moves the groups above one of them a bit further up.
-    let groups = [7, 15, 23, 31].into_iter().fold(value, |groups, bit| groups + (groups & (!0 << bit)));
+    // Group `n` of seven bits must move up by `n`, and each step doubles the share of all the groups from one on.
+    let groups = (0..4).fold(value, |groups, step| groups + ((value & !0 << (7 * step + 7)) << step));
     out[..8].copy_from_slice(&(groups | u64::from(continued)).to_le_bytes());
     len as usize
 }

@@ -173,7 +173,7 @@ impl Builder {
         if let ("service.name", Value::Text(service)) = (key, value) {
             self.source.service = service.into();
         }
-        self.resource.remove_field(0, 1, |pair| key_of(pair) == Some(key.as_bytes()));
+        self.resource.remove_field(1, |pair| key_of(pair) == Some(key.as_bytes()));
         self.resource.attributes(1, &[(key, value)]);
         self
     }

@@ -231,7 +231,7 @@ impl Span {
 }
 
 impl Drop for Span {
-    #[inline]
+    #[inline(always)]
     fn drop(&mut self) {
         if self.draft.is_some() {
             self.finish(Visit::now);

@@ -21,9 +21,17 @@ impl<const CAPACITY: usize> HeaderText<CAPACITY> {
     }
 
     /// Text that does not fit is left out whole.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push(&mut self, text: &[u8]) {
         let _ = self.0.try_extend_from_slice(text);
+    }
+
+    /// Adds the first `len` bytes of `text`. Copying all of a short array is quicker than copying a part.
+    #[inline(always)]
+    pub(crate) fn push_start(&mut self, text: &[u8], len: usize) {
+        let end = self.0.len() + len;
+        self.push(text);
+        self.0.truncate(end);
     }
 }
 

@@ -37,33 +37,55 @@ impl<'a> Down<'a> {
     #[inline(always)]
     pub fn parse(value: &'a [u8]) -> Option<Self> {
         let (span, rest) = value.strip_prefix(&[VERSION])?.split_first_chunk::<16>()?;
-        let digits = rest.iter().take(9).position(|&byte| !only(&[byte], HEX)).filter(|&digits| digits > 0)?;
+        let digits = match rest {
+            [b'0'..=b'9', b'.', ..] => 1,
+            _ => rest.iter().take(9).position(|&byte| !only(&[byte], HEX)).filter(|&digits| digits > 0)?,
+        };
         let crumbs = crumbs(rest[digits..].strip_prefix(b".")?).filter(|_| only(span, HEX))?;
         Some(Self { text: &value[..18 + digits + crumbs.len() * CRUMB_LEN], crumbs })
     }
 
     /// What this visit's own calls carry after its crumb: the entry, the caller, then the earlier hosts.
-    #[inline]
-    pub fn pass_on(self, out: &mut Others) {
-        let kept = &self.crumbs[..self.crumbs.len().min(out.capacity())];
-        if out.try_extend_from_slice(kept).is_ok() && out.len() > 1 {
-            out.swap(0, 1);
+    #[inline(always)]
+    pub fn pass_on(self, out: &mut Passed) {
+        out.count = self.crumbs.len().min(out.crumbs.len());
+        match self.crumbs {
+            [caller, entry, earlier @ ..] => {
+                (out.crumbs[0], out.crumbs[1]) = (*entry, *caller);
+                out.crumbs[2..].iter_mut().zip(earlier).for_each(|(place, crumb)| *place = *crumb);
+            }
+            [entry] => out.crumbs[0] = *entry,
+            [] => {}
         }
     }
 }
 
-/// Our member of an outbound `tracestate`.
-#[inline]
-pub fn write_down(out: &mut HeaderText<MAX_TRACESTATE_LEN>, span: u64, number: u32, own: &CrumbText, passed: &Others) {
+/// As [`Others`], but with every place initialised, so that it can be copied whole.
+#[derive(Default)]
+pub struct Passed {
+    count: usize,
+    crumbs: [CrumbText; MAX_CRUMBS - 1],
+}
+
+impl Passed {
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        self.count = 0;
+    }
+}
+
+/// Our member of an outbound `tracestate`. With `digits` of a known length, every write has a known place.
+#[inline(always)]
+pub fn down(span: u64, digits: &[u8], own: &CrumbText, passed: &Passed) -> HeaderText<MAX_TRACESTATE_LEN> {
+    let mut out = HeaderText::default();
     out.push(TRACESTATE_KEY.as_bytes());
     out.push(&[b'=', VERSION]);
     out.push(&to_hex(span));
-    for place in (0..=(number | 1).ilog2() / 4).rev() {
-        out.push(&[b"0123456789abcdef"[(number >> (4 * place)) as usize & 15]]);
-    }
+    out.push(digits);
     out.push(b".");
     out.push(own);
-    out.push(passed.as_flattened());
+    out.push_start(passed.crumbs.as_flattened(), passed.count * CRUMB_LEN);
+    out
 }
 
 /// A valid response trail.

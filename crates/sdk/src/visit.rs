@@ -13,7 +13,7 @@ use crate::handle::Handle;
 use crate::local::{Local, Spare};
 use crate::recorder::Shared;
 use crate::span::{Kind, Span};
-use crate::trail::{Down, Others};
+use crate::trail::{Down, Others, Passed};
 use crate::w3c::{RANDOM, SAMPLED, Traceparent, own_value, split_tracestate};
 
 /// How a request arrived. The default begins a new trace.
@@ -72,7 +72,7 @@ pub struct Visit {
     /// Other vendors' `tracestate` members, each after a comma.
     pub others: Vec<u8>,
     next: Option<Box<Self>>,
-    pub passed: Others,
+    pub passed: Passed,
     /// The hosts that replies have named. It is only ever tried: a crumb left out costs a walk one more round.
     pub served: Mutex<Others>,
 }
@@ -101,7 +101,7 @@ impl Visit {
             was_served: AtomicBool::new(false),
             others: Vec::new(),
             next: None,
-            passed: Others::new(),
+            passed: Passed::default(),
             served: Mutex::default(),
         }
     }
@@ -190,11 +190,11 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
     let flags = visit.automatic_flag | if inbound.consumer || trail.is_none() { flag::ENTRY } else { 0 };
 
     let (trail, name) = (trail.map_or(&[][..], |trail| trail.text), cut(operation, MAX_NAME_LEN));
-    let head = || -> [u8; HEADER_LEN + 17] {
-        let fields = [&start_unix_ns.to_le_bytes()[..], &parent_span.to_le_bytes(), &[trail.len() as u8]];
-        visit.head(kind::BEGIN, flags, fields, trail.len() + name.len())
+    let (of, trail_len, len) = (&*visit, trail.len() as u8, trail.len() + name.len());
+    let head = move || -> [u8; HEADER_LEN + 17] {
+        of.head(kind::BEGIN, flags, [&start_unix_ns.to_le_bytes(), &parent_span.to_le_bytes(), &[trail_len]], len)
     };
-    Local::with(|local| shared.writer.append_parts(&local.lane, head, [trail, name]));
+    Local::with(|local| shared.writer.append_parts(&local.lane, head, [trail, name], || [], 1));
 
     let kind = if inbound.consumer { Kind::Consumer } else { Kind::Server };
     draft.begin(&visit, id, parent_span, operation, kind, flags | flag::TOP, start_unix_ns);
@@ -217,7 +217,7 @@ pub fn release(handle: Handle, records: u32) {
 #[inline(never)]
 fn end(visit: Box<Visit>, records: u32) {
     Local::with(|local| {
-        visit.shared.writer.append_parts(&local.lane, || visit.end_record(records), []);
+        visit.shared.writer.append_parts(&local.lane, || visit.end_record(records), [], || [], 1);
         local.visits.put(visit);
     });
 }

@@ -23,14 +23,14 @@ pub struct Traceparent {
 }
 
 impl Traceparent {
-    #[inline]
+    #[inline(always)]
     pub fn parse(header: &[u8]) -> Option<Self> {
-        let (text, rest) = header.trim_ascii().split_first_chunk::<TRACEPARENT_LEN>()?;
-        let version = [text[0], text[1]];
-        // A later version may add fields.
-        let ends_well = rest.is_empty() || (version != *b"00" && rest[0] == b'-');
-        let dashes = [text[2], text[35], text[52]] == *b"---";
-        if !(ends_well && dashes && version != *b"ff" && only(&[text[0], text[1], text[53], text[54]], HEX)) {
+        let text = match <&[u8; TRACEPARENT_LEN]>::try_from(header) {
+            Ok(text @ &[b'0', b'0', .., b'0', b'0'..=b'3']) => text,
+            _ if header.is_empty() => return None,
+            _ => known_fields(header)?,
+        };
+        if text[2] != b'-' || text[35] != b'-' || text[52] != b'-' {
             return None;
         }
         let high = from_hex(text[3..].first_chunk()?)?;
@@ -52,6 +52,17 @@ impl Traceparent {
         text.push(&[b'-', b'0', b'0' + (self.flags & (SAMPLED | RANDOM))]);
         text
     }
+}
+
+/// The part of a `traceparent` that this version knows, if its version and flags are well formed.
+#[cold]
+#[inline(never)]
+fn known_fields(header: &[u8]) -> Option<&[u8; TRACEPARENT_LEN]> {
+    let (text, rest) = header.trim_ascii().split_first_chunk::<TRACEPARENT_LEN>()?;
+    let &[major, minor, .., high, low] = text;
+    // A later version may add fields.
+    let ends_well = rest.is_empty() || ([major, minor] != *b"00" && rest[0] == b'-');
+    (ends_well && [major, minor] != *b"ff" && only(&[major, minor, high, low], HEX)).then_some(text)
 }
 
 /// The value of `member` if its key is ours.
@@ -98,10 +109,8 @@ fn members(others: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
 }
 
 /// Appends `others`, as [`split_tracestate`] left them, after our own member.
-#[inline]
 pub fn append_others(header: &mut HeaderText<MAX_TRACESTATE_LEN>, others: &[u8]) {
     match (header.as_bytes().len() + others.len()).checked_sub(MAX_TRACESTATE_LEN + 1) {
-        None if others.is_empty() => {}
         None => header.push(others),
         Some(over) => append_what_fits(header, others, over + 1),
     }

@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::cell::OnceCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Barrier;
 use std::thread;
@@ -87,6 +88,54 @@ fn attributes_of_every_length_round_trip_and_the_last_value_of_a_key_wins() {
         assert_eq!(show(&host.drain().spans()[0].attributes), expected.join(" "));
         host.forget();
     }
+}
+
+#[test]
+fn spans_of_every_size_are_whole_and_inherit_nothing_from_the_one_before() {
+    let mut host = Host::new("host-0");
+    let scope = host.recorder.scope("db", "", "", &[]).unwrap();
+    for len in (1700..2200).chain([10_000]) {
+        let text = "x".repeat(len);
+        let mut first = host.recorder.visit("first", Inbound::default());
+        first.attribute("text", &text).attribute("number", 7).set_kind(Kind::Producer).set_name("renamed");
+        if len % 2 == 0 {
+            first.set_scope(scope).fail("failed");
+        }
+        drop(first);
+        host.recorder.visit("second", Inbound::default()).attribute("number", 8);
+
+        let mut spans = host.drain().spans();
+        spans.sort_by_key(|span| span.name.clone());
+        let [first, second] = &spans[..] else { panic!("{} spans", spans.len()) };
+        assert_eq!((&*first.name, first.kind, first.status.is_some()), ("renamed", 4, len % 2 == 0));
+        assert_eq!(show(&first.attributes), format!("text='{text}' number=7"));
+        assert_eq!((&*second.name, second.kind, &second.status), ("second", 2, &None));
+        assert_eq!((&*show(&second.attributes), host.whole_visits()), ("number=8", 2));
+        host.forget();
+    }
+}
+
+#[test]
+fn a_thread_records_before_and_after_its_spares_are_freed_at_exit() {
+    struct AtExit(Recorder);
+    impl Drop for AtExit {
+        fn drop(&mut self) {
+            drop(self.0.visit("at exit", Inbound::default()).span("child"));
+        }
+    }
+    thread_local! {
+        static LATE: OnceCell<AtExit> = const { OnceCell::new() };
+        static EARLY: OnceCell<AtExit> = const { OnceCell::new() };
+    }
+    let mut host = Host::new("host-0");
+    let recorder = host.recorder.clone();
+    let work = move || {
+        LATE.with(|late| _ = late.set(AtExit(recorder.clone())));
+        drop(Vec::from_iter((0..300).map(|_| recorder.visit("op", Inbound::default()))));
+        EARLY.with(|early| _ = early.set(AtExit(recorder)));
+    };
+    thread::spawn(work).join().unwrap();
+    assert_eq!(host.drain().whole_visits(), 302);
 }
 
 #[test]
