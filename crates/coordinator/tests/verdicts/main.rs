@@ -1,6 +1,10 @@
 //! One request a test, with the verdict that it must get.
 
+mod ages;
+mod losses;
+mod pools;
 mod rig;
+mod timing;
 
 use backtrail_model::Class;
 use backtrail_wire::link::{OfferReason, Outcome};
@@ -17,17 +21,11 @@ fn chain(via: Via) -> Rig {
     rig
 }
 
-fn collect(rig: &mut Rig, ms: u64) -> Vec<String> {
-    rig.fire(0, Class::Error);
-    rig.run(ms);
-    rig.verdicts()
-}
-
 #[test]
 fn crumbs_alone_prove_direct_calls_even_with_a_stranger_down() {
     let mut rig = chain(Via::Direct);
     rig.kill(5);
-    assert_eq!(collect(&mut rig, 100), ["4 spans"]);
+    assert_eq!(rig.collect(0, 100), ["4 spans"]);
     assert!(rig.hosts.iter().all(|host| host.rolls_heard == 0));
     assert!(matches!(rig.hosts[0].released[..], [Outcome::Stored { by: Some(_), .. }]));
     assert!(matches!(rig.hosts[3].released[..], [Outcome::Stored { by: None, .. }]));
@@ -41,7 +39,7 @@ fn a_proxy_retry_is_found_by_asking_only_its_service() {
     let tries = [rig.begin(5, entry, &trail), rig.begin(1, entry, &trail), entry];
     rig.end(&tries, 0);
     rig.kill(2);
-    assert_eq!(collect(&mut rig, 200), ["3 spans"]);
+    assert_eq!(rig.collect(0, 200), ["3 spans"]);
     let asked: Vec<usize> = (0..8).filter(|&host| rig.hosts[host].rolls_heard > 0).collect();
     assert_eq!(asked, [1, 5]);
 }
@@ -50,7 +48,7 @@ fn a_proxy_retry_is_found_by_asking_only_its_service() {
 fn a_silent_host_that_could_have_had_a_call_leaves_the_trace_unverified() {
     let mut rig = chain(Via::Proxy);
     rig.hosts[5].is_paused = true;
-    assert_eq!(collect(&mut rig, 7100), ["4 spans, host-5 unverified"]);
+    assert_eq!(rig.collect(0, 7100), ["4 spans, host-5 unverified"]);
 }
 
 #[test]
@@ -61,7 +59,7 @@ fn a_crowd_of_silent_strangers_shares_one_gap_until_it_is_back() {
     let behind = rig.call(dead, 20, Via::Direct);
     rig.end(&[behind, dead, entry], 0);
     (1..36).for_each(|host| rig.kill(host));
-    assert_eq!(collect(&mut rig, 7100), ["1 spans, ? unverified, host-1 unreachable"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-1 unreachable"]);
     (1..36).for_each(|host| rig.start(host));
     rig.run(500);
     assert_eq!(rig.verdicts()[1..], ["3 spans"]);
@@ -70,7 +68,7 @@ fn a_crowd_of_silent_strangers_shares_one_gap_until_it_is_back() {
 #[test]
 fn timeouts_and_queues_are_closed_by_a_roll_call() {
     for via in [Via::Timeout, Via::Queue] {
-        assert_eq!(collect(&mut chain(via), 300), ["4 spans"]);
+        assert_eq!(chain(via).collect(0, 300), ["4 spans"]);
     }
 }
 
@@ -78,7 +76,7 @@ fn timeouts_and_queues_are_closed_by_a_roll_call() {
 fn hosts_behind_a_dead_one_are_collected_and_it_completes_the_trace_when_it_returns() {
     let mut rig = chain(Via::Direct);
     rig.kill(1);
-    assert_eq!(collect(&mut rig, 7100), ["3 spans, host-1 unreachable"]);
+    assert_eq!(rig.collect(0, 7100), ["3 spans, host-1 unreachable"]);
     rig.start(1);
     rig.run(500);
     assert_eq!(rig.verdicts()[1..], ["4 spans"]);
@@ -89,7 +87,7 @@ fn hosts_behind_a_dead_one_are_collected_and_it_completes_the_trace_when_it_retu
 fn a_host_that_comes_back_empty_has_crashed() {
     let mut rig = chain(Via::Direct);
     rig.lose_pool(2);
-    assert_eq!(collect(&mut rig, 300), ["3 spans, host-2 crashed"]);
+    assert_eq!(rig.collect(0, 300), ["3 spans, host-2 crashed"]);
 }
 
 #[test]
@@ -97,7 +95,7 @@ fn an_evicted_piece_names_its_host_even_with_no_crumb() {
     for via in [Via::Direct, Via::Queue] {
         let mut rig = chain(via);
         rig.evict(3);
-        assert_eq!(collect(&mut rig, 300), ["3 spans, host-3 evicted"]);
+        assert_eq!(rig.collect(0, 300), ["3 spans, host-3 evicted"]);
     }
 }
 
@@ -107,7 +105,7 @@ fn a_visit_short_of_its_count_is_not_made_whole_by_arriving_twice() {
     let entry = rig.begin(0, 0, "");
     let child = rig.call(entry, 1, Via::Direct);
     rig.end(&[child], 1);
-    assert!(collect(&mut rig, 100).is_empty());
+    assert!(rig.collect(0, 100).is_empty());
     rig.kill(1);
     rig.start(1);
     rig.end(&[entry], 0);
@@ -119,7 +117,7 @@ fn a_visit_short_of_its_count_is_not_made_whole_by_arriving_twice() {
 fn a_running_request_is_stored_in_time_and_whole_later() {
     let mut rig = Rig::new(4);
     let entry = rig.begin(0, 0, "");
-    assert_eq!(collect(&mut rig, 7100), ["1 spans, host-0 running"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 running"]);
     let child = rig.call(entry, 1, Via::Direct);
     rig.end(&[child, entry], 0);
     rig.offer(0, OfferReason::Late);
@@ -133,7 +131,7 @@ fn a_message_that_nobody_has_is_unanswered() {
     let entry = rig.begin(0, 0, "");
     rig.send_call(entry, 1, Via::Queue);
     rig.end(&[entry], 0);
-    assert_eq!(collect(&mut rig, 7100), ["1 spans, ? unanswered"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered"]);
     assert!(rig.revisions[0].1.gaps[0].detail.starts_with("host-0 sent a message"));
 }
 
@@ -145,7 +143,7 @@ fn a_stripped_or_forged_trail_costs_only_a_roll_call() {
         rig.send_call(entry, 1, Via::Timeout);
         let child = rig.begin(1, entry, trail);
         rig.end(&[entry, child], 0);
-        assert_eq!(collect(&mut rig, 300), ["2 spans"], "{trail}");
+        assert_eq!(rig.collect(0, 300), ["2 spans"], "{trail}");
     }
 }
 
@@ -166,7 +164,7 @@ fn a_trace_that_only_a_silent_host_may_have_is_not_refused_as_not_found() {
     let entry = rig.begin(1, 0, "");
     rig.end(&[entry], 0);
     rig.kill(1);
-    assert_eq!(collect(&mut rig, 7100), ["0 spans, ? unverified, host-1 unverified"]);
+    assert_eq!(rig.collect(0, 7100), ["0 spans, ? unverified, host-1 unverified"]);
     rig.start(1);
     rig.run(500);
     assert_eq!(rig.verdicts()[1..], ["1 spans"]);
@@ -178,7 +176,7 @@ fn a_visit_that_begins_as_the_seal_is_due_starts_no_new_wait_for_a_silent_host()
     let entry = rig.begin(0, 0, "");
     let trail = rig.send_call(entry, 1, Via::Queue);
     rig.end(&[entry], 0);
-    collect(&mut rig, 6300);
+    rig.collect(0, 6300);
     rig.hosts[2].is_paused = true;
     rig.run(950);
     let consumer = rig.begin(1, entry, &trail);
@@ -213,11 +211,9 @@ fn a_late_offer_of_an_unflagged_trace_moves_no_bytes() {
 fn a_second_parent_from_outside_is_in_doubt_only_where_an_sdk_exports_late() {
     for (export_delay_ms, verdict) in [(0, "2 spans"), (1000, "2 spans, ? unverified")] {
         let mut rig = Rig::new(4);
-        rig.kill(3);
-        rig.hosts[3].info.export_delay_ms = export_delay_ms;
-        rig.start(3);
+        rig.describe(3, |info| info.export_delay_ms = export_delay_ms);
         let visits = [rig.begin(0, 70, ""), rig.begin(1, 71, "")];
         rig.end(&visits, 0);
-        assert_eq!(collect(&mut rig, 7100), [verdict]);
+        assert_eq!(rig.collect(0, 7100), [verdict]);
     }
 }

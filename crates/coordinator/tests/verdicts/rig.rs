@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use backtrail_coordinator::{Coordinator, Intake, LinkAction, LinkId, Settings};
 use backtrail_model::proto::{Value, write_field};
-use backtrail_model::record::{Body, Header, Record, flag};
+use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag, records};
 use backtrail_model::{
     Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, RosterEntry, Seal, Source, Ticket, TraceId,
     Trigger, TriggerId,
@@ -22,7 +22,17 @@ pub struct Host {
     records: Vec<u8>,
     /// The ticket, its asks, and the bytes sent.
     stream: Option<(Ticket, u32, usize)>,
+    pool_born_ms: u64,
+    /// When the oldest record that it holds was written.
+    pub oldest_ms: Option<u64>,
+    /// When it last lost a record without remembering whose.
+    pub lost_ms: Option<u64>,
     pub is_paused: bool,
+    /// It sends new records only when it is asked.
+    pub is_slow_to_send: bool,
+    /// It says that it has more, and never sends it.
+    pub has_more: bool,
+    pub is_rejected: bool,
     pub has_evicted: bool,
     pub rolls_heard: usize,
     pub released: Vec<Outcome>,
@@ -34,6 +44,8 @@ pub enum Via {
     Direct,
     Proxy,
     Timeout,
+    /// By the callee's own name, with no reply.
+    Dialled,
     Queue,
 }
 
@@ -42,6 +54,9 @@ pub struct Rig {
     pub now_ms: u64,
     pub hosts: Vec<Host>,
     pub revisions: Vec<(u64, Seal)>,
+    pub roster: Vec<RosterEntry>,
+    roster_version: u64,
+    pub is_store_down: bool,
     links: u64,
     /// For each visit: its host, and the records that it has written.
     visits: BTreeMap<u64, (usize, u32)>,
@@ -55,7 +70,18 @@ impl Rig {
             Host { info: HostInfo { name, services, epoch: Epoch(1), ..HostInfo::default() }, ..Host::default() }
         };
         let (core, hosts) = (Coordinator::new(Settings::default()), (0..hosts).map(host).collect());
-        let mut rig = Self { core, now_ms: 0, hosts, revisions: Vec::new(), links: 0, visits: BTreeMap::new() };
+        let (revisions, roster, visits) = Default::default();
+        let mut rig = Self {
+            core,
+            now_ms: 0,
+            hosts,
+            revisions,
+            roster,
+            roster_version: 1,
+            is_store_down: false,
+            links: 0,
+            visits,
+        };
         (0..rig.hosts.len()).for_each(|host| rig.start(host));
         rig.run(1000);
         rig
@@ -69,8 +95,9 @@ impl Rig {
         self.links += 1;
         self.hosts[host].link = Some((LinkId(self.links), Intake::default()));
         let (info, key_check) = (Box::new(self.hosts[host].info.clone()), ClusterKey::default().check());
-        let source = Box::new(Source { service: info.services[0].clone(), ..Source::default() });
-        let pool_age_ms = if info.epoch == Epoch(1) { self.now_ms } else { 0 };
+        let source =
+            Box::new(Source { service: info.services.first().cloned().unwrap_or_default(), ..Source::default() });
+        let pool_age_ms = self.now_ms - self.hosts[host].pool_born_ms;
         self.send(host, ToCoordinator::Hello { info, key_check, pool_age_ms });
         self.send(host, ToCoordinator::Source { number: 0, source });
     }
@@ -83,9 +110,59 @@ impl Rig {
 
     pub fn lose_pool(&mut self, host: usize) {
         self.kill(host);
-        self.hosts[host].records.clear();
-        self.hosts[host].info.epoch.0 += 1;
+        let state = &mut self.hosts[host];
+        (state.records, state.oldest_ms, state.pool_born_ms) = (Vec::new(), None, self.now_ms);
+        state.info.epoch.0 += 1;
         self.start(host);
+    }
+
+    /// Restarts the host's agent with another registration.
+    pub fn describe(&mut self, host: usize, change: impl FnOnce(&mut HostInfo)) {
+        self.kill(host);
+        change(&mut self.hosts[host].info);
+        self.start(host);
+    }
+
+    pub fn replace_coordinator(&mut self) {
+        self.core = Coordinator::new(Settings { sealer: self.now_ms, ..Settings::default() });
+        for host in 0..self.hosts.len() {
+            self.hosts[host].stream = None;
+            self.start(host);
+        }
+        self.run(1500);
+    }
+
+    /// Takes the chosen records of a visit out of its host's pool, and returns them.
+    pub fn remove(&mut self, visit: u64, chosen: impl Fn(&Body<'_>) -> bool) -> Vec<u8> {
+        let (host, mut removed) = (&mut self.hosts[self.visits[&visit].0], Vec::new());
+        for (record, bytes) in records(&std::mem::take(&mut host.records)).flatten() {
+            let is_chosen = record.header.visit == visit && chosen(&record.body);
+            if is_chosen { &mut removed } else { &mut host.records }.extend_from_slice(bytes);
+        }
+        removed
+    }
+
+    /// Loses a visit whole, as a full ring does.
+    pub fn drop_visit(&mut self, visit: u64) {
+        self.remove(visit, |_| true);
+        self.hosts[self.visits[&visit].0].lost_ms = Some(self.now_ms);
+    }
+
+    pub fn append(&mut self, host: usize, records: &[u8]) {
+        self.hosts[host].records.extend_from_slice(records);
+        self.hosts[host].oldest_ms.get_or_insert(self.now_ms);
+    }
+
+    /// Records a stock SDK's span.
+    pub fn loose_span(&mut self, host: usize, parent_span: u64, lasted_ms: u64) {
+        let (mut span, mut record) = (Vec::new(), Vec::new());
+        write_field(&mut span, 2, Value::Bytes(&u64::MAX.to_be_bytes()));
+        write_field(&mut span, 4, Value::Bytes(&parent_span.to_be_bytes()));
+        write_field(&mut span, 7, Value::Fixed64(1));
+        write_field(&mut span, 8, Value::Fixed64(1 + lasted_ms * 1_000_000));
+        let header = Header { trace: TRACE, visit: LOOSE_VISIT, source: 0, flags: 0 };
+        Record { header, body: Body::Span(&span) }.append_to(&mut record);
+        self.append(host, &record);
     }
 
     pub fn evict(&mut self, host: usize) {
@@ -107,8 +184,9 @@ impl Rig {
     fn write(&mut self, visit: u64, flags: u8, body: Body<'_>) {
         let (host, records) = self.visits.get_mut(&visit).unwrap();
         *records += u32::from(!matches!(body, Body::Begin { .. } | Body::End { .. }));
-        Record { header: Header { trace: TRACE, visit, source: 0, flags }, body }
-            .append_to(&mut self.hosts[*host].records);
+        let (host, mut record) = (*host, Vec::new());
+        Record { header: Header { trace: TRACE, visit, source: 0, flags }, body }.append_to(&mut record);
+        self.append(host, &record);
     }
 
     /// Begins a visit whose one span has the visit's own ID.
@@ -126,7 +204,7 @@ impl Rig {
     pub fn send_call(&mut self, caller: u64, host: usize, via: Via) -> String {
         let (from, number) = self.visits[&caller];
         let info = self.hosts[host].info.clone();
-        let dialled = if via == Via::Direct { info.name.as_bytes() } else { b"" };
+        let dialled = if matches!(via, Via::Direct | Via::Dialled) { info.name.as_bytes() } else { b"" };
         let (flags, service) = if via == Via::Queue { (flag::MESSAGE, "") } else { (0, info.services[0].as_str()) };
         self.write(caller, flags, Body::Call { span: caller, number, dialled, service: service.as_bytes() });
         if matches!(via, Via::Direct | Via::Proxy) {
@@ -149,13 +227,22 @@ impl Rig {
     }
 
     pub fn fire(&mut self, host: usize, class: Class) {
+        self.fire_late(host, class, 0);
+    }
+
+    /// Offers a trigger that fired a while ago.
+    pub fn fire_late(&mut self, host: usize, class: Class, waited_ms: u32) {
         let id = TriggerId { host: HostId::of(&self.hosts[host].info.name), epoch: Epoch(1), sequence: self.now_ms };
         let trigger = Trigger { id, class, kind: 0, unix_us: self.now_ms };
-        self.offer(host, OfferReason::Fired { trigger, cause: Cause::default() });
+        self.send_offer(host, OfferReason::Fired { trigger, cause: Cause::default() }, waited_ms);
     }
 
     pub fn offer(&mut self, host: usize, reason: OfferReason) {
-        let offer = Offer { trace: TRACE, reason, waited_ms: 0, crumbs: Default::default() };
+        self.send_offer(host, reason, 0);
+    }
+
+    fn send_offer(&mut self, host: usize, reason: OfferReason, waited_ms: u32) {
+        let offer = Offer { trace: TRACE, reason, waited_ms, crumbs: Default::default() };
         self.send(host, ToCoordinator::Offer(Box::new(offer)));
     }
 
@@ -172,20 +259,31 @@ impl Rig {
                 }
             }
             for host in 0..self.hosts.len() {
-                if self.hosts[host].stream.is_some_and(|(_, _, sent)| sent < self.hosts[host].records.len()) {
+                let state = &self.hosts[host];
+                if !state.is_slow_to_send && state.stream.is_some_and(|(_, _, sent)| sent < state.records.len()) {
                     self.send_piece(host);
                 }
             }
-            self.core.poll_store().collect::<Vec<_>>().into_iter().for_each(|request| self.store(request));
+            if !self.is_store_down {
+                self.core.poll_store().collect::<Vec<_>>().into_iter().for_each(|request| self.store(request));
+            }
         }
     }
 
-    fn send_piece(&mut self, index: usize) {
+    pub fn send_piece(&mut self, index: usize) {
         let host = &mut self.hosts[index];
         let (ticket, asks, sent) = host.stream.as_mut().unwrap();
         let records = host.records[std::mem::replace(sent, host.records.len())..].to_vec();
-        let piece =
-            Piece { ticket: *ticket, asks: *asks, records, age_ms: 100, evicted: host.has_evicted, ..Piece::default() };
+        let piece = Piece {
+            ticket: *ticket,
+            asks: *asks,
+            records,
+            more: host.has_more,
+            age_ms: host.oldest_ms.map_or(0, |oldest_ms| self.now_ms - oldest_ms),
+            evicted: host.has_evicted,
+            loss_ms_ago: host.lost_ms.map(|lost_ms| self.now_ms - lost_ms),
+            ..Piece::default()
+        };
         self.send(index, ToCoordinator::Piece(piece));
     }
 
@@ -203,15 +301,30 @@ impl Rig {
                 host.rolls_heard += usize::from(ours.is_some());
                 let is_hit = host.stream.is_none() && (host.has_evicted || !host.records.is_empty());
                 let hits = ours.filter(|_| is_hit).map(|place| place as u32).into_iter().collect();
-                self.send(index, ToCoordinator::RollAnswer(RollAnswer { round, hits, loss_ms_ago: None }));
+                let loss_ms_ago = host.lost_ms.map(|lost_ms| self.now_ms - lost_ms);
+                self.send(index, ToCoordinator::RollAnswer(RollAnswer { round, hits, loss_ms_ago }));
             }
             ToAgent::Release { outcome, .. } => {
                 host.stream = None;
                 host.released.push(outcome);
             }
             ToAgent::Ping => self.send(index, ToCoordinator::Pong),
+            ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
         }
+    }
+
+    /// Takes every registration as it comes, so that only the coordinator's own care keeps the roster right.
+    fn register(&mut self, info: HostInfo) {
+        match self.roster.iter_mut().find(|entry| entry.info.name == info.name) {
+            Some(entry) if entry.lost_epochs.contains(&info.epoch) => return,
+            Some(entry) => {
+                entry.lost_epochs.extend(Some(entry.info.epoch).filter(|&epoch| epoch != info.epoch));
+                entry.info = info;
+            }
+            None => self.roster.push(RosterEntry { info, ..RosterEntry::default() }),
+        }
+        self.roster_version += 1;
     }
 
     fn store(&mut self, request: StoreRequest) {
@@ -235,13 +348,44 @@ impl Rig {
                 StoreReply::Prior { ticket, prior }
             }
             StoreRequest::Sync(sync) => {
-                let entry = |host: &Host| RosterEntry { info: host.info.clone(), ..RosterEntry::default() };
-                let roster = (sync.roster_version == 0).then(|| (1, self.hosts.iter().map(entry).collect()));
+                sync.registered.into_iter().for_each(|info| self.register(info));
+                let roster =
+                    (sync.roster_version != self.roster_version).then(|| (self.roster_version, self.roster.clone()));
                 StoreReply::Sync(Box::new(Synced { roster, manual: Vec::new() }))
             }
             other => panic!("unexpected {other:?}"),
         };
         self.core.handle_store(self.now(), reply);
+    }
+
+    /// Fires an error, and returns the revisions that there are a while later.
+    pub fn collect(&mut self, host: usize, ms: u64) -> Vec<String> {
+        self.fire(host, Class::Error);
+        self.run(ms);
+        self.verdicts()
+    }
+
+    /// Offers late work, and returns the last revision that there is a while later.
+    pub fn revise(&mut self, host: usize, ms: u64) -> String {
+        self.offer(host, OfferReason::Late);
+        self.run(ms);
+        self.verdicts().pop().unwrap()
+    }
+
+    /// A finished request whose entry, on host 0, called host 1. Returns the entry and the call's trail.
+    pub fn pair(&mut self, via: Via) -> (u64, String) {
+        let entry = self.begin(0, 0, "");
+        let trail = self.send_call(entry, 1, via);
+        let callee = self.begin(1, entry, &trail);
+        self.end(&[entry, callee], 0);
+        (entry, trail)
+    }
+
+    /// A whole visit with one span and no calls.
+    pub fn visit(&mut self, host: usize, parent_span: u64, trail: &str) -> u64 {
+        let visit = self.begin(host, parent_span, trail);
+        self.end(&[visit], 0);
+        visit
     }
 
     /// Each revision as its number of spans and its gaps.

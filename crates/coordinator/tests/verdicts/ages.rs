@@ -1,0 +1,127 @@
+//! A loss counts against a request that may be as old as it. Each test hides the request's age in another way.
+
+use crate::rig::{Rig, Via};
+
+/// Host 2 lost records three seconds ago, and host 3 exports.
+fn after_a_loss(export_delay_ms: u32) -> Rig {
+    let mut rig = Rig::new(4);
+    rig.describe(3, |info| info.export_delay_ms = export_delay_ms);
+    rig.hosts[2].lost_ms = Some(rig.now_ms);
+    rig.run(3000);
+    rig
+}
+
+#[test]
+fn a_parent_from_outside_is_no_older_than_a_second() {
+    let mut rig = after_a_loss(0);
+    rig.visit(0, 70, "");
+    assert_eq!(rig.collect(0, 7100), ["1 spans"]);
+}
+
+#[test]
+fn a_trace_with_nothing_left_has_no_age() {
+    let mut rig = after_a_loss(0);
+    rig.kill(1);
+    assert_eq!(rig.collect(0, 7100), ["0 spans, ? unverified, host-1 unverified, host-2 unverified"]);
+}
+
+#[test]
+fn a_missing_parent_that_left_a_trail_is_not_from_outside() {
+    let mut rig = after_a_loss(0);
+    rig.visit(0, 70, "100000000000000460.");
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? evicted, host-2 unverified"]);
+}
+
+#[test]
+fn a_missing_parent_is_not_from_outside_if_the_triggers_host_has_nothing() {
+    let mut rig = after_a_loss(0);
+    rig.visit(0, 70, "");
+    assert_eq!(rig.collect(1, 7100), ["1 spans, host-2 unverified"]);
+}
+
+#[test]
+fn a_missing_parent_may_be_a_stock_sdks_span_of_any_age() {
+    let mut rig = after_a_loss(0);
+    rig.describe(3, |info| info.uncounted = true);
+    rig.visit(0, 70, "");
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-2 unverified"]);
+}
+
+#[test]
+fn a_missing_parent_may_be_of_any_age_once_some_host_could_have_lost_it() {
+    let mut rig = after_a_loss(0);
+    rig.visit(0, 70, "");
+    rig.hosts[1].lost_ms = Some(rig.now_ms);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 unverified, host-2 unverified"]);
+}
+
+#[test]
+fn a_loose_span_is_as_old_as_its_length_and_the_export_delay() {
+    for (lasted_ms, export_delay_ms, is_named) in [(0, 0, false), (3000, 0, true), (0, 3000, true)] {
+        let mut rig = after_a_loss(export_delay_ms);
+        rig.loose_span(3, 0, lasted_ms);
+        assert_eq!(rig.collect(3, 7100)[0].contains("host-2"), is_named);
+    }
+}
+
+#[test]
+fn records_that_come_after_the_first_answer_can_make_a_trace_older() {
+    let mut rig = after_a_loss(0);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Queue);
+    rig.visit(1, entry, &trail);
+    rig.collect(0, 100);
+    rig.hosts[0].oldest_ms = Some(0);
+    rig.end(&[entry], 0);
+    rig.run(1000);
+    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified"]);
+}
+
+#[test]
+fn a_running_gap_does_not_hide_its_hosts_loss_from_the_next_revision() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.visit(2, entry, &trail);
+    rig.run(100);
+    rig.lose_pool(2);
+    rig.run(1000);
+    let running = rig.begin(2, entry, &trail);
+    assert_eq!(rig.collect(0, 7100), ["3 spans, host-2 running"]);
+    rig.end(&[running], 0);
+    assert_eq!(rig.revise(2, 1000), "3 spans, host-2 unverified");
+}
+
+/// Collects a request with a message while the store is down for 20 s. `meanwhile` runs after the seal.
+fn commit_late(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) {
+    rig.is_store_down = true;
+    rig.collect(0, 1000);
+    meanwhile(rig);
+    rig.run(20_000);
+    rig.is_store_down = false;
+    rig.run(100);
+    // No piece is left to say how old the request is.
+    rig.hosts.iter_mut().for_each(|host| host.oldest_ms = None);
+}
+
+#[test]
+fn a_loss_between_a_seal_and_its_commit_counts_against_the_next_revision() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    commit_late(&mut rig, |rig| {
+        let dropped = rig.visit(2, entry, &trail);
+        rig.drop_visit(dropped);
+    });
+    rig.visit(3, entry, &trail);
+    assert_eq!(rig.revise(3, 1000), "3 spans, host-2 unverified");
+}
+
+#[test]
+fn a_counted_loss_stands_for_a_coordinator_that_cannot_date_the_seal() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.hosts[2].lost_ms = Some(rig.now_ms);
+    commit_late(&mut rig, |_| {});
+    rig.replace_coordinator();
+    rig.visit(3, entry, &trail);
+    assert_eq!(rig.revise(3, 1000), "3 spans, host-2 unverified");
+}

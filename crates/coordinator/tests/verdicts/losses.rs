@@ -1,0 +1,152 @@
+//! A host that has lost part of a request is named, with the true reason.
+
+use backtrail_model::Epoch;
+use backtrail_model::record::Body;
+
+use crate::rig::{Rig, Via};
+
+fn is_begin(body: &Body<'_>) -> bool {
+    matches!(body, Body::Begin { .. })
+}
+
+#[test]
+fn a_replier_is_not_cleared_by_its_other_visit_and_a_siblings_receiver() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let dropped = rig.call(entry, 1, Via::Direct);
+    rig.send_call(entry, 2, Via::Timeout);
+    let sibling = rig.begin(2, entry, "");
+    let other = rig.call(sibling, 1, Via::Direct);
+    rig.end(&[dropped, other, sibling, entry], 0);
+    rig.drop_visit(dropped);
+    assert!(rig.collect(0, 7100)[0].contains("host-1 evicted"));
+}
+
+#[test]
+fn a_dialled_host_is_not_cleared_by_its_other_visit_and_a_siblings_receiver() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.call(entry, 1, Via::Dialled);
+    rig.run(100);
+    rig.send_call(entry, 2, Via::Timeout);
+    rig.lose_pool(1);
+    let sibling = rig.begin(2, entry, "");
+    let other = rig.call(sibling, 1, Via::Direct);
+    rig.end(&[other, sibling, entry], 0);
+    assert!(rig.collect(0, 7100)[0].contains("host-1 crashed"));
+}
+
+#[test]
+fn a_host_that_lost_its_pool_may_have_run_any_service() {
+    let mut rig = Rig::new(8);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(5, entry, &trail);
+    rig.hosts[5].info.services = vec!["other".into()];
+    rig.lose_pool(5);
+    assert_eq!(rig.collect(0, 300), ["2 spans, host-5 unverified"]);
+}
+
+#[test]
+fn a_silent_host_that_has_named_no_service_may_run_any() {
+    let mut rig = Rig::new(4);
+    rig.describe(2, |info| info.services.clear());
+    rig.pair(Via::Proxy);
+    rig.kill(2);
+    assert_eq!(rig.collect(0, 7100), ["2 spans, host-2 unverified"]);
+}
+
+#[test]
+fn a_dialled_host_that_lost_records_may_have_called_any_other() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let dropped = rig.call(entry, 1, Via::Dialled);
+    rig.end(&[entry], 0);
+    rig.drop_visit(dropped);
+    rig.kill(2);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 unanswered, host-2 unverified"]);
+}
+
+#[test]
+fn an_exporter_that_may_hold_an_unmatched_call_may_have_called_any_other() {
+    let mut rig = Rig::new(4);
+    rig.describe(1, |info| info.export_delay_ms = 1000);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Timeout);
+    rig.end(&[entry], 0);
+    rig.kill(2);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, host-2 unverified"]);
+}
+
+#[test]
+fn a_crumb_of_a_pool_that_never_registered_names_its_host() {
+    let mut rig = Rig::new(4);
+    rig.hosts[0].info.epoch = Epoch(7);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Queue);
+    rig.lose_pool(0);
+    rig.run(3000);
+    rig.visit(1, entry, &trail);
+    assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 crashed"]);
+}
+
+#[test]
+fn a_stored_host_that_has_evicted_since_is_named_when_anything_else_is_lost() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 300);
+    rig.visit(1, entry, &trail);
+    rig.evict(1);
+    let short = rig.begin(2, entry, &trail);
+    rig.end(&[short], 1);
+    assert_eq!(rig.revise(2, 7100), "3 spans, host-1 unverified, host-2 evicted");
+}
+
+#[test]
+fn a_visit_with_no_beginning_counts_an_older_drop() {
+    let mut rig = Rig::new(2);
+    rig.hosts[0].lost_ms = Some(rig.now_ms);
+    rig.run(3000);
+    let entry = rig.begin(0, 0, "");
+    rig.remove(entry, is_begin);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted"]);
+}
+
+#[test]
+fn a_call_from_a_visit_with_no_beginning_counts_its_repliers_older_drop() {
+    let mut rig = Rig::new(2);
+    let entry = rig.begin(0, 0, "");
+    let dropped = rig.call(entry, 1, Via::Direct);
+    rig.drop_visit(dropped);
+    rig.remove(entry, is_begin);
+    rig.run(3000);
+    rig.end(&[entry], 0);
+    rig.hosts[0].oldest_ms = Some(rig.now_ms);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted, host-1 evicted"]);
+}
+
+#[test]
+fn an_exported_visit_whose_beginning_went_into_a_lost_pool_has_crashed() {
+    let mut rig = Rig::new(2);
+    rig.describe(0, |info| info.export_delay_ms = 1000);
+    let entry = rig.begin(0, 0, "");
+    let rest = rig.remove(entry, |body| !is_begin(body));
+    rig.lose_pool(0);
+    rig.run(3000);
+    rig.append(0, &rest);
+    rig.end(&[entry], 0);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 crashed"]);
+}
+
+#[test]
+fn a_beginning_that_is_exported_again_after_a_lost_pool_is_not_called_running() {
+    let mut rig = Rig::new(2);
+    rig.describe(1, |info| info.export_delay_ms = 1000);
+    let entry = rig.begin(0, 0, "");
+    let callee = rig.call(entry, 1, Via::Queue);
+    rig.end(&[entry, callee], 0);
+    let begin = rig.remove(callee, is_begin);
+    rig.run(1000);
+    rig.lose_pool(1);
+    rig.append(1, &begin);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 crashed"]);
+}

@@ -1,0 +1,56 @@
+//! Which of a host's pools is the live one.
+
+use backtrail_model::Epoch;
+
+use crate::rig::{Rig, Via};
+
+#[test]
+fn a_new_pool_is_registered_only_once_it_has_answered() {
+    let mut rig = Rig::new(2);
+    rig.hosts[1].is_paused = true;
+    rig.lose_pool(1);
+    rig.run(1000);
+    assert_eq!(rig.roster[1].info.epoch, Epoch(1));
+    rig.hosts[1].is_paused = false;
+    rig.lose_pool(1);
+    rig.run(1000);
+    assert_eq!((rig.roster[1].info.epoch, &rig.roster[1].lost_epochs[..]), (Epoch(3), &[Epoch(1)][..]));
+}
+
+#[test]
+fn a_dead_pools_hello_that_is_read_late_does_not_lock_out_the_live_one() {
+    let mut rig = Rig::new(2);
+    for (epoch, is_dead) in [(3, false), (2, true), (3, false)] {
+        rig.hosts[1].is_paused = is_dead;
+        rig.describe(1, |info| info.epoch = Epoch(epoch));
+        rig.run(1000);
+    }
+    assert_eq!((rig.roster[1].info.epoch, rig.hosts[1].is_rejected), (Epoch(3), false));
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 100), ["2 spans"]);
+}
+
+#[test]
+fn a_pool_that_another_has_replaced_is_rejected() {
+    let mut rig = Rig::new(2);
+    for epoch in [2, 1] {
+        rig.describe(1, |info| info.epoch = Epoch(epoch));
+        rig.run(1000);
+    }
+    assert_eq!((rig.roster[1].info.epoch, rig.hosts[1].is_rejected), (Epoch(2), true));
+}
+
+#[test]
+fn a_span_that_was_read_into_two_pools_is_counted_once() {
+    let mut rig = Rig::new(2);
+    let entry = rig.begin(0, 0, "");
+    let callee = rig.call(entry, 1, Via::Direct);
+    let unread = rig.remove(entry, |_| true);
+    rig.append(0, &unread);
+    rig.collect(0, 100);
+    rig.lose_pool(0);
+    rig.append(0, &unread);
+    rig.end(&[entry, callee], 0);
+    rig.run(1000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+}

@@ -1,0 +1,93 @@
+//! Work and answers that arrive around the seal.
+
+use backtrail_model::Class;
+use backtrail_wire::link::OfferReason;
+
+use crate::rig::{Rig, Via};
+
+/// Collects a request until its hosts have been asked for the last time. Host 3 holds the seal back a little longer.
+fn collect_to_the_last_call(rig: &mut Rig, entry: u64) {
+    let callee = rig.call(entry, 3, Via::Direct);
+    rig.end(&[callee], 0);
+    rig.hosts[3].is_paused = true;
+    rig.collect(0, 1000);
+    rig.kill(3);
+    rig.start(3);
+    rig.kill(3);
+    rig.run(5600);
+    assert!(rig.revisions.is_empty());
+}
+
+#[test]
+fn a_dialled_host_is_asked_again_when_a_trail_shows_that_its_visit_has_begun() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Dialled);
+    collect_to_the_last_call(&mut rig, entry);
+    rig.hosts[1].is_slow_to_send = true;
+    let detached = rig.begin(1, entry, &trail);
+    rig.call(detached, 0, Via::Timeout);
+    rig.run(1000);
+    assert_eq!(rig.verdicts(), ["3 spans, host-0 running, host-1 running, host-3 unreachable"]);
+}
+
+#[test]
+fn a_visit_that_comes_after_the_roll_call_has_its_caller_looked_for() {
+    let mut rig = Rig::new(4);
+    let outer = rig.begin(0, 0, "");
+    let trail = rig.send_call(outer, 1, Via::Queue);
+    rig.send_call(outer, 1, Via::Timeout);
+    rig.visit(1, outer, "");
+    rig.visit(1, outer, &trail);
+    rig.end(&[outer], 0);
+    rig.hosts[3].is_paused = true;
+    rig.collect(0, 2000);
+    let caller = rig.begin(2, outer, &trail);
+    rig.send_call(caller, 0, Via::Timeout);
+    rig.visit(0, caller, "");
+    rig.end(&[caller], 0);
+    rig.run(6000);
+    assert_eq!(rig.verdicts(), ["5 spans, host-3 unverified"]);
+}
+
+#[test]
+fn the_oldest_trigger_sets_the_deadline_though_it_arrives_second() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.call(entry, 1, Via::Queue);
+    rig.run(5000);
+    assert!(rig.collect(1, 1500).is_empty());
+    rig.fire_late(0, Class::Error, 6500);
+    rig.run(500);
+    assert_eq!(rig.verdicts(), ["2 spans, host-0 running, host-1 running"]);
+}
+
+#[test]
+fn late_work_that_keeps_coming_does_not_hold_back_a_partial_trace() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.fire(0, Class::Error);
+    for _ in 0..900 {
+        rig.offer(1, OfferReason::Late);
+        rig.run(10);
+    }
+    assert_eq!(rig.verdicts(), ["1 spans, ? unanswered"]);
+}
+
+#[test]
+fn a_host_that_answers_and_has_more_is_running_until_it_has_no_more() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let callee = rig.call(entry, 1, Via::Direct);
+    rig.end(&[callee], 0);
+    collect_to_the_last_call(&mut rig, entry);
+    rig.end(&[entry], 0);
+    rig.hosts[1].has_more = true;
+    rig.send_piece(1);
+    rig.run(1000);
+    assert_eq!(rig.verdicts(), ["2 spans, host-1 running, host-3 unreachable"]);
+    rig.hosts[1].has_more = false;
+    assert_eq!(rig.revise(1, 7100), "2 spans, host-3 unreachable");
+}
