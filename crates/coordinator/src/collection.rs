@@ -17,6 +17,7 @@ use crate::shared::Shared;
 use crate::skeleton::Skeleton;
 use crate::spool::{CHUNK_BYTES, Spool};
 use crate::time::{NEVER, Time, millis};
+use crate::verdict::Signature;
 use crate::walk::Walk;
 
 /// A revision lists this many triggers, and beyond them only the first of a higher class.
@@ -65,8 +66,10 @@ pub(crate) struct Rolled {
     pub round: u64,
     pub at: Time,
     pub audience: Audience,
-    /// Of the open edges at the time; `None` once something has happened that the round cannot have covered.
-    pub signature: Option<u64>,
+    /// Of the open edges at the time; `None` where the round was called only to pin the trace.
+    pub signature: Option<Signature>,
+    /// Something has happened since that the round cannot have covered.
+    pub is_outdated: bool,
 }
 
 /// What a seal in flight will have settled.

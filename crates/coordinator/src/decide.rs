@@ -7,7 +7,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use crate::collection::{Collection, Phase, Rolled, Sealed};
-use crate::proof::{Case, HIDDEN_CALLS, PARENT_MARGIN};
+use crate::proof::{Case, PARENT_MARGIN};
 use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Moment, Skeleton, Suspect};
@@ -15,7 +15,7 @@ use crate::time::{
     ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT, Time,
     WALK_LIMIT, millis,
 };
-use crate::verdict::{Finding, Openings, Verdict};
+use crate::verdict::{Finding, Openings, Signature, Verdict};
 
 /// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
 const IDLE_CHECK: Time = millis(1000);
@@ -106,7 +106,8 @@ impl Collection {
         if now < limit {
             return Next::Work(limit.min(now + SILENCE + millis(100)));
         }
-        if self.rolled.is_none() && self.base.is_none() && shared.rolls.has_spare_room(&shared.fleet) {
+        let is_put_to_fleet = self.rolled.as_ref().is_some_and(|rolled| rolled.audience == Audience::Fleet);
+        if !is_put_to_fleet && self.base.is_none() && shared.rolls.has_spare_room(&shared.fleet) {
             self.call_roll(Audience::Fleet, false, None, shared);
         }
         // A host that stops in the middle of a piece owes no ping, so it would never count as silent.
@@ -130,12 +131,12 @@ impl Collection {
         hosts.iter().any(|&host| shared.fleet[host].link.is_some())
     }
 
-    fn call_roll(&mut self, audience: Audience, watch: bool, signature: Option<u64>, shared: &mut Shared) {
+    fn call_roll(&mut self, audience: Audience, watch: bool, signature: Option<Signature>, shared: &mut Shared) {
         let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
         let round = shared.rolls.call((self.attempt.ticket, self.trace), fingerprint, &audience, watch);
         shared.stats.rolled += 1;
         shared.stats.rolled_fleet += u64::from(audience == Audience::Fleet);
-        self.rolled = Some(Rolled { round, at: shared.now, audience, signature });
+        self.rolled = Some(Rolled { round, at: shared.now, audience, signature, is_outdated: false });
     }
 
     /// When every SDK that may hold spans of the trace will have exported them.
@@ -162,20 +163,27 @@ impl Collection {
         let exported_at = self.exported_at(verdict);
         let Openings { audience, signature, is_settled, expects_more, .. } = &verdict.openings;
         let is_running = verdict.findings.iter().any(|finding| finding.reason == GapReason::Running);
-        let is_same = |rolled: &Rolled| {
-            rolled.signature == Some(*signature) && (rolled.audience == Audience::Fleet || rolled.audience == *audience)
-        };
-        // A slow host falls silent with each roll call and then answers, which must not call for another for ever.
-        let has_only_flapped =
-            |rolled: &Rolled| rolled.signature == Some(signature ^ HIDDEN_CALLS) && rolled.audience == Audience::Fleet;
-        // A trace that is still running at the last call will not be complete, whatever it has opened since.
-        // Nor will one that is partial at the deadline, and its late work must not call roll after roll.
         let is_partial = verdict.findings.iter().any(|finding| finding.reason != GapReason::Unverified);
-        let deadline = self.start + DEADLINE;
+        let is_same = |rolled: &Rolled| {
+            !rolled.is_outdated
+                && rolled.signature.is_some_and(|then| Signature { parents: signature.parents, ..then } == *signature)
+                && (rolled.audience == Audience::Fleet || rolled.audience == *audience)
+        };
         let covers = |rolled: &&Rolled| {
-            (is_same(rolled) && rolled.at >= exported_at.min(last_call))
-                || (rolled.at >= last_call && ((is_running && rolled.signature.is_some()) || has_only_flapped(rolled)))
-                || (rolled.at >= deadline && is_partial && rolled.audience == Audience::Fleet)
+            let (Some(then), is_to_fleet) = (rolled.signature, rolled.audience == Audience::Fleet) else {
+                return false;
+            };
+            if rolled.at < last_call {
+                // A missing parent that came to light after the round may have begun after it.
+                return is_same(rolled) && then.parents == signature.parents && rolled.at >= exported_at;
+            }
+            // A slow host falls silent with each roll call and then answers, which must not call for another for ever.
+            let has_only_flapped = is_to_fleet && then.edges == signature.edges;
+            // A trace that is still running at the last call will not be complete, whatever it has opened since. Nor
+            // will one that is partial at the deadline, whatever late work is offered.
+            is_same(rolled)
+                || (!rolled.is_outdated && (is_running || has_only_flapped))
+                || (is_partial && is_to_fleet && rolled.at >= self.start + DEADLINE)
         };
         if let Some(rolled) = self.rolled.as_ref().filter(covers) {
             match shared.rolls.state(rolled.round) {

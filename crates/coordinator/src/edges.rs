@@ -34,10 +34,8 @@ pub(crate) struct Shape<'a> {
     pub orphans: Vec<Begin>,
     /// The parent of each orphan and loose span, with the child's host. Sorted.
     pub bare_parents: Vec<(u64, HostId)>,
-    /// Some visit or span has a parent that nothing here accounts for.
-    pub has_outside_parent: bool,
-    /// There is more than one such parent.
-    pub has_outside_parents: bool,
+    /// Those parents that nothing here accounts for.
+    pub outside_parents: Vec<u64>,
     /// A hop that leaves no crumbs lies somewhere in the trace, or a trail was stripped.
     pub has_blind_hop: bool,
     pub has_root: bool,
@@ -71,8 +69,7 @@ impl<'a> Shape<'a> {
             edges,
             orphans: Vec::new(),
             bare_parents: Vec::new(),
-            has_outside_parent: false,
-            has_outside_parents: false,
+            outside_parents: Vec::new(),
             has_blind_hop: false,
             has_root: false,
         };
@@ -81,6 +78,10 @@ impl<'a> Shape<'a> {
             shape.match_parents(evidence, bare_parents);
         }
         shape
+    }
+
+    pub(crate) fn has_outside_parent(&self) -> bool {
+        !self.outside_parents.is_empty()
     }
 
     /// Matches each visit to the call that its trail names. Returns the parent and host of those that have no such call.
@@ -147,7 +148,7 @@ impl<'a> Shape<'a> {
                     .take_if(|replier| take_visit((Some(parent), replier.host)) || take_visit((None, replier.host)));
             }
             if count == 0 && spans.binary_search(&parent).is_err() {
-                self.has_outside_parents |= std::mem::replace(&mut self.has_outside_parent, true);
+                self.outside_parents.push(parent);
             }
         }
         self.bare_parents = parents;

@@ -33,8 +33,18 @@ pub(crate) struct Openings {
     pub is_settled: bool,
     /// The longest that an SDK may hold a span that belongs here.
     pub export_delay: Time,
-    /// Changes whenever the open edges do, so that an earlier roll call is known not to cover them.
-    pub signature: u64,
+    pub signature: Signature,
+}
+
+/// Changes whenever what is open does, so that an earlier roll call is known not to cover it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Signature {
+    /// A hash of the open edges.
+    pub edges: u64,
+    /// A hash of the parents that nothing accounts for.
+    pub parents: u64,
+    /// Some host's missing records may be calls.
+    pub has_hidden_calls: bool,
 }
 
 #[derive(Debug, Default)]

@@ -164,7 +164,7 @@ impl Coordinator {
         match (trigger, &mut collection.rolled) {
             (Some(trigger), _) => collection.add_trigger(trigger, cause, &shared.fleet),
             // What began after the roll call may have company.
-            (None, Some(rolled)) => rolled.signature = None,
+            (None, Some(rolled)) => rolled.is_outdated = true,
             (None, None) => {}
         }
         // An ask that is still on its way answers this offer. Another would keep a slow host owing for ever.

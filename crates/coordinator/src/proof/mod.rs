@@ -12,8 +12,6 @@ use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, Time, millis};
 use crate::verdict::{Finding, Verdict};
 use crate::walk::{Asked, Walk};
 
-/// Flips in [`crate::verdict::Openings::signature`] while some host's missing records may be calls.
-pub(crate) const HIDDEN_CALLS: u64 = 2;
 /// A parent that is not here may have begun this long before the oldest piece that is, and may end this long after.
 pub(crate) const PARENT_MARGIN: Time = millis(1000);
 /// A beginning that was lost may be this much older than the oldest piece that any host remembers.
@@ -39,7 +37,7 @@ impl Case<'_> {
     pub(crate) fn verdict(&self) -> Verdict {
         let shape = Shape::of(self.evidence);
         let mut verdict = Verdict { openings: self.openings(&shape), ..Verdict::default() };
-        (verdict.has_outside_parent, verdict.has_root) = (shape.has_outside_parent, shape.has_root);
+        (verdict.has_outside_parent, verdict.has_root) = (shape.has_outside_parent(), shape.has_root);
         shape.visits.iter().filter(|visit| !visit.is_whole()).for_each(|visit| self.judge_visit(visit, &mut verdict));
         if verdict.findings.is_empty() && verdict.openings.audience.is_empty() {
             self.judge_cut_streams(&mut verdict);
@@ -65,7 +63,7 @@ impl Case<'_> {
         let evicted = self.judge_asked_hosts(&mut verdict);
         nameless.into_iter().skip(evicted).for_each(|edge| self.unanswered(edge, None, &mut verdict));
         self.judge_loose_spans(&shape, &mut verdict);
-        if verdict.findings.is_empty() && !shape.has_root && !shape.has_outside_parent {
+        if verdict.findings.is_empty() && !shape.has_root && !shape.has_outside_parent() {
             verdict.add(None, GapReason::Unverified, "the request's entry was not found");
         }
         for finding in verdict.findings.iter_mut().filter(|finding| finding.reason == GapReason::Evicted) {
@@ -86,7 +84,7 @@ impl Case<'_> {
             let openings = &mut verdict.openings;
             (openings.audience, openings.suspects, openings.expects_more) = (Audience::Fleet, Audience::Fleet, true);
             openings.export_delay = openings.export_delay.max(self.fleet.export_delay(None));
-            openings.signature ^= HIDDEN_CALLS;
+            openings.signature.has_hidden_calls = true;
         }
         verdict.has_lost_entry = !shape.has_root && (has_hidden_calls || !self.is_entry_outside(&shape));
         verdict
@@ -99,7 +97,7 @@ impl Case<'_> {
     /// Whether all that stands in the entry's place is a parent from outside, with no sign that it was one of ours.
     fn is_entry_outside(&self, shape: &Shape<'_>) -> bool {
         let is_empty_handed = |asked: &Asked| asked.has_claimed && !self.evidence.has_host(self.fleet[asked.host].id);
-        shape.has_outside_parent
+        shape.has_outside_parent()
             && shape.orphans.iter().all(|orphan| orphan.call.is_none())
             && !self.walk.iter().any(is_empty_handed)
             && (self.evidence.loose().next().is_some() || !self.fleet.has_uncounted_spans())
@@ -196,7 +194,13 @@ impl Case<'_> {
     fn judge_absent(&self, index: HostIndex, crumb: Option<Crumb>, role: Absent, verdict: &mut Verdict) -> bool {
         let host = &self.fleet[index];
         // A dialled host may never have had the call, so only a loss during the request is evidence against it.
-        let since = if matches!(role, Absent::Dialled) { self.begun_by } else { self.born };
+        let since = match role {
+            Absent::Dialled => self.begun_by,
+            Absent::Caller if crumb.is_some_and(|crumb| crumb.epoch_tag != host.info.epoch.tag()) => {
+                self.born - UNDATED_MARGIN
+            }
+            _ => self.born,
+        };
         let lost_pool = host.lost_pool_since(since) || crumb.is_some_and(|crumb| host.has_lost(crumb.epoch_tag));
         if lost_pool {
             verdict.add(Some(index), GapReason::Crashed, "lost its pool, and its part of this request with it");
@@ -356,14 +360,14 @@ impl Case<'_> {
         let is_lost = |finding: &Finding| matches!(finding.reason, GapReason::Evicted | GapReason::Crashed);
         // A request that began here has no parent outside, and a second such parent may be a visit that began too
         // late for the wait for exports to cover it.
-        let lacks_parent = (shape.has_outside_parent && shape.has_root)
-            || (shape.has_outside_parents && self.fleet.export_delay(None) > 0);
+        let lacks_parent = (shape.has_outside_parent() && shape.has_root)
+            || (shape.outside_parents.len() > 1 && self.fleet.export_delay(None) > 0);
         // What is missing may be a later visit to a host whose earlier ones are stored.
         let may_lack_visit = lacks_parent || verdict.findings.iter().any(is_lost);
         for asked in self.walk.iter().filter(|asked| asked.evicted_stored && may_lack_visit) {
             verdict.add(Some(asked.host), GapReason::Unverified, "evicted this request, perhaps with a later visit");
         }
-        let may_hide_stock_sdk = shape.has_outside_parent || shape.has_blind_hop;
+        let may_hide_stock_sdk = shape.has_outside_parent() || shape.has_blind_hop;
         // A hop between two visits is never outside.
         let lacks_span = lacks_parent || shape.edges.iter().any(|edge| edge.passed_stranger);
         if hosts.is_empty() && lacks_span {

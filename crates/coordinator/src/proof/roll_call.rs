@@ -87,7 +87,8 @@ impl Case<'_> {
     pub(super) fn openings(&self, shape: &Shape<'_>) -> Openings {
         let mut openings = Openings { is_settled: true, ..Openings::default() };
         let is_blind = shape.has_blind_hop || !shape.orphans.is_empty() || self.evidence.loose().next().is_some();
-        let mut awaits_stranger = shape.has_outside_parent && shape.orphans.iter().all(|begin| begin.caller.is_none());
+        let mut awaits_stranger =
+            shape.has_outside_parent() && shape.orphans.iter().all(|begin| begin.caller.is_none());
         let mut any_open = false;
         for edge in shape.edges.iter().filter(|edge| !edge.is_closed) {
             let service = edge.sent.service.filter(|&service| self.fleet.has_service(service));
@@ -98,19 +99,17 @@ impl Case<'_> {
             openings.expects_more |= edge.sent.message || !edge.is_matched;
             openings.is_settled &= edge.is_settled;
             let state = edge.sent.span ^ u64::from(edge.call.number) << 1 ^ u64::from(edge.is_settled);
-            openings.signature = openings.signature.wrapping_add(hash(state));
+            openings.signature.edges = openings.signature.edges.wrapping_add(hash(state));
             awaits_stranger |= !edge.is_matched && edge.call.reply.is_some_and(|reply| reply.replier.is_none());
             awaits_stranger |= edge.passed_stranger;
             any_open = true;
         }
         if is_blind || !shape.has_root {
             (openings.audience, openings.suspects) = (Audience::Fleet, Audience::Fleet);
-            openings.expects_more |= shape.has_outside_parent || !any_open || self.evidence.loose().next().is_some();
+            openings.expects_more |= shape.has_outside_parent() || !any_open || self.evidence.loose().next().is_some();
             openings.is_settled &= shape.visits.iter().all(|visit| visit.end != End::Open);
-            // A roll call does not cover the caller of a visit that came after it.
-            openings.signature =
-                shape.orphans.iter().fold(openings.signature, |sum, begin| sum.wrapping_add(hash(begin.parent_span)))
-                    ^ 1;
+            openings.signature.edges ^= 1;
+            openings.signature.parents = shape.outside_parents.iter().fold(0, |sum, &parent| sum ^ hash(parent));
         }
         openings.export_delay = openings.suspects.export_delay(self.fleet);
         // A receiver whose records wait in an SDK may have called any host.

@@ -90,6 +90,21 @@ fn a_crumb_of_a_pool_that_never_registered_names_its_host() {
 }
 
 #[test]
+fn a_caller_under_an_unknown_epoch_is_not_called_evicted() {
+    let mut rig = Rig::new(4);
+    rig.hosts[0].info.epoch = Epoch(7);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Queue);
+    rig.hosts[0].info.export_delay_ms = 1000;
+    rig.lose_pool(0);
+    rig.run(3000);
+    let consumer = rig.begin(1, entry, &trail);
+    let callee = rig.call(consumer, 0, Via::Direct);
+    rig.end(&[callee, consumer], 0);
+    assert_eq!(rig.collect(1, 7100), ["2 spans, host-0 crashed"]);
+}
+
+#[test]
 fn a_stored_host_that_has_evicted_since_is_named_when_anything_else_is_lost() {
     let mut rig = Rig::new(4);
     let (entry, trail) = rig.pair(Via::Queue);

@@ -1,6 +1,6 @@
 //! A coordinator among scripted hosts and a scripted store, on a clock that the test moves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use backtrail_coordinator::{Coordinator, Intake, LinkAction, LinkId, Settings};
@@ -28,6 +28,9 @@ pub struct Host {
     /// When it last lost a record without remembering whose.
     pub lost_ms: Option<u64>,
     pub is_paused: bool,
+    /// It reads each message this long after it was sent.
+    pub delay_ms: u64,
+    unread: VecDeque<(u64, ToAgent)>,
     /// It sends new records only when it is asked.
     pub is_slow_to_send: bool,
     /// It says that it has more, and never sends it.
@@ -126,8 +129,10 @@ impl Rig {
     pub fn replace_coordinator(&mut self) {
         self.core = Coordinator::new(Settings { sealer: self.now_ms, ..Settings::default() });
         for host in 0..self.hosts.len() {
-            self.hosts[host].stream = None;
-            self.start(host);
+            if self.hosts[host].link.is_some() {
+                self.hosts[host].stream = None;
+                self.start(host);
+            }
         }
         self.run(1500);
     }
@@ -255,10 +260,16 @@ impl Rig {
                 if let (Some(host), LinkAction::Send(messages)) =
                     (host.filter(|&host| !self.hosts[host].is_paused), action)
                 {
-                    messages.into_iter().for_each(|message| self.answer(host, message));
+                    let due_ms = self.now_ms + self.hosts[host].delay_ms;
+                    self.hosts[host].unread.extend(messages.into_iter().map(|message| (due_ms, message)));
                 }
             }
             for host in 0..self.hosts.len() {
+                while let Some((_, message)) =
+                    self.hosts[host].unread.pop_front_if(|(due_ms, _)| *due_ms <= self.now_ms)
+                {
+                    self.answer(host, message);
+                }
                 let state = &self.hosts[host];
                 if !state.is_slow_to_send && state.stream.is_some_and(|(_, _, sent)| sent < state.records.len()) {
                     self.send_piece(host);

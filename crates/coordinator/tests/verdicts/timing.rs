@@ -51,6 +51,44 @@ fn a_visit_that_comes_after_the_roll_call_has_its_caller_looked_for() {
 }
 
 #[test]
+fn a_roll_call_that_was_made_without_the_roster_proves_nothing() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Timeout);
+    rig.end(&[entry], 1);
+    rig.kill(1);
+    rig.is_store_down = true;
+    rig.replace_coordinator();
+    rig.fire_late(0, Class::Error, 10_000);
+    rig.run(100);
+    rig.is_store_down = false;
+    rig.run(7100);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unanswered, host-0 evicted, host-1 unverified"]);
+}
+
+#[test]
+fn a_slow_walk_is_put_to_the_fleet_after_a_narrow_roll_call() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let callee = rig.call(entry, 1, Via::Proxy);
+    rig.end(&[callee], 0);
+    rig.collect(0, 800);
+    assert_eq!(rig.hosts[2].rolls_heard, 0);
+    rig.hosts[1].has_more = true;
+    rig.send_piece(1);
+    rig.run(700);
+    assert_eq!(rig.hosts[2].rolls_heard, 1);
+}
+
+#[test]
+fn a_host_that_falls_silent_with_each_roll_call_does_not_start_another_for_ever() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Queue);
+    rig.hosts[1].delay_ms = 400;
+    assert_eq!(rig.collect(0, 9000), ["2 spans"]);
+}
+
+#[test]
 fn the_oldest_trigger_sets_the_deadline_though_it_arrives_second() {
     let mut rig = Rig::new(4);
     let entry = rig.begin(0, 0, "");
