@@ -122,7 +122,7 @@ impl Audit {
         }
 
         let mut stored: Vec<&mut Outcome> = audited.outcomes.iter_mut().filter(|o| o.fate == Fate::Stored).collect();
-        let unsure = self.watched.pins.iter().filter(|probe| !probe.unpinned_ms.is_empty());
+        let unsure = self.watched.pins.iter().filter(|probe| probe.last_missing_ms(0) != probe.last_missing_ms(NEVER));
         let unsure: HashSet<Key> = unsure.map(|probe| probe.key).collect();
         if stored.len() > MAX_STAMPED {
             stored.select_nth_unstable_by_key(MAX_STAMPED, |outcome| {

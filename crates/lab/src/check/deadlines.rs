@@ -43,8 +43,8 @@ pub fn pins<'a>(audit: &'a Audit, audited: &'a Audited) -> impl Iterator<Item = 
         let began_ms =
             audit.watched.book.began_ms(probe.key, |visit| request.visits[visit as usize].process == probe.host)?;
         let is_owed = outcome.fate == Fate::Stored && outcome.has_safe_trigger && began_ms <= fired_ms;
-        let unstored_ms = if outcome.stamped_ms == NEVER { 0 } else { outcome.stamped_ms };
-        let missing_ms = probe.last_missing_ms(unstored_ms.saturating_sub(audit.circumstances.skew_ms));
+        let stamped_ms = if outcome.stamped_ms == NEVER { 0 } else { outcome.stamped_ms };
+        let missing_ms = probe.last_missing_ms(stamped_ms.saturating_sub(audit.circumstances.skew_ms));
         let is_telling = missing_ms.is_some() || !probe.is_overdue && probe.pinned_ms != NEVER;
         let at_least_ms = missing_ms.unwrap_or_default().saturating_sub(fired_ms);
         let at_most_ms = if probe.pinned_ms == NEVER { at_least_ms } else { probe.pinned_ms.saturating_sub(fired_ms) };
