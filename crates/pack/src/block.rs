@@ -13,12 +13,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use crate::section::{self, PackError};
-use crate::streams::{self, Slots, Splitter, Streams};
+use crate::splitter::{Slots, Splitter};
+use crate::streams::{self, Streams};
 use crate::{Extent, Item};
 
 const LZ4: u8 = 1;
@@ -152,7 +153,9 @@ impl BlockWriter {
         self.entry_terms.clear();
         let size = items.iter().map(|item| item.size()).sum();
         let mut splitter = Splitter::new(&mut self.streams, &mut self.slots, &mut self.terms, size);
-        self.entry_terms.extend(items.iter().map(|item| splitter.add(item.spans())));
+        for (place, item) in items.iter().enumerate() {
+            self.entry_terms.push(splitter.add(item.spans(), items.get(place + 1).map_or(&[], |next| next.spans())));
+        }
         section::write(out, |out| {
             out.push(if effort == Effort::Fast { LZ4 } else { ZSTD });
             self.compressor.append(&self.streams.shape, effort, out);
@@ -169,7 +172,8 @@ impl BlockWriter {
 
 /// Appends all of the items but their spans' bytes.
 fn list(items: &[Item<'_>], out: &mut Vec<u8>) {
-    let (mut sources, mut numbers) = (Vec::new(), HashMap::<&Source, u32>::default());
+    let groups = items.iter().map(|item| item.spans().len()).sum::<usize>().min(1024);
+    let (mut sources, mut numbers) = (Vec::new(), HashMap::<&Source, u32>::with_capacity(groups));
     let mut entries = Vec::with_capacity(items.len());
     for item in items {
         let mut groups = Vec::with_capacity(item.spans().len());

@@ -14,10 +14,12 @@
 
 mod block;
 mod directory;
+mod hex;
 mod note;
 mod packer;
 mod section;
 mod span_set;
+mod splitter;
 mod streams;
 pub mod term;
 

@@ -7,7 +7,7 @@ use crate::note::NoteWriter;
 use crate::{Effort, Entry, Location, Part, directory};
 
 /// A block is closed once it has this many span bytes.
-const BLOCK_BYTES: usize = 150 << 10;
+const BLOCK_BYTES: usize = 320 << 10;
 
 /// Something to pack.
 #[derive(Clone, Copy, Debug)]

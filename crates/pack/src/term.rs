@@ -36,19 +36,42 @@ impl<'a> Term<'a> {
     /// Part of the pack format.
     #[inline]
     pub fn hash(self) -> u64 {
-        let pair = |tag: u64, first: &[u8], second: &[u8]| {
-            let product = u128::from(xxh3_64(first) ^ tag) * u128::from(xxh3_64(second).rotate_left(23) | 1);
-            (product >> 64) as u64 ^ product as u64
-        };
         match self {
             Self::Host(host) => xxh3_64_with_seed(host, 1),
             Self::Service(service) => xxh3_64_with_seed(service, 2),
             Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
-            Self::Endpoint(service, operation) => pair(4, service, operation),
-            Self::Attribute(key, value) => pair(5, key, value),
-            Self::Integer(key, number) => pair(5, key, itoa::Buffer::new().format(number).as_bytes()),
-            Self::Fraction(key, bits) => pair(6, key, &bits.to_le_bytes()),
+            Self::Endpoint(service, operation) => pair(4, xxh3_64(service), operation),
+            Self::Attribute(key, value) => Key::of(key).with_text(value),
+            Self::Integer(key, number) => Key::of(key).with_integer(number),
+            Self::Fraction(key, bits) => pair(6, xxh3_64(key), &bits.to_le_bytes()),
         }
+    }
+}
+
+#[inline(always)]
+fn pair(tag: u64, first_hash: u64, second: &[u8]) -> u64 {
+    let product = u128::from(first_hash ^ tag) * u128::from(xxh3_64(second).rotate_left(23) | 1);
+    (product >> 64) as u64 ^ product as u64
+}
+
+/// The hash of an attribute's key, from which its term's follows.
+#[derive(Clone, Copy)]
+pub(crate) struct Key(pub u64);
+
+impl Key {
+    #[inline(always)]
+    pub fn of(key: &[u8]) -> Self {
+        Self(xxh3_64(key))
+    }
+
+    #[inline(always)]
+    pub fn with_text(self, text: &[u8]) -> u64 {
+        pair(5, self.0, text)
+    }
+
+    #[inline(always)]
+    pub fn with_integer(self, number: i64) -> u64 {
+        self.with_text(itoa::Buffer::new().format(number).as_bytes())
     }
 }
 
@@ -110,8 +133,8 @@ fn of_attributes(message: &[u8], number: u32, each: &mut impl FnMut(Term<'_>)) {
 #[inline]
 pub(crate) fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
     match plain_pair(pair) {
-        Some((key, Value::Bytes(text))) => each(Term::Attribute(key, text)),
-        Some((key, Value::Varint(number))) => each(Term::Integer(key, number as i64)),
+        Some((key, Plain::Text(text))) => each(Term::Attribute(key, text)),
+        Some((key, Plain::Integer(number))) => each(Term::Integer(key, number)),
         _ => {
             let (key, value) = split_pair(pair);
             of_value(key, value, 0, each);
@@ -119,19 +142,38 @@ pub(crate) fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
     }
 }
 
-/// The key and value of a `KeyValue` in the form that nearly all have: a short key, and then a string or an integer
-/// that ends the message.
-#[inline]
-pub(crate) fn plain_pair(pair: &[u8]) -> Option<(&[u8], Value<'_>)> {
+#[derive(Clone, Copy)]
+pub(crate) enum Plain<'a> {
+    Text(&'a [u8]),
+    Integer(i64),
+}
+
+/// The key and value of a `KeyValue` in the form that nearly all have: a short key, and then a string of under 16 KiB
+/// or an integer that ends the message.
+#[inline(always)]
+pub(crate) fn plain_pair(pair: &[u8]) -> Option<(&[u8], Plain<'_>)> {
     let [0x0a, key_len @ ..0x80, rest @ ..] = pair else { return None };
     let (key, [0x12, rest @ ..]) = rest.split_at_checked(usize::from(*key_len))? else { return None };
-    let mut rest = rest;
-    if read_varint(&mut rest)? != rest.len() as u64 {
-        return None;
+    match short_bytes(rest)? {
+        ([0x0a, text @ ..], []) => {
+            let (text, rest) = short_bytes(text)?;
+            rest.is_empty().then_some((key, Plain::Text(text)))
+        }
+        ([0x18, number @ ..], []) => {
+            let mut rest = number;
+            let number = read_varint(&mut rest)?;
+            rest.is_empty().then_some((key, Plain::Integer(number as i64)))
+        }
+        _ => None,
     }
-    match (rest.split_off_first()?, read_varint(&mut rest)?) {
-        (0x0a, len) if len == rest.len() as u64 => Some((key, Value::Bytes(rest))),
-        (0x18, number) if rest.is_empty() => Some((key, Value::Varint(number))),
+}
+
+/// The bytes behind a length of one or two bytes, and what follows them.
+#[inline(always)]
+pub(crate) fn short_bytes(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    match bytes {
+        [len @ ..0x80, rest @ ..] => rest.split_at_checked(usize::from(*len)),
+        [low, high @ ..0x80, rest @ ..] => rest.split_at_checked(usize::from(low & 0x7f) | usize::from(*high) << 7),
         _ => None,
     }
 }

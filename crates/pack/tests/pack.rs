@@ -149,6 +149,20 @@ fn an_entry_may_have_more_pieces_and_stems_than_can_be_numbered() {
     assert!(directory.entries.iter().all(|entry| entry.location.slot == 0), "a small trace shares a large one's block");
 }
 
+/// Release 0.1.0 wrote the fixture, from `seals(&mut StdRng::seed_from_u64(3), 4)`.
+#[test]
+fn a_released_pack_opens_whole_and_its_terms_hash_as_they_did() {
+    let (pack, mut spans) = (include_bytes!("format-2.pack"), Vec::new());
+    for entry in Directory::verify(pack).unwrap().entries {
+        let filter = Filter::from_bytes(Note::parse(entry.location.note.of(pack).unwrap()).unwrap().filter).unwrap();
+        for group in Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap().spans {
+            term::of_group(&group, &mut |term| assert!(filter.contains_hash(salted(term.hash(), entry.trace))));
+            spans.extend_from_slice(&group.bytes);
+        }
+    }
+    assert_eq!((spans.len(), xxh3_64(&spans)), (7904, 0xfb97528a399429cf));
+}
+
 #[test]
 fn random_ids_are_stored_at_two_digits_a_byte() {
     let random = &mut StdRng::seed_from_u64(1);
