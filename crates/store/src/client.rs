@@ -305,6 +305,8 @@ impl Shared {
 
     async fn sync(self: Arc<Self>, fleet: Group, mut sync: Box<Sync>) {
         let (refusals, thresholds) = (std::mem::take(&mut sync.refusals), sync.thresholds.take());
+        // Every coordinator has the same thresholds, so about two of them tell the store in each round.
+        let thresholds = thresholds.filter(|_| rand::random_range(0..self.coordinators(fleet)) < 2);
         if !refusals.is_empty() || thresholds.is_some() {
             let notes = Message::new(&Request::Notes { refusals, thresholds }, []);
             self.view.live().into_iter().for_each(|(peer, _)| self.tell(peer, notes.clone()));

@@ -11,6 +11,8 @@ use std::io::{self, IoSlice, Write};
 use std::num::NonZeroUsize;
 use std::ops::Range;
 
+use backtrail_api::direct;
+pub use backtrail_api::direct::PAGE;
 use backtrail_pack::{Directory, is_intact};
 use bytes::Bytes;
 use openraft::EntryPayload;
@@ -19,7 +21,6 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 use super::small::VERSION;
 use crate::raft::{Command, Entry, LogId, log_id};
 
-pub const PAGE: usize = 4096;
 const HEADER_LEN: usize = 64;
 pub const PACK_OFFSET: usize = 2 * HEADER_LEN;
 
@@ -105,12 +106,7 @@ pub fn decode_head(read: impl Fn(Range<usize>) -> Option<Bytes>) -> Option<Entry
 /// A buffer for a pack of this length, placed so that [`Records`] can write it from where it lies. The pack begins at
 /// the buffer's present length.
 pub fn pack_buffer(len: usize) -> Vec<u8> {
-    if len < LENT_BYTES {
-        return Vec::with_capacity(len);
-    }
-    let mut buffer = Vec::<u8>::with_capacity(len + PAGE);
-    buffer.resize(PACK_OFFSET.wrapping_sub(buffer.as_ptr().addr()) % PAGE, 0);
-    buffer
+    if len < LENT_BYTES { Vec::with_capacity(len) } else { direct::buffer(len, PACK_OFFSET) }
 }
 
 /// Consecutive records on their way to a file. The whole pages of a pack in a [`pack_buffer`] are not copied.

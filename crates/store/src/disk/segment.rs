@@ -8,9 +8,9 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use backtrail_api::direct;
 use bytes::Bytes;
 use openraft::EntryPayload;
-use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::record::{self, Header, PAGE, Pages};
@@ -143,12 +143,7 @@ pub fn remove(dir: &Path, first: u64) -> io::Result<()> {
 /// Opens a segment for whole records. They bypass the page cache where the file system can, since nearly all are
 /// never read again.
 pub fn open(path: &Path, to_write: bool) -> io::Result<File> {
-    let mut options = OpenOptions::new();
-    options.read(true).write(to_write).create(to_write).mode(0o600);
-    match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => options.open(path),
-        file => file,
-    }
+    direct::open(OpenOptions::new().read(true).write(to_write).create(to_write).mode(0o600), path)
 }
 
 pub fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {

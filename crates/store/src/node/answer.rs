@@ -29,6 +29,7 @@ fn only(mut packs: Vec<Bytes>) -> Result<Bytes, Unavailable> {
 }
 
 impl Context {
+    /// Large futures are boxed, or every heartbeat and poll would copy the largest.
     pub(super) async fn answer(self: Arc<Self>, message: Message, is_store: bool) -> Result<Message, Unavailable> {
         let (request, packs) = message.open()?;
         match request {
@@ -39,9 +40,9 @@ impl Context {
                 }
                 plain(self.status(layout_version))
             }
-            Request::Write(shard) => plain(self.replica(shard)?.write(only(packs)?).await?),
-            Request::Prior(trace) => plain(self.prior(trace).await?),
-            Request::Sync(sync) => plain(self.sync(sync).await?),
+            Request::Write(shard) => plain(Box::pin(self.replica(shard)?.write(only(packs)?)).await?),
+            Request::Prior(trace) => plain(Box::pin(self.prior(trace)).await?),
+            Request::Sync(sync) => plain(Box::pin(self.sync(sync)).await?),
             Request::Notes { refusals, thresholds } => {
                 self.notes.add_refusals(&refusals);
                 thresholds.into_iter().for_each(|thresholds| *self.notes.thresholds.lock() = thresholds);
@@ -57,7 +58,8 @@ impl Context {
                 let may_ask = is_store || matches!(request, Request::Write(_) | Request::Prior(_) | Request::Sync(_));
                 let leader =
                     self.view.leader(group).filter(|_| may_ask).ok_or_else(|| unavailable("cannot relay that"))?;
-                leader.bulk(group).exchange(Message::new(&request, packs), RELAY_PATIENCE).await.map_err(unavailable)
+                let relaying = leader.bulk(group).exchange(Message::new(&request, packs), RELAY_PATIENCE);
+                Box::pin(relaying).await.map_err(unavailable)
             }
             Request::Inner(request) if is_store => self.answer_inner(request, packs).await,
             Request::Inner(_) => Err(unavailable("only a store node's certificate may ask that")),
@@ -66,7 +68,7 @@ impl Context {
 
     async fn answer_inner(self: Arc<Self>, request: Inner, packs: Vec<Bytes>) -> Result<Message, Unavailable> {
         match request {
-            Inner::Raft(group, request) => self.replica(group)?.receive(*request, packs).await,
+            Inner::Raft(group, request) => Box::pin(self.replica(group)?.receive(*request, packs)).await,
             Inner::Histories { shard, traces, current } => {
                 let replica = self.replica(shard)?;
                 if current {
@@ -78,14 +80,14 @@ impl Context {
             Inner::Refusals(traces) => plain(self.notes.refusals(&traces)),
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),
             Inner::Extent { shard, position, extent } => {
-                Ok(Message::answer((), [self.replica(shard)?.extent(position, extent).await?]))
+                Ok(Message::answer((), [Box::pin(self.replica(shard)?.extent(position, extent)).await?]))
             }
             Inner::Entry(group, id) => {
                 let entries = self.replica(group)?.own_entries(id.index..id.index.saturating_add(1)).await;
                 let entry = entries.into_iter().flatten().find(|entry| entry.log_id == id);
                 plain(entry.ok_or_else(|| unavailable("this replica has no intact copy"))?)
             }
-            Inner::Ask(shard) => Ok(Message::answer((), [self.ask_here(shard, only(packs)?).await?])),
+            Inner::Ask(shard) => Ok(Message::answer((), [Box::pin(self.ask_here(shard, only(packs)?)).await?])),
             Inner::Forwarded { shard, position } => {
                 plain(self.replica(shard)?.propose(&Note::Forwarded(position)).await?)
             }
@@ -113,7 +115,7 @@ impl Context {
                 plain(replica.fleet.lock().fleet.view(unix_us() / 1000))
             }
             Inner::Bootstrap { founders, shards } => plain(self.bootstrap(founders, shards).await?),
-            Inner::Remove(address) => plain(self.remove(address).await?),
+            Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
             Inner::Abandon(address) => {
                 if self.view.peer(&address).fresh().is_some() {
                     return Err(unavailable(format!("{address} still answers {}", self.name)));

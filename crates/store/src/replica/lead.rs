@@ -63,12 +63,8 @@ impl Replica {
 
     pub async fn propose_as(&self, leader: Leader, command: Command) -> Result<(), Unavailable> {
         let (responder, applied) = ProgressResponder::complete_only();
-        self.raft()?
-            .write(command)
-            .with_leader(leader)
-            .responder(responder)
-            .await
-            .map_err(|error| self.problem(error))?;
+        let write = self.raft()?.write(command).with_leader(leader).responder(responder);
+        self.while_open(write.into_future()).await?.map_err(|error| self.problem(error))?;
         applied.await.ok().and_then(Result::ok).map(drop).ok_or_else(|| self.problem("is no longer the leader"))
     }
 
@@ -85,7 +81,8 @@ impl Replica {
             tokio::time::sleep(pause).await;
         }
         let began = Instant::now();
-        let confirmed = timeout(QUORUM_SILENCE, self.raft()?.ensure_linearizable(ReadPolicy::ReadIndex)).await;
+        let confirming = timeout(QUORUM_SILENCE, self.raft()?.ensure_linearizable(ReadPolicy::ReadIndex));
+        let confirmed = self.while_open(confirming).await?;
         let id = *confirmed.ok().and_then(Result::ok).ok_or_else(|| self.problem("has no quorum"))?.log_id();
         *last = Some((began, id));
         Ok(id)

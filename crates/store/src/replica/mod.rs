@@ -85,6 +85,15 @@ impl Replica {
         self.log.membership_at(u64::MAX).get_node(&self.context.id).is_some()
     }
 
+    /// Gives up a call to Raft when the replica closes, before the library would log its end as an error.
+    async fn while_open<T>(&self, call: impl Future<Output = T>) -> Result<T, Unavailable> {
+        tokio::select! {
+            biased;
+            () = self.closing.cancelled() => Err(self.problem("is closing")),
+            answer = call => Ok(answer),
+        }
+    }
+
     fn raft(&self) -> Result<&Raft, Unavailable> {
         self.raft.get().ok_or_else(|| self.problem("has not heard from the other replicas since it started"))
     }

@@ -109,6 +109,10 @@ impl RaftNetworkV2<Types> for Client {
 
 impl Replica {
     pub async fn receive(&self, request: RaftRequest, beside: Vec<Bytes>) -> Result<Message, Unavailable> {
+        self.while_open(self.handle(request, beside)).await?
+    }
+
+    async fn handle(&self, request: RaftRequest, beside: Vec<Bytes>) -> Result<Message, Unavailable> {
         let raft = self.raft()?;
         match request {
             RaftRequest::Append(mut request) => {
