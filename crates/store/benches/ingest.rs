@@ -253,7 +253,7 @@ async fn drive(options: &Options, dir: &Path, stores: &[Store], addresses: &[Str
     let at = |sorted: &[f64], share: f64| sorted[((sorted.len() - 1) as f64 * share) as usize];
     println!(
         "{:.0} traces/s, {:.0} MB/s a replica; wait p50 {:.0} p99 {:.0} max {:.0} ms; read p50 {:.1} p99 {:.1} ms; \
-         clients {:.2} cores, stores {:.2} cores, {} MiB a store; µs a trace: clients {:.1}, stores {:.1} (search index {:.1})",
+         clients {:.2} cores, stores {:.2} cores (busiest {:.2}), {} MiB a store; µs a trace: clients {:.1}, stores {:.1} (search index {:.1})",
         total as f64 / seconds,
         packed / seconds / 1e6,
         at(&waits_ms, 0.5),
@@ -263,6 +263,7 @@ async fn drive(options: &Options, dir: &Path, stores: &[Store], addresses: &[Str
         at(&reads_ms, 0.99),
         client_cores,
         store_cores,
+        cores[..stores.len()].iter().copied().fold(0.0, f64::max),
         after[1].peak_mib,
         client_cores * seconds * 1e6 / total as f64,
         store_cores * seconds * 1e6 / total as f64,
