@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use fired::{Fired, Firing};
 pub use layout::{MAX_RING_BYTES, MIN_RING_BYTES};
+pub use mapping::prefetch;
 pub use reader::{Batch, RingId};
 pub use rings::{Drained, Rings};
 pub use writer::{Lane, Writer};

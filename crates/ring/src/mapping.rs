@@ -17,7 +17,7 @@ use crate::layout::{CHUNKS_OFFSET, Geometry, Header, LANES, MAGIC, SMALL_CHUNKS,
 
 /// The agent's core was the last to touch the lines ahead, and an atomic operation waits for every earlier store.
 /// Asking for them this many bytes early hides that wait.
-const PREFETCH_AHEAD: usize = 4096;
+const PREFETCH_AHEAD: usize = 2048;
 
 pub struct Mapping {
     map: MmapRaw,
@@ -173,7 +173,7 @@ impl Drop for Mapping {
 
 /// Asks for the cache lines of about `len` bytes from `next` on, for writing.
 #[inline(always)]
-fn prefetch(mut next: *const u8, len: usize) {
+pub fn prefetch(mut next: *const u8, len: usize) {
     let end = next.wrapping_add(len);
     loop {
         // SAFETY: a prefetch changes no memory or register, and never faults.

@@ -33,11 +33,13 @@ impl Lane {
         Self(Cell::new(Self::UNUSED))
     }
 
-    /// The first use spreads threads over the small chunks.
+    /// The first use spreads threads over the small chunks, with gaps for the bursts that overflow into the next.
     fn chunk(&self) -> usize {
+        /// Has no factor in common with the number of chunks.
+        const STRIDE: usize = 17;
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         if self.0.get() == Self::UNUSED {
-            self.0.set(LANES + THREADS.fetch_add(1, Ordering::Relaxed) % SMALL_CHUNKS);
+            self.0.set(LANES + THREADS.fetch_add(STRIDE, Ordering::Relaxed) % SMALL_CHUNKS);
         }
         self.0.get()
     }

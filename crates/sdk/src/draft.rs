@@ -64,6 +64,8 @@ pub struct Draft {
 }
 
 impl Spare for Draft {
+    const USED_BYTES: usize = 384;
+
     #[inline(always)]
     fn next(&mut self) -> &mut Option<Box<Self>> {
         &mut self.next

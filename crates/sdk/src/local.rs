@@ -62,6 +62,13 @@ impl Local {
         work(unsafe { &*LOCAL.with(|local| &raw const **local) })
     }
 
+    /// Asks for the spares that will be taken next. Those were mostly last written on another core.
+    #[inline]
+    #[cfg_attr(not(feature = "tower"), expect(dead_code))]
+    pub fn prefetch() {
+        Self::with(|local| (local.visits.prefetch(), local.drafts.prefetch()));
+    }
+
     /// Never zero.
     #[inline(always)]
     pub fn random_id(&self) -> u64 {
@@ -83,7 +90,15 @@ impl Local {
 
 /// Something that holds the link to the next spare while it is one itself.
 pub trait Spare {
+    /// The part of it that is nearly always used.
+    const USED_BYTES: usize;
+
     fn next(&mut self) -> &mut Option<Box<Self>>;
+
+    #[inline(always)]
+    fn prefetch(&self) {
+        backtrail_ring::prefetch((&raw const *self).cast(), Self::USED_BYTES);
+    }
 }
 
 pub struct Spares<T: 'static> {
@@ -126,6 +141,13 @@ impl<T: Spare> Spares<T> {
         mem::forget(mem::replace(spare.next(), self.first.take()));
         mem::forget(self.first.replace(Some(spare)));
         self.room.set(self.room.get() - 1);
+    }
+
+    #[inline(always)]
+    fn prefetch(&self) {
+        let first = self.first.take();
+        first.iter().for_each(|first| first.prefetch());
+        mem::forget(self.first.replace(first));
     }
 
     /// Gives an empty list its room. False if the thread is exiting.

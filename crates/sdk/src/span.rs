@@ -10,7 +10,7 @@ use backtrail_model::{Class, TraceId};
 use crate::clock::unix_ns;
 use crate::draft::Draft;
 use crate::handle::Handle;
-use crate::local::Local;
+use crate::local::{Local, Spare};
 use crate::recorder::{Reason, Scope};
 use crate::value::{Attributes, Value};
 use crate::visit::{self, Visit};
@@ -198,6 +198,17 @@ impl Span {
 
     pub fn end_at(mut self, time: SystemTime) {
         self.finish(|_| unix_ns(time));
+    }
+
+    /// Asks for this span's memory, which another core may have had last. Left to the code that uses it, the misses
+    /// would come one after another.
+    #[inline]
+    #[cfg_attr(not(feature = "tower"), expect(dead_code))]
+    pub(crate) fn prefetch(&self) {
+        if let (Some(visit), Some(draft)) = (&self.context.visit, &self.draft) {
+            visit.prefetch();
+            draft.prefetch();
+        }
     }
 
     /// Keeps an error that was set before, which says more.

@@ -78,6 +78,8 @@ pub struct Visit {
 }
 
 impl Spare for Visit {
+    const USED_BYTES: usize = size_of::<Self>();
+
     #[inline(always)]
     fn next(&mut self) -> &mut Option<Box<Self>> {
         &mut self.next

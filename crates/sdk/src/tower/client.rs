@@ -15,6 +15,7 @@ use tower_service::Service;
 
 use super::exchange::{Exchange, Short, Side, TracedBody};
 use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE};
+use crate::local::Local;
 use crate::{Call, Context, Kind, Peer, Route};
 
 /// Envoy sets this on every response that it passes on, also as a sidecar that the caller cannot see.
@@ -88,6 +89,7 @@ where
     }
 
     fn call(&mut self, mut request: Request<Out>) -> Self::Future {
+        Local::prefetch();
         let parent = request.extensions_mut().remove::<Context>();
         let begin = |name: &str| parent.map_or_else(|| crate::span(name), |parent| parent.span(name));
         let mut exchange = Exchange::new(Side::Client, &request, self.settings.service.as_deref(), begin);
@@ -156,6 +158,7 @@ where
 
     fn poll(self: Pin<&mut Self>, task: &mut task::Context<'_>) -> Poll<Self::Output> {
         let this = self.project();
+        this.exchange.span.prefetch();
         let result = ready!(this.future.poll(task));
         let call = std::mem::take(this.call);
         let mut response = result.inspect_err(|error| this.exchange.fail(error))?;

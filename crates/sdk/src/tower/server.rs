@@ -16,6 +16,7 @@ use tower_service::Service;
 
 use super::exchange::{Exchange, Side, TracedBody};
 use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE};
+use crate::local::Local;
 use crate::{Inbound, Recorder};
 
 /// Records each request as a visit, and makes its span current for the handler and the response's body.
@@ -105,6 +106,7 @@ where
     }
 
     fn call(&mut self, request: Request<In>) -> Self::Future {
+        Local::prefetch();
         let headers = request.headers();
         let (traceparent, tracestate) = (joined(headers, &TRACEPARENT), joined(headers, &TRACESTATE));
         let inbound = Inbound::new(&traceparent, &tracestate);
@@ -153,6 +155,8 @@ where
 
     fn poll(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Self::Output> {
         let this = self.project();
+        this.exchange.span.prefetch();
+        Local::prefetch();
         let result = ready!(this.exchange.span.in_scope(|| this.future.poll(task)));
         let mut response = result.inspect_err(|error| this.exchange.fail(error))?;
         // A handler that passes on another service's response must not pass on its trail.
