@@ -14,7 +14,7 @@ use tower_layer::Layer;
 use tower_service::Service;
 
 use super::exchange::{Exchange, Short, Side, TracedBody};
-use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE};
+use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE, header_value};
 use crate::local::Local;
 use crate::{Call, Context, Kind, Peer, Route};
 
@@ -117,7 +117,7 @@ where
         if exchange.span.is_recording() {
             let (traceparent, tracestate) = (call.traceparent(), call.tracestate());
             for (name, text) in [(&TRACEPARENT, traceparent.as_bytes()), (&TRACESTATE, tracestate.as_bytes())] {
-                if let Ok(value) = HeaderValue::from_bytes(text) {
+                if let Some(value) = header_value(text) {
                     let _ = request.headers_mut().try_insert(name, value);
                 }
             }

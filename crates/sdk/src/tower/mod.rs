@@ -16,8 +16,33 @@ pub use client::{Client, ClientFuture, ClientLayer};
 pub use exchange::TracedBody;
 pub use server::{Server, ServerFuture, ServerLayer};
 
-use http::HeaderName;
+use bytes::Bytes;
+use http::{HeaderName, HeaderValue};
+
+use crate::text::only;
 
 static TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 static TRACESTATE: HeaderName = HeaderName::from_static("tracestate");
 static REPLY_TRAIL: HeaderName = HeaderName::from_static(crate::REPLY_HEADER);
+
+/// As `HeaderValue::from_bytes`, whose check takes a byte at a time. A damaged ring can put any bytes in a crumb.
+#[inline(never)]
+#[allow(unsafe_code)]
+fn header_value(text: &[u8]) -> Option<HeaderValue> {
+    // SAFETY: printable ASCII is valid in a header.
+    only(text, [(b' ', b'~')])
+        .then(|| unsafe { HeaderValue::from_maybe_shared_unchecked(Bytes::copy_from_slice(text)) })
+}
+
+#[test]
+fn only_printable_text_becomes_a_header() {
+    for len in 1..70 {
+        let mut text = vec![b'~'; len];
+        assert_eq!(header_value(&text).unwrap().as_bytes(), text);
+        for (place, bad) in (0..len).zip([b'\r', b'\n', 0, 0x7f, 0xff].into_iter().cycle()) {
+            text[place] = bad;
+            assert_eq!(header_value(&text), None);
+            text[place] = b' ';
+        }
+    }
+}

@@ -15,7 +15,7 @@ use tower_layer::Layer;
 use tower_service::Service;
 
 use super::exchange::{Exchange, Side, TracedBody};
-use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE};
+use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE, header_value};
 use crate::local::Local;
 use crate::{Inbound, Recorder};
 
@@ -73,7 +73,7 @@ impl Settings {
                 visit.reply_trail(str::from_utf8(&address).unwrap_or_default())
             }
         };
-        HeaderValue::from_bytes(trail?.as_bytes()).ok()
+        header_value(trail.as_ref()?.as_bytes())
     }
 }
 
@@ -160,9 +160,9 @@ where
         let result = ready!(this.exchange.span.in_scope(|| this.future.poll(task)));
         let mut response = result.inspect_err(|error| this.exchange.fail(error))?;
         // A handler that passes on another service's response must not pass on its trail.
-        response.headers_mut().remove(&REPLY_TRAIL);
-        if let Some(trail) = this.settings.reply_trail(&this.exchange.span) {
-            let _ = response.headers_mut().try_insert(&REPLY_TRAIL, trail);
+        let (trail, headers) = (this.settings.reply_trail(&this.exchange.span), response.headers_mut());
+        if trail.is_none_or(|trail| headers.try_insert(&REPLY_TRAIL, trail).is_err()) {
+            headers.remove(&REPLY_TRAIL);
         }
         Poll::Ready(Ok(this.exchange.respond(response)))
     }
