@@ -99,11 +99,15 @@ impl Mapping {
         true
     }
 
-    /// Appends `parts` as one, if the chunk is free and has room.
-    pub fn append(&self, chunk: usize, parts: &[&[u8]]) -> bool {
+    /// Appends `parts` as one to the first of `chunks` that is free and has room, and returns that chunk.
+    #[inline]
+    pub fn append(&self, mut chunks: impl Iterator<Item = usize>, parts: &[&[u8]]) -> Option<usize> {
         let (header, len) = (self.header(), parts.iter().map(|part| part.len() as u64).sum());
-        let ((start, capacity), cursor) = (self.geometry.place(chunk), &header.cursors[chunk]);
-        let Some(mut position) = cursor.claim(len, capacity as u64, &header.active, 1 << chunk) else { return false };
+        let (chunk, mut position) = chunks.find_map(|chunk| {
+            let capacity = self.capacity(chunk) as u64;
+            Some((chunk, header.cursors[chunk].claim(len, capacity, &header.active, 1 << chunk)?))
+        })?;
+        let (start, capacity) = self.geometry.place(chunk);
         for part in parts {
             let at = position as usize & (capacity - 1);
             let (first, wrapped) = part.split_at(part.len().min(capacity - at));
@@ -111,8 +115,8 @@ impl Mapping {
             self.copy_in(start, wrapped);
             position += part.len() as u64;
         }
-        cursor.publish(position);
-        true
+        header.cursors[chunk].publish(position);
+        Some(chunk)
     }
 
     /// Appends `len` committed bytes of the chunk, at most its capacity, to `out`.

@@ -2,12 +2,12 @@
 
 use std::cell::Cell;
 use std::fs::{self, File};
-use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
+use std::{io, iter};
 
 use backtrail_model::trail::{CRUMB_LEN, UNKNOWN_CRUMB};
 use backtrail_model::{Source, record};
@@ -163,7 +163,8 @@ impl Writer {
         let (ring, class) = (self.ring(), firing.class as usize);
         let mut buffer = [0; fired::MAX_LEN];
         let record = firing.encode(&mut buffer);
-        ring.append(class, &[record]) || append_anywhere(ring, &Lane(Cell::new(LANES)), &[record], class, 1)
+        ring.append(iter::once(class), &[record]).is_some()
+            || append_anywhere(ring, &Lane(Cell::new(LANES)), &[record], class, 1)
     }
 
     /// The agent's crumb, or [`UNKNOWN_CRUMB`] until an agent has found a ring. A replacement ring that none has
@@ -336,11 +337,11 @@ impl Upkeep {
 /// Tries the lane's chunk, the other small ones and then the large ones, and moves the lane to the first that has room.
 #[cold]
 fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], counter: usize, count: u64) -> bool {
-    let from = lane.chunk() - LANES;
-    let small = (0..=SMALL_CHUNKS).map(|step| LANES + (from + step) % SMALL_CHUNKS);
-    match small.chain(LANES + SMALL_CHUNKS..CHUNKS).find(|&chunk| ring.append(chunk, parts)) {
+    let (from, large) = (lane.chunk(), LANES + SMALL_CHUNKS);
+    // Its own chunk comes twice, since the reader may have freed it meanwhile.
+    match ring.append((from..large).chain(LANES..from + 1).chain(large..CHUNKS), parts) {
         // Staying in a large chunk would take the room of large spans.
-        Some(chunk) if chunk >= LANES + SMALL_CHUNKS => {}
+        Some(chunk) if chunk >= large => {}
         Some(chunk) => lane.0.set(chunk),
         None => {
             ring.header().dropped.0[counter].fetch_add(count, Ordering::Relaxed);
