@@ -29,7 +29,7 @@ pub fn complete_after_ms(outcome: &Outcome, sighting: Sighting) -> u32 {
 /// The time from a trigger to its pin on one host.
 pub struct PinTime<'a> {
     probe: &'a PinProbe,
-    at_least_ms: u32,
+    pub at_least_ms: u32,
     pub at_most_ms: u32,
 }
 

@@ -69,6 +69,10 @@ pub enum Shape {
         work_us: u64,
         trigger_delay_us: u64,
     },
+    /// The entry sends a message, whose consumer on this host calls two others. No trail leads to any of the three.
+    Behind {
+        host: u32,
+    },
     /// Twelve visits on as many hosts, four levels deep, each with one span as small as can be.
     Bare,
     /// One visit on every host, fired by the last leaf or by all.
@@ -113,6 +117,12 @@ impl Shape {
                 visits.push(Visit { work_us, ..plain(topology.inner_host(random), last) });
                 visits
             }
+            Self::Behind { host } => vec![
+                Visit { trigger_delay_us: 50_000, ..failing(plain(entry, 0)) },
+                Visit { hop: Hop::Message { service_known: true }, ..plain(host, 0) },
+                plain(topology.inner_host(random), 1),
+                plain(topology.inner_host(random), 1),
+            ],
             Self::Bare => {
                 let bare = |place: u32| Visit {
                     spans: 1,

@@ -166,6 +166,7 @@ pub struct Report {
     pub best_stored_per_s: f64,
     pub traces_per_s_per_coordinator_core: f64,
     pub pin_max_ms: Option<u32>,
+    pub pin_missing_max_ms: Option<u32>,
     pub read_p99_ms: Option<f64>,
     pub search_p99_ms: Option<f64>,
     #[serde(flatten)]
@@ -349,7 +350,7 @@ impl Report {
         };
         let (reads, load) = (&audit.watched.reads, LoadReport::of(audit, &setting));
         let p99_ms = |mut us: Vec<u32>| percentile(&mut us, 0.99).map(|us| f64::from(us) / 1e3);
-        let pins: Vec<u32> = deadlines::pins(audit, audited).map(|pin| pin.at_most_ms).collect();
+        let pins: Vec<_> = deadlines::pins(audit, audited).collect();
         let flagged = audit.watched.flagged().count() as f64;
         let read = audited.outcomes.iter().filter(|outcome| outcome.is_read).count();
         let ran_on = audited.outcomes.iter().filter(|o| deadlines::ran_on(o, audit.watched.sighting(o.key)));
@@ -360,7 +361,8 @@ impl Report {
             best_stored_per_s: work.windows(BEST_OF_S).map(stored_per_s).fold(0.0, f64::max),
             traces_per_s_per_coordinator_core: (flagged / seconds.iter().map(|usage| usage.cpu_s[1]).sum::<f64>())
                 .round(),
-            pin_max_ms: pins.iter().copied().max(),
+            pin_max_ms: pins.iter().map(|pin| pin.at_most_ms).max(),
+            pin_missing_max_ms: pins.iter().map(|pin| pin.at_least_ms).max(),
             read_p99_ms: p99_ms(reads.answered.iter().map(|read| read.took_us).collect()),
             search_p99_ms: p99_ms(reads.searches_us.clone()),
             cost: Cost::of(seconds),

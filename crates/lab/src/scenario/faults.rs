@@ -12,7 +12,9 @@ use crate::load::{Shape, Stream};
 fn through_victims(size: &Size) -> Vec<Stream> {
     let hosts: Vec<u32> = size.victims.iter().copied().take(3).collect();
     let shape = Shape::Through { hosts, work_us: 50_000, trigger_delay_us: 300_000 };
-    [size.usual(), vec![Stream::flagged("through", shape, size.window(0.0, 1.0), 40.0)]].concat()
+    let stream = |(name, shape)| Stream::flagged(name, shape, size.window(0.0, 1.0), 40.0);
+    let behind = Shape::Behind { host: size.victims[0] };
+    size.usual().into_iter().chain([("through", shape), ("behind", behind)].map(stream)).collect()
 }
 
 const HOST: Scenario = Scenario { seconds: 20.0, streams: through_victims, victims: |_| 1, tail_s: |_| 7.0, ..STORM };

@@ -18,7 +18,7 @@ use super::readers::{self, Reads};
 use super::tier::{self, Tier};
 use crate::api::{Api, Status};
 use crate::check::deadlines::DEADLINE_MS;
-use crate::load::{Key, Load, Stream};
+use crate::load::{Key, Load, Shape, Stream};
 use crate::random::mix;
 use crate::truth::{Book, Facts, NEVER, TriggerFact};
 
@@ -208,9 +208,16 @@ impl Poller {
     }
 
     fn probe(&mut self, key: Key, is_overdue: bool) {
+        let shape = &self.subject.schedule.streams[key.stream()].shape;
         let left = &mut self.probes_left[usize::from(is_overdue)];
-        if *left > 0 && self.probes.len() < MAX_PROBES_AT_ONCE << usize::from(is_overdue) {
-            *left -= 1;
+        let is_aimed = matches!(shape, Shape::Through { .. } | Shape::Behind { .. });
+        // The few requests that are made to hide hosts behind a victim are all probed, from their triggers on.
+        let is_probed = match is_aimed {
+            true => !is_overdue,
+            false => *left > 0 && self.probes.len() < MAX_PROBES_AT_ONCE << usize::from(is_overdue),
+        };
+        if is_probed {
+            *left -= usize::from(!is_aimed);
             let fired_ms = self.sighting(key).fired_ms;
             self.probes.spawn(pins::probe(self.subject.clone(), key, fired_ms, is_overdue));
         }
