@@ -177,12 +177,11 @@ impl Collection {
                 // A missing parent that came to light after the round may have begun after it.
                 return is_same(rolled) && then.parents == signature.parents && rolled.at >= exported_at;
             }
-            // A slow host falls silent with each roll call and then answers, which must not call for another for ever.
-            let has_only_flapped = is_to_fleet && then.edges == signature.edges;
             // A trace that is still running at the last call will not be complete, whatever it has opened since. Nor
-            // will one that is partial at the deadline, whatever late work is offered.
+            // will one that is partial at the deadline, whatever late work is offered, and however often a slow host
+            // falls silent with a roll call and then answers.
             is_same(rolled)
-                || (!rolled.is_outdated && (is_running || has_only_flapped))
+                || (!rolled.is_outdated && is_running)
                 || (is_partial && is_to_fleet && rolled.at >= self.start + DEADLINE)
         };
         if let Some(rolled) = self.rolled.as_ref().filter(covers) {

@@ -150,7 +150,9 @@ impl Rig {
     /// Loses a visit whole, as a full ring does.
     pub fn drop_visit(&mut self, visit: u64) {
         self.remove(visit, |_| true);
-        self.hosts[self.visits[&visit].0].lost_ms = Some(self.now_ms);
+        let host = &mut self.hosts[self.visits[&visit].0];
+        host.lost_ms = Some(self.now_ms);
+        host.oldest_ms.take_if(|_| host.records.is_empty());
     }
 
     pub fn append(&mut self, host: usize, records: &[u8]) {

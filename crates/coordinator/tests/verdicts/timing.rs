@@ -34,20 +34,16 @@ fn a_dialled_host_is_asked_again_when_a_trail_shows_that_its_visit_has_begun() {
 #[test]
 fn a_visit_that_comes_after_the_roll_call_has_its_caller_looked_for() {
     let mut rig = Rig::new(4);
-    let outer = rig.begin(0, 0, "");
-    let trail = rig.send_call(outer, 1, Via::Queue);
-    rig.send_call(outer, 1, Via::Timeout);
-    rig.visit(1, outer, "");
-    rig.visit(1, outer, &trail);
-    rig.end(&[outer], 0);
+    rig.visit(0, 70, "");
+    rig.collect(0, 5900);
     rig.hosts[3].is_paused = true;
-    rig.collect(0, 2000);
-    let caller = rig.begin(2, outer, &trail);
+    rig.run(450);
+    let caller = rig.begin(2, 70, "");
     rig.send_call(caller, 0, Via::Timeout);
     rig.visit(0, caller, "");
     rig.end(&[caller], 0);
-    rig.run(6000);
-    assert_eq!(rig.verdicts(), ["5 spans, host-3 unverified"]);
+    rig.run(2000);
+    assert_eq!(rig.verdicts(), ["3 spans, host-3 unverified"]);
 }
 
 #[test]
@@ -83,9 +79,11 @@ fn a_slow_walk_is_put_to_the_fleet_after_a_narrow_roll_call() {
 #[test]
 fn a_host_that_falls_silent_with_each_roll_call_does_not_start_another_for_ever() {
     let mut rig = Rig::new(4);
-    rig.pair(Via::Queue);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Dialled);
+    rig.end(&[entry], 0);
     rig.hosts[1].delay_ms = 400;
-    assert_eq!(rig.collect(0, 9000), ["2 spans"]);
+    assert_eq!(rig.collect(0, 9000), ["1 spans, host-1 unanswered"]);
 }
 
 #[test]
