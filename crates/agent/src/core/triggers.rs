@@ -75,11 +75,15 @@ impl Agent {
 
     pub(super) fn release(&mut self, link: usize, trace: TraceId, ticket: Option<Ticket>, outcome: Outcome) {
         let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
-        // A roll call shows that the trace was admitted for another trigger, unless this refuses that collection.
+        // A roll call shows that the trace was admitted for another trigger, unless this refuses that collection. An
+        // ask does too: a coordinator that has vanished since may have sealed the trace.
         let may_be_stored = matches!(outcome, Outcome::Refused { .. })
             && match self.ending(hash) {
                 Some(ending) => ending != Ending::Closed,
-                None => ticket.is_none() && self.was_called(hash),
+                None => {
+                    ticket.is_none()
+                        && (self.was_called(hash) || self.pins.get(hash).is_some_and(|pin| pin.asked.is_some()))
+                }
             };
         let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace) else { return };
         let place = pin.subscription(link).filter(|&place| Some(pin.subscriptions[place].ticket) == ticket);

@@ -163,6 +163,21 @@ fn a_refused_trigger_for_a_stored_or_watched_trace_leaves_its_late_work_pinned()
 }
 
 #[test]
+fn a_refused_orphan_stays_pinned_for_its_late_work_since_its_vanished_coordinator_may_have_sealed_it() {
+    let ([first, second, _], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
+    rig.record(&[begin(1, 1, 0)]);
+    rig.ask(first, 1, Class::Slow);
+    rig.agent.link_down(rig.now, first);
+    rig.wait(2_100);
+    assert_eq!(rig.offered_to(), [second]);
+    rig.answer_offer(second, 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+    rig.record(&[end(1, 1)]);
+    rig.wait(2_100);
+    let [(_, offer)] = rig.offers().try_into().unwrap();
+    assert_eq!(offer.reason, OfferReason::Late);
+}
+
+#[test]
 fn a_flood_of_triggers_for_one_trace_is_bounded_and_balances() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     (0..5_000).for_each(|_| rig.fire(1, Class::Error));

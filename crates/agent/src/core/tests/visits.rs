@@ -121,3 +121,16 @@ fn a_begin_that_an_exporter_sends_again_after_its_end_is_not_an_open_visit() {
     assert!(!rig.is_pinned(1));
     assert_eq!((rig.counts(Class::Slow).fired, rig.is_pinned(2)), (1, true));
 }
+
+#[test]
+fn a_begin_whose_end_found_no_room_neither_fires_nor_runs_for_ever() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let crowd = 2..2_000;
+    rig.record(&crowd.clone().map(|trace| begin(trace, 1, 0)).collect::<Vec<_>>());
+    rig.record(&[end(1, 1)]);
+    rig.record(&crowd.map(|trace| end(trace, 1)).take(10).collect::<Vec<_>>());
+    rig.record(&[begin(1, 1, flag::AUTOMATIC | flag::ENTRY)]);
+    assert!(rig.agent.visits.is_running(id(1)));
+    rig.wait(HORIZON_MS + 5_000);
+    assert!(rig.offers().is_empty() && !rig.agent.visits.is_running(id(1)));
+}
