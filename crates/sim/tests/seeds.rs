@@ -8,8 +8,11 @@ const SEEDS: u64 = 500;
 /// Each of these once found a bug in the product.
 const PAST_FAILURES: &[u64] = &[
     750, 1649, 1776, 1782, 2984, 3456, 4632, 4647, 4712, 4779, 6019, 6376, 7354, 7651, 8966, 13412, 17286, 17617,
-    22504, 24350, 36840, 41829, 51303, 53587, 67609, 11805, 150772, 167894,
+    22504, 24350, 36840, 41829, 51303, 53587, 67609, 11805, 150772, 167894, 218610, 221111, 266475, 288451, 306095,
+    391553, 435812, 511714, 529382, 549983, 611221, 641822, 655030, 687552,
 ];
+const PAST_HARSH_FAILURES: &[u64] = &[2159, 7847, 23516, 25825, 27339, 34989, 41316, 120101, 145941, 148984, 154284];
+const HARSH_SEEDS: u64 = 100;
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
     run(&Scenario::of_seed(seed), bug, None)
@@ -30,6 +33,15 @@ fn every_promise_holds() {
         assert!(outcomes.iter().any(|outcome| outcome.gaps[reason] > 0), "no seed made gap reason {reason}");
     }
     assert!(outcomes.iter().any(|outcome| outcome.refused > 0) && outcomes.iter().any(|outcome| outcome.complete > 0));
+}
+
+#[test]
+fn every_promise_holds_where_many_records_are_lost() {
+    (0..HARSH_SEEDS).into_par_iter().chain(PAST_HARSH_FAILURES.par_iter().copied()).for_each(|seed| {
+        if let Some(violation) = run(&Scenario::harsh(seed), None, None).violations.first() {
+            panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed} --harsh");
+        }
+    });
 }
 
 #[test]

@@ -255,7 +255,7 @@ impl Case<'_> {
         let host = &self.fleet[index];
         if shape.bare_parents.binary_search(&(edge.sent.span, host.id)).is_err()
             && !self.judge_absent(index, None, Absent::Dialled, verdict)
-            && host.lost_at >= self.born
+            && (host.lost_at >= self.born || (host.info.export_delay_ms > 0 && edge.call.reply.is_none()))
         {
             self.unanswered(edge, Some(index), verdict);
         }

@@ -37,6 +37,19 @@ fn a_dialled_host_is_not_cleared_by_its_other_visit_and_a_siblings_receiver() {
 }
 
 #[test]
+fn a_dialled_exporter_is_not_cleared_by_a_siblings_receiver() {
+    let mut rig = Rig::new(4);
+    rig.describe(1, |info| info.export_delay_ms = 1000);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Dialled);
+    rig.send_call(entry, 2, Via::Timeout);
+    rig.visit(2, entry, "");
+    rig.visit(2, entry, "");
+    rig.end(&[entry], 0);
+    assert_eq!(rig.collect(0, 7100), ["3 spans, host-1 unanswered"]);
+}
+
+#[test]
 fn a_host_that_lost_its_pool_may_have_run_any_service() {
     let mut rig = Rig::new(8);
     let (entry, trail) = rig.pair(Via::Proxy);
