@@ -14,10 +14,10 @@ That makes growth unstable. A node that falls behind holds more spans, so it tou
 | Store nodes on tmpfs, to take the disk out of benchmarks | Slower than the disk: every byte stored is a first touch. The disk took 1.2 GB/s in three synced streams. Dropped. |
 | mimalloc with huge pages, its default | An idle agent took 35 MiB, since each thread clears 2 MiB at a time. Turned off in 62fdc12. |
 | Give freed memory back after 10 ms, mimalloc's default | Each wave of a storm pays for its pages again. |
-| Touch 1 GiB at start on a side thread, and never give memory back | Chosen for coordinators and store nodes, as `--warm-memory`. |
+| Touch 1 GiB at start on a side thread, and never give memory back | The first `--warm-memory`. Memory then only grew. |
 
-**Cost.** An idle coordinator or store node shows 1 GiB resident, and one that has been through a storm stays at its peak.
-Agents do neither: they share a host with the application, and their pool is touched once, at the pace of the traffic.
+**Cost.** An idle coordinator or store node shows its warm memory as resident.
+Agents have none: they share a host with the application, and their pool is touched once, at the pace of the traffic.
 
 **For benchmarks.** A first run on a fresh machine mostly measures the hypervisor. Compare only after a warm-up run.
 
@@ -38,5 +38,26 @@ each size of block, and without purging every page that was ever touched stays r
 At 2,000 traces/s for 180 s, the three nodes went from 576, 658 and 680 MiB to 508, 541 and 468, for the same CPU. They
 were still growing, at about half the pace, so this is only part of a cure.
 
-**Open.** The default of 1 GiB is below a storm's peak of 1.6 GiB, and the p99 wait was 1.9 to 3.5 s with it against 1.2 s with 3 GiB. And never giving
-memory back is why store nodes failed the soak. Purging everything but the warm part would answer both.
+## Two arenas
+
+Purging was all or nothing, and both were wrong. mimalloc can be handed a *pinned* arena, which it never purges, so the warm
+memory became one, and purging is on again for the rest, every 30 s (commit "Keep warm memory in an arena of its own").
+A side thread touches the arena with `MADV_POPULATE_WRITE`, which changes no byte, so it can be in use meanwhile.
+
+It works only if the warm arena is the one that is tried first, which the allocator's source showed and its manual does not:
+
+- Arenas are tried in order of creation, and the first allocation creates one. Forbidding that on the first line of `main`
+  was too late: `MIMALLOC_VERBOSE=1` still showed 1 GiB reserved, since Rust's runtime allocates before `main`. The
+  option is now set from `.init_array`.
+- With three arenas or more, threads start at different ones, and some would prefer cold memory for ever. So the second
+  reserves the largest size, 16 GiB of address space.
+
+After 640 MB of spans in one burst, with 32 MiB warm, the two coordinators went from 152 and 187 MiB to 86 and 88 within
+41 s, and the store nodes from 122–125 to 93–97. What stays above the warm part is in use, or in pages that threads hold.
+
+**The defaults.** A storm's peak was 1.6 GiB on a coordinator, above the 1 GiB default, and the p99 wait was 1.9 to 3.5 s
+against 1.2 s with 3 GiB. A coordinator now gets 2 GiB. A store node keeps 1 GiB: three nodes that each took 19,000 traces/s,
+as each of twelve does in the storm, peaked at 240 to 365 MiB. Neither default is over half of what the process may use.
+
+**The page cache is first touch too.** Writing search segments through it was 14% of the store nodes' time in that run, all
+in clearing fresh pages. Segments that come under 2 s apart now use direct I/O. Slower ones stay cached for searches.

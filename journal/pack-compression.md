@@ -62,6 +62,8 @@ its own rate, 200 MB/s, and a storm spread over eight coordinators would never h
 
 Single reads would hardly notice larger blocks, but a search reads one for every false candidate. I chose 150 KiB.
 
+Once a store's cost was mostly its bytes, 320 KiB was the better trade: see the last section.
+
 Sources are stored once a block and not once a pack. One ranged read with one checksum then gives a whole trace.
 
 ## What failed
@@ -79,3 +81,35 @@ about a quarter and no other function a fifth.
 
 None was kept. A lone trace still takes about 7 kB, since its statements have nothing to repeat. Only a dictionary
 shared between packs would change that.
+
+## A second attempt at the cost
+
+Packing was a quarter of a coordinator, and the aim was to halve it. It fell by a fifth. Figures are the best of seven passes
+over 8,000 traces in packs of 100, beside the old packer on a shared machine, where that took 29.5 to 31.6 µs.
+
+| step | LZ4: µs, bytes | zstd 1: µs, bytes | µs to read one |
+| --- | --- | --- | --- |
+| Before | 29.5, 6,835 | 39.5, 5,915 | 69 |
+| An attribute's term hash also finds its repeats and its stem; hex in SIMD; the next group is prefetched | 26.5, 6,824 | 36.5, 5,907 | 68 |
+| Blocks of 320 KiB. Chosen. | 25.7, 6,344 | 32.7, 5,607 | 130, and 115 with fixed-size copies |
+| 640 KiB | 24.5, 6,075 | 30.2, 5,374 | 243 |
+| 1,280 KiB | 24.9, 5,884 | 29.1, 5,200 | 399 |
+
+I expected the splitter to fall by half, and it fell from about 13 µs to 10. It is now 16 ns a field. Its hottest line is
+the look-up of a piece, which I took for a cache miss. Tables a third of the size, with IDs kept apart, moved that line from
+8.5% to 5.3% and the total not measurably, so it is more likely the unpredictable choice between new and repeated.
+
+The other third is the compressor on new text, 6,186 bytes a trace in 150 KiB blocks:
+
+| compressor | µs | bytes |
+| --- | --- | --- |
+| `lz4_flex` | 9.4 | 2,773 |
+| C LZ4; with acceleration 16 | 8.7; 7.5 | 2,758; 3,343 |
+| zstd -1000 with Huffman coding, which hardly looks for matches | 6.5 | 4,422 |
+| zstd 1; 3; 9 | 17.3; 21.8; 118 | 2,024; 1,876; 1,742 |
+
+None is a better trade, since a byte costs the three replicas about 6 ns: leaving the text alone would save 9 µs and cost 20.
+
+What is left is not to compress the same statements again in every block. A phrase book that a shard stores once and many
+packs refer to would take out most of that text, its 9 µs and about a third of the bytes. It was not built: a trace would
+depend on a second log entry, which retention, repair and every reader would have to know about.
