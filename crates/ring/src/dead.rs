@@ -33,7 +33,7 @@ pub fn remove_surplus(folder: &Path) -> [u64; COUNTERS] {
         }
         let mut harvest = Harvest::default();
         match Mapping::open(&file) {
-            Ok(mapping) if mapping.is_intact() => Reader::new(&mapping).read(&mapping, false, &mut harvest),
+            Ok(mapping) if mapping.is_intact() => Reader::new(&mapping).read(&mapping, false, usize::MAX, &mut harvest),
             _ => harvest.corrupt = true,
         }
         lost = std::array::from_fn(|counter| lost[counter] + harvest.dropped[counter]);

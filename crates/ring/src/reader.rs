@@ -71,8 +71,8 @@ impl Harvest {
         }
     }
 
-    /// Checks the bytes from `start` on, and moves the triggers out. Whatever follows a malformed record is lost.
-    fn check(&mut self, start: usize, sources: &[Source]) {
+    /// Checks the bytes from `start` on, and moves the triggers out. Returns how many are sound, and drops the rest.
+    fn check(&mut self, start: usize, sources: &[Source]) -> usize {
         let (mut read, mut kept) = (start, start);
         while read < self.records.len() {
             let rest = &self.records[read..];
@@ -89,8 +89,8 @@ impl Harvest {
             }
             (read, kept) = (read + len, kept + len);
         }
-        self.corrupt |= read < self.records.len();
         self.records.truncate(kept);
+        read - start
     }
 }
 
@@ -99,6 +99,10 @@ pub struct Reader {
     pub sources: Vec<Source>,
     sources_len: usize,
     consumed: [u64; CHUNKS],
+    /// The positions at the last snapshot, and the chunks that have not been read so far.
+    ends: [u64; CHUNKS],
+    unread: u64,
+    was_corrupt: bool,
     counted: [u64; COUNTERS],
     /// The chunks read since the last commit, and since the last audit.
     uncommitted: u64,
@@ -115,6 +119,9 @@ impl Reader {
             sources: Vec::new(),
             sources_len: 0,
             consumed: std::array::from_fn(|chunk| header.cursors[chunk].consumed()),
+            ends: [0; CHUNKS],
+            unread: 0,
+            was_corrupt: false,
             counted: std::array::from_fn(|counter| header.counted.0[counter].load(Ordering::Relaxed)),
             uncommitted: 0,
             lively: 0,
@@ -147,27 +154,30 @@ impl Reader {
     }
 
     /// Adds what is new to `harvest`. An audit does not rely on the `active` bits, and parks the idle chunks.
-    pub fn read(&mut self, mapping: &Mapping, audit: bool, harvest: &mut Harvest) {
+    ///
+    /// It stops after about `most_bytes`. Further calls then go on to the same snapshot, whose triggers come last.
+    pub fn read(&mut self, mapping: &Mapping, audit: bool, most_bytes: usize, harvest: &mut Harvest) {
+        const LANE_BITS: u64 = (1 << LANES) - 1;
         let header = mapping.header();
-        let mut ends = self.consumed;
-        let (moved, steady) = Self::snapshot(mapping, audit, &mut ends);
-        harvest.raced = !steady;
-        // After the cursors: a source is published before any record that uses it.
-        self.read_sources(mapping, harvest);
-        for chunk in chunks_in(moved) {
-            let (start, len) = (harvest.records.len(), ends[chunk].wrapping_sub(self.consumed[chunk]));
-            if len <= mapping.capacity(chunk) as u64 {
-                mapping.read(chunk, self.consumed[chunk], len as usize, &mut harvest.records);
-                harvest.check(start, &self.sources);
-            } else {
-                harvest.corrupt = true;
-            }
+        if !self.is_partway() {
+            self.ends = self.consumed;
+            let (moved, steady) = Self::snapshot(mapping, audit, &mut self.ends);
+            (self.unread, self.lively, harvest.raced) = (moved, self.lively | moved, !steady);
+            // After the cursors: a source is published before any record that uses it.
+            self.read_sources(mapping, harvest);
         }
-        self.consumed = ends;
-        self.uncommitted |= moved;
-        self.lively |= moved;
+        for chunk in chunks_in(self.unread & !LANE_BITS).chain(chunks_in(self.unread & LANE_BITS)) {
+            if harvest.records.len() >= most_bytes || !self.read_chunk(mapping, chunk, most_bytes, harvest) {
+                break;
+            }
+            self.unread &= !(1 << chunk);
+        }
 
-        for (counter, counted) in self.counted.iter_mut().enumerate() {
+        // Losses are told after all the records that they may concern. Damage is told at once too, as it leaves no count.
+        harvest.corrupt |= self.was_corrupt;
+        self.was_corrupt = harvest.corrupt && self.is_partway();
+        let counters = if self.is_partway() { 0 } else { COUNTERS };
+        for (counter, counted) in self.counted.iter_mut().enumerate().take(counters) {
             let dropped = header.dropped.0[counter].load(Ordering::Relaxed);
             match dropped.wrapping_sub(std::mem::replace(counted, dropped)) {
                 new @ 0..MAX_PLAUSIBLE_DROPS => harvest.dropped[counter] = new,
@@ -177,6 +187,32 @@ impl Reader {
         if audit {
             self.audit(mapping, harvest);
         }
+    }
+
+    pub fn is_partway(&self) -> bool {
+        self.unread != 0
+    }
+
+    /// Returns whether it reached the chunk's end. Whatever follows a malformed record is lost.
+    fn read_chunk(&mut self, mapping: &Mapping, chunk: usize, most_bytes: usize, harvest: &mut Harvest) -> bool {
+        self.uncommitted |= 1 << chunk;
+        let (position, len) = (self.consumed[chunk], self.ends[chunk].wrapping_sub(self.consumed[chunk]));
+        let mut read = |len: usize| {
+            let start = harvest.records.len();
+            mapping.read(chunk, position, len, &mut harvest.records);
+            harvest.check(start, &self.sources) as u64
+        };
+        let is_plausible = len <= mapping.capacity(chunk) as u64;
+        // A cut that has no whole record before it is in a long record, or a malformed one.
+        let cuts = std::iter::successors(Some(most_bytes), |cut| cut.checked_mul(2));
+        let cuts = cuts.take_while(|&cut| is_plausible && (cut as u64) < len);
+        if let Some(sound) = cuts.map(&mut read).find(|&sound| sound > 0) {
+            self.consumed[chunk] = position.wrapping_add(sound);
+            return false;
+        }
+        harvest.corrupt |= !is_plausible || read(len as usize) < len;
+        self.consumed[chunk] = self.ends[chunk];
+        true
     }
 
     /// Moves `ends` to the committed positions. Returns the chunks that moved, and whether two readings agreed.

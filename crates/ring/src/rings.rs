@@ -51,6 +51,8 @@ pub struct Drained {
     /// Writers moved while the cursors were being read, so an End or a trigger may have come ahead of a record
     /// that another thread wrote before it. The next drain has that record.
     pub again: bool,
+    /// A slice has left some of what was committed before it began.
+    pub partway: bool,
 }
 
 enum State {
@@ -64,6 +66,12 @@ struct Ring {
     state: State,
     uncommitted: bool,
     closed: bool,
+}
+
+impl Ring {
+    fn is_partway(&self) -> bool {
+        matches!(&self.state, State::Sound(_, reader) if reader.is_partway())
+    }
 }
 
 /// Reads the rings of one host, each record exactly once even if the agent is killed:
@@ -123,15 +131,31 @@ impl Rings {
 
     /// Calls `take` for each ring that has news, with everything committed before this call began.
     /// `sequence` is above zero and above that of every drain that the pool has stored.
-    pub fn drain(&mut self, now: Instant, sequence: u64, mut take: impl FnMut(Batch<'_>)) -> Drained {
-        self.discover(now);
-        let audit = self.last_audit.is_none_or(|last| now.saturating_duration_since(last) >= AUDIT_INTERVAL);
+    pub fn drain(&mut self, now: Instant, sequence: u64, take: impl FnMut(Batch<'_>)) -> Drained {
+        self.drain_slice(now, sequence, usize::MAX, take)
+    }
+
+    /// The same with about `most_bytes` of each ring, so that a full ring gets room back long before all of it is read.
+    /// While [`Drained::partway`], the next slice goes on with the rest of those records, and no newer ones.
+    pub fn drain_slice(
+        &mut self,
+        now: Instant,
+        sequence: u64,
+        most_bytes: usize,
+        mut take: impl FnMut(Batch<'_>),
+    ) -> Drained {
+        let goes_on = self.rings.values().any(Ring::is_partway);
+        if !goes_on {
+            self.discover(now);
+        }
+        let audit =
+            !goes_on && self.last_audit.is_none_or(|last| now.saturating_duration_since(last) >= AUDIT_INTERVAL);
         if audit {
             self.last_audit = Some(now);
         }
         let mut drained = Drained::default();
         let harvest = &mut self.harvest;
-        for (&id, ring) in self.rings.iter_mut().filter(|(_, ring)| !ring.closed) {
+        for (&id, ring) in self.rings.iter_mut().filter(|(_, ring)| !ring.closed && ring.is_partway() == goes_on) {
             harvest.clear();
             // Before reading, so that a closing batch has the writer's last record.
             ring.closed = audit
@@ -140,7 +164,7 @@ impl Rings {
                     None => fs::symlink_metadata(ring_path(&self.folder, id)).is_err(),
                 };
             if let State::Sound(mapping, reader) = &mut ring.state {
-                reader.read(mapping, audit, harvest);
+                reader.read(mapping, audit, if ring.closed { usize::MAX } else { most_bytes }, harvest);
                 if !mapping.is_intact() {
                     ring.state = State::Ruined(now);
                 } else if !harvest.is_empty() {
@@ -160,6 +184,7 @@ impl Rings {
             };
             drained.bytes += harvest.records.len();
             drained.again |= harvest.raced;
+            drained.partway |= ring.is_partway();
             if ring.closed || !harvest.is_empty() {
                 take(harvest.as_batch(id, sources, ring.closed));
             }

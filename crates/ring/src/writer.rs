@@ -244,7 +244,7 @@ impl Writer {
 
     fn take_over(&self, old: &Mapping) {
         let (mut reader, mut harvest, lane) = (Reader::new(old), Harvest::default(), Lane(Cell::new(LANES)));
-        reader.read(old, false, &mut harvest);
+        reader.read(old, false, usize::MAX, &mut harvest);
         reader.commit(old);
         for (_, bytes) in record::records(&harvest.records).flatten() {
             self.append(&lane, bytes, 1);

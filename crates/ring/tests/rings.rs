@@ -313,3 +313,34 @@ fn a_crash_loop_without_an_agent_leaves_few_rings_and_counts_the_rest() {
     assert_eq!((seen.closed, seen.records.len(), seen.triggers.len()), (33, 33, 33));
     assert_eq!((seen.dropped, seen.dropped_triggers), (67, [0, 67, 0]));
 }
+
+#[test]
+fn slices_free_room_as_they_go_and_end_with_the_triggers_and_losses_of_their_snapshot() {
+    let folder = tempdir().unwrap();
+    let (writer, mut agent) = (writer(folder.path(), 1 << 20), Agent::new(folder.path(), 1, 0));
+    let (lane, mut numbers) = (Lane::default(), Vec::new());
+    // Some are longer than a slice.
+    let written =
+        (0..).take_while(|&number| append(&writer, &lane, number, [90, 700, 5_000][number as usize % 3])).count();
+    assert!(fire(&writer, Class::Slow, 7));
+    for slice in 1.. {
+        let (mut bytes, mut told) = (0, (0, 0));
+        let drained = agent.rings.drain_slice(agent.now, slice, 4_096, |batch| {
+            numbers.extend(record::records(batch.records).map(|record| record.unwrap().0.header.visit));
+            (bytes, told) = (batch.records.len(), (batch.triggers.len(), batch.dropped_records));
+            assert!(!batch.corrupt);
+        });
+        agent.rings.commit();
+        assert!(bytes <= 3 * 4_096, "{bytes}");
+        if slice == 20 {
+            assert!(drained.partway && append(&writer, &lane, 1 << 20, 5_000));
+        }
+        assert_eq!(told, if drained.partway { (0, 0) } else { (1, 1) });
+        if !drained.partway {
+            break;
+        }
+    }
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(0..written as u64));
+    assert_eq!(agent.audit().records, [1 << 20]);
+}

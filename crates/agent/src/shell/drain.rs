@@ -17,6 +17,8 @@ const BRIEF_MS: u64 = 5;
 /// The longest that a trigger waits in its ring. It does not grow on an idle host: a burst of 100 MB/s must fit in a
 /// default ring for this long, and then for as long as the drain takes.
 const LONGEST_MS: u64 = 50;
+/// Records are taken in, and their room is given back, this much at a time. It stays in the cache meanwhile.
+const SLICE_BYTES: usize = 128 << 10;
 /// How often a host with no ring looks for one.
 const NO_RINGS_MS: u64 = 100;
 
@@ -63,8 +65,17 @@ impl Drain {
     }
 
     fn once(&mut self, agent: &mut Agent, now: Now) -> Drained {
+        let mut all = self.slice(agent, now);
+        while all.partway {
+            let Drained { bytes, fullest, partway, .. } = self.slice(agent, now);
+            all = Drained { bytes: all.bytes + bytes, fullest: all.fullest + fullest, partway, ..all };
+        }
+        all
+    }
+
+    fn slice(&mut self, agent: &mut Agent, now: Now) -> Drained {
         let (sequence, mut found) = (agent.receipt() + 1, false);
-        let drained = self.rings.drain(Instant::now(), sequence, |batch| {
+        let drained = self.rings.drain_slice(Instant::now(), sequence, SLICE_BYTES, |batch| {
             found = true;
             let batch = Batch {
                 feed: Feed::Process(batch.ring.0),
@@ -103,7 +114,7 @@ mod tests {
     fn drains_are_rare_when_quiet_brief_when_busy_and_hurried_only_by_a_filling_ring() {
         let at_rate = |bytes_a_second: usize, ring_bytes: usize| {
             let bytes = bytes_a_second / 100;
-            wanted_ms(10, Drained { bytes, fullest: bytes as f32 / ring_bytes as f32, again: false })
+            wanted_ms(10, Drained { bytes, fullest: bytes as f32 / ring_bytes as f32, ..Drained::default() })
         };
         assert!(at_rate(0, 32 << 20) > LONGEST_MS && at_rate(500_000, 32 << 20) > LONGEST_MS);
         assert_eq!(at_rate(2_000_000, 32 << 20), 16);
