@@ -1,8 +1,8 @@
 //! Admission: which new traces are collected when more are offered than the tier can store.
 //!
 //! The limit is on waiting time, not on a configured rate. While the backlog is more than a few seconds of the rate
-//! lately achieved, a budget near that rate is shared out: by class, then equally between kinds, then by the
-//! trace's rank.
+//! lately achieved, or hosts' answers queue for so long that walks would pin late, a budget near that rate is shared
+//! out: by class, then equally between kinds, then by the trace's rank.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +22,17 @@ const SMALL_BACKLOG: f64 = 500.0;
 /// By class: the work in hand, in traces and in seconds at the rate achieved, past both of which a new trace is refused
 /// at once. A flood of twenty times the capacity would otherwise admit a minute of work before shedding had begun.
 const FLOOD: [(f64, f64); 2] = [(30_000.0, 3.0), (45_000.0, 4.0)];
+/// By class: the round trip to hosts past which a new trace is refused at once, if this many are in hand. A walk
+/// takes three or four, and must end within 2 s.
+const CONGESTED: [Time; 2] = [millis(350), millis(600)];
+const ENOUGH_TO_CONGEST: u64 = 2000;
+/// Shedding steers the round trip to this. The budget changes by this share of the difference, within these bounds.
+const TARGET_ROUND_TRIP: Time = millis(230);
+const ROUND_TRIP_GAIN: f64 = 0.4;
+const BUDGET_BOUNDS: (f64, f64) = (0.4, 1.5);
+/// Errors get a budget only once slow traces have been shut out for this long. By then the work in hand has shown the
+/// tier's rate.
+const SHUT_FIRST: Time = millis(1000);
 /// A kind with fewer offers than this in a window, and in each second before, is let through a flood of errors.
 const RARE: f64 = 50.0;
 /// A class stays shut for this long after the class above it was last shed.
@@ -62,6 +73,9 @@ pub(crate) struct Admission {
     peak_rate: f64,
     over_since: Option<Time>,
     errors_shed_at: Option<Time>,
+    slow_shut_at: Option<Time>,
+    /// A running median.
+    pub round_trip: Time,
 }
 
 impl Admission {
@@ -70,7 +84,7 @@ impl Admission {
     }
 
     /// Counts the offer of a new trace, and says whether to collect it.
-    pub(crate) fn admit(&mut self, trace: TraceId, class: Class, kind: u32, load: Load) -> bool {
+    pub(crate) fn admit(&mut self, trace: TraceId, class: Class, kind: u32, load: Load, now: Time) -> bool {
         let mut is_rare = false;
         if let Some(highest) = self.advertised.highest_rank(class, kind).filter(|&rank| trace.shed_rank() <= rank) {
             let kinds = &mut self.demand[class as usize];
@@ -80,14 +94,27 @@ impl Admission {
             is_rare = class == Class::Error && demand.in_window.max(demand.rate) < RARE;
         }
         let room = [0.7, 0.95, 1.0][class as usize];
-        load.fullness < room && (is_rare || !self.is_flooded(class, load)) && self.exact.admits(trace, class, kind)
+        let has_room = load.fullness < room && (is_rare || !self.is_flooded(class, load));
+        if !has_room && class == Class::Error {
+            self.errors_shed_at = Some(now);
+        }
+        has_room && self.exact.admits(trace, class, kind) && !(class == Class::Slow && self.holds_slow_shut(now))
+    }
+
+    fn holds_slow_shut(&self, now: Time) -> bool {
+        self.errors_shed_at.is_some_and(|at| now - at < HOLD_SHUT)
+    }
+
+    pub(crate) fn note_round_trip(&mut self, time: Time) {
+        let step = millis(2) + self.round_trip / 32;
+        self.round_trip += (time - self.round_trip).clamp(-step, step);
     }
 
     fn is_flooded(&self, class: Class, load: Load) -> bool {
-        let is_past = |&(traces, seconds): &(f64, f64)| {
-            (load.backlog + load.pulling) as f64 > traces.max(self.peak_rate * seconds)
-        };
-        FLOOD.get(class as usize).is_some_and(is_past)
+        let in_hand = load.backlog + load.pulling;
+        let is_past = |&(traces, seconds): &(f64, f64)| in_hand as f64 > traces.max(self.peak_rate * seconds);
+        let is_congested = |&limit: &Time| self.round_trip > limit && in_hand > ENOUGH_TO_CONGEST;
+        FLOOD.get(class as usize).is_some_and(is_past) || CONGESTED.get(class as usize).is_some_and(is_congested)
     }
 
     pub(crate) fn note_finished(&mut self) {
@@ -122,12 +149,16 @@ impl Admission {
         if !self.is_shedding() && !is_flooded && self.over_since.is_none_or(|since| now - since < PERSISTENCE) {
             return false;
         }
-        let backlog = if is_flooded { backlog + load.pulling as f64 } else { backlog };
         let target = SMALL_BACKLOG.max(self.peak_rate * TARGET_SECONDS);
         let mut budget = (self.peak_rate + (target - backlog) / STEER_SECONDS).max(self.peak_rate / 4.0);
         // A tier with next to no backlog has room that its rate does not show.
         if backlog < target / 3.0 {
             budget *= 1.5;
+        }
+        if load.backlog + load.pulling > ENOUGH_TO_CONGEST {
+            let slack = (TARGET_ROUND_TRIP - self.round_trip) as f64 / TARGET_ROUND_TRIP as f64;
+            budget =
+                budget.min(self.peak_rate * (1.0 + ROUND_TRIP_GAIN * slack).clamp(BUDGET_BOUNDS.0, BUDGET_BOUNDS.1));
         }
         self.share_out(budget, now)
     }
@@ -135,14 +166,15 @@ impl Admission {
     fn share_out(&mut self, mut budget: f64, now: Time) -> bool {
         let mut exact = Shedding::default();
         for class in [Class::Error, Class::Slow] {
-            let is_held_shut = class == Class::Slow && self.errors_shed_at.is_some_and(|at| now - at < HOLD_SHUT);
+            let is_held_shut = class == Class::Slow && (self.holds_slow_shut(now) || budget <= 0.0);
+            let may_shed = class == Class::Slow || self.slow_shut_at.is_some_and(|at| now - at >= SHUT_FIRST);
             let kinds = &mut self.demand[class as usize];
             let demand: f64 = kinds.values().map(|demand| demand.rate).sum();
             if is_held_shut {
                 exact = Shedding { class: Some(Class::Error), kinds: Vec::new(), other_kinds: u16::MAX };
             } else if Some(class) < self.advertised.class && kinds.is_empty() {
                 exact = Shedding { class: Some(class), kinds: Vec::new(), other_kinds: PROBE_RANK };
-            } else if demand > budget {
+            } else if demand > budget && may_shed {
                 exact = Shedding { class: Some(class), kinds: fair_ranks(kinds, budget), other_kinds: u16::MAX };
                 if class == Class::Error {
                     self.errors_shed_at = Some(now);
@@ -153,6 +185,7 @@ impl Admission {
             }
             break;
         }
+        self.slow_shut_at = (exact.class == Some(Class::Error)).then(|| self.slow_shut_at.unwrap_or(now));
         let mut advertised = exact.clone();
         advertised.kinds.sort_by_key(|&(kind, rank)| (rank, kind));
         advertised.kinds.truncate(KINDS_ADVERTISED);
@@ -201,7 +234,9 @@ mod tests {
                     next_id += 1;
                     let trace = TraceId::from(next_id);
                     let load = Load { backlog, pulling: 0, fullness: 0.0 };
-                    if admission.advertised.admits(trace, class, kind) && admission.admit(trace, class, kind, load) {
+                    if admission.advertised.admits(trace, class, kind)
+                        && admission.admit(trace, class, kind, load, millis(step as u64 * 10))
+                    {
                         backlog += 1;
                         admitted[place] += u64::from(is_measured);
                     }

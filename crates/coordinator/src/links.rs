@@ -4,17 +4,22 @@ use backtrail_model::{HostInfo, Text};
 use backtrail_wire::link::ToAgent;
 use foldhash::HashMap;
 
-use crate::fleet::{HostIndex, LinkId};
+use crate::fleet::{HostIndex, Link, LinkId};
+use crate::roll::Rolls;
 use crate::shared::Shared;
-use crate::time::{Time, millis};
+use crate::time::{Time, halved_to, millis, next_beat};
 
 /// A frame costs both ends a system call, so the flush interval grows to keep to about this many a second.
 const FRAMES_PER_S: Time = 8000;
 const MAX_FLUSH_INTERVAL: Time = millis(100);
 /// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
 const AWAIT_ANSWER: Time = millis(150);
-/// Releases and credit, which no walk waits for, go with the next urgent frame or after this long.
-const LAZY_FLUSH_INTERVAL: Time = millis(150);
+/// Releases and credit, which no walk waits for, go with the next urgent frame or after this long, or at the
+/// next moment for a roll call if those are rarer.
+const LAZY_FLUSH_INTERVAL: Time = millis(100);
+/// A few links that carry giant pieces get their credit this often, whatever the others wait for.
+const BULK_FLUSH_INTERVAL: Time = millis(10);
+const BULK_LINKS: usize = 8;
 /// A link that owes an answer for this long is closed, which bounds what is queued for it.
 const CLOSE_AFTER: Time = millis(30_000);
 
@@ -36,6 +41,7 @@ pub(crate) struct Links {
     pinged: Vec<HostIndex>,
     next_flush: Time,
     next_lazy_flush: Time,
+    next_bulk_flush: Time,
 }
 
 impl Links {
@@ -111,14 +117,37 @@ impl Links {
         }
     }
 
+    fn send(&mut self, host: HostIndex, link: &mut Link, now: Time) {
+        let room = link.outbox.len() + 4;
+        let mut messages = std::mem::replace(&mut link.outbox, Vec::with_capacity(room.min(64)));
+        let wants_answer =
+            |message: &ToAgent| matches!(message, ToAgent::Ask { .. } | ToAgent::RollCall { .. } | ToAgent::Ping);
+        if messages.iter().any(wants_answer) {
+            messages.retain(|message| !matches!(message, ToAgent::Ping));
+            messages.push(ToAgent::Ping);
+            link.pings.push_back(now);
+            self.pinged.push(host);
+        }
+        link.urgent = false;
+        self.actions.push((link.id, LinkAction::Send(messages)));
+    }
+
     pub(crate) fn flush(&mut self, shared: &mut Shared) {
         let now = shared.now;
         if now < self.next_flush {
+            if now >= self.next_bulk_flush && !shared.credit.bulk.is_empty() {
+                self.next_bulk_flush = now + BULK_FLUSH_INTERVAL;
+                for host in std::iter::from_fn(|| shared.credit.bulk.pop_first()).take(BULK_LINKS) {
+                    let link = shared.fleet[host].link.as_mut().filter(|link| !link.outbox.is_empty());
+                    link.into_iter().for_each(|link| self.send(host, link, now));
+                }
+            }
             return;
         }
+        shared.credit.bulk.clear();
         let is_lazy_due = now >= self.next_lazy_flush;
         if is_lazy_due {
-            self.next_lazy_flush = now + LAZY_FLUSH_INTERVAL;
+            self.next_lazy_flush = next_beat(now, LAZY_FLUSH_INTERVAL.max(Rolls::interval(&shared.fleet)));
         }
         let (mut frames, mut dead) = (0, Vec::new());
         let fleet = &mut shared.fleet;
@@ -132,26 +161,16 @@ impl Links {
             {
                 return true;
             } else if link.urgent || is_lazy_due {
-                let room = link.outbox.len() + 4;
-                let mut messages = std::mem::replace(&mut link.outbox, Vec::with_capacity(room.min(64)));
-                let wants_answer = messages
-                    .iter()
-                    .any(|message| matches!(message, ToAgent::Ask { .. } | ToAgent::RollCall { .. } | ToAgent::Ping));
-                if wants_answer {
-                    messages.retain(|message| !matches!(message, ToAgent::Ping));
-                    messages.push(ToAgent::Ping);
-                    link.pings.push_back(now);
-                    self.pinged.push(index);
-                }
-                link.urgent = false;
-                self.actions.push((link.id, LinkAction::Send(messages)));
+                self.send(index, link, now);
                 frames += 1;
             } else {
                 return true;
             }
             false
         });
-        self.next_flush = now + (frames * millis(1000) / FRAMES_PER_S).min(MAX_FLUSH_INTERVAL);
+        if frames > 0 {
+            self.next_flush = next_beat(now, halved_to(MAX_FLUSH_INTERVAL, frames * millis(1000) / FRAMES_PER_S));
+        }
         dead.into_iter().for_each(|id| self.close(id, shared));
     }
 }

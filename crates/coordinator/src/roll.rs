@@ -14,10 +14,11 @@ use smallvec::SmallVec;
 
 use crate::evidence::ServiceId;
 use crate::fleet::{Fleet, HostIndex};
-use crate::time::{DEADLINE, PATIENCE_UNNAMED, Time, millis};
+use crate::time::{DEADLINE, PATIENCE_UNNAMED, Time, halved_to, millis, next_beat};
 
 /// Rounds are kept until no collection can still be waiting for them.
 const ROUND_LIFE: Time = DEADLINE + millis(3000);
+const LONGEST_INTERVAL: Time = millis(200);
 /// Below this many traces a second, hosts watch every trace of a round; above it, only those that expect more.
 const WATCH_ALL_BELOW_PER_S: i64 = 2000;
 /// After this long, a host that answers but lags holds up only the traces that it could have had a part in.
@@ -141,6 +142,7 @@ pub(crate) struct Rolls {
     sent: VecDeque<Round>,
     filling: Round,
     last_sent_at: Time,
+    next_at: Time,
 }
 
 /// Where one round stands.
@@ -185,8 +187,8 @@ impl Rolls {
     }
 
     /// A round costs a round trip to every host, so a larger fleet has fewer of them.
-    fn interval(fleet: &Fleet) -> Time {
-        (fleet.hosts.len() as Time * 100).clamp(millis(10), millis(200))
+    pub(crate) fn interval(fleet: &Fleet) -> Time {
+        halved_to(LONGEST_INTERVAL, (fleet.hosts.len() as Time * 100).max(millis(10)))
     }
 
     /// Starts the next round if it is due, and adds the members of rounds that have news to `woken`.
@@ -196,7 +198,9 @@ impl Rolls {
             self.first += 1;
         }
         let waited = now - self.last_sent_at;
-        if !self.filling.members.is_empty() && waited >= Self::interval(fleet) {
+        let is_due = now >= self.next_at;
+        self.next_at = next_beat(now, Self::interval(fleet));
+        if is_due && !self.filling.members.is_empty() {
             let mut round = std::mem::take(&mut self.filling);
             (round.sent_at, self.last_sent_at) = (now, now);
             round.watch_all =

@@ -65,6 +65,8 @@ pub struct Stats {
     pub held_bytes: u64,
     pub links: u64,
     pub is_shedding: bool,
+    /// The median time that hosts have lately taken to answer.
+    pub round_trip_us: u64,
 }
 
 #[derive(Debug)]

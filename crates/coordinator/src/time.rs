@@ -11,6 +11,16 @@ pub(crate) const fn millis(ms: u64) -> Time {
     (if ms < YEARS_OF_MS { ms } else { YEARS_OF_MS }) as Time * 1000
 }
 
+/// The first multiple of `period` after `now`. Coordinators' clocks agree on these, so an agent wakes once for them all.
+pub(crate) const fn next_beat(now: Time, period: Time) -> Time {
+    now - now.rem_euclid(period) + period
+}
+
+/// `longest`, halved for as long as it stays above `least`, so that a longer period's beats are a shorter one's too.
+pub(crate) fn halved_to(longest: Time, least: Time) -> Time {
+    longest >> (longest / least.max(1)).max(1).ilog2()
+}
+
 /// A host that owes an answer for this long is silent, and the walk goes on without it.
 pub(crate) const SILENCE: Time = millis(300);
 /// A trace with a running visit or a silent host is put on a roll call this long after its trigger.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
 use backtrail_model::{Class, HostId, Shedding, TraceId, rendezvous};
-use backtrail_wire::link::{INITIAL_CREDIT, ToCoordinator};
+use backtrail_wire::link::{INITIAL_CREDIT, ToAgent, ToCoordinator};
 use bytes::Bytes;
 
 use super::pin::{Offered, Pin};
@@ -226,10 +226,11 @@ impl Agent {
         self.links.iter().any(|link| self.now.ms < link.streaming_until_ms)
     }
 
-    /// Notes a sign of life. Returns whether the link is up.
-    pub(super) fn heard(&mut self, place: usize) -> bool {
+    /// Notes a sign of life. A coordinator that can send but not receive goes on pinging and calling the roll, so those
+    /// are none. Returns whether the link is up.
+    pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
         let link = &mut self.links[place];
-        if link.up {
+        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall { .. }) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
                 self.pins.touch_all();

@@ -205,7 +205,7 @@ impl Agent {
     /// The caller must first have ingested whatever the host's processes recorded before the message arrived.
     pub fn receive(&mut self, now: Now, link: usize, message: ToAgent) {
         self.now = now;
-        if !self.heard(link) {
+        if !self.heard(link, &message) {
             return;
         }
         match message {

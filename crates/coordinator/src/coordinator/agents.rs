@@ -74,7 +74,7 @@ impl Coordinator {
     }
 
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
-        let Shared { fleet, now, .. } = &mut self.shared;
+        let Shared { fleet, now, grace_until, .. } = &mut self.shared;
         match message {
             ToCoordinator::Offer(offer) => self.handle_offer(host, *offer),
             ToCoordinator::RollAnswer(answer) => self.handle_roll_answer(host, &answer),
@@ -95,7 +95,11 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
-            ToCoordinator::Pong => fleet[host].take_pong(),
+            ToCoordinator::Pong => {
+                if let Some(sent) = fleet[host].take_pong().filter(|_| now >= grace_until) {
+                    self.admission.note_round_trip(*now - sent);
+                }
+            }
             ToCoordinator::Goodbye => {
                 fleet[host].departed = true;
                 self.report.departed.push(fleet[host].id);
@@ -191,8 +195,11 @@ impl Coordinator {
         }
         let (load, is_stored) = (self.load(), self.recently_stored.contains(trace));
         if let Some(Trigger { class, kind, .. }) = trigger {
-            let is_admitted =
-                if is_stored { load.fullness < 1.0 } else { self.admission.admit(trace, class, kind, load) };
+            let is_admitted = if is_stored {
+                load.fullness < 1.0
+            } else {
+                self.admission.admit(trace, class, kind, load, self.shared.now)
+            };
             if !is_admitted {
                 self.shared.stats.refused[class as usize] += 1;
                 return Err(Outcome::Refused { class, reason: RefusalReason::Overload });

@@ -57,7 +57,13 @@ impl Coordinator {
 
     pub fn stats(&self) -> Stats {
         let (traces, links) = (self.table.len() as u64, self.links.len() as u64);
-        Stats { traces, links, is_shedding: self.admission.is_shedding(), ..self.shared.stats }
+        Stats {
+            traces,
+            links,
+            is_shedding: self.admission.is_shedding(),
+            round_trip_us: self.admission.round_trip as u64,
+            ..self.shared.stats
+        }
     }
 
     /// Whether it has the store's roster, without which it cannot call the roll.

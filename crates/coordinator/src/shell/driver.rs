@@ -1,7 +1,7 @@
 //! The thread that runs the core.
 
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use backtrail_node::Node;
 use backtrail_store::StoreClient;
@@ -87,7 +87,9 @@ impl Driver {
 
     pub(super) fn run(mut self) {
         let metrics = CoreMetrics::new(&self.node.metrics);
-        let (began, mut events) = (Instant::now(), Vec::new());
+        // The core's clock starts on a whole second of the wall clock's. Clocks that differ cost the agents only CPU.
+        let past_second = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos();
+        let (began, mut events) = (Instant::now() - Duration::new(0, past_second), Vec::new());
         let mut stop_by = None;
         loop {
             self.inbox.swap(&mut events, self.core.is_idle());

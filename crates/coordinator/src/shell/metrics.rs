@@ -21,11 +21,14 @@ const COUNTERS: [(&str, &str, Reading); 8] = [
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 5] = [
+const GAUGES: [(&str, &str, Reading); 6] = [
     ("traces", "Traces being collected.", |stats| stats.traces),
     ("backlog", "Traces that wait for pieces or for the store.", |stats| stats.backlog),
     ("held_bytes", "Span bytes that the store has not acknowledged.", |stats| stats.held_bytes),
     ("agents", "Agents with a link.", |stats| stats.links),
+    ("round_trip_microseconds", "The median time from asking a host to reading its answer.", |stats| {
+        stats.round_trip_us
+    }),
     ("shedding", "1 while new traces are being refused for overload.", |stats| stats.is_shedding.into()),
 ];
 
@@ -64,7 +67,15 @@ impl CoreMetrics {
         let mut latest = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if stats.refused != latest.0.refused {
             let [slow, error, manual] = stats.refused;
-            throttled!(warn, slow, error, manual, backlog = stats.backlog, "refusing traces; totals so far");
+            throttled!(
+                warn,
+                slow,
+                error,
+                manual,
+                backlog = stats.backlog,
+                round_trip_ms = stats.round_trip_us / 1000,
+                "refusing traces; totals so far"
+            );
         }
         *latest = (stats, latest.1 + busy);
     }
