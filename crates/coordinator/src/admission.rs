@@ -24,23 +24,29 @@ const SMALL_BACKLOG: f64 = 500.0;
 const FLOOD: [(f64, f64); 2] = [(30_000.0, 3.0), (45_000.0, 4.0)];
 /// By class: the round trip to hosts past which a new trace is refused at once, if this many are in hand. A walk
 /// takes three or four, and must end within 2 s.
-const CONGESTED: [Time; 2] = [millis(350), millis(600)];
+const CONGESTED: [Time; 2] = [millis(420), millis(560)];
 const ENOUGH_TO_CONGEST: u64 = 2000;
+/// By class: while shedding, the tier's rate is known, and walks under way are held to this many seconds of it.
+const WALKING_SECONDS: [f64; 2] = [1.0, 1.3];
 /// Shedding steers the round trip to this. The budget changes by this share of the difference, within these bounds.
-const TARGET_ROUND_TRIP: Time = millis(230);
-const ROUND_TRIP_GAIN: f64 = 0.4;
-const BUDGET_BOUNDS: (f64, f64) = (0.4, 1.5);
+const TARGET_ROUND_TRIP: Time = millis(300);
+const ROUND_TRIP_GAIN: f64 = 0.35;
+const BUDGET_BOUNDS: (f64, f64) = (0.6, 1.5);
 /// Errors get a budget only once slow traces have been shut out for this long. By then the work in hand has shown the
 /// tier's rate.
 const SHUT_FIRST: Time = millis(1000);
-/// A kind with fewer offers than this in a window, and in each second before, is let through a flood of errors.
+/// The answers of one slow host, a few hundred in a row, move the median little.
+const MEDIAN_STEP: Time = 100;
+const ERRORS_SHARE: f64 = 0.75;
+/// A kind of error is never refused while it has fewer offers a second than this, and than its fair share of half the
+/// tier.
 const RARE: f64 = 50.0;
 /// A class stays shut for this long after the class above it was last shed.
-const HOLD_SHUT: Time = millis(3000);
+const HOLD_SHUT: Time = millis(2000);
 /// Kinds beyond this many in a class are treated as one.
 const MAX_KINDS: usize = 8192;
 /// Agents are told of this many kinds; the rest are shed here.
-const KINDS_ADVERTISED: usize = 64;
+const KINDS_ADVERTISED: usize = 128;
 /// The share at which a class that was shut is opened, to learn its demand.
 const PROBE_RANK: u16 = u16::MAX / 256;
 
@@ -74,6 +80,9 @@ pub(crate) struct Admission {
     over_since: Option<Time>,
     errors_shed_at: Option<Time>,
     slow_shut_at: Option<Time>,
+    /// Errors admitted in this window and in the last.
+    errors_admitted: (u64, u64),
+    rare_below: f64,
     /// A running median.
     pub round_trip: Time,
 }
@@ -91,14 +100,27 @@ impl Admission {
             let kind = if kinds.len() < MAX_KINDS || kinds.contains_key(&kind) { kind } else { 0 };
             let demand = kinds.entry(kind).or_default();
             demand.in_window += 65_536.0 / (f64::from(highest) + 1.0);
-            is_rare = class == Class::Error && demand.in_window.max(demand.rate) < RARE;
+            is_rare = class == Class::Error && demand.in_window.max(demand.rate) < self.rare_below.max(RARE / 5.0);
         }
         let room = [0.7, 0.95, 1.0][class as usize];
         let has_room = load.fullness < room && (is_rare || !self.is_flooded(class, load));
         if !has_room && class == Class::Error {
             self.errors_shed_at = Some(now);
         }
-        has_room && self.exact.admits(trace, class, kind) && !(class == Class::Slow && self.holds_slow_shut(now))
+        let is_shut = class == Class::Slow && self.holds_slow_shut(now);
+        let is_admitted = has_room && !is_shut && (is_rare || self.exact.admits(trace, class, kind));
+        self.errors_admitted.0 += u64::from(is_admitted && class == Class::Error);
+        is_admitted
+    }
+
+    /// Whether errors alone would keep the tier busy. Otherwise none is refused to clear a queue of slow traces.
+    fn is_busy_with_errors(&self) -> bool {
+        let (now, before) = self.errors_admitted;
+        self.is_shedding_errors() || now.max(before) as f64 * 1e6 / WINDOW as f64 > self.peak_rate * ERRORS_SHARE
+    }
+
+    fn is_shedding_errors(&self) -> bool {
+        self.exact.class == Some(Class::Error) && !self.exact.kinds.is_empty()
     }
 
     fn holds_slow_shut(&self, now: Time) -> bool {
@@ -106,15 +128,18 @@ impl Admission {
     }
 
     pub(crate) fn note_round_trip(&mut self, time: Time) {
-        let step = millis(2) + self.round_trip / 32;
-        self.round_trip += (time - self.round_trip).clamp(-step, step);
+        self.round_trip += (time - self.round_trip).clamp(-MEDIAN_STEP, MEDIAN_STEP);
     }
 
     fn is_flooded(&self, class: Class, load: Load) -> bool {
-        let in_hand = load.backlog + load.pulling;
-        let is_past = |&(traces, seconds): &(f64, f64)| in_hand as f64 > traces.max(self.peak_rate * seconds);
-        let is_congested = |&limit: &Time| self.round_trip > limit && in_hand > ENOUGH_TO_CONGEST;
-        FLOOD.get(class as usize).is_some_and(is_past) || CONGESTED.get(class as usize).is_some_and(is_congested)
+        let place = class as usize;
+        if class == Class::Manual || (class == Class::Error && !self.is_busy_with_errors()) {
+            return false;
+        }
+        let (in_hand, (traces, seconds)) = (load.backlog + load.pulling, FLOOD[place]);
+        let is_congested = self.round_trip > CONGESTED[place]
+            || (self.is_shedding() && load.pulling as f64 > self.peak_rate * WALKING_SECONDS[place]);
+        in_hand as f64 > traces.max(self.peak_rate * seconds) || (is_congested && in_hand > ENOUGH_TO_CONGEST)
     }
 
     pub(crate) fn note_finished(&mut self) {
@@ -127,6 +152,7 @@ impl Admission {
             return false;
         }
         let seconds = (now - std::mem::replace(&mut self.window_start, now)) as f64 / 1e6;
+        self.errors_admitted = (0, self.errors_admitted.0);
         let finished = std::mem::take(&mut self.finished_in_window) as f64;
         self.rate += (finished / seconds - self.rate) * 0.3;
         // A store that is away says nothing about capacity.
@@ -142,6 +168,7 @@ impl Admission {
                 });
             }
         }
+        self.rare_below = fair_level(&self.demand[Class::Error as usize], self.peak_rate / 2.0).min(RARE);
         let backlog = load.backlog as f64;
         let is_over = finished > 0.0 && backlog > SMALL_BACKLOG.max(self.peak_rate * START_AT_SECONDS);
         self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
@@ -160,14 +187,16 @@ impl Admission {
             budget =
                 budget.min(self.peak_rate * (1.0 + ROUND_TRIP_GAIN * slack).clamp(BUDGET_BOUNDS.0, BUDGET_BOUNDS.1));
         }
-        self.share_out(budget, now)
+        let has_shut_out_slow = self.slow_shut_at.is_some_and(|at| now - at >= SHUT_FIRST);
+        let may_shed_errors = self.is_flooded(Class::Error, load) || (has_shut_out_slow && self.is_busy_with_errors());
+        self.share_out(budget, may_shed_errors, now)
     }
 
-    fn share_out(&mut self, mut budget: f64, now: Time) -> bool {
+    fn share_out(&mut self, mut budget: f64, may_shed_errors: bool, now: Time) -> bool {
         let mut exact = Shedding::default();
         for class in [Class::Error, Class::Slow] {
             let is_held_shut = class == Class::Slow && (self.holds_slow_shut(now) || budget <= 0.0);
-            let may_shed = class == Class::Slow || self.slow_shut_at.is_some_and(|at| now - at >= SHUT_FIRST);
+            let may_shed = class == Class::Slow || may_shed_errors;
             let kinds = &mut self.demand[class as usize];
             let demand: f64 = kinds.values().map(|demand| demand.rate).sum();
             if is_held_shut {
@@ -198,18 +227,23 @@ impl Admission {
     }
 }
 
-/// Max-min fair shares of `budget`: the highest rank for each kind that cannot have all that it asks.
-fn fair_ranks(kinds: &BTreeMap<u32, Demand>, mut budget: f64) -> Vec<(u32, u16)> {
+/// The most that one kind gets, when `budget` is shared out max-min fairly.
+fn fair_level(kinds: &BTreeMap<u32, Demand>, mut budget: f64) -> f64 {
     let mut rates: Vec<f64> = kinds.values().map(|demand| demand.rate).collect();
     rates.sort_by(f64::total_cmp);
-    let mut level = 0.0;
-    for (place, rate) in rates.iter().enumerate() {
-        level = budget / (rates.len() - place) as f64;
-        if *rate > level {
-            break;
+    for (place, &rate) in rates.iter().enumerate() {
+        let level = budget / (rates.len() - place) as f64;
+        if rate > level {
+            return level;
         }
         budget -= rate;
     }
+    f64::INFINITY
+}
+
+/// The highest rank for each kind that cannot have all that it asks.
+fn fair_ranks(kinds: &BTreeMap<u32, Demand>, budget: f64) -> Vec<(u32, u16)> {
+    let level = fair_level(kinds, budget);
     let over = kinds.iter().filter(|(_, demand)| demand.rate > level);
     over.map(|(&kind, demand)| (kind, (level / demand.rate * f64::from(u16::MAX)) as u16)).collect()
 }

@@ -98,11 +98,10 @@ impl Host {
         self.services.binary_search(&service).is_ok()
     }
 
-    /// Returns when the ping was sent.
-    pub(crate) fn take_pong(&mut self) -> Option<Time> {
-        let sent = self.link.as_mut()?.pings.pop_front()?;
-        self.pongs_wanted = self.pongs_wanted.saturating_sub(1);
-        Some(sent)
+    pub(crate) fn take_pong(&mut self) {
+        if self.link.as_mut().and_then(|link| link.pings.pop_front()).is_some() {
+            self.pongs_wanted = self.pongs_wanted.saturating_sub(1);
+        }
     }
 
     /// Whether the store has yet to take the pool that is on the link, and would drop its reports.

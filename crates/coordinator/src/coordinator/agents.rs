@@ -74,7 +74,7 @@ impl Coordinator {
     }
 
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
-        let Shared { fleet, now, grace_until, .. } = &mut self.shared;
+        let Shared { fleet, now, .. } = &mut self.shared;
         match message {
             ToCoordinator::Offer(offer) => self.handle_offer(host, *offer),
             ToCoordinator::RollAnswer(answer) => self.handle_roll_answer(host, &answer),
@@ -95,11 +95,7 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
-            ToCoordinator::Pong => {
-                if let Some(sent) = fleet[host].take_pong().filter(|_| now >= grace_until) {
-                    self.admission.note_round_trip(*now - sent);
-                }
-            }
+            ToCoordinator::Pong => fleet[host].take_pong(),
             ToCoordinator::Goodbye => {
                 fleet[host].departed = true;
                 self.report.departed.push(fleet[host].id);
@@ -124,6 +120,11 @@ impl Coordinator {
         shared.credit.received(&mut shared.fleet, host, digest.record_bytes, digest.piece.more, shared.now);
         let ticket = digest.piece.ticket;
         let Some(collection) = self.table.get(ticket) else { return };
+        if let Some(asked) = collection.walk.get(host).filter(|asked| asked.is_unanswered())
+            && shared.now >= shared.grace_until
+        {
+            self.admission.note_round_trip(shared.now - asked.first_asked_at);
+        }
         collection.add_piece(host, digest, facts, shared);
         if !collection.is_still_pulling() {
             self.table.touch(ticket);
