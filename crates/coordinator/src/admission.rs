@@ -24,10 +24,10 @@ const SMALL_BACKLOG: f64 = 500.0;
 const FLOOD: [(f64, f64); 2] = [(30_000.0, 3.0), (45_000.0, 4.0)];
 /// By class: the round trip to hosts past which a new trace is refused at once, if this many are in hand. A walk
 /// takes three or four, and must end within 2 s.
-const CONGESTED: [Time; 2] = [millis(420), millis(560)];
+const CONGESTED: [Time; 2] = [millis(400), millis(500)];
 const ENOUGH_TO_CONGEST: u64 = 2000;
-/// By class: while shedding, the tier's rate is known, and walks under way are held to this many seconds of it.
-const WALKING_SECONDS: [f64; 2] = [1.0, 1.3];
+/// By class: once the tier's rate is known, walks under way are held to this many seconds of it.
+const WALKING_SECONDS: [f64; 2] = [0.9, 1.1];
 /// Shedding steers the round trip to this. The budget changes by this share of the difference, within these bounds.
 const TARGET_ROUND_TRIP: Time = millis(300);
 const ROUND_TRIP_GAIN: f64 = 0.35;
@@ -77,6 +77,7 @@ pub(crate) struct Admission {
     /// Traces finished a second: smoothed, and the fading peak of that.
     rate: f64,
     peak_rate: f64,
+    is_steady: bool,
     over_since: Option<Time>,
     errors_shed_at: Option<Time>,
     slow_shut_at: Option<Time>,
@@ -119,6 +120,11 @@ impl Admission {
         self.is_shedding_errors() || now.max(before) as f64 * 1e6 / WINDOW as f64 > self.peak_rate * ERRORS_SHARE
     }
 
+    /// A rate that holds steady while answers queue is all that the tier can do.
+    fn knows_rate(&self) -> bool {
+        self.is_shedding() || (self.is_steady && self.round_trip > TARGET_ROUND_TRIP * 2 / 3)
+    }
+
     fn is_shedding_errors(&self) -> bool {
         self.exact.class == Some(Class::Error) && !self.exact.kinds.is_empty()
     }
@@ -138,7 +144,7 @@ impl Admission {
         }
         let (in_hand, (traces, seconds)) = (load.backlog + load.pulling, FLOOD[place]);
         let is_congested = self.round_trip > CONGESTED[place]
-            || (self.is_shedding() && load.pulling as f64 > self.peak_rate * WALKING_SECONDS[place]);
+            || (self.knows_rate() && load.pulling as f64 > self.peak_rate * WALKING_SECONDS[place]);
         in_hand as f64 > traces.max(self.peak_rate * seconds) || (is_congested && in_hand > ENOUGH_TO_CONGEST)
     }
 
@@ -154,6 +160,7 @@ impl Admission {
         let seconds = (now - std::mem::replace(&mut self.window_start, now)) as f64 / 1e6;
         self.errors_admitted = (0, self.errors_admitted.0);
         let finished = std::mem::take(&mut self.finished_in_window) as f64;
+        self.is_steady = (0.6..1.25).contains(&(finished / seconds / self.peak_rate));
         self.rate += (finished / seconds - self.rate) * 0.3;
         // A store that is away says nothing about capacity.
         if finished > 0.0 {
