@@ -22,6 +22,7 @@
 mod cursor;
 mod decode;
 mod encode;
+mod guess;
 mod hex;
 mod phrases;
 
