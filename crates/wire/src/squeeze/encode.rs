@@ -5,7 +5,6 @@ use backtrail_model::proto::read_varint;
 use backtrail_model::record::{self, kind};
 
 use super::cursor::{Cursor, SLACK};
-use super::guess::{Guessed, Guesses, Shape, slot_after};
 use super::hex::pack_hex;
 use super::phrases::{Found, Phrases, RUN_KEY};
 use super::{
@@ -28,14 +27,13 @@ const KEPT_BYTES: usize = 128 << 10;
 #[derive(Debug)]
 pub struct Encoder {
     phrases: Phrases,
-    guesses: Guesses,
     text: Vec<u8>,
 }
 
 impl Encoder {
     /// The dictionary grows to `capacity` bytes, at most [`super::LARGEST_DICTIONARY`].
     pub fn new(capacity: usize) -> Self {
-        Self { phrases: Phrases::new(capacity), guesses: Guesses::default(), text: Vec::new() }
+        Self { phrases: Phrases::new(capacity), text: Vec::new() }
     }
 
     /// It only grows, so the latest serves every block since [`Encoder::load`].
@@ -45,7 +43,6 @@ impl Encoder {
 
     pub fn load(&mut self, dictionary: Vec<u8>) {
         self.phrases.load(dictionary);
-        self.guesses = Guesses::default();
     }
 
     /// Whether a new dictionary would do better: this one has turned many phrases away since that was last said.
@@ -81,8 +78,7 @@ impl Encoder {
         let (start, operations) = (out.len(), out.len() + HEADER_LEN);
         out.resize(start + raw.len() + OVERHEAD + SLACK, 0);
         let cursor = Cursor::new(&mut out[operations..]);
-        let Self { phrases, guesses, text } = self;
-        let pass = Pass { raw, done: 0, high: None, phrases, guesses, out: cursor, text };
+        let pass = Pass { raw, done: 0, high: None, phrases: &mut self.phrases, out: cursor, text: &mut self.text };
         let squeezed = pass.run().filter(|&(operations_len, _)| {
             out.truncate(operations + operations_len);
             append_text(&self.text, out);
@@ -157,20 +153,6 @@ fn unusual_field(bytes: &[u8]) -> Option<(usize, usize)> {
     Some((bytes.len() - rest.len(), len))
 }
 
-/// The shape of the attribute that `bytes` begin with, if it is whole and has a short key.
-#[inline(always)]
-fn shape_of(bytes: &[u8]) -> Option<Shape> {
-    let (start, end) = field_bounds(bytes)?;
-    let &[STRING_TAG, key_len @ ..0x80, ..] = &bytes[start..end] else { return None };
-    let key_end = end.min(start + 2 + usize::from(key_len));
-    let value = match bytes[key_end..end] {
-        [_, ..0x80, STRING_TAG, _, ..] => key_end + 4,
-        [_, 0x80..=0xff, _, STRING_TAG, _, _, ..] => key_end + 6,
-        _ => end.min(key_end + 3),
-    };
-    Some(Shape { value, end, head: None, next: slot_after(&bytes[start..key_end]) })
-}
-
 /// One pass over a block. Bytes that no operation claims go out as they are, before the next that does.
 ///
 /// It is all one function once inlined, so that its positions stay in registers. `None` means that the operations
@@ -181,7 +163,6 @@ struct Pass<'a> {
     done: usize,
     high: Option<[u8; 4]>,
     phrases: &'a mut Phrases,
-    guesses: &'a mut Guesses,
     out: Cursor<'a>,
     text: &'a mut Vec<u8>,
 }
@@ -223,15 +204,10 @@ impl Pass<'_> {
         Some(true)
     }
 
-    #[inline(always)]
-    fn find(&mut self, at: usize, end: usize) -> Option<Found> {
-        if end >= at + SHORTEST_PHRASE { self.phrases.find(self.raw, at, end) } else { None }
-    }
-
     /// Returns whether the bytes were a repeat.
     #[inline(always)]
     fn repeat(&mut self, at: usize, end: usize) -> Option<bool> {
-        let found = self.find(at, end);
+        let found = if end >= at + SHORTEST_PHRASE { self.phrases.find(self.raw, at, end) } else { None };
         self.refer(found, at, end)
     }
 
@@ -287,95 +263,51 @@ impl Pass<'_> {
 
     #[inline(always)]
     fn span(&mut self, mut at: usize, span_end: usize) -> Option<()> {
-        let mut slot = 0;
         loop {
             let rest = &self.raw[at..span_end];
-            match *rest {
-                [ATTRIBUTE_TAG, ..] => {
-                    let window = self.raw[at..].first_chunk();
-                    let guessed = window.map_or(Guessed::Wrong, |window| self.guesses.check(slot, window));
-                    let shape = match guessed {
-                        Guessed::Whole(shape, place) if shape.end <= rest.len() => {
-                            self.refer(Some(Found::Phrase(place)), at, at + shape.end)?;
-                            (at, slot) = (at + shape.end, shape.next);
-                            continue;
-                        }
-                        Guessed::Head(shape) if shape.end <= rest.len() => Some((shape, true)),
-                        _ => shape_of(rest).map(|shape| (shape, false)),
-                    };
-                    if let Some((mut shape, was_guessed)) = shape {
-                        let had_head = shape.head.is_some();
-                        let whole = self.attribute(at, &mut shape)?;
-                        if let Some(window) = window
-                            && (!was_guessed || whole.is_some() || had_head != shape.head.is_some())
-                        {
-                            self.guesses.learn(slot, window, shape, whole);
-                        }
-                        (at, slot) = (at + shape.end, shape.next);
-                        continue;
-                    }
+            if let &[tag @ (START_TAG | END_TAG), a, b, c, d, e, f, g, h, ..] = rest {
+                if *self.high.get_or_insert([e, f, g, h]) == [e, f, g, h] {
+                    self.skip_to(at, at + 9)?;
+                    self.out.put([if tag == START_TAG { START_TIME } else { END_TIME }, a, b, c, d])?;
                 }
-                [tag @ (START_TAG | END_TAG), a, b, c, d, e, f, g, h, ..] => {
-                    if *self.high.get_or_insert([e, f, g, h]) == [e, f, g, h] {
-                        self.skip_to(at, at + 9)?;
-                        self.out.put([if tag == START_TAG { START_TIME } else { END_TIME }, a, b, c, d])?;
-                    }
-                    at += 9;
-                    continue;
+                at += 9;
+                continue;
+            }
+            let Some((start, len)) = field_bounds(rest) else { return self.text(at, span_end) };
+            let end = at + len;
+            match (rest[0], &rest[start..len]) {
+                (ATTRIBUTE_TAG, &[STRING_TAG, key_len @ ..0x80, ..]) => {
+                    self.attribute(at, at + start + 2 + usize::from(key_len), end)?;
                 }
-                [ID_TAG, 8, _, _, _, _, _, _, _, _, ..] => {
-                    at += 10;
-                    continue;
-                }
-                [PARENT_TAG, 8, _, _, _, _, _, _, _, _, ..] => {
-                    self.id::<10>(at)?;
-                    at += 10;
-                    continue;
-                }
+                (ID_TAG, _) => {}
+                (PARENT_TAG, _) if (start, len) == (2, 10) => self.id::<10>(at)?,
+                (tag, _) if tag & 7 == 2 && !self.repeat(at, end)? => self.text(at, end)?,
                 _ => {}
             }
-            let Some((_, len)) = field_bounds(rest) else { return self.text(at, span_end) };
-            if rest[0] & 7 == 2 {
-                slot = slot_after(&rest[..len]);
-                if !self.repeat(at, at + len)? {
-                    self.text(at, at + len)?;
-                }
-            }
-            at += len;
+            at = end;
         }
     }
 
-    /// An attribute that is not a repeat as a whole has a head that is. Returns the whole's place in the dictionary,
-    /// and notes the head's.
+    /// An attribute that is not a repeat as a whole has a head that is: its key and the lengths around it.
     #[inline(always)]
-    fn attribute(&mut self, at: usize, shape: &mut Shape) -> Option<Option<u16>> {
-        let (value, end) = (at + shape.value, at + shape.end);
+    fn attribute(&mut self, at: usize, key_end: usize, end: usize) -> Option<()> {
+        let value = match self.raw.get(key_end..end) {
+            Some([_, ..0x80, STRING_TAG, _, ..]) => key_end + 4,
+            Some([_, 0x80..=0xff, _, STRING_TAG, _, _, ..]) => key_end + 6,
+            _ => end.min(key_end + 3),
+        };
         let (chunks, _) = self.raw[value..end].as_chunks::<16>();
         let first = chunks.first().and_then(pack_hex);
-        if first.is_none() && end - value < 2 * RUN_KEY {
-            let whole = self.find(at, end);
-            if self.refer(whole, at, end)? {
-                return Some(whole.and_then(Found::place));
-            }
+        if first.is_none() && end - value < 2 * RUN_KEY && self.repeat(at, end)? {
+            return Some(());
         }
-        let head = if let Some(place) = shape.head { Some(Found::Phrase(place)) } else { self.find(at, value) };
-        shape.head = head.and_then(Found::place);
-        self.refer(head, at, value)?;
-        match first {
-            Some(first) => self.hex(first, &chunks[1..], value, end)?,
-            None => self.runs(value, end)?,
-        }
-        Some(None)
-    }
-
-    /// A value that begins with the digits packed in `first`, and goes on with `chunks`.
-    #[inline(always)]
-    fn hex(&mut self, first: [u8; 8], chunks: &[[u8; 16]], value: usize, end: usize) -> Option<()> {
+        self.repeat(at, value)?;
+        let Some(first) = first else { return self.runs(value, end) };
         self.skip_to(value, value + 16)?;
         let (mut place, mut count) = (self.out.len(), 1);
         self.out.put([HEX])?;
         self.out.put(first)?;
-        for chunk in chunks {
+        for chunk in &chunks[1..] {
             let Some(packed) = pack_hex(chunk) else { break };
             if count == LONG - 1 {
                 self.out.amend(place, count);

@@ -22,7 +22,6 @@
 mod cursor;
 mod decode;
 mod encode;
-mod guess;
 mod hex;
 mod phrases;
 

@@ -88,18 +88,10 @@ fn common_len(one: &[u8], other: &[u8]) -> usize {
     len + one[len..].iter().zip(&other[len..]).take_while(|(one, other)| one == other).count()
 }
 
-#[derive(Clone, Copy)]
 pub enum Found {
     Phrase(u16),
     /// The distance back to the same bytes in this block.
     Earlier(u16),
-}
-
-impl Found {
-    #[inline(always)]
-    pub fn place(self) -> Option<u16> {
-        if let Self::Phrase(place) = self { Some(place) } else { None }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
