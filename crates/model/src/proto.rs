@@ -119,6 +119,16 @@ pub struct SpanHead<'a> {
 
 impl<'a> SpanHead<'a> {
     pub fn scan(span: &'a [u8]) -> Self {
+        Self::scan_until(span, |_| false)
+    }
+
+    /// Stops once it has the name and both times, which usually come before the attributes.
+    pub fn scan_timing(span: &'a [u8]) -> Self {
+        Self::scan_until(span, |head| head.end_unix_ns != 0 && head.start_unix_ns != 0 && !head.name.is_empty())
+    }
+
+    #[inline(always)]
+    fn scan_until(span: &'a [u8], is_enough: impl Fn(&Self) -> bool) -> Self {
         let id = |bytes: &[u8]| bytes.try_into().map_or(0, u64::from_be_bytes);
         let mut head = Self::default();
         for field in Fields::new(span) {
@@ -135,6 +145,9 @@ impl<'a> SpanHead<'a> {
                     _ => {}
                 }),
                 _ => {}
+            }
+            if is_enough(&head) {
+                break;
             }
         }
         head

@@ -14,7 +14,7 @@ use crate::schema::{Message, RESOURCE, SCOPE};
 use crate::span::{self, Appended, Rejection};
 
 /// A batch is made from this much input, so it stays in the cache and the agent's other work waits for little.
-const BATCH_INPUT: usize = 64 << 10;
+const BATCH_INPUT: usize = 128 << 10;
 const MAX_SOURCE_LEN: usize = 1 << 20;
 /// The specification's name for a service that gives none.
 const UNKNOWN_SERVICE: &[u8] = b"unknown_service";

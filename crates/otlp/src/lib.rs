@@ -52,7 +52,7 @@ pub struct Config {
 pub struct Batch {
     /// The source of every record; their own `source` field is zero. `host` is empty.
     pub source: Arc<Source>,
-    /// Whole, well-formed records: about 128 KiB at most, unless one record is larger.
+    /// Whole, well-formed records: about 256 KiB at most, unless one record is larger.
     pub records: Vec<u8>,
     /// How long the SDK that sent them may hold a span, with a margin for sending it.
     pub export_delay_ms: u32,

@@ -47,6 +47,17 @@ struct Operation {
     informed_ms: u64,
 }
 
+impl Operation {
+    /// Counts a duration, and says whether it is over the threshold.
+    #[inline]
+    fn time(&mut self, duration_ns: u64, now_ms: u64) -> bool {
+        let count = self.unreported.entry(bucket::reported(duration_ns, self.slow_ns)).or_default();
+        *count = count.saturating_add(1);
+        self.seen_ms = now_ms;
+        self.slow_ns.is_some_and(|slow_ns| duration_ns > slow_ns)
+    }
+}
+
 impl Default for Judge {
     fn default() -> Self {
         let mut judge = Self {
@@ -99,7 +110,7 @@ impl Judge {
         }
         let head = LazyCell::new(|| SpanHead::scan(span));
         let is_request = header.flags & REQUEST == REQUEST;
-        let is_slow = is_request && self.time_request(&head, source, now_ms);
+        let is_slow = is_request && self.time_request(&SpanHead::scan_timing(span), source, now_ms);
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
             return None;
@@ -136,13 +147,16 @@ impl Judge {
     /// Counts a request's duration, and says whether it is over the threshold.
     fn time_request(&mut self, head: &SpanHead<'_>, source: &Source, now_ms: u64) -> bool {
         let Some(duration_ns) = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS) else { return false };
+        if let Ok(name) = str::from_utf8(head.name)
+            && let Some(operation) = self.operations.get_mut(&source.service, name)
+        {
+            self.has_samples = true;
+            return operation.time(duration_ns, now_ms);
+        }
         let (service, name) = (operations::name(source.service.as_bytes()), operations::name(head.name));
         let Some(operation) = self.operations.entry(service, name) else { return false };
-        let count = operation.unreported.entry(bucket::reported(duration_ns, operation.slow_ns)).or_default();
-        *count = count.saturating_add(1);
-        operation.seen_ms = now_ms;
         self.has_samples = true;
-        operation.slow_ns.is_some_and(|slow_ns| duration_ns > slow_ns)
+        operation.time(duration_ns, now_ms)
     }
 
     /// Whether any duration is still to be reported.

@@ -47,9 +47,6 @@ pub fn failure_label(message: &[u8]) -> Text {
 
 /// At most `max_len` bytes of valid text. Shortening it again changes nothing.
 pub fn shortened(bytes: &[u8], max_len: usize) -> Text {
-    if let (true, Ok(text)) = (bytes.len() <= max_len, str::from_utf8(&bytes[..bytes.len().min(max_len)])) {
-        return text.into();
-    }
     let text = String::from_utf8_lossy(&bytes[..bytes.len().min(max_len + 3)]);
     text[..text.floor_char_boundary(max_len)].into()
 }

@@ -5,25 +5,18 @@
 //! removal none, and there are no tombstones. The bucket comes from a hash's top 40 bits, its fingerprint, so that a
 //! trace can be looked up by either.
 
-use std::collections::VecDeque;
-
 use backtrail_model::Fingerprint;
+use branches::prefetch_read_data;
+
+use super::queue::Queue;
 
 /// Up to this many buckets the table is kept a quarter full, so that most misses end at the bucket.
 const SPARSE_UP_TO: usize = 1 << 17;
+const FETCHED_AHEAD: u64 = 16;
 
 #[inline]
 pub fn fingerprint(hash: u64) -> Fingerprint {
     Fingerprint(hash >> 24)
-}
-
-/// Appends, growing by an eighth where a queue would double: one that turns over touches all of its capacity.
-#[inline]
-pub fn push_thriftily<T>(queue: &mut VecDeque<T>, entry: T) {
-    if queue.len() == queue.capacity() {
-        queue.reserve_exact(if queue.len() < SPARSE_UP_TO { queue.len().max(64) } else { queue.len() / 8 });
-    }
-    queue.push_back(entry);
 }
 
 /// Entries are numbered from the first ever pushed. Their owner keeps their hashes.
@@ -32,29 +25,35 @@ pub struct Chains {
     /// The low bits of each bucket's newest number. One that has wrapped only lengthens a walk.
     heads: Vec<u32>,
     /// The distance from each entry back to the one before it in its bucket, or zero.
-    steps: VecDeque<u32>,
-    first: u64,
+    steps: Queue<u32>,
 }
 
 impl Chains {
     pub fn starting_at(first: u64) -> Self {
-        Self { first, ..Self::default() }
+        Self { heads: Vec::new(), steps: Queue::starting_at(first) }
     }
 
+    #[inline]
     pub fn first(&self) -> u64 {
-        self.first
+        self.steps.numbers().start
     }
 
     /// The number that the next entry will get.
+    #[inline]
     pub fn end(&self) -> u64 {
-        self.first + self.steps.len() as u64
+        self.steps.numbers().end
+    }
+
+    #[inline]
+    fn len(&self) -> usize {
+        (self.end() - self.first()) as usize
     }
 
     /// `hash_of` gives the hashes of earlier entries, for when the table grows.
     #[inline]
     pub fn push(&mut self, hash: u64, hash_of: impl Fn(u64) -> u64) {
         let load = if self.heads.len() < SPARSE_UP_TO { 4 } else { 1 };
-        if self.steps.len() * load >= self.heads.len() {
+        if self.len() * load >= self.heads.len() {
             self.grow(hash_of);
         }
         self.link(hash);
@@ -62,23 +61,25 @@ impl Chains {
 
     #[inline]
     fn link(&mut self, hash: u64) {
-        let (bucket, number, len) = (self.bucket(fingerprint(hash)), self.end() as u32, self.steps.len());
+        let (bucket, number) = (self.bucket(fingerprint(hash)), self.end() as u32);
         let step = number.wrapping_sub(std::mem::replace(&mut self.heads[bucket], number));
-        push_thriftily(&mut self.steps, if step as usize <= len { step } else { 0 });
+        self.steps.push(if step as usize <= self.len() { step } else { 0 });
     }
 
     #[cold]
     fn grow(&mut self, hash_of: impl Fn(u64) -> u64) {
-        let numbers = self.first..self.end();
-        self.heads = vec![(self.first as u32).wrapping_sub(1); (self.heads.len() * 2).max(256)];
-        self.steps.clear();
-        numbers.for_each(|number| self.link(hash_of(number)));
+        let numbers = self.steps.numbers();
+        self.heads = vec![(numbers.start as u32).wrapping_sub(1); (self.heads.len() * 2).max(256)];
+        self.steps = Queue::starting_at(numbers.start);
+        for number in numbers.clone() {
+            self.fetch(fingerprint(hash_of((number + FETCHED_AHEAD).min(numbers.end - 1))));
+            self.link(hash_of(number));
+        }
     }
 
     /// Forgets the entries before `first`.
     pub fn forget_before(&mut self, first: u64) {
-        self.steps.drain(..(first - self.first) as usize);
-        self.first = first;
+        self.steps.forget_before(first);
     }
 
     #[inline]
@@ -86,29 +87,30 @@ impl Chains {
         fingerprint.0 as usize & self.heads.len().wrapping_sub(1)
     }
 
-    /// Reads these buckets in a loop so short that their cache misses overlap.
-    pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
-        let heads = fingerprints.filter_map(|fingerprint| self.heads.get(self.bucket(fingerprint)));
-        std::hint::black_box(heads.fold(0, |all, head| all ^ head));
+    /// Asks for the fingerprint's bucket ahead of its use, so that cache misses overlap.
+    #[inline]
+    pub fn fetch(&self, fingerprint: Fingerprint) {
+        prefetch_read_data::<u32, 0>(self.heads.as_ptr().wrapping_add(self.bucket(fingerprint)));
     }
 
-    /// The newest entry in this fingerprint's bucket.
+    /// Asks for the next link of the fingerprint's chain, and returns its newest entry.
     #[inline]
-    pub fn newest(&self, fingerprint: Fingerprint) -> Option<u64> {
-        let place = self.heads.get(self.bucket(fingerprint))?.wrapping_sub(self.first as u32);
-        ((place as usize) < self.steps.len()).then(|| self.first + u64::from(place))
+    pub fn fetch_newest(&self, fingerprint: Fingerprint) -> Option<u64> {
+        self.newest(fingerprint).inspect(|&number| prefetch_read_data::<u32, 0>(self.steps.get(number)))
     }
 
     #[inline]
-    pub fn step(&self, number: u64) -> u32 {
-        self.steps[(number - self.first) as usize]
+    fn newest(&self, fingerprint: Fingerprint) -> Option<u64> {
+        let place = self.heads.get(self.bucket(fingerprint))?.wrapping_sub(self.first() as u32);
+        ((place as usize) < self.len()).then(|| self.first() + u64::from(place))
     }
 
     /// The entries that may have this fingerprint, newest first.
     #[inline]
     pub fn candidates(&self, fingerprint: Fingerprint) -> impl Iterator<Item = u64> {
         let before = |&number: &u64| {
-            number.checked_sub(self.step(number).into()).filter(|earlier| (self.first..number).contains(earlier))
+            let earlier = number.checked_sub((*self.steps.get(number)).into());
+            earlier.filter(|earlier| (self.first()..number).contains(earlier))
         };
         std::iter::successors(self.newest(fingerprint), before)
     }

@@ -75,7 +75,7 @@ impl Hashes {
 
     /// Fetches what adding these will touch.
     pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
-        self.chains.warm(fingerprints);
+        fingerprints.for_each(|fingerprint| self.chains.fetch(fingerprint));
     }
 
     /// Its index is likely to stay in the cache.
@@ -86,9 +86,9 @@ impl Hashes {
     /// Fetches the buckets of these, and then their first entries.
     pub fn warm_matches(&self, memory: &Memory, wanted: &[Fingerprint]) {
         self.warm(wanted.iter().copied());
-        let newest: Vec<u64> = wanted.iter().filter_map(|&wanted| self.chains.newest(wanted)).collect();
-        let touch = |all, &number| all ^ self.get(memory, number) ^ u64::from(self.chains.step(number));
-        std::hint::black_box(newest.iter().fold(0, touch));
+        for number in wanted.iter().filter_map(|&wanted| self.chains.fetch_newest(wanted)) {
+            branches::prefetch_read_data::<u8, 0>(memory.read(self.entries.place(number), 8).as_ptr());
+        }
     }
 
     fn time_at(&self, number: u64) -> usize {

@@ -1,21 +1,21 @@
 //! Where each trace's records lie in the log. It is rebuilt from the log at start-up.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use backtrail_model::Fingerprint;
 
-use super::chains::{Chains, fingerprint, push_thriftily};
+use super::chains::{Chains, fingerprint};
+use super::queue::Queue;
 
 /// An extent grows over at most this many bytes of other traces' records, which a reader must then step over.
 const LONGEST_GAP: usize = 8 << 10;
 const GROWING: usize = 256;
-/// Extents enter their chains in groups of this many, so that the cache misses overlap.
-const LINKED_TOGETHER: usize = 64;
+/// Extents enter their chains in groups of this many, by when their buckets have been fetched.
+const LINKED_TOGETHER: usize = 32;
 const STRUCTURAL: u32 = 1 << 31;
 
 /// A range of one block, in which the records of one trace lie among others. A trace's extents never overlap.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Extent {
     pub hash: u64,
     /// The low bits of the block's number, and [`STRUCTURAL`].
@@ -43,7 +43,7 @@ impl Extent {
 
 #[derive(Debug)]
 pub struct Index {
-    extents: VecDeque<Extent>,
+    extents: Queue<Extent>,
     chains: Chains,
     /// The hash and newest extent of each of the traces seen last, by a few bits of the hash.
     growing: Box<[(u64, u64); GROWING]>,
@@ -51,23 +51,23 @@ pub struct Index {
 
 impl Default for Index {
     fn default() -> Self {
-        Self { extents: VecDeque::new(), chains: Chains::default(), growing: Box::new([(0, 0); GROWING]) }
+        Self { extents: Queue::default(), chains: Chains::default(), growing: Box::new([(0, 0); GROWING]) }
     }
 }
 
 impl Index {
     /// The number that the next extent will get.
     pub fn end(&self) -> u64 {
-        self.chains.first() + self.extents.len() as u64
+        self.extents.numbers().end
     }
 
     pub fn numbers(&self) -> Range<u64> {
-        self.chains.first()..self.end()
+        self.extents.numbers()
     }
 
     #[inline]
     pub fn get(&self, number: u64) -> Extent {
-        self.extents[(number - self.chains.first()) as usize]
+        *self.extents.get(number)
     }
 
     /// Notes a record at `range` of the newest block. Returns its extent's number, if that is new.
@@ -76,7 +76,7 @@ impl Index {
         let slot = hash as usize % GROWING;
         let (last_hash, number) = self.growing[slot];
         if last_hash == hash
-            && let Some(extent) = self.extents.get_mut(number.wrapping_sub(self.chains.first()) as usize)
+            && let Some(extent) = self.extents.get_mut(number)
             && extent.hash == hash
             && extent.blocks_after(block) == 0
             && range.start - usize::from(extent.end) <= LONGEST_GAP
@@ -96,35 +96,32 @@ impl Index {
         if (number - self.chains.end()) as usize >= LINKED_TOGETHER {
             self.link();
         }
-        push_thriftily(
-            &mut self.extents,
-            Extent {
-                hash,
-                block: block & !STRUCTURAL | if structural { STRUCTURAL } else { 0 },
-                start: range.start as u16,
-                end: range.end.try_into().unwrap_or(u16::MAX),
-            },
-        );
+        self.chains.fetch(fingerprint(hash));
+        self.extents.push(Extent {
+            hash,
+            block: block & !STRUCTURAL | if structural { STRUCTURAL } else { 0 },
+            start: range.start as u16,
+            end: range.end.try_into().unwrap_or(u16::MAX),
+        });
         number
     }
 
     /// Look-ups are right without it, but slower.
     pub fn link(&mut self) {
-        let first = self.chains.first();
-        for extent in self.extents.range((self.chains.end() - first) as usize..) {
-            self.chains.push(extent.hash, |earlier| self.extents[(earlier - first) as usize].hash);
+        for number in self.chains.end()..self.end() {
+            self.chains.push(self.get(number).hash, |earlier| self.extents.get(earlier).hash);
         }
     }
 
     pub fn forget_before(&mut self, first: u64) {
         self.link();
-        self.extents.drain(..(first - self.chains.first()) as usize);
+        self.extents.forget_before(first);
         self.chains.forget_before(first);
     }
 
     /// Fetches the buckets of these.
     pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
-        self.chains.warm(fingerprints);
+        fingerprints.for_each(|fingerprint| self.chains.fetch(fingerprint));
     }
 
     /// The extents with this fingerprint and their numbers, newest first.

@@ -13,6 +13,7 @@ pub mod index;
 pub mod journal;
 pub mod log;
 mod memory;
+mod queue;
 mod sieve;
 
 use backtrail_model::{Epoch, Fingerprint};

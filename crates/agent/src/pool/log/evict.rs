@@ -11,6 +11,7 @@ use backtrail_model::record::records;
 use super::block::{HEADER_LEN, Head};
 use super::{Block, Log, Place, Surroundings, segments};
 use crate::pool::Memory;
+use crate::pool::chains::fingerprint;
 use crate::pool::index::Extent;
 
 /// The number of lately evicted traces that are not noted again.
@@ -61,6 +62,7 @@ impl Log {
             Leaving { number, extent, range, keep }
         };
         let leaving: Vec<Leaving> = block.extents.clone().map(describe).collect();
+        around.evicted.warm(leaving.iter().map(|leaving| fingerprint(leaving.extent.hash)));
         let carried_whole = leaving.iter().any(|extent| extent.keep.is_some()) && self.carry(around, number, &leaving);
         if !carried_whole {
             let lost = leaving.iter().filter(|extent| extent.keep.is_none()).map(|lost| lost.extent.hash);
