@@ -20,6 +20,7 @@ const LONGEST_REPORT_INTERVAL_MS: u64 = 10_000;
 const THRESHOLD_HALF_LIFE_MS: u64 = 600_000;
 const FORGET_IDLE_MS: u64 = 86_400_000;
 const FORGET_UNJUDGED_MS: u64 = 30_000;
+const COUNTED_TOGETHER: usize = 256;
 const RECENT_TRACES: usize = 256;
 const FAILED_RULE: &str = "failed";
 const REQUEST: u8 = flag::ENTRY | flag::TOP;
@@ -38,6 +39,8 @@ pub struct Judge {
 
 #[derive(Debug, Default)]
 struct Operation {
+    /// Buckets on their way into `unreported`, which is seldom in the cache.
+    latest: Vec<u16>,
     unreported: Map<u16, u32>,
     seen_ms: u64,
     report_ms: u64,
@@ -51,10 +54,19 @@ impl Operation {
     /// Counts a duration, and says whether it is over the threshold.
     #[inline]
     fn time(&mut self, duration_ns: u64, now_ms: u64) -> bool {
-        let count = self.unreported.entry(bucket::reported(duration_ns, self.slow_ns)).or_default();
-        *count = count.saturating_add(1);
+        self.latest.push(bucket::reported(duration_ns, self.slow_ns));
+        if self.latest.len() == COUNTED_TOGETHER {
+            self.count_latest();
+        }
         self.seen_ms = now_ms;
         self.slow_ns.is_some_and(|slow_ns| duration_ns > slow_ns)
+    }
+
+    fn count_latest(&mut self) {
+        for bucket in self.latest.drain(..) {
+            let count = self.unreported.entry(bucket).or_default();
+            *count = count.saturating_add(1);
+        }
     }
 }
 
@@ -169,6 +181,7 @@ impl Judge {
         let mut sketches = Vec::new();
         self.has_samples = false;
         for (service, name, operation) in self.operations.iter_mut() {
+            operation.count_latest();
             if !operation.unreported.is_empty() && now_ms >= operation.report_ms {
                 let mut buckets: Vec<_> = std::mem::take(&mut operation.unreported).into_iter().collect();
                 buckets.sort_unstable();

@@ -5,13 +5,16 @@
 //! removal none, and there are no tombstones. The bucket comes from a hash's top 40 bits, its fingerprint, so that a
 //! trace can be looked up by either.
 
+use std::ops::{Deref, DerefMut};
+
 use backtrail_model::Fingerprint;
 use branches::prefetch_read_data;
+use memmap2::{Advice, MmapMut};
 
 use super::queue::Queue;
 
 /// Up to this many buckets the table is kept a quarter full, so that most misses end at the bucket.
-const SPARSE_UP_TO: usize = 1 << 17;
+const SPARSE_UP_TO: usize = 1 << 19;
 const FETCHED_AHEAD: u64 = 16;
 
 #[inline]
@@ -19,18 +22,49 @@ pub fn fingerprint(hash: u64) -> Fingerprint {
     Fingerprint(hash >> 24)
 }
 
+/// A table in memory of its own, which can have huge pages. In small ones, nearly every look-up would miss the TLB.
+#[derive(Debug, Default)]
+struct Heads(Option<MmapMut>);
+
+impl Heads {
+    fn filled(len: usize, head: u32) -> Self {
+        let map = MmapMut::map_anon(len * size_of::<u32>()).expect("the host has memory for the index");
+        // Without them it is only slower.
+        let _ = map.advise(Advice::HugePage);
+        let mut heads = Self(Some(map));
+        heads.fill(head.to_ne_bytes());
+        heads
+    }
+}
+
+impl Deref for Heads {
+    type Target = [[u8; 4]];
+
+    #[inline]
+    fn deref(&self) -> &Self::Target {
+        self.0.as_deref().unwrap_or_default().as_chunks().0
+    }
+}
+
+impl DerefMut for Heads {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.0.as_deref_mut().unwrap_or_default().as_chunks_mut().0
+    }
+}
+
 /// Entries are numbered from the first ever pushed. Their owner keeps their hashes.
 #[derive(Debug, Default)]
 pub struct Chains {
     /// The low bits of each bucket's newest number. One that has wrapped only lengthens a walk.
-    heads: Vec<u32>,
+    heads: Heads,
     /// The distance from each entry back to the one before it in its bucket, or zero.
     steps: Queue<u32>,
 }
 
 impl Chains {
     pub fn starting_at(first: u64) -> Self {
-        Self { heads: Vec::new(), steps: Queue::starting_at(first) }
+        Self { heads: Heads::default(), steps: Queue::starting_at(first) }
     }
 
     #[inline]
@@ -62,14 +96,15 @@ impl Chains {
     #[inline]
     fn link(&mut self, hash: u64) {
         let (bucket, number) = (self.bucket(fingerprint(hash)), self.end() as u32);
-        let step = number.wrapping_sub(std::mem::replace(&mut self.heads[bucket], number));
+        let step =
+            number.wrapping_sub(u32::from_ne_bytes(std::mem::replace(&mut self.heads[bucket], number.to_ne_bytes())));
         self.steps.push(if step as usize <= self.len() { step } else { 0 });
     }
 
     #[cold]
     fn grow(&mut self, hash_of: impl Fn(u64) -> u64) {
         let numbers = self.steps.numbers();
-        self.heads = vec![(numbers.start as u32).wrapping_sub(1); (self.heads.len() * 2).max(256)];
+        self.heads = Heads::filled((self.heads.len() * 2).max(1_024), (numbers.start as u32).wrapping_sub(1));
         self.steps = Queue::starting_at(numbers.start);
         for number in numbers.clone() {
             self.fetch(fingerprint(hash_of((number + FETCHED_AHEAD).min(numbers.end - 1))));
@@ -90,7 +125,7 @@ impl Chains {
     /// Asks for the fingerprint's bucket ahead of its use, so that cache misses overlap.
     #[inline]
     pub fn fetch(&self, fingerprint: Fingerprint) {
-        prefetch_read_data::<u32, 0>(self.heads.as_ptr().wrapping_add(self.bucket(fingerprint)));
+        prefetch_read_data::<_, 0>(self.heads.as_ptr().wrapping_add(self.bucket(fingerprint)));
     }
 
     /// Asks for the next link of the fingerprint's chain, and returns its newest entry.
@@ -101,7 +136,7 @@ impl Chains {
 
     #[inline]
     fn newest(&self, fingerprint: Fingerprint) -> Option<u64> {
-        let place = self.heads.get(self.bucket(fingerprint))?.wrapping_sub(self.first() as u32);
+        let place = u32::from_ne_bytes(*self.heads.get(self.bucket(fingerprint))?).wrapping_sub(self.first() as u32);
         ((place as usize) < self.len()).then(|| self.first() + u64::from(place))
     }
 
