@@ -115,9 +115,10 @@ impl Audit {
             keys.chunk_by(|a, b| page(a) == page(b)).map(|keys| (page(&keys[0]), Some(keys.to_vec()))).collect()
         };
         let suspects = self.suspects(&census);
+        let mut suspect_pages = by_page(&suspects).len();
         work.splice(0..0, by_page(&suspects));
         let suspects: Arc<[Key]> = suspects.into();
-        let start = Instant::now();
+        let mut start = Instant::now();
         let compare_one_in = work.len().div_ceil(PAGES_COMPARED).max(1);
         let workers = crate::cores().div_ceil(2).max(2);
         let mut first_round_ended: Option<Instant> = None;
@@ -136,7 +137,13 @@ impl Audit {
                     audit.page(page, keys, turn / compare_one_in + turn, compare, is_last).await
                 })
             };
-            let in_time = std::iter::from_fn(|| (start.elapsed() < limit).then(|| work_left.next())?);
+            let in_time = std::iter::from_fn(|| {
+                // The misses take none of the sample's time.
+                if suspect_pages > 0 {
+                    (suspect_pages, start) = (suspect_pages - 1, Instant::now());
+                }
+                (start.elapsed() < limit).then(|| work_left.next())?
+            });
             let mut parts = stream::iter(in_time.enumerate()).map(examine).buffer_unordered(workers);
             while let Some(part) = parts.next().await {
                 audited.merge(part?);
