@@ -61,6 +61,8 @@ pub struct Visit {
     pub trigger: Option<Class>,
     pub trigger_delay_us: u64,
     pub error: bool,
+    /// Its error is of a kind that no ordinary request has.
+    pub is_odd: bool,
     pub parallel: bool,
     pub hop: Hop,
     /// A proxy or queue delivers the previous sibling's call here too, and the caller never learns of it.

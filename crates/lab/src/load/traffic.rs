@@ -85,7 +85,7 @@ pub enum Shape {
         hosts: u32,
         work_us: u64,
     },
-    /// A child fires at once, while another keeps the request open for `work_us` and records `spans`.
+    /// A child fires at once with an error of its own kind, while another keeps the request open for `work_us` and records `spans`.
     Lingering {
         spans: u32,
         work_us: u64,
@@ -153,7 +153,7 @@ impl Shape {
             }
             Self::Lingering { spans, work_us } => vec![
                 plain(entry, 0),
-                failing(plain(topology.inner_host(random), 0)),
+                Visit { is_odd: true, ..failing(plain(topology.inner_host(random), 0)) },
                 Visit { spans, work_us, ..plain(topology.inner_host(random), 0) },
                 plain(topology.inner_host(random), 0),
             ],

@@ -436,7 +436,11 @@ impl<'a> Stage<'a> {
         let plan = &request.visits[visit as usize];
         let Some(class) = plan.trigger else { return };
         self.read_clock();
-        let error = if class == Class::Error { "upstream failed" } else { "" };
+        let error = match class {
+            Class::Error if plan.is_odd => "checksum mismatch",
+            Class::Error => "upstream failed",
+            _ => "",
+        };
         let reason = Reason { operation: &self.cast.operations[plan.operation as usize], error };
         self.player.recorders[plan.process as usize].trigger(request.trace, class, reason);
         let host = self.cast.processes[plan.process as usize].host;
