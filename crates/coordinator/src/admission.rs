@@ -29,7 +29,7 @@ const ENOUGH_TO_CONGEST: u64 = 2000;
 /// By class: once the tier's rate is known, walks under way are held to this many seconds of it.
 const WALKING_SECONDS: [f64; 2] = [0.9, 1.1];
 /// Shedding steers the round trip to this. The budget changes by this share of the difference, within these bounds.
-const TARGET_ROUND_TRIP: Time = millis(300);
+const TARGET_ROUND_TRIP: Time = millis(260);
 const ROUND_TRIP_GAIN: f64 = 0.35;
 const BUDGET_BOUNDS: (f64, f64) = (0.6, 1.5);
 /// Errors get a budget only once slow traces have been shut out for this long. By then the work in hand has shown the
@@ -122,7 +122,7 @@ impl Admission {
 
     /// A rate that holds steady while answers queue is all that the tier can do.
     fn knows_rate(&self) -> bool {
-        self.is_shedding() || (self.is_steady && self.round_trip > TARGET_ROUND_TRIP * 2 / 3)
+        self.is_shedding() || (self.is_steady && self.round_trip > TARGET_ROUND_TRIP)
     }
 
     fn is_shedding_errors(&self) -> bool {
@@ -191,8 +191,8 @@ impl Admission {
         }
         if load.backlog + load.pulling > ENOUGH_TO_CONGEST {
             let slack = (TARGET_ROUND_TRIP - self.round_trip) as f64 / TARGET_ROUND_TRIP as f64;
-            budget =
-                budget.min(self.peak_rate * (1.0 + ROUND_TRIP_GAIN * slack).clamp(BUDGET_BOUNDS.0, BUDGET_BOUNDS.1));
+            let rate = self.rate.max(self.peak_rate * 0.75);
+            budget = budget.min(rate * (1.0 + ROUND_TRIP_GAIN * slack).clamp(BUDGET_BOUNDS.0, BUDGET_BOUNDS.1));
         }
         let has_shut_out_slow = self.slow_shut_at.is_some_and(|at| now - at >= SHUT_FIRST);
         let may_shed_errors = self.is_flooded(Class::Error, load) || (has_shut_out_slow && self.is_busy_with_errors());

@@ -25,8 +25,8 @@ const WATCH_ALL_BELOW_PER_S: i64 = 2000;
 pub(crate) const ROUND_LIMIT: Time = millis(1000);
 /// Rounds are held back from a host that has been quiet for this long, so that its queue stays short.
 const HOLD_BACK: Time = millis(1000);
-/// Fingerprints times hosts in one round, 2 MB, up to which slow walks are put to the fleet.
-const SPARE_PROBES: usize = 400_000;
+/// Fingerprints times hosts in one round, 6 MB, up to which slow walks are put to the fleet.
+const SPARE_PROBES: usize = 1_200_000;
 
 /// The hosts that could have received a trace's open calls.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -24,7 +24,7 @@ const PULL_ALLOWANCE: Time = millis(1500);
 /// When more than half of at least this many linked hosts are silent at once, the delay is more likely here.
 const CROWD: usize = 16;
 /// Keeps a tick short, so that walks go on, and so that a busy core does not take itself for stalled.
-const DECISIONS_PER_TICK: usize = 500;
+const DECISIONS_PER_TICK: usize = 5000;
 const RECHECKS_PER_CHORE: usize = 1000;
 
 impl Coordinator {
