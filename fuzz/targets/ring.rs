@@ -15,8 +15,7 @@ type Step<'a> = (&'a [u8], &'a [u8], u16, bool);
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
-    let (writer, lane) =
-        (Writer::create(folder.path(), MIN_RING_BYTES, &Source::default()).unwrap(), Lane::default());
+    let (writer, lane) = (Writer::create(folder.path(), MIN_RING_BYTES, &Source::default()).unwrap(), Lane::default());
     let path = fs::read_dir(folder.path().join(RINGS_FOLDER)).unwrap().next().unwrap().unwrap().path();
     let file = File::options().write(true).open(path).unwrap();
     let open = || Rings::open(folder.path(), "host", Epoch(1), u64::MAX).unwrap();
