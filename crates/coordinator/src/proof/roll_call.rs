@@ -1,5 +1,7 @@
 //! The roll call's part in a verdict: who must be asked, and whose answer leaves a doubt.
 
+use std::collections::BTreeSet;
+
 use backtrail_model::{GapReason, HostId};
 
 use super::{Case, PARENT_MARGIN, UNDATED_MARGIN};
@@ -14,6 +16,8 @@ use crate::verdict::{Openings, Verdict};
 const STRANGERS_LISTED: usize = 32;
 const LOST_RECORDS: &str =
     "has lost records from about the time of this request; nothing shows that they were part of it";
+const LOST_EARLIER: &str =
+    "has lost records, and the request may be older than it seems; nothing shows that they were part of it";
 
 impl Case<'_> {
     /// Adds the hosts that could have received an open call and could not say whether they did.
@@ -27,13 +31,13 @@ impl Case<'_> {
             (false, false) => 0,
         };
         let mut case = self.older_by(margin + if found > 0 { export_delay } else { 0 });
-        case.judge_suspects(round, verdict);
+        self.judge_suspects(round, case.born, verdict);
         // Such a host may have called any other, and may have had the entry.
         let wider = self.older_by(export_delay + if verdict.has_root { margin } else { UNDATED_MARGIN });
         if verdict.findings.len() > found && (verdict.openings.suspects != Audience::Fleet || wider.born < case.born) {
             (verdict.openings.suspects, case) = (Audience::Fleet, wider);
             verdict.findings.truncate(found);
-            case.judge_suspects(round, verdict);
+            self.judge_suspects(round, case.born, verdict);
         }
         let is_declared = verdict.findings.iter().any(|finding| finding.reason != GapReason::Unverified);
         if let Some(suspect) = verdict.findings.get(found).filter(|_| verdict.has_nameless_caller && !is_declared) {
@@ -55,11 +59,12 @@ impl Case<'_> {
         suspects.map(|host| self.patience(host, PATIENCE_UNNAMED)).find(|&until| until > self.now)
     }
 
-    fn judge_suspects(&self, round: &Round, verdict: &mut Verdict) {
+    /// Losses count from `since`, which is earlier than the birth where that is uncertain.
+    fn judge_suspects(&self, round: &Round, since: Time, verdict: &mut Verdict) {
         let named = verdict.blamed();
         let suspects = verdict.openings.suspects.clone();
         // A host's list of services is lost with its pool.
-        let may_have_served = |host| suspects.includes(self.fleet, host) || self.fleet[host].lost_pool_since(self.born);
+        let may_have_served = |host| suspects.includes(self.fleet, host) || self.fleet[host].lost_pool_since(since);
         let is_suspect = |host: HostIndex| may_have_served(host) && named.binary_search(&host).is_err();
         let silent: Vec<_> = round.awaiting().filter(|&host| is_suspect(host)).take(STRANGERS_LISTED + 1).collect();
         if silent.len() > STRANGERS_LISTED {
@@ -75,12 +80,13 @@ impl Case<'_> {
             }
         }
         // These will never say more, so each is listed however many they are.
-        let lossy = self.fleet.lossy_since(self.born).filter(|&host| !self.fleet[host].departed);
+        let lossy = self.fleet.lossy_since(since).filter(|&host| !self.fleet[host].departed);
         // A loss that one revision has counted against the trace stands, however another coordinator dates the two.
         let stored = self.stored_gaps.iter().filter(|gap| gap.detail == LOST_RECORDS);
-        let stored = stored.filter_map(|gap| self.fleet.find(HostId::of(gap.host.as_ref()?)));
-        for host in lossy.chain(stored).filter(|&host| is_suspect(host)) {
-            verdict.add(Some(host), GapReason::Unverified, LOST_RECORDS);
+        let stored: BTreeSet<_> = stored.filter_map(|gap| self.fleet.find(HostId::of(gap.host.as_ref()?))).collect();
+        for host in lossy.chain(stored.iter().copied()).filter(|&host| is_suspect(host)) {
+            let is_earlier = (since..self.born).contains(&self.fleet[host].lost_at) && !stored.contains(&host);
+            verdict.add(Some(host), GapReason::Unverified, if is_earlier { LOST_EARLIER } else { LOST_RECORDS });
         }
     }
 

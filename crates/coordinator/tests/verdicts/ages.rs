@@ -56,6 +56,17 @@ fn a_missing_parent_may_be_of_any_age_once_some_host_could_have_lost_it() {
 }
 
 #[test]
+fn an_older_loss_stops_counting_once_the_entry_is_found() {
+    let mut rig = after_a_loss(0);
+    rig.pair(Via::Queue);
+    rig.kill(0);
+    assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 unreachable, host-2 unverified"]);
+    rig.start(0);
+    rig.run(1000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans"]);
+}
+
+#[test]
 fn a_loose_span_is_as_old_as_its_length_and_the_export_delay() {
     for (lasted_ms, export_delay_ms, is_named) in [(0, 0, false), (3000, 0, true), (0, 3000, true)] {
         let mut rig = after_a_loss(export_delay_ms);
