@@ -58,13 +58,18 @@ Twenty-three found nothing, among them all five at 7bea921. These findings are o
 | `cuts` 20 and 30 | Late | When a store node can send but not hear, `revision=latest` reads sent to healthy nodes in the first second get a 503 after 2.5 s. | 50 of 7,344 traces, and 11 of 7,201 |
 | `cuts` 30 | Late | Stored after 10.06 s. A store node went deaf 0.3 s before the 7 s seal was due. | 1 of 7,201 traces |
 
-The wrong reason is a race. The visit is a detached one that begins 6.5 s after the trigger, while store nodes are
-failing. Its callee's trail names the host, whose earlier answer, that it held nothing, seems to be taken as current.
-To date it, the three runs were repeated at 293626d and at 7bea921, and all six were clean. The coordinator's logic at
-7bea921 is that of 8de6e31, so this shows neither a fix nor when the fault came in.
+The wrong reason was a race, and is fixed in 2cf66a5. A detached visit began 6.5 s after the trigger, on a host that had
+been dialled and had answered that it held nothing. Its callee's trail then named the host, and that answer was taken as
+current. Six repeats of the three runs had been clean without the fix, so the proof is a scripted test, which fails without it.
 
-Two findings at 77ff276 did not come back on their seeds: a trace stored after 11.2 s (`pauses` 20), and a `running` gap
-that was never revised (`overload-faults` 20). Each had been one trace in a run, so one clean run does not prove a fix.
+Two findings at 77ff276 did not come back on their seeds, and were explained from their histories:
+
+- **Stored after 11.2 s (`pauses` 20).** Two coordinators were paused in turn. The second opened the trace for a later
+  trigger and kept that trigger's deadline: the seal came 6.53 s after it. Since 7e17774 the oldest trigger sets the
+  deadline whenever it arrives, and a scripted test fails without that.
+- **A `running` gap never revised (`overload-faults` 20).** The same seed draws the same faults, and the last of them wipes
+  the running host, 11 s after its visit ended and while the coordinators were still overloaded. Its late offer was lost
+  with its pool, and nothing else led to its callee. The history itself was not kept, so this is inferred. It is now a stated limit.
 
 Since 293626d the promises have gained limits and no new guarantee, and no rule was widened for them. One sentence became
 narrower than its rule: only silent hosts may share a gap with no host, and the rule also counts wiped ones toward the 32.

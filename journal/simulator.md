@@ -70,11 +70,52 @@ At 4c7ac22:
 | `seeds 100000` | 2,372,529 | 2,806,780 | 11805 |
 | `seeds 100000 --first 100000` | 2,393,886 | 2,814,782 | 150772, 167894 |
 
-- **11805 and 150772, `Ledger`.** A host loses its pool twice and is then rejected until its pool is removed. Epochs have
-  no order, so when the older pool's registration reaches the store last, the live pool is marked as lost. In 11805 the
-  pools are 0.1 s apart; in 150772, which was not followed as far, a coordinator is paused. A fix needs two parts: the store
-  ignores a change of epoch from a coordinator whose roster is out of date, and that coordinator hears from the host
-  again before it repeats the change.
-- **167894, `HostNotNamed`.** A host that replied and dropped the whole visit is `unverified`, where it should be `evicted`.
-  The cause is not confirmed. Two calls share a parent span there, and a match by parent alone clears a replier that has any
-  other visit.
+11805 and 150772 were a host locked out after it lost its pool twice; see [which pool is live](which-pool-is-live.md). In
+167894 a call was matched by its parent span alone, and any other visit on the replier's host then passed for the reply's.
+
+## Harsh seeds
+
+With those fixed, fresh seeds still failed a few times in 100,000, which is about 40 core-minutes. Nearly all of them needed lost
+records, a late trigger and a call that crumbs do not show. `--harsh` adds those three to each seed and leaves the
+oracle alone.
+
+| seeds | code | failed |
+| --- | --- | --- |
+| 200,000 to 229,999 | 2b9670e | 2 of 30,000 |
+| 230,000 to 299,999 | 37f4920 | 2 of 70,000 |
+| 300,000 to 599,999 | a10c2a7 | 7 of 300,000 |
+| harsh 0 to 57,999 | just before a10c2a7 | 16 of 58,000 |
+| harsh 100,000 to 159,999 | 512d176 | 7 of 60,000 |
+| 600,000 to 699,999 | 512d176 | 4 of 100,000 |
+
+| kind | cause | rule now |
+| --- | --- | --- |
+| false `complete` | A host that had lost its pool no longer listed the service that it had run | A lost pool, or an empty list, makes a host a suspect for any service |
+| false `complete` | A late consumer of a lost entry passed for a request from outside, a second old | A missing entry is from outside only if nothing says otherwise; this replaced three special cases |
+| false `complete` | The store held a commit up, and the next revision dated the seal by it | A seal carries its coordinator's clock, and a counted loss is carried on |
+| host not named | A match by parent span cleared a host that had some other visit | It clears only a host with a child of that span |
+| host not named | A visit whose caller began after the last roll call | A new missing parent needs a new round, once the exports are in |
+| never revised | A `running` gap whose missing records were all stored already; a refused pin whose dead coordinator's seal committed later | A `running` gap is judged again; a pin that was ever asked for keeps its late work |
+| late | Late offers called roll after roll; a slow walk was not put to the fleet after a narrow roll call | One roll call after the deadline covers a partial trace; this replaced the rule for a flapping host |
+| unflagged or stuck | The agent's table of visits had no room for an End that came before its Begin | Such a Begin fires nothing and is forgotten |
+
+The oracle gained one rule: a `running` gap must be made good after any faults. Before, that was checked only in runs
+with none. It found the two cases of a gap that was never revised. No rule was loosened.
+
+Two of the fixes were wrong at first. The deadline rule accepted a roll call that had been made without the roster, which a
+harsh seed showed. The carried losses included those that counted only while the entry was missing, which the oracle
+allows and the [history check](independent-check.md) does not.
+
+Each of these fixes, and each verdict fix from the first 200,000 seeds, has a test in `crates/coordinator/tests/verdicts` or beside the agent's or
+store's code. For the coordinator, 34 rules were undone one at a time, and a test failed for each. Two tests had
+to be rewritten for that, and a 35th rule proved to be redundant.
+
+## Seeds that still fail
+
+The oracle was not taught to excuse these. Each is in [the promises](../docs/promises.md#where-the-promises-stop).
+
+| seeds | what happens | why it stays |
+| --- | --- | --- |
+| 409684; harsh 27122, 111071, 139127 | False `complete`. A host starts another service while its agent is down or cut off, and takes a second copy of a call. | No message can tell the coordinator. Suspecting every silent host would leave each open call `unverified` whenever one host of 2,000 is down. |
+| harsh 114793 | A host is not named. Another's clock was set back while it had no agent, so the request seemed younger than the loss. | That clock is the only date that the records have. |
+| harsh 37234 | An unflagged request is stored. A plug-in's Begin is exported again into a new pool, and looks hung. | Ignoring it would miss a request that really hangs. |
