@@ -52,6 +52,16 @@ before the last change, is flat:
 | Sleeping and polling | 9% |
 | Asks and releases | 9% |
 
-On a real host this is about 1% of a core. It matters only where a whole fleet shares a machine and its caches. The
-next step would be to squeeze a record once for both pool and link, which needs coordinators to hold each agent's
-256 KiB dictionaries.
+On a real host this is about 1% of a core. It matters only where a whole fleet shares a machine and its caches.
+[Squeezing a record once](squeeze.md) for both pool and link would save little.
+
+## A quiet agent
+
+With eight links, TLS and 9 pieces a second, an agent takes 0.4% of a core (0.24 cores for 60, at 2b9670e and at 101adb9 alike).
+System calls are a third of that: sleeping 13%, writing to links 13%, polling 7% and looking for new rings 5%. The rest is cold
+caches. So the cost is in the number of wake-ups, and those have two causes.
+
+- **Roll calls.** Eight coordinators with five rounds a second each keep an agent at its 25 turns a second, with nothing to send. Only
+  they can change that, by keeping to a shared beat (b125f22).
+- **Drains,** 20 a second. A doorbell needs a system call on the request thread, which the SDK promises not to make. Draining a quiet
+  ring every 100 ms would save about 0.1% of a core, and halve the burst that is recorded without loss. Neither was built.

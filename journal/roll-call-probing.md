@@ -44,3 +44,10 @@ they pass 2,000 roll calls a second.
 An offer with no answer was repeated each second. But a link loses nothing and pings find a dead coordinator, so the
 only coordinator that got repeats was one that was already behind. They now come after 2, 6, 14 and 30 s. Over 12,000
 simulated seeds, the slower repeats made no seed fail that had passed.
+
+## When the sieve does not pay
+
+Keeping the sieve up to date costs a cache miss or more for each new trace, however few fingerprints are asked about. Under a flood
+of OTLP with a handful of them in each roll call, it was 2.2% of the agent's time. The agent now probes the indexes themselves until
+that has cost as much as the update would, counting a probe as four additions (64ff5fb). So it never pays more than about twice the
+better choice, and a storm of roll calls uses the sieve as before.

@@ -49,3 +49,28 @@ statement comes in many lengths.
   had given the 1,398, from 1,283.
 - **Judging it warm.** In a storm an agent sleeps between turns, and three quarters of the look-up's time was cache
   misses in its three tables. Streaming through them once before a turn's work cut agents' CPU by 12% (2593f79).
+
+## A second pass for speed
+
+The format did not change, and every block was also decoded by the old decoder. Blocks were in the cache, on a busy machine;
+each figure is the median of nine runs that alternated with the old code. *Uniform* is the OTLP benchmark's spans. *Mixed* has
+sizes of 150 to 3,500 B, and Begin, Call, Reply and End records.
+
+| encoder | uniform, MB/s: old, new | mixed |
+| --- | --- | --- |
+| One inlined pass into a sized buffer; short fields as four masked words | 2,232, 1,546 | 1,080, 962 |
+| The same with `array::from_fn` and `zip` written out | 2,085, 1,771 | 1,005, 968 |
+| **And hex digits packed with `wide`'s vectors (8250dfe, kept)** | 2,281, 2,844 | 1,075, 1,178 |
+| And each attribute guessed from the one before it (4cbdaea) | 2,285, 3,113 | 1,107, 1,158 |
+
+The ratios were 4.025 and 2.385, against 4.025 and 2.388. Decoding went from 6,180 to 6,854 MB/s, and from 3,048 to 3,475.
+
+The first two rows trusted the compiler. It left small helpers as calls inside so large a function, and it vectorised the
+check of the hex digits but packed them byte by byte. Only the disassembly showed either.
+
+Guessing should have saved five of a span's twelve look-ups and most of its parsing, and was expected to gain a third. It gained 9% where
+every span has one shape and nothing elsewhere, with a flat profile. That is about 2% of the intake for a hundred lines, so it was removed.
+
+**Compressing once for both pool and link** was not built. In a thinned storm on 100 hosts the encoder's pass is 11% of the agents'
+time, for pool and link together, and nearly every piece is read from a hot slot, before the pool has compressed it. Half of that is the
+most to be gained, and coordinators would have to hold each agent's 256 KiB dictionaries.
