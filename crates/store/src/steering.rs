@@ -27,7 +27,7 @@ pub enum Health {
     Silent,
     Behind,
     Current,
-    /// Current, and up for long enough to be given the lead.
+    /// Current, answering promptly, and up for long enough to be given the lead.
     Steady,
 }
 

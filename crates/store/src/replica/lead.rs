@@ -1,6 +1,8 @@
 //! What only a group's leader does: proposing, proving that it is current, and steering the membership.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
@@ -43,6 +45,7 @@ pub struct Leading {
     barrier: tokio::sync::Mutex<Option<(Instant, LogId)>>,
     /// What was applied at each recent tick.
     applied: Mutex<VecDeque<(Instant, Option<u64>)>>,
+    pub is_deaf: Arc<AtomicBool>,
 }
 
 impl Replica {
@@ -121,7 +124,8 @@ impl Replica {
     }
 
     fn health(&self, address: &str, lately: Option<u64>) -> Health {
-        let seen = self.context.view.peer(address).seen();
+        let peer = self.context.view.peer(address);
+        let seen = peer.seen();
         if seen.refused.is_some_and(|since| since.elapsed() > GONE_REFUSED) || seen.asked.elapsed() > GONE_SILENT {
             return Health::Gone;
         }
@@ -129,7 +133,8 @@ impl Replica {
         match status.and_then(|status| Some((status.uptime_ms, status.replica(self.group)?))) {
             Some((_, replica)) if !replica.is_running => Health::Silent,
             Some((_, replica)) if replica.applied < lately => Health::Behind,
-            Some((uptime_ms, _)) if uptime_ms < STEADY_UPTIME_MS => Health::Current,
+            // A leader that has just fallen silent still has a status that counts, and must not be given the lead back.
+            Some((uptime_ms, _)) if uptime_ms < STEADY_UPTIME_MS || peer.is_late() => Health::Current,
             Some(_) => Health::Steady,
             None => Health::Silent,
         }
@@ -159,22 +164,20 @@ impl Replica {
     /// If this replica leads, sends a heartbeat, or hands over if it has gone deaf. A deaf leader's heartbeats would keep
     /// its followers from electing another.
     pub(super) async fn keep_followers(&self, raft: &Raft, deaf_since: &mut Option<Instant>) -> anyhow::Result<()> {
-        let Ok(leader) = raft.as_leader() else {
+        let leader = raft.as_leader().ok();
+        let unheard = leader.as_ref().filter(|it| it.last_quorum_acked().is_none_or(|acked| acked.elapsed() > DEAF));
+        let Some(heir) = unheard.and_then(|_| self.heir_if_deaf(raft)) else {
             *deaf_since = None;
-            return Ok(());
-        };
-        let is_heard = leader.last_quorum_acked().is_some_and(|acked| acked.elapsed() < DEAF);
-        match self.heir_if_deaf(raft).filter(|_| !is_heard) {
-            None => {
-                *deaf_since = None;
+            self.leading.is_deaf.store(false, Relaxed);
+            if leader.is_some() {
                 raft.trigger().heartbeat().await?;
             }
-            Some(heir) if deaf_since.get_or_insert_with(Instant::now).elapsed() > DEAF_DOUBT => {
-                throttled!(warn, group = self.group, "the leader hears no other replica, and hands over");
-                *deaf_since = None;
-                raft.trigger().transfer_leader(heir).await?;
-            }
-            Some(_) => {}
+            return Ok(());
+        };
+        let is_sure = deaf_since.get_or_insert_with(Instant::now).elapsed() > DEAF_DOUBT;
+        if is_sure && !self.leading.is_deaf.swap(true, Relaxed) {
+            throttled!(warn, group = self.group, "the leader hears no other replica, and hands over");
+            raft.trigger().transfer_leader(heir).await?;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Raft's messages, sent and received.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
@@ -25,15 +26,24 @@ const SMALL_PATIENCE: Duration = Duration::from_secs(1);
 /// A node that stops answering has its connections reset long before this.
 const BULK_PATIENCE: Duration = Duration::from_secs(30);
 
-pub struct Network(pub Arc<View>, pub Group);
+pub struct Network {
+    pub view: Arc<View>,
+    pub group: Group,
+    /// Set while this replica leads, hears nothing and is handing over.
+    pub is_deaf: Arc<AtomicBool>,
+}
 
-pub struct Client(Arc<Peer>, Group);
+pub struct Client {
+    peer: Arc<Peer>,
+    group: Group,
+    is_deaf: Arc<AtomicBool>,
+}
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, _: u64, node: &BasicNode) -> Client {
-        Client(self.0.peer(&node.addr), self.1)
+        Client { peer: self.view.peer(&node.addr), group: self.group, is_deaf: self.is_deaf.clone() }
     }
 }
 
@@ -51,7 +61,7 @@ impl Client {
         request: RaftRequest,
         packs: Vec<Bytes>,
     ) -> Result<T, Unreachable<Types>> {
-        let Self(peer, group) = self;
+        let Self { peer, group, .. } = self;
         let is_bulk = !packs.is_empty() || matches!(request, RaftRequest::Snapshot(..));
         let (link, patience) =
             if is_bulk { (peer.bulk(*group), BULK_PATIENCE) } else { (&peer.control, SMALL_PATIENCE) };
@@ -68,6 +78,10 @@ impl RaftNetworkV2<Types> for Client {
         mut request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // An append that is sent again would renew the follower's lease, as a heartbeat does.
+        if self.is_deaf.load(Relaxed) {
+            return Err(Unreachable::new(&crate::unavailable("the leader hears no other replica")).into());
+        }
         let packs = packs(&mut request.entries).map(std::mem::take).collect();
         Ok(self.call::<Appended>(RaftRequest::Append(request), packs).await?.into())
     }
@@ -100,9 +114,13 @@ impl RaftNetworkV2<Types> for Client {
 
     async fn transfer_leader(
         &mut self,
-        request: TransferLeaderRequest<Types>,
+        mut request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        // The heir would wait in vain for a deaf leader's last entries. The election itself protects what is committed.
+        if self.is_deaf.load(Relaxed) {
+            request = TransferLeaderRequest::new(*request.from_leader(), *request.to_node_id(), None);
+        }
         Ok(self.call(RaftRequest::Transfer(request), Vec::new()).await?)
     }
 }
@@ -126,6 +144,9 @@ impl Replica {
             RaftRequest::PreVote(request) => self.reply(raft.pre_vote(request).await),
             RaftRequest::Snapshot(vote, base) => {
                 self.reply(raft.install_full_snapshot(vote, storage::snapshot(base)).await)
+            }
+            RaftRequest::Transfer(_) if self.log.last() < *self.floor.lock() => {
+                Err(self.problem("may have acknowledged entries that it lacks"))
             }
             RaftRequest::Transfer(request) => self.reply(raft.handle_transfer_leader(request).await),
         }
