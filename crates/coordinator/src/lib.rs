@@ -14,6 +14,7 @@ mod fetch;
 mod fleet;
 mod headline;
 mod intake;
+mod late;
 mod links;
 mod proof;
 mod report;

@@ -15,9 +15,6 @@ use crate::time::{Time, millis};
 
 use super::Coordinator;
 
-/// Further work on traces that are already stored waits while this many such traces are being worked on.
-const MAX_LATE_WORK: u64 = 2000;
-
 impl Coordinator {
     pub fn handle_link_closed(&mut self, now: Duration, link: LinkId) {
         self.set_time(now);
@@ -205,7 +202,7 @@ impl Coordinator {
                 self.shared.stats.refused[class as usize] += 1;
                 return Err(Outcome::Refused { class, reason: RefusalReason::Overload });
             }
-        } else if !self.has_room_for_late_work() {
+        } else if self.room_for_late_work() == 0 {
             return Err(Outcome::Later);
         }
         let reads_first = is_stored || trigger.is_none();
@@ -213,9 +210,13 @@ impl Coordinator {
         Ok(self.open(trace, waited, reads_first))
     }
 
-    pub(super) fn has_room_for_late_work(&self) -> bool {
+    pub(super) fn room_for_late_work(&self) -> u64 {
         let is_busy = self.admission.is_shedding() || self.load().fullness >= 0.5;
-        !is_busy && self.shared.stats.late_work < MAX_LATE_WORK && self.shared.fleet.roster_version != 0
+        if is_busy || self.shared.fleet.roster_version == 0 {
+            0
+        } else {
+            self.late_window.room(self.shared.stats.late_work)
+        }
     }
 
     pub(super) fn open(&mut self, trace: TraceId, waited: Time, reads_first: bool) -> Ticket {

@@ -12,6 +12,7 @@ use backtrail_wire::store::StoreRequest;
 
 use crate::admission::{Admission, Load};
 use crate::fleet::LinkId;
+use crate::late::LateWindow;
 use crate::links::{LinkAction, Links};
 use crate::report::Report;
 use crate::returns::Returns;
@@ -28,6 +29,7 @@ pub struct Coordinator {
     table: Table,
     links: Links,
     admission: Admission,
+    late_window: LateWindow,
     report: Report,
     returns: Returns,
     recently_stored: RecentlyStored,
@@ -46,6 +48,7 @@ impl Coordinator {
             table: Table::default(),
             links: Links::default(),
             admission: Admission::default(),
+            late_window: LateWindow::default(),
             report: Report::default(),
             returns: Returns::default(),
             recently_stored: RecentlyStored::default(),

@@ -25,7 +25,6 @@ const PULL_ALLOWANCE: Time = millis(1500);
 const CROWD: usize = 16;
 /// Keeps a tick short, so that walks go on, and so that a busy core does not take itself for stalled.
 const DECISIONS_PER_TICK: usize = 5000;
-const RECHECKS_PER_CHORE: usize = 1000;
 
 impl Coordinator {
     /// Call it after each batch of input, and at least every [`MAX_TICK_INTERVAL`].
@@ -105,8 +104,10 @@ impl Coordinator {
             self.shared.grace_until = now + 2 * STALL;
         }
         self.relieve_memory();
-        if self.has_room_for_late_work() {
-            for (host, trace) in self.returns.take(&self.shared.fleet, now, RECHECKS_PER_CHORE) {
+        self.late_window.adjust(self.shared.stats.late_work, self.admission.round_trip);
+        let room = self.room_for_late_work() as usize;
+        if room > 0 {
+            for (host, trace) in self.returns.take(&self.shared.fleet, now, room) {
                 let ticket = self.table.ticket_of(trace).unwrap_or_else(|| self.open(trace, 0, true));
                 let collection = self.table.touch(ticket).expect("it was just found or opened");
                 collection.is_recheck = true;
