@@ -373,7 +373,7 @@ impl Collection {
             self.is_held_back = true;
         } else if asked.is_subscribed(&shared.fleet[index]) && !self.is_over_limit {
             asked.allowed = asked.received + window;
-            shared.credit.allowed(&mut shared.fleet, index, window);
+            shared.credit.allowed(&shared.fleet, index);
             shared
                 .fleet
                 .send(index, ToAgent::Allow { trace: self.trace, ticket: self.attempt.ticket, bytes: asked.allowed });

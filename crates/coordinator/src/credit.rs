@@ -1,7 +1,8 @@
 //! Credit: how many record bytes each agent may have on their way here.
 //!
 //! Credit is given back as bytes arrive, unless the coordinator is at its memory budget. A link with a backlog gets
-//! a wider window from a shared allowance, so one busy host is not held to a window sized for 2,000 quiet ones.
+//! a wider window from a shared allowance, in proportion to what it has lately sent, so one busy host is not held to a
+//! window sized for 2,000 quiet ones.
 
 use std::collections::BTreeSet;
 
@@ -10,11 +11,12 @@ use backtrail_wire::link::{INITIAL_CREDIT, ToAgent};
 use crate::fleet::{Fleet, HostIndex};
 use crate::time::{Time, millis};
 
-/// A link that has had no backlog for this long gives its extra window back.
-const BACKLOG_MEMORY: Time = millis(5000);
-
-/// A window this wide is for a giant piece.
-const BULK_BYTES: u64 = 2 << 20;
+const BACKLOG_MEMORY: Time = millis(2000);
+/// A link's recent bytes are those of this period and the one before.
+const METER_PERIOD: Time = millis(300);
+/// A window this wide is for a giant piece. It comes back only as the link sends more, which may take long, so such
+/// windows leave half the allowance to the others.
+const BULK_BYTES: u32 = 4 << 20;
 
 /// The bytes that one link or trace needs on their way to keep moving. Round trips lengthen with the fleet, as frames
 /// and packs are sent less often.
@@ -27,13 +29,23 @@ pub(crate) struct Window {
     /// Received and not yet given back.
     owed: u32,
     extra: u32,
-    /// What one trace on the link was last allowed to have on its way.
-    wanted: u32,
+    /// The number of the present period, and the bytes received in it and in the last.
+    meter: (Time, u32, u32),
     backlog_at: Option<Time>,
     is_listed: bool,
 }
 
 impl Window {
+    fn count(&mut self, bytes: u32, now: Time) {
+        let ((period, present, last), new) = (self.meter, now / METER_PERIOD);
+        self.meter = match new - period {
+            0 => (new, present.saturating_add(bytes), last),
+            1 => (new, bytes, present),
+            _ => (new, bytes, 0),
+        };
+        self.owed = self.owed.saturating_add(bytes);
+    }
+
     pub(crate) fn has_backlog(&self, now: Time) -> bool {
         self.backlog_at.is_some_and(|at| now - at < BACKLOG_MEMORY)
     }
@@ -43,6 +55,7 @@ impl Window {
 pub(crate) struct Credit {
     /// What is left of the allowance for wider windows.
     spare: u64,
+    allowance: u64,
     due: Vec<HostIndex>,
     /// The links whose giant pieces wait for what is in their outbox.
     pub bulk: BTreeSet<HostIndex>,
@@ -50,14 +63,14 @@ pub(crate) struct Credit {
 
 impl Credit {
     pub(crate) fn new(allowance: u64) -> Self {
-        Self { spare: allowance, due: Vec::new(), bulk: BTreeSet::new() }
+        Self { spare: allowance, allowance, due: Vec::new(), bulk: BTreeSet::new() }
     }
 
     /// Notes bytes whose credit may be given back, and whether the agent has more waiting.
     pub(crate) fn received(&mut self, fleet: &mut Fleet, host: HostIndex, bytes: u32, has_more: bool, now: Time) {
         let Some(link) = &mut fleet[host].link else { return };
         let window = &mut link.window;
-        window.owed = window.owed.saturating_add(bytes);
+        window.count(bytes, now);
         if has_more {
             window.backlog_at = Some(now);
         }
@@ -67,36 +80,36 @@ impl Credit {
         }
     }
 
-    /// Has the link's window widened at once, where doubling it would take a round trip each time.
-    pub(crate) fn allowed(&mut self, fleet: &mut Fleet, host: HostIndex, bytes: u64) {
-        if let Some(link) = fleet[host].link.as_mut().filter(|_| bytes >= BULK_BYTES) {
-            link.window.wanted = bytes as u32;
-            self.bulk.insert(host);
-        }
+    /// Notes that a trace on the link has been allowed more.
+    pub(crate) fn allowed(&mut self, fleet: &Fleet, host: HostIndex) {
+        self.bulk.extend(fleet[host].link.as_ref().filter(|link| link.window.extra >= BULK_BYTES / 4).map(|_| host));
     }
 
     pub(crate) fn give_back(&mut self, fleet: &mut Fleet, now: Time) {
-        let widest = bulk_window(fleet);
-        for host in self.due.drain(..) {
+        let widest = bulk_window(fleet) as u32;
+        while let Some(host) = self.due.pop() {
             let Some(link) = &mut fleet[host].link else { continue };
             let window = &mut link.window;
-            let mut grant = std::mem::take(&mut window.owed);
-            window.is_listed = false;
-            let (has_backlog, wanted) = (window.has_backlog(now), std::mem::take(&mut window.wanted));
-            if !has_backlog {
-                let narrowed = window.extra.min(grant);
-                (window.extra, grant) = (window.extra - narrowed, grant - narrowed);
-                self.spare += u64::from(narrowed);
-            } else {
-                let room = (widest as u32).saturating_sub(window.extra);
-                let widened =
-                    u64::from(grant.max(wanted.saturating_sub(window.extra)).min(room)).min(self.spare) as u32;
-                (window.extra, grant) = (window.extra + widened, grant + widened);
-                self.spare -= u64::from(widened);
-                self.bulk.extend((u64::from(window.extra) >= BULK_BYTES).then_some(host));
-            }
+            let (owed, has_backlog) = (std::mem::take(&mut window.owed), window.has_backlog(now));
+            let useful = window.meter.1.saturating_add(window.meter.2).max(owed).saturating_mul(2).min(widest);
+            let affordable = match self.spare.saturating_sub(self.allowance / 2) {
+                for_bulk if u64::from(window.extra) + for_bulk > BULK_BYTES.into() => {
+                    u64::from(window.extra) + for_bulk
+                }
+                _ => (u64::from(window.extra) + self.spare).min(BULK_BYTES.max(window.extra).into()),
+            };
+            let most = if has_backlog { affordable } else { window.extra.into() };
+            let extra = (most.min(useful.into()) as u32).max(window.extra.saturating_sub(owed));
+            let grant = owed + extra - window.extra;
+            self.spare = self.spare + u64::from(window.extra) - u64::from(extra);
+            (window.extra, window.is_listed) = (extra, false);
             link.urgent |= has_backlog;
-            fleet.send(host, ToAgent::Credit(grant));
+            if grant > 0 {
+                fleet.send(host, ToAgent::Credit(grant));
+            }
+            if has_backlog && extra >= BULK_BYTES {
+                self.bulk.insert(host);
+            }
         }
     }
 
