@@ -92,16 +92,12 @@ impl Credit {
             let window = &mut link.window;
             let (owed, has_backlog) = (std::mem::take(&mut window.owed), window.has_backlog(now));
             let useful = window.meter.1.saturating_add(window.meter.2).max(owed).saturating_mul(2).min(widest);
-            let affordable = match self.spare.saturating_sub(self.allowance / 2) {
-                for_bulk if u64::from(window.extra) + for_bulk > BULK_BYTES.into() => {
-                    u64::from(window.extra) + for_bulk
-                }
-                _ => (u64::from(window.extra) + self.spare).min(BULK_BYTES.max(window.extra).into()),
-            };
-            let most = if has_backlog { affordable } else { window.extra.into() };
+            let (held, for_bulk) = (u64::from(window.extra), self.spare.saturating_sub(self.allowance / 2));
+            let affordable = (held + self.spare).min(BULK_BYTES.into()).max(held + for_bulk);
+            let most = if has_backlog { affordable } else { held };
             let extra = (most.min(useful.into()) as u32).max(window.extra.saturating_sub(owed));
             let grant = owed + extra - window.extra;
-            self.spare = self.spare + u64::from(window.extra) - u64::from(extra);
+            self.spare = self.spare + held - u64::from(extra);
             (window.extra, window.is_listed) = (extra, false);
             link.urgent |= has_backlog;
             if grant > 0 {
@@ -115,5 +111,41 @@ impl Credit {
 
     pub(crate) fn close(&mut self, window: &Window) {
         self.spare += u64::from(window.extra);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use compact_str::format_compact;
+
+    use super::*;
+    use crate::fleet::LinkId;
+
+    /// Each round trip, every host sends what it wants to or has credit for, and says that it has more. Returns what
+    /// each sent in the last.
+    fn last_sent(credit: &mut Credit, fleet: &mut Fleet, rounds: std::ops::Range<i64>, wants: &[u32]) -> Vec<u32> {
+        let mut sent = Vec::new();
+        for now in rounds.map(|round| round * millis(300)) {
+            let window = |host: HostIndex| INITIAL_CREDIT + fleet[host].link.as_ref().unwrap().window.extra;
+            sent = fleet.indices().zip(wants).map(|(host, &wanted)| wanted.min(window(host))).collect();
+            (0..).zip(&sent).for_each(|(host, &bytes)| credit.received(fleet, host, bytes, bytes > 0, now));
+            credit.give_back(fleet, now);
+        }
+        sent
+    }
+
+    #[test]
+    fn neither_many_lagging_links_nor_finished_giants_starve_a_busy_one() {
+        for others in [20_000, u32::MAX] {
+            let (mut fleet, mut credit) = (Fleet::default(), Credit::new(256 << 20));
+            for link in 0..1000 {
+                let host = fleet.admit(&format_compact!("host-{link}"), 0).unwrap();
+                fleet.connect(host, LinkId(link), 0);
+            }
+            let mut wants = vec![0; 1000];
+            wants[1..if others == u32::MAX { 25 } else { 1000 }].fill(others);
+            last_sent(&mut credit, &mut fleet, 0..100, &wants);
+            assert_eq!(last_sent(&mut credit, &mut fleet, 100..105, &[2 << 20]), [2 << 20]);
+        }
     }
 }

@@ -120,7 +120,7 @@ impl Coordinator {
         if let Some(asked) = collection.walk.get(host).filter(|asked| asked.is_unanswered())
             && shared.now >= shared.grace_until
         {
-            self.admission.note_round_trip(shared.now - asked.first_asked_at);
+            self.admission.pressure.note_round_trip(shared.now - asked.first_asked_at);
         }
         collection.add_piece(host, digest, facts, shared);
         if !collection.is_still_pulling() {

@@ -64,7 +64,7 @@ impl Coordinator {
             traces,
             links,
             is_shedding: self.admission.is_shedding(),
-            round_trip_us: self.admission.round_trip as u64,
+            round_trip_us: self.admission.pressure.round_trip() as u64,
             ..self.shared.stats
         }
     }

@@ -101,7 +101,7 @@ impl Coordinator {
                 stats.partial += u64::from(sealed.is_partial);
                 stats.unverified += u64::from(!sealed.is_complete && !sealed.is_partial);
                 stats.later_revisions += u64::from(collection.base.is_some());
-                self.admission.note_finished();
+                self.admission.pressure.note_finished();
                 self.finish_stored(ticket);
             }
             SealResult::Conflict if collection.has_lost_pin => self.refuse(ticket, RefusalReason::PinSpace),

@@ -104,7 +104,7 @@ impl Coordinator {
             self.shared.grace_until = now + 2 * STALL;
         }
         self.relieve_memory();
-        self.late_window.adjust(self.shared.stats.late_work, self.admission.round_trip);
+        self.late_window.adjust(self.shared.stats.late_work, self.admission.pressure.round_trip());
         let room = self.room_for_late_work() as usize;
         if room > 0 {
             for (host, trace) in self.returns.take(&self.shared.fleet, now, room) {

@@ -67,6 +67,17 @@ fn a_paused_owner_is_replaced_after_700_ms_whether_or_not_it_had_asked() {
 }
 
 #[test]
+fn a_deaf_owner_is_replaced_though_it_goes_on_pinging() {
+    let ([first, second, _], mut rig) = (owners(1), flagged(1, Class::Error));
+    rig.paused[first] = true;
+    for _ in 0..7 {
+        rig.receive(first, ToAgent::Ping);
+        rig.wait(100);
+    }
+    assert_eq!(rig.offered_to(), [first, second]);
+}
+
+#[test]
 fn with_no_coordinator_a_trigger_waits_for_one() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     (0..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));

@@ -1,0 +1,179 @@
+//! Admission: which new traces are collected when more are offered than the tier can store.
+//!
+//! A budget of traces a second is shared out: by class, then equally between kinds, then by the trace's rank.
+
+mod pressure;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use backtrail_model::{Class, Shedding, TraceId};
+
+pub(crate) use self::pressure::Load;
+use self::pressure::Pressure;
+use crate::time::{Time, millis};
+
+const WINDOW: Time = millis(250);
+/// Errors get a budget only once slow traces have been shut out for this long. By then the work in hand has shown the
+/// tier's rate.
+const SHUT_FIRST: Time = millis(1000);
+/// Errors keep the tier busy when they are this share of its rate.
+const ERRORS_SHARE: f64 = 0.75;
+/// A kind of error is never refused while it has fewer offers a second than its fair share of half the tier,
+/// within these bounds.
+const RARE: (f64, f64) = (10.0, 50.0);
+/// A class stays shut for this long after the class above it was last shed.
+const HOLD_SHUT: Time = millis(2000);
+/// Kinds beyond this many in a class are treated as one.
+const MAX_KINDS: usize = 8192;
+/// Agents are told of this many kinds; the rest are shed here.
+const KINDS_ADVERTISED: usize = 128;
+/// The share at which a class that was shut is opened, to learn its demand.
+const PROBE_RANK: u16 = u16::MAX / 256;
+
+/// Offers a second, as they would be if agents shed nothing.
+#[derive(Clone, Copy, Debug, Default)]
+struct Demand {
+    rate: f64,
+    in_window: f64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Admission {
+    exact: Shedding,
+    /// Admits at least all that `exact` does.
+    pub advertised: Shedding,
+    demand: [BTreeMap<u32, Demand>; Class::ALL.len()],
+    window_start: Time,
+    pub pressure: Pressure,
+    errors_shed_at: Option<Time>,
+    slow_shut_at: Option<Time>,
+    /// Errors admitted in this window and in the last.
+    errors_admitted: (u64, u64),
+    rare_below: f64,
+}
+
+impl Admission {
+    pub(crate) fn is_shedding(&self) -> bool {
+        self.exact.class.is_some()
+    }
+
+    /// Counts the offer of a new trace, and says whether to collect it.
+    pub(crate) fn admit(&mut self, trace: TraceId, class: Class, kind: u32, load: Load, now: Time) -> bool {
+        let mut is_rare = false;
+        if let Some(highest) = self.advertised.highest_rank(class, kind).filter(|&rank| trace.shed_rank() <= rank) {
+            let kinds = &mut self.demand[class as usize];
+            let kind = if kinds.len() < MAX_KINDS || kinds.contains_key(&kind) { kind } else { 0 };
+            let demand = kinds.entry(kind).or_default();
+            demand.in_window += 65_536.0 / (f64::from(highest) + 1.0);
+            is_rare = class == Class::Error && demand.in_window.max(demand.rate) < self.rare_below.max(RARE.0);
+        }
+        let room = [0.7, 0.95, 1.0][class as usize];
+        let has_room = load.fullness < room && (is_rare || !self.is_flooded(class, load));
+        if !has_room && class == Class::Error {
+            self.errors_shed_at = Some(now);
+        }
+        let is_shut = class == Class::Slow && self.holds_slow_shut(now);
+        let is_admitted = has_room && !is_shut && (is_rare || self.exact.admits(trace, class, kind));
+        self.errors_admitted.0 += u64::from(is_admitted && class == Class::Error);
+        is_admitted
+    }
+
+    /// Whether errors alone would keep the tier busy. Otherwise none is refused to clear a queue of slow traces.
+    fn is_busy_with_errors(&self) -> bool {
+        let (now, before) = self.errors_admitted;
+        let is_shedding_errors = self.exact.class == Some(Class::Error) && !self.exact.kinds.is_empty();
+        is_shedding_errors || now.max(before) as f64 * 1e6 / WINDOW as f64 > self.pressure.peak_rate() * ERRORS_SHARE
+    }
+
+    fn holds_slow_shut(&self, now: Time) -> bool {
+        self.errors_shed_at.is_some_and(|at| now - at < HOLD_SHUT)
+    }
+
+    fn is_flooded(&self, class: Class, load: Load) -> bool {
+        (class != Class::Error || self.is_busy_with_errors())
+            && self.pressure.is_flooded(class, load, self.is_shedding())
+    }
+
+    /// Returns whether the advertised policy has changed.
+    pub(crate) fn tick(&mut self, now: Time, load: Load) -> bool {
+        if now - self.window_start < WINDOW {
+            return false;
+        }
+        let seconds = (now - std::mem::replace(&mut self.window_start, now)) as f64 / 1e6;
+        self.errors_admitted = (0, self.errors_admitted.0);
+        let is_behind = self.pressure.end_window(seconds, now, load);
+        for (class, kinds) in Class::ALL.into_iter().zip(&mut self.demand) {
+            if Some(class) >= self.advertised.class {
+                kinds.retain(|_, demand| {
+                    let seen = std::mem::take(&mut demand.in_window) / seconds;
+                    demand.rate = if demand.rate == 0.0 { seen } else { demand.rate + (seen - demand.rate) * 0.4 };
+                    demand.rate > 0.05
+                });
+            }
+        }
+        self.rare_below = fair_level(&self.demand[Class::Error as usize], self.pressure.peak_rate() / 2.0).min(RARE.1);
+        if !self.is_shedding() && !is_behind && !self.is_flooded(Class::Slow, load) {
+            return false;
+        }
+        let has_shut_out_slow = self.slow_shut_at.is_some_and(|at| now - at >= SHUT_FIRST);
+        let may_shed_errors = self.is_flooded(Class::Error, load) || (has_shut_out_slow && self.is_busy_with_errors());
+        self.share_out(self.pressure.budget(load), may_shed_errors, now)
+    }
+
+    fn share_out(&mut self, mut budget: f64, may_shed_errors: bool, now: Time) -> bool {
+        let mut exact = Shedding::default();
+        for class in [Class::Error, Class::Slow] {
+            let is_held_shut = class == Class::Slow && (self.holds_slow_shut(now) || budget <= 0.0);
+            let may_shed = class == Class::Slow || may_shed_errors;
+            let kinds = &mut self.demand[class as usize];
+            let demand: f64 = kinds.values().map(|demand| demand.rate).sum();
+            if is_held_shut {
+                exact = Shedding { class: Some(Class::Error), kinds: Vec::new(), other_kinds: u16::MAX };
+            } else if Some(class) < self.advertised.class && kinds.is_empty() {
+                exact = Shedding { class: Some(class), kinds: Vec::new(), other_kinds: PROBE_RANK };
+            } else if demand > budget && may_shed {
+                exact = Shedding { class: Some(class), kinds: fair_ranks(kinds, budget), other_kinds: u16::MAX };
+                if class == Class::Error {
+                    self.errors_shed_at = Some(now);
+                }
+            } else {
+                budget -= demand;
+                continue;
+            }
+            break;
+        }
+        self.slow_shut_at = (exact.class == Some(Class::Error)).then(|| self.slow_shut_at.unwrap_or(now));
+        let mut advertised = exact.clone();
+        advertised.kinds.sort_by_key(|&(kind, rank)| (rank, kind));
+        advertised.kinds.truncate(KINDS_ADVERTISED);
+        // Rounded up to few values, so that agents are told again only when something has really changed.
+        advertised.kinds.iter_mut().for_each(|(_, rank)| *rank = u16::MAX >> (*rank | 0xff).leading_zeros());
+        advertised.kinds.retain(|&(_, rank)| rank != u16::MAX);
+        advertised.kinds.sort_unstable();
+        self.exact = exact;
+        std::mem::replace(&mut self.advertised, advertised) != self.advertised
+    }
+}
+
+/// The most that one kind gets, when `budget` is shared out max-min fairly.
+fn fair_level(kinds: &BTreeMap<u32, Demand>, mut budget: f64) -> f64 {
+    let mut rates: Vec<f64> = kinds.values().map(|demand| demand.rate).collect();
+    rates.sort_by(f64::total_cmp);
+    for (place, &rate) in rates.iter().enumerate() {
+        let level = budget / (rates.len() - place) as f64;
+        if rate > level {
+            return level;
+        }
+        budget -= rate;
+    }
+    f64::INFINITY
+}
+
+/// The highest rank for each kind that cannot have all that it asks.
+fn fair_ranks(kinds: &BTreeMap<u32, Demand>, budget: f64) -> Vec<(u32, u16)> {
+    let level = fair_level(kinds, budget);
+    let over = kinds.iter().filter(|(_, demand)| demand.rate > level);
+    over.map(|(&kind, demand)| (kind, (level / demand.rate * f64::from(u16::MAX)) as u16)).collect()
+}

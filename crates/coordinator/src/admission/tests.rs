@@ -1,0 +1,116 @@
+use super::*;
+
+/// Where the tier's work waits.
+#[derive(Clone, Copy, PartialEq)]
+enum Queue {
+    BeforeStore,
+    InWalks,
+}
+
+/// It finishes 10,000 traces a second.
+struct Tier {
+    admission: Admission,
+    queue: Queue,
+    /// The round trip with nothing queued.
+    latency: Time,
+    step: i64,
+    waiting: u64,
+}
+
+struct Outcome {
+    /// Of each stream, the share admitted in the last ten seconds.
+    shares: Vec<f64>,
+    rate: u64,
+    most_waiting: u64,
+}
+
+impl Tier {
+    fn new(queue: Queue) -> Self {
+        Self { admission: Admission::default(), queue, latency: millis(100), step: 0, waiting: 0 }
+    }
+
+    fn load(&self) -> Load {
+        match self.queue {
+            Queue::BeforeStore => Load { backlog: self.waiting, ..Load::default() },
+            Queue::InWalks => Load { pulling: self.waiting, ..Load::default() },
+        }
+    }
+
+    /// Offers each (class, kind, rate), in steps of 10 ms.
+    fn run(&mut self, seconds: i64, offered: &[(Class, u32, u64)]) -> Outcome {
+        let (mut admitted, mut finished, mut most_waiting) = (vec![0; offered.len()], 0, 0);
+        for left in (0..seconds * 100).rev() {
+            self.step += 1;
+            let (now, is_measured) = (millis(self.step as u64 * 10), u64::from(left < 1000));
+            for (place, &(class, kind, rate)) in offered.iter().enumerate() {
+                for number in 0..rate / 100 {
+                    let trace = TraceId::from(u128::from((self.step as u64) << 32 | (place as u64) << 24 | number));
+                    if self.admission.advertised.admits(trace, class, kind)
+                        && self.admission.admit(trace, class, kind, self.load(), now)
+                    {
+                        self.waiting += 1;
+                        admitted[place] += is_measured;
+                    }
+                }
+            }
+            most_waiting = most_waiting.max(self.waiting);
+            // A walk has three rounds, and twelve answers.
+            let queued = if self.queue == Queue::InWalks { self.waiting as Time * 100 / 3 } else { 0 };
+            for _ in 0..self.waiting.min(100) {
+                (0..12).for_each(|_| self.admission.pressure.note_round_trip(self.latency.max(queued)));
+                self.admission.pressure.note_finished();
+                (self.waiting, finished) = (self.waiting - 1, finished + is_measured);
+            }
+            self.admission.tick(now, self.load());
+        }
+        let shares = admitted.iter().zip(offered).map(|(&count, offer)| count as f64 / (offer.2 * 10) as f64);
+        Outcome { shares: shares.collect(), rate: finished / 10, most_waiting }
+    }
+}
+
+#[test]
+fn slow_traces_are_shed_before_any_error() {
+    for queue in [Queue::BeforeStore, Queue::InWalks] {
+        let mut tier = Tier::new(queue);
+        let Outcome { shares, rate, .. } = tier.run(30, &[(Class::Error, 1, 6000), (Class::Slow, 2, 30_000)]);
+        assert_eq!(shares[0], 1.0);
+        assert!(rate >= 9900 && tier.waiting < 25_000, "{rate} a second, {} waiting", tier.waiting);
+    }
+}
+
+#[test]
+fn a_rare_error_survives_a_flood_and_shedding_ends_with_it() {
+    for queue in [Queue::BeforeStore, Queue::InWalks] {
+        let mut tier = Tier::new(queue);
+        let offered = [(Class::Error, 1, 40_000), (Class::Error, 2, 100), (Class::Slow, 3, 1000)];
+        let Outcome { shares, rate, .. } = tier.run(40, &offered);
+        assert_eq!((shares[1], shares[2]), (1.0, 0.0));
+        assert!(rate >= 9900, "{rate} a second");
+        assert_eq!(tier.run(18, &[(Class::Error, 1, 500), (Class::Slow, 3, 1000)]).shares, [1.0, 1.0]);
+    }
+}
+
+#[test]
+fn a_sudden_flood_admits_only_seconds_of_work() {
+    for (queue, limit) in [(Queue::BeforeStore, 46_000), (Queue::InWalks, 18_000)] {
+        let mut tier = Tier::new(queue);
+        tier.run(5, &[(Class::Slow, 3, 1000)]);
+        let most = tier.run(10, &[(Class::Error, 1, 100_000), (Class::Slow, 3, 100_000)]).most_waiting;
+        assert!(most < limit, "{most} waiting");
+    }
+}
+
+#[test]
+fn no_error_is_refused_to_clear_a_queue_of_slow_traces() {
+    let mut tier = Tier::new(Queue::InWalks);
+    tier.run(5, &[(Class::Error, 1, 2000), (Class::Slow, 2, 7000)]);
+    assert_eq!(tier.run(10, &[(Class::Error, 1, 2000), (Class::Slow, 2, 200_000)]).shares[0], 1.0);
+}
+
+#[test]
+fn nothing_is_shed_within_capacity_however_slow_the_network() {
+    for (queue, latency) in [(Queue::BeforeStore, millis(100)), (Queue::InWalks, millis(900))] {
+        let mut tier = Tier { latency, ..Tier::new(queue) };
+        assert_eq!(tier.run(10, &[(Class::Error, 1, 4000), (Class::Slow, 2, 5900)]).shares, [1.0, 1.0]);
+    }
+}
