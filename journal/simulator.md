@@ -88,6 +88,7 @@ oracle alone.
 | harsh 100,000 to 159,999 | 512d176 | 7 of 60,000 |
 | 600,000 to 699,999 | 512d176 | 4 of 100,000 |
 | 700,000 to 799,999 | 30a936c | 1 of 100,000 |
+| harsh 200,000 to 229,999 | 3da30c2 | 1 of 30,000 |
 
 | kind | cause | rule now |
 | --- | --- | --- |
@@ -118,5 +119,5 @@ The oracle was not taught to excuse these. Each is in [the promises](../docs/pro
 | seeds | what happens | why it stays |
 | --- | --- | --- |
 | 409684, 718322; harsh 27122, 111071, 139127 | False `complete`. A host starts another service while its agent is down or cut off, and takes a second copy of a call. | No message can tell the coordinator. Suspecting every silent host would leave each open call `unverified` whenever one host of 2,000 is down. |
-| harsh 114793 | A host is not named. Another's clock was set back while it had no agent, so the request seemed younger than the loss. | That clock is the only date that the records have. |
+| harsh 114793, 200545 | A host is not named, or gets the wrong reason. Another's clock was set back while it had no agent, so the request seemed younger than the loss. | That clock is the only date that the records have. |
 | harsh 37234 | An unflagged request is stored. A plug-in's Begin is exported again into a new pool, and looks hung. | Ignoring it would miss a request that really hangs. |
