@@ -40,7 +40,7 @@ A request runs each of these once, after the kernel and the handler have had the
 and not instructions. And 17 µs is 2.8% of this service's 610 µs, on cores that are queueing already. The promise is
 therefore about CPU a visit, not about latency: it is marginal here, and should have room where handlers mostly wait.
 
-## Results
+## First results
 
 At 1c46d17, the change in the median round's p99, with its 95% interval:
 
@@ -65,23 +65,64 @@ It was built (6cd3dad), measured against its parent, and removed.
 | quiet, one core a host | +4.1% (+2.5 to +7.0) | +5.0% (+3.6 to +6.5) |
 | handlers that do nothing | +105% (+94 to +270) | +102% (+69 to +462) |
 
-The cause of that millisecond is still unknown. The one-core figure also halved since 1c46d17, and we did not find out
-whether the machine or the agent's changes did that.
+We took that as proof that the guess was wrong. It proved only that a long slice does not make the agent give way. The
+one-core figure also halved since 1c46d17, and we did not find out whether the machine or the agent's changes did that.
+
+## The millisecond was the drain after all
+
+The benchmark now also prints how much longer the services' threads wait for a core. A scheduler trace showed the agent
+running for 0.5 to 0.9 ms at a time. On a busy machine the tail hardly appeared, so the options were compared on an idle
+one, at 60bb8f5 with the agent patched: empty handlers, ten rounds each.
+
+| agent | change in the median round's p99 | added wait for a core, µs a visit |
+| --- | --- | --- |
+| drains every 50 ms | +101% (+91 to +231) | 6.3 |
+| drains every 5 ms | +24% (+13 to +31) | 3.2 |
+| calls `sched_yield` about every 32 traces | +30% (−1 to +79) | 4.4 |
+| runs as `SCHED_IDLE` | +43% (+1 to +143) | 1.7 |
+
+Short drains were chosen (e6837bf): a drain aims to find 32 KiB, and comes at most every 5 ms. The other two act only
+among the tasks of one control group, which the benchmark's processes share and a real agent and its services do not. An
+idle-class agent could also be starved in a storm, and without a privilege it cannot leave that class. In the storm it
+changed nothing that 26 rounds could show: +1.5% (−1.7 to +4.6) against +1.7% (0.0 to +3.8).
+
+The price is wake-ups, about 45 µs each. In four side-by-side pairs at 9,000 visits/s, the agent went from 2.4-3.0% of a core to
+3.3-3.8%. A host that records less than 0.65 MB/s drains as before.
+
+## Where the service's 11 µs go
+
+Traced seconds less untraced ones in the middle service, at 7c61fb6, on a busy machine:
+
+| | µs a visit |
+| --- | --- |
+| the SDK's own code, layers included | 4.6 |
+| the kernel, which varied from −1.8 to 5.2 between runs | 2.8 |
+| `malloc` and `free`: three header values, and the boxes that axum makes for any layer | 1.6 |
+| `http`: hashing, parsing and storing three more headers | 1.5 |
+| axum's and tower's wrappers | 1.1 |
+| `memcpy` | 1.0 |
+| hyper | 0.7 |
+
+Inside the SDK, the samples gather on the first load from a draft, a visit or a spare. A task resumes on another core, and
+those misses come one after another. Prefetching them where a layer resumes (2fb563f) took the SDK's part from 4.6 and
+4.6 µs to 3.2 and 4.1. The samples then moved to the prefetches themselves, which suggests that what remains is TLB misses.
+Over half of the cost is in other libraries, and is the price of having a layer and three headers at all.
 
 ## What the figures say
 
-The p50 rises by about the share of CPU that tracing adds, and the p99 is consistent with the same:
+Fifty rounds had given intervals up to 4.6 points wide, too wide for a claim of 3. At 7abba8e, in the median round:
 
-| | CPU added to a visit | p50 |
-| --- | --- | --- |
-| agent stopped | 1.6% | +1.4% |
-| quiet | 2.8% | +2.7% |
-| storm | 3.6% | +4.1% |
-| quiet, one core a host | 3.8% | +4.8% |
-| handlers that do nothing | 15% | +11% |
+| | rounds | CPU added to a visit | p50 | p99 | control's p99 |
+| --- | --- | --- | --- | --- | --- |
+| agent stopped | 110 | 1.6% | +1.7% | +0.2% (−1.5 to +1.2) | −0.3% (−1.5 to +1.4) |
+| quiet | 200 | 3.1% | +2.1% | +1.5% (+0.3 to +2.7) | −0.1% (−1.5 to +1.4) |
+| storm | 230 | 3.3% | +2.3% | +1.5% (+0.4 to +2.2) | 0.0% (−0.8 to +1.2) |
+| quiet, one core a host | 154 | 3.3% | +4.5% | +4.9% (+3.8 to +5.7) | +0.6% (−1.2 to +1.5) |
+| handlers that do nothing | 40 | 14% | +6.7% | +27% (+21 to +31) | −0.5% (−3.5 to +1.5) |
 
-So 3% holds where a visit takes about 0.6 ms of CPU or more, and 0.8 ms in a storm. This service's storm misses it by a
-point. Only less CPU will close that, and over half of it is the agent's.
+So the promise holds for 0.6 ms of work on four cores. On one core every microsecond of the agent's is taken from a queue
+that is half busy, and it does not.
 
-Fifty rounds gave intervals 2.8 to 4.6 points wide for the p99, and 1.6 to 2.0 for the p50 on a calm machine. That is too
-wide to prove the quiet p99 under 3%.
+The storm had read +3.8% before, and it would be wrong to credit the changes above with the difference. The old code gave
++1.7% in the short run at 60bb8f5, and the CPU added to a visit is the same 20 µs. Machines and days differ by more than
+one run's interval says.

@@ -20,6 +20,9 @@ and never waits. One word holds the committed position and the busy bit, so a si
 record and frees the chunk. A writer that dies in an append loses that record only, since the reader never takes a
 chunk. In the run above, a visit took 684 ns on one thread and 582 ns on four.
 
+The usual append is one inlined path that refuses anything else: a parked chunk, a record that would wrap, a thread's
+first record. Threads start 17 chunks apart, because a burst overflows into the next chunk, where a neighbour would be.
+
 Chunks differ in size because the needs conflict. Many threads want many chunks, and a span of megabytes wants one large
 one. So 45 of the ring's 128 units are small chunks, 80 make five large ones, and three are lanes for triggers, one a
 class. A flood of spans or of slow triggers therefore cannot crowd out an error.

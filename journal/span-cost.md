@@ -1,8 +1,8 @@
 # What a span costs the request thread
 
 The target is 300 ns for a visit: trail in, 3.33 spans of 500 B with eight attributes each, and trail out. It is missed.
-On the machine of the published figures a visit takes 505 ns at best, and a span 102 ns. Some tables below come from
-another, which is about a fifth faster.
+On the machine of the published figures a visit takes about 390 ns at best. Some tables below come from another, which is
+about a quarter faster.
 
 ## The design
 
@@ -61,8 +61,38 @@ The two changes to the ring were measured again at 6cd3dad by taking them out, i
 So the prefetch alone did nothing, and it is the agent's extra stores that halve the application's cost. A benchmark
 whose collector runs on the recording thread would never have shown it.
 
-What remains is about 4,000 instructions, and no one part is large enough to close the gap. An uncontended atomic add
-is 2 ns here, so removing the atomic operations would not do it either.
+## A second pass, by the instruction
+
+Callgrind counted about 4,100 instructions a visit outside `memcpy`, and two thirds were not attributes. Each row adds to
+the one above. Times are the range of six alternating rounds' best runs, on the faster machine.
+
+| change | ns a visit | ns a span |
+| --- | --- | --- |
+| 2b9670e | 371-387 | 74-76 |
+| A draft holds its first 2 KiB in itself. A thread's state has no destructor and no `RefCell`. Begin, Call and Reply are put together in the ring. Waking a parked chunk and wrapping round are left to a slow path (cd37c20) | 329-348 | 67-69 |
+| A span's header, times and End record go straight to the ring; the usual `traceparent` skips the general checks | 309-339 | 64-67 |
+| `tracestate` is written at fixed places, so that returning it copies 118 bytes and not 516 | 301-326 | 64-67 |
+| The slow path's arguments are built only when it is taken (7c61fb6) | 296-305 | 62-69 |
+
+Several of these removed a stall and no instructions: a wide load of bytes that several narrow stores have just written.
+
+The bolder designs were priced first, by breaking the code at cd37c20 to see the most that each could give:
+
+| design | stand-in | ns a visit, against 334-358 |
+| --- | --- | --- |
+| Threads own their chunks, and a visit's count is biased to one thread | no atomic operation at all | 332-348 |
+| A cheaper clock | no clock | 310-346 |
+| Another prefetch distance | 1,536 bytes | 332-361 |
+
+So none was built. The first would need a way to take a chunk back from an idle thread, and buys nothing. A coarse
+clock would make short spans wrong.
+
+Moving long text's encoding out of line, for smaller code, took 85 instructions a call and was undone.
+
+What remains is 3,050 instructions. By samples, `rdtsc` is 15% of a visit, attributes 22% and `memcpy` 10%; beginning the visit is
+12%, and the rest of beginning, ending and appending spans and the call about 30%. An attribute takes about 45
+instructions, since protobuf wants three lengths around it. Fewer would take keys sent by number and values of fixed
+width, which the agent would have to turn into protobuf for every span, at a cost that it has no room for.
 
 ## Measuring it
 
