@@ -30,7 +30,8 @@ the agent over 1 ms late on average is short of CPU, and its applications need w
 four rounds of a walk inside the 700 ms after which it becomes a roll call.
 
 **Drains** aim to find a ring 1/24 full, and come at least every 50 ms. At 100 ms a giant request had filled most of a
-ring before the first drain (1c4c4ee).
+ring before the first drain (1c4c4ee). On a busy host they come sooner, to keep each one
+short: see [latency-overhead.md](latency-overhead.md).
 
 ## What is left
 

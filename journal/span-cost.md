@@ -71,7 +71,7 @@ the one above. Times are the range of six alternating rounds' best runs, on the 
 | 2b9670e | 371-387 | 74-76 |
 | A draft holds its first 2 KiB in itself. A thread's state has no destructor and no `RefCell`. Begin, Call and Reply are put together in the ring. Waking a parked chunk and wrapping round are left to a slow path (cd37c20) | 329-348 | 67-69 |
 | A span's header, times and End record go straight to the ring; the usual `traceparent` skips the general checks | 309-339 | 64-67 |
-| `tracestate` is written at fixed places, so that returning it copies 118 bytes and not 516 | 301-326 | 64-67 |
+| `tracestate` is written at fixed places, so that returning it need not copy 516 bytes | 301-326 | 64-67 |
 | The slow path's arguments are built only when it is taken (7c61fb6) | 296-305 | 62-69 |
 
 Several of these removed a stall and no instructions: a wide load of bytes that several narrow stores have just written.
@@ -89,10 +89,11 @@ clock would make short spans wrong.
 
 Moving long text's encoding out of line, for smaller code, took 85 instructions a call and was undone.
 
-What remains is 3,050 instructions. By samples, `rdtsc` is 15% of a visit, attributes 22% and `memcpy` 10%; beginning the visit is
+What remains is about 3,100 instructions. By samples, `rdtsc` is 15% of a visit, attributes 22% and `memcpy` 10%; beginning the visit is
 12%, and the rest of beginning, ending and appending spans and the call about 30%. An attribute takes about 45
 instructions, since protobuf wants three lengths around it. Fewer would take keys sent by number and values of fixed
-width, which the agent would have to turn into protobuf for every span, at a cost that it has no room for.
+width, which the agent would have to turn into protobuf for every span. That was not tried: halving the attributes' 22%
+would still leave about 350 ns.
 
 ## Measuring it
 

@@ -8,8 +8,8 @@ use crate::value::{Attributes, Value};
 
 /// The bytes that a buffer holds in itself, which is more than nearly any span takes.
 const NEAR_BYTES: usize = 2048;
-/// A buffer that grew past this shrinks again after use.
-const MAX_KEPT_BYTES: usize = 8 << 10;
+/// A buffer that grew past this shrinks again after use. It grows by doubling, so 8 KiB of content never takes more.
+const MAX_KEPT_BYTES: usize = 16 << 10;
 /// An attribute of less than this has one-byte lengths throughout.
 const SHORT: usize = 128;
 /// The bytes that a short attribute takes besides its key and its value's content.

@@ -41,6 +41,7 @@ fn request(recorder: &Recorder) {
     visit.in_scope(|| {
         let mut child = backtrail_sdk::span("child");
         child.attribute("text", "value").attribute("text", 1).event("event", &[("k", 0.5.into())]);
+        child.attribute("long", &[0; 7000][..]).attribute("after", 1);
         let call = child.call(Peer { dialled: "10.0.0.7:80", service: "tariffs" });
         std::hint::black_box((call.traceparent(), call.tracestate()));
         call.replied("1CCCCCCCCCCCC.10.0.0.7:80", Route::Dialled("10.0.0.7:80"));
