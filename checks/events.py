@@ -177,4 +177,15 @@ class Search(NamedTuple):
     sought: str  # a trace that had been read and fits the query, or "*" for every stored trace, or ""
 
 
-Event = Setup | Request | Start | Trigger | Export | Fault | Mishap | Stall | Body | Read | Pin | Ledger | Search
+class View(NamedTuple):
+    """What another way to read gave after the faults. `items` is None if it failed."""
+
+    node: str
+    trace: str
+    revision: int
+    way: str  # "pages" gives span digests, "outline" span IDs, "status" each revision's `complete`, "kinds" the total
+    items: list[str] | None
+    at: float
+
+
+Event = Setup | Request | Start | Trigger | Export | Fault | Mishap | Stall | Body | Read | Pin | Ledger | Search | View

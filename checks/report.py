@@ -28,6 +28,7 @@ def summary(facts: Facts, findings: list[Finding]) -> dict[str, Any]:
         "reads": sum(len(case.reads) for case in cases),
         "pin_probes": sum(len(case.pins) for case in cases),
         "searches": len(facts.searches),
+        "views": len(facts.views),
         "ledgers": len(facts.ledgers),
         "faults": Counter(f"{fault.node.split('-')[0]} {fault.kind}" for fault in facts.timeline.faults),
         "gaps": Counter(reason for case in stored for reason in {gap.reason for gap in case.revisions[0].gaps}),

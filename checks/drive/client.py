@@ -3,6 +3,7 @@
 import json
 import re
 import time
+from typing import Any
 from urllib.parse import urlencode
 
 from checks.drive import bodies
@@ -42,6 +43,11 @@ class Client:
             read = read._replace(reason=answer.body[:200].decode(errors="replace"))
         self.recorder.add(read)
         return read
+
+    async def fields(self, node: str, path: str, *body: bytes) -> dict[str, Any] | None:
+        """The JSON of a 200, for a caller that records it."""
+        answer = await self._endpoints[node].ask(path, *body)
+        return json.loads(answer.body) if answer.status == 200 else None
 
     async def pin(self, host: str, trace: str) -> None:
         answer = await self._endpoints[host].ask(f"/api/v1/pins/{trace}")

@@ -3,11 +3,13 @@
 import asyncio
 import time
 
+from checks.drive import views
 from checks.drive.client import Client
 from checks.events import Request
 
 QUIET_SECONDS = 12
 PATIENCE_SECONDS = 60
+VIEWED_ONE_IN = 16
 
 
 async def settle(client: Client) -> None:
@@ -36,6 +38,8 @@ async def read_back(client: Client, share: list[Request]) -> None:
             for revision in range(2, read.latest + 1):
                 for node in client.stores:
                     await client.read(node, request.trace, str(revision))
+            if read.latest and number % VIEWED_ONE_IN == 0:
+                await views.read_trace(client, first, request.trace, read.latest)
 
     await asyncio.gather(*(work() for _ in range(8)))
 
@@ -44,3 +48,4 @@ async def list_all(client: Client) -> None:
     for node in client.stores:
         await client.ledger(node)
         await client.search(node, {"limit": "1000"}, "*")
+        await views.count_kinds(client, node)

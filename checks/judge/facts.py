@@ -98,6 +98,7 @@ class Facts:
         self.mishaps: list[events.Mishap] = of[events.Mishap]
         self.ledgers: list[events.Ledger] = of[events.Ledger]
         self.searches: list[events.Search] = of[events.Search]
+        self.views: list[events.View] = of[events.View]
         self.cases: dict[str, Case] = {request.trace: Case(request, self.start) for request in of[Request]}
         for trigger in of[Trigger]:
             self.cases[trigger.trace].triggers.append(trigger)

@@ -9,7 +9,7 @@ from checks.judge.facts import Case, Facts, Finding
 # With no fault in the way, the news that a visit has ended reaches the store within this time.
 NEWS_SECONDS = 2.0
 UNKNOWN_AGE_SECONDS = 60.0
-# More unverified hosts than this share one gap.
+# More silent hosts than this share one gap.
 MOST_HOSTS_LISTED = 32
 
 
@@ -27,9 +27,8 @@ def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
     # A gap that names no host must be true of one whose visit is missing.
     hosts = {case.request.visits[place].host for place in case.lacking(body)}
     if gap.reason == "unverified":
-        harmed = {fault.node for fault in facts.timeline.of("host", 0, body.stored_at)}
-        is_crowd = sum(_is_true_of(facts, case, body, gap.reason, host) for host in harmed) > MOST_HOSTS_LISTED
-        return bool(hosts) or not body.spans or case.request.via == "otlp" or is_crowd
+        silent = {fault.node for fault in facts.timeline.of("host", case.fired, body.stored_at)}
+        return bool(hosts) or not body.spans or case.request.via == "otlp" or len(silent) > MOST_HOSTS_LISTED
     # A receiver that lost the record which would match a call has a gap of its own.
     receivers = {visit.host for visit in case.request.visits[1:] if not visit.dialled}
     has_lost = (other.host in receivers and other.reason in ("crashed", "evicted") for other in body.gaps)

@@ -1,5 +1,6 @@
 """Promise 3, for what a revision holds: only the request's own spans, each once, and all of the revision before."""
 
+import math
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -26,9 +27,7 @@ def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]
         yield "foreign span", f"the answer is for {body.trace}"
     if len(own) != len(body.spans):
         yield "duplicate span", f"{len(body.spans)} spans, of which {len(own)} differ"
-    # A span that was read into a lost pool and into the next is counted in each.
-    wiped = {host for host in case.hosts if facts.timeline.wiped(host, case.began, body.stored_at)}
-    if not 0 <= body.span_count - len(body.spans) <= sum(span.host in wiped for span in body.spans):
+    if not 0 <= body.span_count - len(body.spans) <= _may_count_twice(facts, case, body):
         yield "wrong span count", f"it says {body.span_count} and has {len(body.spans)}"
     if stranger := next((span for span in body.spans if not _belongs(case, span)), None):
         yield "foreign span", str(stranger)
@@ -47,6 +46,20 @@ def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]
         )
         if not any(fits):
             yield "listed trigger never fired", str(listed)
+
+
+def _may_count_twice(facts: Facts, case: Case, body: Body) -> int:
+    """The spans of visits that outlived their host's pool, and then had not ended or had lost records."""
+    unfinished = {gap.host for gap in body.gaps if gap.reason not in ("unanswered", "unverified")}
+    places = {
+        place
+        for place, visit in enumerate(case.request.visits)
+        if visit.host in unfinished
+        and facts.timeline.wiped(
+            visit.host, case.start + visit.begin, min(body.stored_at, case.ran.get(place, (0, math.inf))[1])
+        )
+    }
+    return sum(span.visit in places for span in body.spans)
 
 
 def _belongs(case: Case, span: Span) -> bool:

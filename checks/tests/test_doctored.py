@@ -8,7 +8,7 @@ from pathlib import Path
 
 from checks import history
 from checks.drive.workload import generate
-from checks.events import Body, Fault, Gap, Ledger, Listed, Mishap, Pin, Read, Request, Search, Setup, Trigger
+from checks.events import Body, Fault, Gap, Ledger, Listed, Mishap, Pin, Read, Request, Search, Setup, Trigger, View
 from checks.profiles import PROFILES
 from checks.tests.sample import BODY, END, FIRED, FLAGGED, SPANS, UNFLAGGED, VISITS, Sample, counts
 
@@ -52,8 +52,10 @@ class Doctored(unittest.TestCase):
         self.shows(paused(), "surviving spans never stored")
 
     def test_untrue_reasons(self) -> None:
-        for reason in ("crashed", "evicted", "unreachable", "running", "unanswered", "unverified", "unheard of"):
+        for reason in ("crashed", "evicted", "unreachable", "unanswered", "unverified", "unheard of"):
             self.shows(Sample().holding(SPANS, ("host-2", reason)), f"untrue gap: {reason}", "never complete")
+        running = Sample().holding(SPANS, ("host-2", "running"))
+        self.shows(running, "untrue gap: running", "never complete", "running for ever")
         restarted = Sample().add(Fault("host-2", "kill", 100.7, 130)).holding(SPANS[:4], ("host-2", "crashed"))
         self.shows(restarted.revised(SPANS), "untrue gap: crashed")
 
@@ -61,10 +63,16 @@ class Doctored(unittest.TestCase):
         doubted = Sample().add(Fault("host-9", "wipe", 97, 98.4)).holding(SPANS, ("host-9", "unverified"))
         self.shows(doubted, "untrue gap: unverified", "never complete")
         self.shows(doubted.add(Fault("host-1", "pause", 100.9, 101.1)))
-        self.shows(wiped("host-2").change(Body, span_count=8))
-        self.shows(wiped("host-2").change(Body, span_count=9), "wrong span count")
+        self.shows(wiped("host-2").change(Body, span_count=7), "wrong span count")
+        ended_before = wiped("host-2").holding(SPANS, ("host-2", "crashed")).change(Body, span_count=7)
+        self.shows(ended_before, "wrong span count")
+        outlived = Sample().add(Fault("host-2", "wipe", 100.52, 100.55))
+        self.shows(outlived.change(Body, span_count=7), "wrong span count")
+        self.shows(outlived.holding(SPANS, ("host-2", "crashed")).change(Body, span_count=8))
+        self.shows(outlived.change(Body, span_count=9), "wrong span count")
         crowd = Sample().add(*(Fault(f"host-{number}", "pause", 100, 102) for number in range(10, 42)))
         self.shows(crowd.holding(SPANS, (None, "unverified")), "untrue gap: unverified")
+        self.shows(crowd.add(Fault("host-43", "wipe", 98, 98.7)), "untrue gap: unverified")
         self.shows(crowd.add(Fault("host-42", "pause", 100, 102)))
         unmatched = wiped("host-2").holding(SPANS, ("host-2", "crashed"), (None, "unanswered"))
         self.shows(unmatched, "untrue gap: unanswered")
@@ -89,6 +97,23 @@ class Doctored(unittest.TestCase):
         self.shows(Sample().revised(SPANS).add(stale._replace(asked="1")), "latest revision went back")
         self.shows(Sample().revised(SPANS).add(stale._replace(asked="1"), cut_off))
         self.shows(Sample().revised(SPANS).add(stale._replace(asked="", key="second", latest=2)), "wrong revision")
+
+    def test_revisions_without_new_spans(self) -> None:
+        running = Sample().add(Fault("host-2", "pause", 100.7, 101.1)).holding(SPANS, ("host-2", "running"))
+        self.shows(running, "running for ever")
+        self.shows(running.revised(SPANS))
+        upgraded = Sample().change(Body, triggers=[Listed("host-1", "slow", FIRED)])
+        upgraded.add(Trigger(FLAGGED, "host-1", "slow", FIRED, FIRED, False))
+        self.shows(upgraded, "higher class never stored")
+        self.shows(upgraded.revised(SPANS))
+
+    def test_other_ways_to_read(self) -> None:
+        names = [span.id for span in SPANS]
+        for way, items in (("pages", names), ("outline", names), ("status", ["True"]), ("kinds", ["1"])):
+            view = View("store-0", FLAGGED, 1, way, items, END)
+            self.shows(Sample().add(view))
+            for wrong in (None, items[1:], items * 2):
+                self.shows(Sample().add(view._replace(items=wrong)), f"reads disagree: {way}")
 
     def test_an_acknowledged_trace_stays(self) -> None:
         denial = Read("store-2", FLAGGED, "latest", 121, 121.1, 404, state="unknown")

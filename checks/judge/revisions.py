@@ -1,0 +1,24 @@
+"""The causes of a later revision that bring no new span: a trigger of a higher class, and the end of a visit."""
+
+import math
+from collections.abc import Iterator
+
+from checks.events import CLASSES
+from checks.judge.facts import Case, Facts, Finding
+from checks.judge.outcomes import may_be_lost
+
+
+def check(facts: Facts, case: Case) -> Iterator[Finding]:
+    # Small pools may refuse a later revision for `pin_space`.
+    if not case.revisions or facts.setup.evicts:
+        return
+    last = case.revisions[-1]
+    for gap in last.gaps:
+        if gap.reason == "running" and gap.host and not facts.timeline.wiped(gap.host, case.began, math.inf):
+            yield case.finding("running for ever", f"revision {last.revision}: {gap.host}", last.stored_at)
+    if facts.setup.overloads:
+        return
+    listed = min((CLASSES.index(row.cls) for row in last.triggers), default=len(CLASSES))
+    for trigger in case.triggers:
+        if trigger.certain and CLASSES.index(trigger.cls) < listed and not may_be_lost(facts, trigger):
+            yield case.finding("higher class never stored", f"{trigger} against {last.triggers}", last.stored_at)
