@@ -49,7 +49,7 @@ impl Drain {
 
     /// How much later than it is due a drain may be, to share a wake-up.
     pub fn slack_ms(&self) -> u64 {
-        self.interval_ms / 8
+        (self.interval_ms / 2).min((LONGEST_MS + LONGEST_MS / 8).saturating_sub(self.interval_ms))
     }
 
     /// Afterwards the pool holds every record and trigger that was committed before the call.
