@@ -89,6 +89,9 @@ oracle alone.
 | 600,000 to 699,999 | 512d176 | 4 of 100,000 |
 | 700,000 to 799,999 | 30a936c | 1 of 100,000 |
 | harsh 200,000 to 229,999 | 3da30c2 | 1 of 30,000 |
+| 800,000 to 899,999 | 3da30c2 | 0 of 100,000 |
+| 900,000 to 939,999 | 4433c07 | 2 of 40,000 |
+| harsh 230,000 to 249,999 | 4433c07 | 0 of 20,000 |
 
 | kind | cause | rule now |
 | --- | --- | --- |
@@ -118,6 +121,7 @@ The oracle was not taught to excuse these. Each is in [the promises](../docs/pro
 
 | seeds | what happens | why it stays |
 | --- | --- | --- |
-| 409684, 718322; harsh 27122, 111071, 139127 | False `complete`. A host starts another service while its agent is down or cut off, and takes a second copy of a call. | No message can tell the coordinator. Suspecting every silent host would leave each open call `unverified` whenever one host of 2,000 is down. |
+| 409684, 718322, 907443; harsh 27122, 111071, 139127 | False `complete`. A host starts another service while its agent is down or cut off, and takes a second copy of a call. | No message can tell the coordinator. Suspecting every silent host would leave each open call `unverified` whenever one host of 2,000 is down. |
 | harsh 114793, 200545 | A host is not named, or gets the wrong reason. Another's clock was set back while it had no agent, so the request seemed younger than the loss. | That clock is the only date that the records have. |
+| 909979 | A late visit is never collected. A pool of 128 KiB watches 256 traces, and had forgotten this one. | The table must have a bound. At 512 MiB it has a million entries. |
 | harsh 37234 | An unflagged request is stored. A plug-in's Begin is exported again into a new pool, and looks hung. | Ignoring it would miss a request that really hangs. |
