@@ -17,10 +17,26 @@ The election came 1.1 to 1.4 s later. A seal can come 7 s after its trigger, whi
 The node can still send, so it can tell the follower with the longest log to stand at once. It acts only when neither
 Raft's answers nor status answers have come for 600 ms, from enough voters to make a quorum without it, and none of them is
 known to be dead. It then waits one more beat, because a process that was itself stalled sees the same silence until it
-has read its sockets. If the heir lacks an entry the handover fails, but the heartbeats have stopped, and an ordinary
-election follows within 1.9 s of the cut.
+has read its sockets.
 
-**Result.** Seeds 20 and 30 then had no 503 and no late trace. With a store node frozen at 1,500 traces/s
+**The first version was not enough.** Seeds 20 and 30 passed, but on the fresh seed 42 a manual trigger was pinned late: the
+fleet's group had no leader for 2.5 s.
+
+- *Wrong guess:* the new leader gave the lead back, since the old one's status still counted. That could happen, and a node
+  whose status is late is no longer an heir. The seed failed just as before.
+- *The cause,* read from the timing: a busy deaf leader has entries that it never sends, because it waits for the answer to an
+  earlier call. openraft's heir waits for those entries and gives up. A second after the cut that call timed out and was made
+  again, which renewed the followers' lease.
+
+So a deaf leader now sends no appends, and its handover names no entry to wait for. The election alone then protects what
+is committed, so a replica that is behind its [floor](old-and-empty-disks.md) refuses to be an heir.
+
+**The price.** A network that stalls everywhere for 0.75 s now moves the leaders, where it took 1.1 s before. Three runs on an
+overloaded machine, whose relay stalled for 0.6 to 0.96 s at a time, had 2, 2 and 182 late reads, the last also 6 late traces and
+9 late pins, and no wrong answer. The old code was not run under the same stalls.
+
+**Result** (14bd8ed). With relay stalls under 0.5 s, seeds 20, 30 and 42 had nothing late, and reads were answered 1.0 to 1.9 s after
+a node went deaf. With a store node frozen at 1,500 traces/s
 (`--bench ingest -- --tls --rate 1500 --seconds 6 --signal STOP`), the longest wait for a commit was 1.54, 1.77 and 1.49 s.
 
 The store's own tests cut links without knowing who dialled, so they cannot make one node deaf. `cuts` is the test.

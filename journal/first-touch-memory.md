@@ -41,7 +41,7 @@ were still growing, at about half the pace, so this is only part of a cure.
 ## Two arenas
 
 Purging was all or nothing, and both were wrong. mimalloc can be handed a *pinned* arena, which it never purges, so the warm
-memory became one, and purging is on again for the rest, every 30 s (commit "Keep warm memory in an arena of its own").
+memory became one, and purging is on again for the rest, every 30 s (1c0abe1).
 A side thread touches the arena with `MADV_POPULATE_WRITE`, which changes no byte, so it can be in use meanwhile.
 
 It works only if the warm arena is the one that is tried first, which the allocator's source showed and its manual does not:
@@ -54,6 +54,10 @@ It works only if the warm arena is the one that is tried first, which the alloca
 
 After 640 MB of spans in one burst, with 32 MiB warm, the two coordinators went from 152 and 187 MiB to 86 and 88 within
 41 s, and the store nodes from 122–125 to 93–97. What stays above the warm part is in use, or in pages that threads hold.
+
+The half-hour soak then passed, with 128 MiB warm. The largest store node's highest reading in each five minutes was 271, 311,
+328, 350, 353 and 351 MiB, in a sawtooth that follows the search segments. The early rise is about the size of the index's 64 MiB
+cache; I did not confirm that it is that.
 
 **The defaults.** A storm's peak was 1.6 GiB on a coordinator, above the 1 GiB default, and the p99 wait was 1.9 to 3.5 s
 against 1.2 s with 3 GiB. A coordinator now gets 2 GiB. A store node keeps 1 GiB: three nodes that each took 19,000 traces/s,

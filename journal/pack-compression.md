@@ -95,7 +95,7 @@ over 8,000 traces in packs of 100, beside the old packer on a shared machine, wh
 | 640 KiB | 24.5, 6,075 | 30.2, 5,374 | 243 |
 | 1,280 KiB | 24.9, 5,884 | 29.1, 5,200 | 399 |
 
-I expected the splitter to fall by half, and it fell from about 13 µs to 10. It is now 16 ns a field. Its hottest line is
+I expected the splitter to fall by half, and it fell by 3 µs. Its main loop still takes 16 ns a field. Its hottest line is
 the look-up of a piece, which I took for a cache miss. Tables a third of the size, with IDs kept apart, moved that line from
 8.5% to 5.3% and the total not measurably, so it is more likely the unpredictable choice between new and repeated.
 

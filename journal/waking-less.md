@@ -32,10 +32,13 @@ One run each, on a shared machine:
 
 The price is waiting: at 1,500 traces/s the median commit went from 31 ms to 125.
 
+With load in proportion to the nodes (3,500 traces/s for each), the busiest of 3, 6 and 12 took 0.21, 0.17 and 0.16 cores, in
+three runs each. So a node's cost does not grow with the cluster. One disk could not take enough to saturate them.
+
 ## Not built
 
 - **A runtime for each group of shards**, with its own connections, would give one thread's cost and four threads'
-  capacity. One thread spends about 12 µs on a replica of a trace, which is more than a node's disk can take.
+  capacity. One thread spends about 12 µs on a replica of a trace, which allows 500 MB/s a node; `--threads` gives more.
 - **Not telling followers of each commit** would save a call a round, but searches wait for a follower to apply.
 - **Deciding on Raft's thread.** With days of traces the index's filters are on disk, and one slow read would hold up
   heartbeats.
