@@ -15,8 +15,10 @@ const TARGET_SECONDS: f64 = 1.2;
 const STEER_SECONDS: f64 = 4.0;
 /// A smaller backlog is never a reason to shed.
 const SMALL_BACKLOG: f64 = 500.0;
-/// Nor is a slow round trip with fewer traces in hand: shedding cannot shorten a delay that load did not cause.
+/// Nor is a slow round trip with fewer traces in hand, or while every thread here has time to spare. Shedding cannot
+/// shorten a delay in the hosts or the network, and would go on until nothing was admitted.
 const ENOUGH_TO_CONGEST: u64 = 2000;
+const STRAINED: f64 = 0.88;
 /// Shedding steers the round trip to this. The budget changes by this share of the difference, within these bounds.
 const TARGET_ROUND_TRIP: Time = millis(260);
 const ROUND_TRIP_GAIN: f64 = 0.35;
@@ -50,6 +52,7 @@ pub(crate) struct Load {
 pub(crate) struct Pressure {
     /// A running median of the time from asking a host to reading its first answer.
     round_trip: Time,
+    pub strain: f64,
     finished_in_window: u64,
     /// Traces finished a second: smoothed, and the fading peak of that.
     rate: f64,
@@ -69,6 +72,11 @@ impl Pressure {
         self.round_trip
     }
 
+    /// The round trip, as far as it can be this coordinator's doing.
+    fn own_delay(&self) -> Time {
+        if self.strain >= STRAINED { self.round_trip } else { self.round_trip.min(TARGET_ROUND_TRIP / 2) }
+    }
+
     pub(crate) fn note_finished(&mut self) {
         self.finished_in_window += 1;
     }
@@ -80,7 +88,8 @@ impl Pressure {
     /// Ends a window of so many seconds. Returns whether the backlog calls for shedding.
     pub(super) fn end_window(&mut self, seconds: f64, now: Time, load: Load) -> bool {
         let rate = std::mem::take(&mut self.finished_in_window) as f64 / seconds;
-        let was_queueing = std::mem::replace(&mut self.was_queueing, self.round_trip > TARGET_ROUND_TRIP * 3 / 4);
+        let is_queueing = self.own_delay() > TARGET_ROUND_TRIP * 3 / 4;
+        let was_queueing = std::mem::replace(&mut self.was_queueing, is_queueing);
         self.is_saturated = was_queueing && (0.6..1.25).contains(&(rate / self.peak_rate));
         self.rate += (rate - self.rate) * 0.3;
         // A store that is away says nothing about capacity.
@@ -99,8 +108,9 @@ impl Pressure {
             Class::Manual => return false,
         };
         let (in_hand, (traces, seconds)) = (load.backlog + load.pulling, limits.in_hand);
-        let knows_rate = is_shedding || (self.is_saturated && self.round_trip > TARGET_ROUND_TRIP);
-        let is_congested = self.round_trip > limits.round_trip
+        let knows_rate =
+            (is_shedding && self.strain >= STRAINED) || (self.is_saturated && self.own_delay() > TARGET_ROUND_TRIP);
+        let is_congested = self.own_delay() > limits.round_trip
             || (knows_rate && load.pulling as f64 > self.peak_rate * limits.walking_seconds);
         in_hand as f64 > traces.max(self.peak_rate * seconds) || (is_congested && in_hand > ENOUGH_TO_CONGEST)
     }
@@ -116,7 +126,7 @@ impl Pressure {
         if load.backlog + load.pulling <= ENOUGH_TO_CONGEST {
             return budget;
         }
-        let slack = (TARGET_ROUND_TRIP - self.round_trip) as f64 / TARGET_ROUND_TRIP as f64;
+        let slack = (TARGET_ROUND_TRIP - self.own_delay()) as f64 / TARGET_ROUND_TRIP as f64;
         let share = (1.0 + ROUND_TRIP_GAIN * slack).clamp(BUDGET_BOUNDS.0, BUDGET_BOUNDS.1);
         budget.min(self.rate.max(self.peak_rate * 0.75) * share)
     }

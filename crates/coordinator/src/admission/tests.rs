@@ -13,6 +13,8 @@ struct Tier {
     queue: Queue,
     /// The round trip with nothing queued.
     latency: Time,
+    /// Traces that are out for that long, and wait for nothing here.
+    travelling: u64,
     step: i64,
     waiting: u64,
 }
@@ -26,13 +28,13 @@ struct Outcome {
 
 impl Tier {
     fn new(queue: Queue) -> Self {
-        Self { admission: Admission::default(), queue, latency: millis(100), step: 0, waiting: 0 }
+        Self { admission: Admission::default(), queue, latency: millis(100), travelling: 0, step: 0, waiting: 0 }
     }
 
     fn load(&self) -> Load {
         match self.queue {
             Queue::BeforeStore => Load { backlog: self.waiting, ..Load::default() },
-            Queue::InWalks => Load { pulling: self.waiting, ..Load::default() },
+            Queue::InWalks => Load { pulling: self.waiting + self.travelling, ..Load::default() },
         }
     }
 
@@ -54,6 +56,7 @@ impl Tier {
                 }
             }
             most_waiting = most_waiting.max(self.waiting);
+            self.admission.pressure.strain = self.waiting.min(100) as f64 / 100.0;
             // A walk has three rounds, and twelve answers.
             let queued = if self.queue == Queue::InWalks { self.waiting as Time * 100 / 3 } else { 0 };
             for _ in 0..self.waiting.min(100) {
@@ -108,9 +111,11 @@ fn no_error_is_refused_to_clear_a_queue_of_slow_traces() {
 }
 
 #[test]
-fn nothing_is_shed_within_capacity_however_slow_the_network() {
-    for (queue, latency) in [(Queue::BeforeStore, millis(100)), (Queue::InWalks, millis(900))] {
-        let mut tier = Tier { latency, ..Tier::new(queue) };
-        assert_eq!(tier.run(10, &[(Class::Error, 1, 4000), (Class::Slow, 2, 5900)]).shares, [1.0, 1.0]);
-    }
+fn nothing_is_shed_within_capacity_however_slow_the_hosts() {
+    let shares = |mut tier: Tier, slow| tier.run(10, &[(Class::Error, 1, 4000), (Class::Slow, 2, slow)]).shares;
+    assert_eq!(shares(Tier::new(Queue::BeforeStore), 5900), [1.0, 1.0]);
+    assert_eq!(
+        shares(Tier { latency: millis(900), travelling: 20_000, ..Tier::new(Queue::InWalks) }, 4000),
+        [1.0, 1.0]
+    );
 }

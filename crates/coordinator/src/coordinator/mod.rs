@@ -79,6 +79,11 @@ impl Coordinator {
         self.table.len() == 0 && self.report.is_idle() && self.shared.fleet.to_flush.is_empty()
     }
 
+    /// The share of its time that the busiest thread between the links and this has lately been at work.
+    pub fn set_strain(&mut self, share: f64) {
+        self.admission.pressure.strain = share;
+    }
+
     /// Sends new offers to other coordinators, before a clean stop.
     pub fn drain(&mut self) {
         self.is_draining = true;

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::lanes::Lanes;
 use super::metrics::CoreMetrics;
+use super::strain::Strain;
 use crate::{Coordinator, Inbound, LinkAction, LinkId, MAX_TICK_INTERVAL};
 
 /// While there is work, input gathers for this long between ticks, so that no message costs a thread's wake-up.
@@ -85,7 +86,8 @@ impl Driver {
         Self { core, inbox, store, node, shutdown, lanes, links: HashSet::default() }
     }
 
-    pub(super) fn run(mut self) {
+    pub(super) fn run(mut self, mut strain: Strain) {
+        let rests = strain.add_thread();
         let metrics = CoreMetrics::new(&self.node.metrics);
         // The core's clock starts on a whole second of the wall clock's. Clocks that differ cost the agents only CPU.
         let past_second = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos();
@@ -93,7 +95,11 @@ impl Driver {
         let mut stop_by = None;
         loop {
             self.inbox.swap(&mut events, self.core.is_idle());
+            rests.end();
             let woke = Instant::now();
+            if let Some(share) = strain.measure(woke) {
+                self.core.set_strain(share);
+            }
             let mut waiting = events.drain(..);
             while let Some(event) = waiting.next() {
                 if let Some(Event::Messages(_, next)) = waiting.as_slice().first() {
@@ -115,6 +121,7 @@ impl Driver {
                 Some(limit) if self.core.is_idle() || woke >= limit => break,
                 _ => {}
             }
+            rests.begin();
             std::thread::sleep(BUSY_TICK.saturating_sub(busy));
         }
         // Lets the lanes write the last releases.

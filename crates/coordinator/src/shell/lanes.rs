@@ -16,6 +16,7 @@ use tokio::task::{LocalSet, spawn_local, unconstrained, yield_now};
 
 use super::driver::{Event, Inbox};
 use super::link::{Link, Traffic};
+use super::strain::Strain;
 use crate::{LinkAction, LinkId};
 
 const REST: Duration = Duration::from_millis(2);
@@ -31,10 +32,21 @@ enum Order {
 pub(super) struct Lanes(Vec<mpsc::UnboundedSender<Order>>);
 
 impl Lanes {
-    pub(super) fn start(count: usize, inbox: &Arc<Inbox>, traffic: &Traffic) -> std::io::Result<Self> {
+    pub(super) fn start(
+        count: usize,
+        inbox: &Arc<Inbox>,
+        traffic: &Traffic,
+        strain: &mut Strain,
+    ) -> std::io::Result<Self> {
         let start = |_| {
+            let rests = strain.add_thread();
+            let ended = rests.clone();
+            let rest = move || {
+                rests.begin();
+                std::thread::sleep(REST);
+            };
             let mut builder = tokio::runtime::Builder::new_current_thread();
-            let runtime = builder.enable_all().on_thread_park(|| std::thread::sleep(REST)).build()?;
+            let runtime = builder.enable_all().on_thread_park(rest).on_thread_unpark(move || ended.end()).build()?;
             let ((sender, orders), inbox, traffic) = (mpsc::unbounded_channel(), Arc::clone(inbox), traffic.clone());
             let run = move || {
                 let lane = Rc::new(Lane { links: RefCell::default(), inbox, traffic });

@@ -5,6 +5,7 @@ mod driver;
 mod lanes;
 mod link;
 mod metrics;
+mod strain;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::driver::{Driver, Event, Inbox};
 use self::lanes::Lanes;
+use self::strain::Strain;
 use crate::{Coordinator, LinkId, Settings};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -68,7 +70,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let http = node.serve_http(axum::Router::new(), stopped.clone())?;
     let (store, mut replies) = StoreClient::start(&config.stores, &node);
     let inbox = Arc::new(Inbox::default());
-    let lanes = Lanes::start(config.worker_threads(), &inbox, &link::Traffic::new(&node.metrics))?;
+    let mut strain = Strain::new();
+    let lanes = Lanes::start(config.worker_threads(), &inbox, &link::Traffic::new(&node.metrics), &mut strain)?;
     let core = Coordinator::new(Settings {
         name: node.name.as_str().into(),
         cluster_key: node.cluster_key,
@@ -79,7 +82,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         merger: config.merger,
     });
     let driver = Driver::new(core, Arc::clone(&inbox), lanes.clone(), store, node, shutdown);
-    let mut driver = tokio::task::spawn_blocking(move || driver.run());
+    let mut driver = tokio::task::spawn_blocking(move || driver.run(strain));
     let mut links = 0;
     let mut lane_stopped = std::pin::pin!(lanes.stopped());
     let result = loop {
