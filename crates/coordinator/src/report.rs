@@ -69,6 +69,11 @@ impl Report {
         })));
     }
 
+    /// Has an API trigger count as new in the store's next answer.
+    pub(crate) fn put_back(&mut self, trigger: TriggerId) {
+        self.manual_taken.remove(&trigger);
+    }
+
     /// Takes the store's answer, and returns the API triggers that are new.
     pub(crate) fn synced(&mut self, mut manual: Vec<Manual>) -> Vec<Manual> {
         self.is_in_flight = false;

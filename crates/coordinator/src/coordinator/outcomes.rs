@@ -22,6 +22,10 @@ impl Coordinator {
             }
         };
         let collection = self.table.touch(ticket).expect("it was just found or opened");
+        // A seal in flight cannot list it.
+        if collection.phase == Phase::Sealing {
+            return self.report.put_back(trigger.id);
+        }
         let cause = Cause { rule: Text::const_new("manual"), ..Cause::default() };
         collection.add_trigger(trigger, cause, &self.shared.fleet);
         collection.manual.push(trigger.id);

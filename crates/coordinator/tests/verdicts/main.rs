@@ -6,8 +6,9 @@ mod pools;
 mod rig;
 mod timing;
 
-use backtrail_model::Class;
+use backtrail_model::{Class, Epoch, HostId, Trigger, TriggerId};
 use backtrail_wire::link::{OfferReason, Outcome};
+use backtrail_wire::store::Manual;
 use rig::{Rig, Via};
 
 /// A finished request through hosts 0, 1, 2 and 3, each calling the next.
@@ -29,6 +30,21 @@ fn crumbs_alone_prove_direct_calls_even_with_a_stranger_down() {
     assert!(rig.hosts.iter().all(|host| host.rolls_heard == 0));
     assert!(matches!(rig.hosts[0].released[..], [Outcome::Stored { by: Some(_), .. }]));
     assert!(matches!(rig.hosts[3].released[..], [Outcome::Stored { by: None, .. }]));
+}
+
+#[test]
+fn a_manual_trigger_that_meets_a_seal_in_flight_gets_a_revision() {
+    let mut rig = chain(Via::Direct);
+    rig.held_seals = Some(Vec::new());
+    assert_eq!(rig.collect(0, 100), [""; 0]);
+    let id = TriggerId { host: HostId::API, epoch: Epoch(0), sequence: 1 };
+    let trigger = Trigger { id, class: Class::Manual, kind: 0, unix_us: 1 };
+    rig.manual = Some(Manual { trace: rig::TRACE, trigger, waited_ms: 0 });
+    rig.run(500);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.run(1000);
+    assert_eq!(Vec::from_iter(rig.revisions.iter().map(|(_, seal)| seal.class)), [Class::Error, Class::Manual]);
+    assert_eq!(rig.manual, None);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use backtrail_model::{
     Trigger, TriggerId,
 };
 use backtrail_wire::link::{Offer, OfferReason, Outcome, Piece, RollAnswer, ToAgent, ToCoordinator};
-use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest, Synced};
+use backtrail_wire::store::{Manual, Prior, SealResult, StoreReply, StoreRequest, Synced};
 
 pub const TRACE: TraceId = TraceId([7; 16]);
 
@@ -60,6 +60,10 @@ pub struct Rig {
     pub roster: Vec<RosterEntry>,
     roster_version: u64,
     pub is_store_down: bool,
+    /// While there is a list, seals wait in it.
+    pub held_seals: Option<Vec<StoreRequest>>,
+    /// Pending until it has an outcome.
+    pub manual: Option<Manual>,
     links: u64,
     /// For each visit: its host, and the records that it has written.
     visits: BTreeMap<u64, (usize, u32)>,
@@ -82,6 +86,8 @@ impl Rig {
             roster,
             roster_version: 1,
             is_store_down: false,
+            held_seals: None,
+            manual: None,
             links: 0,
             visits,
         };
@@ -340,7 +346,10 @@ impl Rig {
         self.roster_version += 1;
     }
 
-    fn store(&mut self, request: StoreRequest) {
+    pub fn store(&mut self, request: StoreRequest) {
+        if let (StoreRequest::Seal(_), Some(held)) = (&request, &mut self.held_seals) {
+            return held.push(request);
+        }
         let reply = match request {
             StoreRequest::Seal(seal) if seal.base as usize == self.revisions.len() => {
                 let attempt = seal.attempt;
@@ -361,10 +370,11 @@ impl Rig {
                 StoreReply::Prior { ticket, prior }
             }
             StoreRequest::Sync(sync) => {
+                self.manual.take_if(|_| !sync.manual_outcomes.is_empty());
                 sync.registered.into_iter().for_each(|info| self.register(info));
                 let roster =
                     (sync.roster_version != self.roster_version).then(|| (self.roster_version, self.roster.clone()));
-                StoreReply::Sync(Box::new(Synced { roster, manual: Vec::new() }))
+                StoreReply::Sync(Box::new(Synced { roster, manual: self.manual.into_iter().collect() }))
             }
             other => panic!("unexpected {other:?}"),
         };
