@@ -55,28 +55,50 @@ fn a_replayed_request_is_stored_with_exactly_its_spans() {
     assert_eq!(get("2").unwrap()["state"], "unknown");
 }
 
-#[test]
-fn a_run_across_machines_survives_the_loss_of_two() {
-    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    assert!(lab("credentials").arg(dir.path()).status().unwrap().success());
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+/// Starts nine machines. Returns them, and when their load begins.
+fn machines(dir: &std::path::Path, flags: &str) -> (Vec<Running>, u64) {
+    assert!(lab("credentials").arg(dir).status().unwrap().success());
     // Loopback addresses that no other test uses, so that the ports are free.
     let network = format!("127.{}.{}", 1 + std::process::id() / 256 % 250, std::process::id() % 256);
     let addresses: Vec<_> = (1..=9).map(|machine| format!("{network}.{machine}:15400")).collect();
-    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let (start, report) = (now() + 12, dir.path().join("report.json"));
+    let start = now() + 12;
     let machine = |index: usize| {
-        let size = "--hosts 9 --rps 1000 --unflagged 0.05 --phases 1,1,6 --giant-spans 5000 --pool-size 32MiB";
         let mut command =
-            lab(&format!("machine --index {index} --addresses {} --start {start} {size}", addresses.join(",")));
-        command.args(["--untimed", "--seed", "1", "--credentials"]).arg(dir.path()).arg("--dir").arg(dir.path());
-        Running(command.arg("--report").arg(&report).spawn().unwrap())
+            lab(&format!("machine --index {index} --addresses {} --start {start} {flags}", addresses.join(",")));
+        command.args(["--untimed", "--seed", "1", "--credentials"]).arg(dir).arg("--dir").arg(dir);
+        Running(command.arg("--report").arg(dir.join("report.json")).spawn().unwrap())
     };
-    let mut machines: Vec<_> = (0..addresses.len()).map(machine).collect();
+    ((0..addresses.len()).map(machine).collect(), start)
+}
+
+#[test]
+fn machines_play_a_scenario_and_count_every_request_of_a_sampled_flood() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let load = "--scenario store-outage --hosts 8 --rps 500 --followed 400 --seconds 4 --check-one-in 2";
+    let (machines, _) = machines(dir.path(), &format!("{load} --stores 2 --stores-per-machine 2 --end-with-checker"));
+    machines.into_iter().for_each(|mut machine| assert!(machine.0.wait().unwrap().success()));
+
+    let report = read_json(&dir.path().join("report.json")).unwrap();
+    assert_eq!([&report["stores"], &report["flagged"], &report["stored"]], [4, 1600, 1600]);
+    assert!(report["checked"]["share_of_flagged"].as_f64() < Some(1.0));
+    assert_eq!(report["ledger"]["error"]["fired"], report["triggers_fired"]["error"]);
+    assert!(report["stored_max_ms"].as_u64() > Some(2000), "the store was not frozen");
+}
+
+#[test]
+fn a_run_across_machines_survives_the_loss_of_two() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let size = "--hosts 9 --rps 1000 --unflagged 0.05 --phases 1,1,6 --giant-spans 5000 --pool-size 32MiB";
+    let (mut machines, start) = machines(dir.path(), size);
     until("the storm", || (now() >= start + 5).then_some(()));
     drop((machines.remove(8), machines.remove(2)));
     assert!(machines[0].0.wait().unwrap().success());
 
-    let report = read_json(&report).unwrap();
+    let report = read_json(&dir.path().join("report.json")).unwrap();
     assert_eq!(
         report["violations"],
         json!({"promise_1": 0, "promise_2": 0, "promise_3": 0, "promise_4": 0, "scenario": 0})
@@ -84,4 +106,5 @@ fn a_run_across_machines_survives_the_loss_of_two() {
     let faults = report["faults"].to_string();
     assert!(faults.contains("machine 8 (agent) died") && faults.contains("machine 2 (store) died"), "{faults}");
     assert!(report["gaps"]["unreachable"].as_u64() > Some(0) && report["checked"]["spans"].as_u64() > Some(10_000));
+    assert!(report["misses"]["causes"]["host_harmed"].as_u64() > Some(0));
 }

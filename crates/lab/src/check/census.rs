@@ -92,6 +92,7 @@ impl Audit {
                 audited.outcomes[place] = read;
             }
         }
+        let has_refused = !audited.refusals.is_empty();
         // Those that the polls found are asked for too, since an acknowledged trace must still be there.
         let mut unread: Vec<&mut Outcome> = audited.outcomes.iter_mut().filter(|outcome| !outcome.is_read).collect();
         let keys: Vec<Key> = unread.iter().map(|outcome| outcome.key).collect();
@@ -113,6 +114,7 @@ impl Audit {
                 _ if !outcome.is_owed => (Fate::Missing, None),
                 // The ledger must have counted it.
                 _ if self.circumstances.refuses => (Fate::Refused, None),
+                _ if has_refused => (Fate::Refused, Some((Promise::Scenario, "refused"))),
                 _ => (Fate::Missing, Some((Promise::Scenario, "not stored"))),
             };
             outcome.fate = fate;

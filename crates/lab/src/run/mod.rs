@@ -2,6 +2,7 @@
 
 mod cores;
 mod files;
+mod refusals;
 mod relay;
 mod saboteur;
 
@@ -19,7 +20,7 @@ use self::cores::Cores;
 use self::saboteur::{APPLICATIONS, Saboteur};
 use crate::api::Api;
 use crate::cluster::{Node, Site, eventually};
-use crate::load::{Stream, Topology};
+use crate::load::{Stream, Topology, host_number};
 use crate::part::{CHECKER, Part, Script};
 use crate::player::USUAL_RING_BYTES;
 use crate::random::Random;
@@ -276,6 +277,11 @@ impl Run<'_> {
         let dead_stores = saboteur.nodes[Role::Store as usize].iter().filter(|store| !store.is_running());
         dead_stores.for_each(|store| subject.stores.set_member(&store.http, false));
 
+        let is_harmed =
+            |host: &str| host_number(host).is_none_or(|host| saboteur.circumstances.harms.contains_key(&host));
+        let unshown = refusals::check(saboteur.site, &subject, is_harmed).await.err();
+        let unshown = unshown.map(|error| ("refusals not shown", format!("{error:#}")));
+
         let is_held_back = (self.scenario.coordinator_cores)(&self.size).is_some() && self.setting.timed;
         let trial = Trial {
             subject,
@@ -286,7 +292,7 @@ impl Run<'_> {
             expects: self.scenario.expects.iter().copied().chain(is_held_back.then_some(Expect::Refusals)).collect(),
             delays: self.scenario.delays,
             checking: self.args.checking,
-            troubles: disk_kept.into_iter().chain(died).collect(),
+            troubles: disk_kept.into_iter().chain(died).chain(unshown).collect(),
         };
         verdict::publish(&trial.judge().await?, self.args.report.as_deref())
     }
