@@ -21,6 +21,5 @@ that has waited 1.5 s copies its spans out.
 **What did not help.** Postcard's writer called `memcpy` for each byte of an ID, 4% of `walk`. Replacing it removed those
 samples from the profile and left the total the same within noise: the time was the cache miss, which moved to the next reader.
 
-**Where it ends.** With 2,000 hosts the deciding thread takes about 70 µs a trace, twice what it takes with 200, and caps a
-coordinator near 14,000 traces/s. The storm therefore needs more coordinators than the design hoped, each paying for 2,000 links.
-That is the main reason why collection misses its 16 cores, and the first option above is the next thing to build.
+**Where it ends.** With 2,000 hosts the deciding thread took about 70 µs a trace on the fleet, and takes 45 on one machine. The storm
+therefore needs more coordinators than the design hoped, each [paying for 2,000 links](link-threads.md).

@@ -1,0 +1,43 @@
+# Shedding on delay, and only on our own
+
+**Problem.** Admission counted traces in hand, and began to shed at 2.5 s of backlog or 30,000 traces. That kept memory
+bounded, and broke promise 2. With two coordinators held to one core and the load doubled to 12,000 traces/s, shedding began 5.5 s
+late. Stored traces fell to 5,105/s against a best of 7,345, the p99 wait was 11.9 s, 1,414 pins were late, and 908 errors were
+refused though errors were a tenth of the load.
+
+The count was of the wrong thing. Work that waits for the store waits once, with its pieces pinned. Work that waits in front of
+the coordinator waits again in each of a walk's three or four rounds, and the pins wait with it.
+
+Each row is one run of `backtrail-lab run`, on a machine that other work shared. They show what failed, and are too noisy to rank.
+
+| commit | signal | what happened |
+| --- | --- | --- |
+| b125f22 | The median time from ping to pong | `overload`: p99 2.0 s and no late pin. But 31 errors were refused in the first gulp, which shut slow traces out for 3 s and idled the tier. |
+| | The same; errors are refused only when they alone fill the tier | `overload` passed. A flood of errors pinned 3.0 s late: pings are stamped between ticks, so a long tick hid its own length. |
+| 89d9b9b | The median time from an ask to its first answer | Still 3.2 s. A delay is seen one delay after it begins, and 9,000 traces had got in by then. |
+| fc0841f | Also the walks under way, against a rate that has stopped rising | The flood of errors passed: slowest pin 1.4 s, 7,908 stored/s. |
+| 3067f2e | The same, only while a thread here is 88% busy | Kept. See below. |
+
+## The wrong guess
+
+I took a slow round trip for overload. Then `wide` ran with 2,000 agents on a starved machine, and half of 330,000 traces were
+refused while the coordinators used 1.8 cores. The agents were slow, shedding did not make them faster, and the controller kept cutting.
+The count-based rule had a comment that warned of exactly this. A queue in front of a thread means that the thread never rests, so
+link threads and the deciding thread now time their rests, and a delay counts only if one of them has none. The next run
+refused nothing, on a less busy machine; the unit test holds the case exactly.
+
+The price: a congested network, or agents that collection itself has starved, are seen only by the older counts.
+
+## Not built
+
+- **Withholding credit under load**, so that answers are small and walks quick. Each piece would be handled twice just when the
+  deciding thread has least time.
+- **Refusing a trace whose walk has passed 2 s.** It makes promise 2 true by throwing away traces that could be stored.
+
+## A starved host, found on the way
+
+With pins in time, 2,000 hosts at twice capacity still had a p99 of 5.7 s. A dump of the old traces showed 6,193 of them waiting
+for one busy host, whose window was 391 kB, while another held 19 MB and used 380 kB of it. Windows doubled whenever a link said
+"more", under load every link does, and the allowance went to whoever asked first. Granting a giant's whole window at once, added an
+hour before, made it worse. Commit 3bd2dd3 sizes a window by twice what the link has lately sent, and keeps half the allowance from
+windows over 4 MiB. The p99 fell to 2.3 s.
