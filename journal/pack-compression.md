@@ -84,7 +84,7 @@ shared between packs would change that.
 
 ## A second attempt at the cost
 
-Packing was a quarter of a coordinator, and the aim was to halve it. It fell by a fifth. Figures are the best of seven passes
+Packing was a quarter of a coordinator, and the aim was to halve it. It fell by a sixth with LZ4, and a fifth with zstd. Figures are the best of seven passes
 over 8,000 traces in packs of 100, beside the old packer on a shared machine, where that took 29.5 to 31.6 µs.
 
 | step | LZ4: µs, bytes | zstd 1: µs, bytes | µs to read one |
