@@ -79,7 +79,11 @@ impl Evidence<'_> {
             Expect::KeepsUp(name) => {
                 let own = self.stream(name).1.stored_per_s;
                 let best = report.best_stored_per_s;
-                unless(own > 0.0 && own >= 0.9 * best, format!("{own:.0} stored/s against {best:.0}"))
+                // The rates are the coordinators' own, so they may not add up to more than the store has.
+                let counted: u64 = report.by_second.iter().map(|second| second.work.stored).sum();
+                let stored = report.figures.stored;
+                let holds = own > 0.0 && own >= 0.9 * best && (counted <= stored || !self.audited.is_whole);
+                unless(holds, format!("{own:.0} stored/s against {best:.0}; {counted} counted, and {stored} stored"))
             }
             Expect::NoMoreTraffic(base, other) => {
                 // Status reports are seconds apart, so a short window may hold one more of them.

@@ -60,7 +60,7 @@ pub struct Figures {
     pub stored_p50_ms: Option<u32>,
     pub stored_p99_ms: Option<u32>,
     pub stored_max_ms: Option<u32>,
-    pub slowest_by_store_ms: Option<u32>,
+    pub slowest_ms: Option<u32>,
     pub stored_after_end_p99_ms: Option<u32>,
     pub waits_sampled: usize,
 }
@@ -262,7 +262,7 @@ impl Figures {
                 in_time += u64::from(deadlines::complete_after_ms(outcome, sighting) <= DEADLINE_MS);
                 let stamped =
                     (outcome.stamped_ms != NEVER).then(|| outcome.stamped_ms.saturating_sub(sighting.fired_ms));
-                figures.slowest_by_store_ms = figures.slowest_by_store_ms.max(stamped);
+                figures.slowest_ms = figures.slowest_ms.max(stamped);
                 let stream = &audit.subject.schedule.streams[outcome.key.stream()];
                 if sighting.readable_ms != NEVER && is_finely_polled(stream, outcome.key) {
                     waits.push(sighting.readable_ms.saturating_sub(sighting.fired_ms));
@@ -278,6 +278,7 @@ impl Figures {
             stored_p50_ms,
             stored_p99_ms,
             stored_max_ms,
+            slowest_ms: figures.slowest_ms.max(stored_max_ms),
             stored_after_end_p99_ms: percentile(&mut waits_after_end, 0.99),
             waits_sampled: waits.len(),
             ..figures

@@ -22,9 +22,9 @@ impl fmt::Display for Figures {
         )?;
         write!(
             f,
-            "stored after p50 {p50}, p99 {p99}, max {max} ms (p99 {} from the end; slowest of all {})",
+            "stored after p50 {p50}, p99 {p99}, max {max} ms (p99 {} from the end; slowest found {})",
             or_dash(self.stored_after_end_p99_ms),
-            or_dash(self.slowest_by_store_ms)
+            or_dash(self.slowest_ms)
         )
     }
 }

@@ -159,7 +159,9 @@ impl Run<'_> {
         let Setting { hosts, coordinators, stores, pool_size, .. } = self.setting;
         let sizes = format!("--hosts {hosts} --coordinators {coordinators} --stores {stores} --pool-size {pool_size}");
         let retention = self.scenario.retention_s.map(|seconds| (Role::Store, format!("--retention {seconds}s")));
-        let threads = self.setting.cores_set_apart[0].map(|cores| cores.div_ceil(coordinators));
+        let threads = self.setting.cores_set_apart[0]
+            .or((self.scenario.coordinator_cores)(&self.size))
+            .map(|cores| cores.div_ceil(coordinators));
         let threads = threads.map(|threads| (Role::Coordinator, format!("--threads {threads}")));
         let of_roles = (self.scenario.flags)(&self.size).into_iter().chain(retention).chain(threads);
         let of_roles = of_roles.map(|(role, flags)| format!("--{role}-flags={flags}"));

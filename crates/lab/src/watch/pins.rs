@@ -67,7 +67,7 @@ pub async fn probe(subject: Arc<Subject>, key: Key, fired_ms: u32, is_overdue: b
     let watch = async |&host: &u32| {
         let (mut unpinned_ms, mut pinned_ms) = (Vec::new(), NEVER);
         let next_ms = || AGES_MS.iter().map(|age_ms| fired_ms + age_ms).find(|&ms| ms > clock.ms());
-        let mut due_ms = next_ms().or(Some(0));
+        let mut due_ms = next_ms().filter(|_| !is_overdue).or(Some(0));
         while let Some(ms) = due_ms.filter(|_| pinned_ms == NEVER) {
             clock.reach(f64::from(ms) / 1e3).await;
             let asked_ms = clock.ms();

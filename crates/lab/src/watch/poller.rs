@@ -169,18 +169,18 @@ impl Poller {
         let (mut patience_ms, mut is_over) = (None, false);
         while !(is_over && self.polls.is_empty()) {
             tokio::select! {
-                           Some(news) = news.recv() => self.note(news),
-                           Some(Ok(poll)) = self.polls.join_next() => self.answered(poll),
-                           Some(Ok(probes)) = self.probes.join_next() => self.watched.pins.extend(probes),
-                           ms = &mut finish, if patience_ms.is_none() => patience_ms = Some(ms.unwrap_or_default()),
-                           _ = ticks.tick(), if !is_over => {
-                               let now_ms = self.subject.clock.ms();
-                               let is_idle = self.due.is_empty() && self.polls.is_empty();
-                               let has_waited = patience_ms.is_some_and(|ms| is_idle || now_ms >= self.last_event_ms + ms);
-            is_over = news.is_closed() && news.is_empty() && has_waited;
-                               self.poll(if is_over { NEVER } else { now_ms });
-                           }
-                       }
+                Some(news) = news.recv() => self.note(news),
+                Some(Ok(poll)) = self.polls.join_next() => self.answered(poll),
+                Some(Ok(probes)) = self.probes.join_next() => self.watched.pins.extend(probes),
+                ms = &mut finish, if patience_ms.is_none() => patience_ms = Some(ms.unwrap_or_default()),
+                _ = ticks.tick(), if !is_over => {
+                    let now_ms = self.subject.clock.ms();
+                    let is_idle = self.due.is_empty() && self.polls.is_empty();
+                    let has_waited = patience_ms.is_some_and(|ms| is_idle || now_ms >= self.last_event_ms + ms);
+                    is_over = news.is_closed() && news.is_empty() && has_waited;
+                    self.poll(if is_over { NEVER } else { now_ms });
+                }
+            }
         }
         self.watched.pins.extend(self.probes.join_all().await.into_iter().flatten());
         self.watched
