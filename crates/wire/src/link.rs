@@ -188,7 +188,7 @@ pub enum Outcome {
     /// pin ends when no trigger or subscriber is left, unless an earlier revision is owed late work.
     Refused { class: Class, reason: RefusalReason },
     /// Answers a `Late` offer: the trace is not stored or being collected here. The agent keeps the pin and offers
-    /// once more after ten seconds, in case another coordinator was about to seal it.
+    /// again for half a minute, in case another coordinator was about to seal it.
     Unflagged,
     /// Answers a `Late` offer: the coordinator is too busy. The agent keeps the pin and offers again in two seconds.
     Later,

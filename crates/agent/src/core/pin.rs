@@ -108,8 +108,8 @@ pub struct Pin {
     pub quiet_ms: u64,
     /// No `Late` offer is made before this time.
     pub hold_ms: u64,
-    /// A coordinator has already said once that the trace is not flagged.
-    pub unflagged: bool,
+    /// How many late offers in a row were answered `Unflagged`.
+    pub denials: u8,
     /// It is kept only until its last subscription ends.
     pub ending: bool,
     /// Its share of the journal's budget.
@@ -157,7 +157,7 @@ impl Pin {
             unstored: false,
             quiet_ms: now_ms,
             hold_ms: 0,
-            unflagged: false,
+            denials: 0,
             ending: false,
             charge: 0,
             due_ms: None,

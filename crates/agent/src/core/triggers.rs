@@ -9,7 +9,10 @@ use super::watch::Ending;
 
 /// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its class.
 const MOST_PENDING: usize = 8;
-const UNFLAGGED_RETRY_MS: u64 = 10_000;
+/// Another coordinator may be about to seal a trace that its owner calls unflagged, or be waiting for the store. So
+/// the offer is repeated this many times, after a wait that doubles.
+const UNFLAGGED_RETRIES: u8 = 5;
+const UNFLAGGED_RETRY_MS: u64 = 1_000;
 const LATER_RETRY_MS: u64 = 2_000;
 
 impl Agent {
@@ -101,7 +104,7 @@ impl Agent {
             Outcome::Stored { class, by, taken } => {
                 let whole = |ended: &Subscription| ended.caught_up == pin.version && taken >= ended.sent;
                 pin.unstored &= !ended.as_ref().is_some_and(whole);
-                (pin.asked, pin.unflagged, pin.ending) = (None, false, false);
+                (pin.asked, pin.denials, pin.ending) = (None, 0, false);
                 // A coordinator that answers a late offer without asking must not be offered it again at once.
                 pin.hold_ms = if was_late && ended.is_none() { now_ms + LATER_RETRY_MS } else { 0 };
                 self.links.set_offered(pin, None, now_ms);
@@ -151,8 +154,10 @@ impl Agent {
                 if pin.pending.is_empty() && pin.asked.is_none() {
                     self.links.set_offered(pin, None, now_ms);
                     let unflagged = outcome == Outcome::Unflagged;
-                    pin.hold_ms = now_ms + if unflagged { UNFLAGGED_RETRY_MS } else { LATER_RETRY_MS };
-                    if unflagged && std::mem::replace(&mut pin.unflagged, true) {
+                    pin.hold_ms = now_ms + if unflagged { UNFLAGGED_RETRY_MS << pin.denials } else { LATER_RETRY_MS };
+                    if unflagged && pin.denials < UNFLAGGED_RETRIES {
+                        pin.denials += 1;
+                    } else if unflagged {
                         self.doubt_ending(hash);
                         self.end_pin(hash);
                     }
