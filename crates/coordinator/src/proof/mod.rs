@@ -193,15 +193,18 @@ impl Case<'_> {
     /// Explains why a host that the evidence names has no visit for it. Returns false if it has no such reason.
     fn judge_absent(&self, index: HostIndex, crumb: Option<Crumb>, role: Absent, verdict: &mut Verdict) -> bool {
         let host = &self.fleet[index];
+        let is_present = crumb.is_some_and(|crumb| crumb.epoch_tag == host.info.epoch.tag());
+        // The pool that issued the crumb most likely has the visit, so an earlier pool's loss counts only after its
+        // answer.
+        let is_only_silent = is_present && self.is_unreachable(index);
         // A dialled host may never have had the call, so only a loss during the request is evidence against it.
         let since = match role {
             Absent::Dialled => self.begun_by,
-            Absent::Caller if crumb.is_some_and(|crumb| crumb.epoch_tag != host.info.epoch.tag()) => {
-                self.born - UNDATED_MARGIN
-            }
+            Absent::Caller if !is_present => self.born - UNDATED_MARGIN,
             _ => self.born,
         };
-        let lost_pool = host.lost_pool_since(since) || crumb.is_some_and(|crumb| host.has_lost(crumb.epoch_tag));
+        let lost_pool = (host.lost_pool_since(since) && !is_only_silent)
+            || crumb.is_some_and(|crumb| host.has_lost(crumb.epoch_tag));
         if lost_pool {
             verdict.add(Some(index), GapReason::Crashed, "lost its pool, and its part of this request with it");
         } else if self.is_unreachable(index) {
@@ -299,8 +302,11 @@ impl Case<'_> {
                 let visits = self.evidence.visits[first..].iter().take_while(|visit| visit.id.host == host.id);
                 visits.into_iter().any(|visit| visit.epoch_tag == tag)
             };
-            let lost_before_answer =
-                self.has_served(asked) && host.lost_pool_since(self.born) && !self.evidence.has_host(host.id);
+            let is_only_silent = asked.epoch_tags[..] == [host.info.epoch.tag()] && self.is_unreachable(asked.host);
+            let lost_before_answer = !is_only_silent
+                && self.has_served(asked)
+                && host.lost_pool_since(self.born)
+                && !self.evidence.has_host(host.id);
             if lost_before_answer || asked.epoch_tags.iter().any(|&tag| host.has_lost(tag) && !has_visit_of(tag)) {
                 verdict.add(
                     Some(asked.host),

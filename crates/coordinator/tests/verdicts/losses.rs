@@ -50,6 +50,19 @@ fn a_dialled_exporter_is_not_cleared_by_a_siblings_receiver() {
 }
 
 #[test]
+fn a_silent_host_is_not_called_crashed_for_a_pool_that_it_lost_before_its_crumb() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.run(100);
+    rig.lose_pool(1);
+    rig.run(1000);
+    let callee = rig.call(entry, 1, Via::Direct);
+    rig.end(&[callee, entry], 0);
+    rig.kill(1);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 unreachable"]);
+}
+
+#[test]
 fn a_host_that_lost_its_pool_may_have_run_any_service() {
     let mut rig = Rig::new(8);
     let (entry, trail) = rig.pair(Via::Proxy);

@@ -87,6 +87,14 @@ fn a_host_that_falls_silent_with_each_roll_call_does_not_start_another_for_ever(
 }
 
 #[test]
+fn a_slow_host_still_completes_a_trace() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Queue);
+    rig.hosts[1].delay_ms = 400;
+    assert_eq!(rig.collect(0, 9000), ["2 spans"]);
+}
+
+#[test]
 fn the_oldest_trigger_sets_the_deadline_though_it_arrives_second() {
     let mut rig = Rig::new(4);
     let entry = rig.begin(0, 0, "");
