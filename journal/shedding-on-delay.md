@@ -18,6 +18,10 @@ Each row is one run of `backtrail-lab run`, on a machine that other work shared.
 | fc0841f | Also the walks under way, against a rate that has stopped rising | The flood of errors passed: slowest pin 1.4 s, 7,908 stored/s. |
 | 3067f2e | The same, only while a thread here is 88% busy | Kept. See below. |
 
+Steering to 200 ms with a gain of 0.15, in place of 260 ms and 0.35, gave a p99 of 1.9 to 2.4 s in four runs against 2.4 and 2.6 s in
+two, one of which pinned late. It was kept. Throughput could not be ranked: the one saturated core stored between 5,500 and 10,900 traces/s within a
+run, which I put down to its neighbours.
+
 ## The wrong guess
 
 I took a slow round trip for overload. Then `wide` ran with 2,000 agents on a starved machine, and half of 330,000 traces were

@@ -20,9 +20,9 @@ const SMALL_BACKLOG: f64 = 500.0;
 const ENOUGH_TO_CONGEST: u64 = 2000;
 const STRAINED: f64 = 0.88;
 /// Shedding steers the round trip to this. The budget changes by this share of the difference, within these bounds.
-const TARGET_ROUND_TRIP: Time = millis(260);
-const ROUND_TRIP_GAIN: f64 = 0.35;
-const BUDGET_BOUNDS: (f64, f64) = (0.6, 1.5);
+const TARGET_ROUND_TRIP: Time = millis(200);
+const ROUND_TRIP_GAIN: f64 = 0.15;
+const BUDGET_BOUNDS: (f64, f64) = (0.7, 1.5);
 /// The answers of one slow host, a few hundred in a row, move the median little.
 const MEDIAN_STEP: Time = 100;
 
