@@ -12,7 +12,8 @@ indexes and a 32 MiB ring, for 4.5% of a core. So everything is compressed, and 
   45.8 s in 1,284 MiB beside ours with 62 s in about 500.
 - **The index is a queue.** An extent of 16 bytes says where in a block a trace's records lie. Extents leave in the
   order in which they came, so hash chains that point backwards need no deletion: a link past the queue's front ends
-  the chain. The queues grow by an eighth (bec7649), since one that turns over touches all of its capacity.
+  the chain. The queues are kept in pages (101adb9). One block that doubled would touch all of its capacity as it turned
+  over, and one that grew by an eighth (bec7649) was copied again and again.
 - **Pins are references.** In a storm 450 pins a second are made on each host, and nearly all end within a second, so a
   pin only lists extents. Records are copied only if they reach the end of the ring while pinned. Pins as copies were
   not built: they would need a second allocator that survives kills. The first version gave pins up *after* carrying

@@ -56,6 +56,10 @@ before the last change, is flat:
 On a real host this is about 1% of a core. It matters only where a whole fleet shares a machine and its caches.
 [Squeezing a record once](squeeze.md) for both pool and link would save little.
 
+A faster compressor and reading each piece once did not move it. Side by side in a storm on 40 hosts, agents took 0.32, 0.33 and 0.33 cores at
+2b9670e, and 0.30, 0.33 and 0.33 at d9bf43e. Those changes save instructions, and these agents wait for cold memory. Brief drains came in between,
+and added a wake-up to most turns until a drain could wait half its interval for the next (d9bf43e; 0.32, 0.34 and 0.34 before it).
+
 ## A quiet agent
 
 With eight links, TLS and 9 pieces a second, an agent takes 0.4% of a core (0.24 cores for 60, at 2b9670e and at 101adb9 alike).

@@ -36,19 +36,32 @@ It also showed the limit of the canonical form: a single-valued field that is se
 correctly, but is not recognised as a resend of the same span written once. No exporter that we tested writes one.
 Merging would mean copying a message at each of up to 100 levels, so it was left.
 
-## Where the time goes now
+## From 700,000 to 900,000
 
-An agent core takes about 700,000 spans/s by gRPC (664,000 to 736,000 at 6cd3dad), so the figure is missed by 18%. An
-earlier run, at 0d699d2, gave 787,000; the two were not on one machine. The scanner is no longer the place to look.
+At 6cd3dad an agent core took about 700,000 spans/s by gRPC. The profile was flat: compressing 26%, the rest of the pool, the index and the
+triggers 21%, the kernel 18%, hyper and the allocator 12%, the scanner 11% and copies 11%. Storing blocks uncompressed in a flood would have met
+the figure, and was not tried, because it gives up history just when the pool holds least. So each part was cut a little.
 
-| part of the agent's thread, by gRPC at 0d699d2 | share |
-| --- | --- |
-| compressing blocks into the pool | 26% |
-| the rest of the pool, the index and the triggers | 21% |
-| the kernel | 18% |
-| hyper, the allocator and generic code | 12% |
-| the scanner | 11% |
-| `memcpy` and `memcmp` | 11% |
+| share before, on a busy machine | cause | change |
+| --- | --- | --- |
+| 25% | The encoder | [A second pass](squeeze.md) (8250dfe) |
+| 12% | The scanner sent a span's first seven fields through one general loop | A straight path with a test for each; 7% after (64ff5fb) |
+| 5% | Waking other processes: with an exporter about, the agent never rested, and sent offers after every batch | Rests hold, without stopping the thread; under 2% after (e367351) |
+| 6% | The judge scanned all of a span, built two strings and searched three B-trees | It stops at the times, and uses hash maps (64ff5fb, 101adb9, 37c671d) |
+| 3% | Two cache misses for each new trace, to see whether it is watched | They are fetched for a batch at a time (64ff5fb) |
+| 2% | Blocks had left the cache when they were compressed | A flood uses one hot slot again and again (64ff5fb) |
+| 2% | The sieve | [Only where it pays](roll-call-probing.md) (64ff5fb) |
 
-Storing blocks uncompressed while the agent is flooded should meet the figure. It was not tried, because it gives up
-history exactly when the pool holds least. With gzip an agent core took 376,000 spans/s at that commit.
+| on a quiet machine, thousands of spans/s a core: median (range) of three runs | gRPC | HTTP |
+| --- | --- | --- |
+| 2b9670e, rounds of 2 s | 739 (602–772) | 801 (724–920) |
+| 7e4d05a, in turn with that | 789 (718–983) | 1,098 (796–1,100) |
+| a44f35a, rounds of 3 s, on another such machine | 893 (858–1,096) | 1,158 (869–1,195) |
+| Rotel 0.0.1a15 in turn with that, discarding the spans | 247 (239–274) | 294 (264–306) |
+
+The second row gained little by gRPC, which is measured first, while the pool and its indexes still grow. The indexes grew by an eighth at a time, each time into
+fresh pages, so they are now kept in pages (101adb9), and their buckets have huge pages (37c671d). Those two were not measured alone. In
+alternating rounds on a busy machine, 101adb9 took 1,377,000 by gRPC and 2b9670e 1,047,000. Batches of 64 KiB in place of 128 showed no gain above the noise.
+
+What is left, at 101adb9: compressing 26%, the kernel 19%, copies 10% and the scanner 7%. Scanning hyper's buffers in place would save one copy, but a
+small frame would then hold a large buffer outside the budget for bodies. With gzip an agent core took 376,000 spans/s at 0d699d2.

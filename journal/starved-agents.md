@@ -36,6 +36,10 @@ The agent's order of work was not enough while coordinators admitted 30,000 trac
 admission were not measured apart. Two of the last three runs still failed the scenario, by storing 80% of their best rate where it asks
 for 90%.
 
+On a machine with nothing else, a44f35a passed one run of three, storing 14,641 traces/s. Another stored 16,058 and missed only that rate. The first
+run on that machine stored 6,672, had one pin missing at 2.4 s and overflowed one ring. Its agents used the most CPU for the least work, which points to
+[untouched memory](first-touch-memory.md), but that was not confirmed. So the scenario is much better and not yet sound.
+
 Letting an agent refuse its own triggers when it is behind was not built. In this flood five hosts fire nearly all of them, and they are
 not the only ones that fall behind. Only a coordinator sees both.
 
