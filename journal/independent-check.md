@@ -41,16 +41,16 @@ On 0d699d2, where every other test passed, the first run with a wiped agent fail
 
 Nearly all of these need two things at once, and most need a pool to be lost while requests keep running on that host.
 
-## Where it stands
+## The pass before the first release
 
 In all, 124 runs checked 1,437,897 stored traces and 15.4 million reads through 3,967 faults. No acknowledged trace was
 lost, changed or denied. No span was duplicated or foreign, no unflagged request was stored, no partial trace was called
 complete, and the ledger always balanced.
 
-The final pass was 28 runs. At 8de6e31, every profile ran on the fresh seed 30, and the three that had been open ran on
+The last of them were 28 runs. At 8de6e31, every profile ran on the fresh seed 30, and the three that had been open ran on
 seed 20. After a change to the store's memory use, `store`, `stores`, `five-stores`, `store-cuts` and `everything` ran on
 seed 31 at 7bea921. They checked 323,662 traces, 3.4 million reads and 467,555 pin probes through 1,017 faults.
-Twenty-three found nothing, among them all five at 7bea921. These findings are open:
+Twenty-three found nothing, among them all five at 7bea921. These findings were left:
 
 | profile and seed | kind | finding | how often |
 | --- | --- | --- | --- |
@@ -71,8 +71,7 @@ Two findings at 77ff276 did not come back on their seeds, and were explained fro
   the running host, 11 s after its visit ended and while the coordinators were still overloaded. Its late offer was lost
   with its pool, and nothing else led to its callee. The history itself was not kept, so this is inferred. It is now a stated limit.
 
-Since 293626d the promises have gained limits and no new guarantee, and no rule was widened for them. One sentence became
-narrower than its rule: only silent hosts may share a gap with no host, and the rule also counts wiped ones toward the 32.
+Since 293626d the promises have gained limits and no new guarantee, and no rule was widened for them.
 
 Four changes to the lab's checker were reviewed:
 
@@ -82,6 +81,37 @@ Four changes to the lab's checker were reviewed:
 | 7e17774, more polls | As strict: the deadline is the same, and a trace is timed by when the answer arrives. |
 | 0994683, small streams are read back first | As strict. `--check-one-in` above 1 can still skip them, since it samples before they are sorted. |
 | 1a6e96c, the pin probe ignores `unavailable` | Right, since a released pin had been counted as missing. The lab now cannot see a missing pin while the store has no quorum. |
+
+## Where it stands
+
+After the changes to links, admission, verdicts and failover, the promises were listed afresh and the rules tightened.
+Only silent hosts count toward a shared gap. `span_count` must be exact, except for an unfinished visit that outlived its
+pool. Three things had no rule, and now have: the API's other ways to read, the revision that a higher class is owed, and
+a `running` gap that stays. No rule was widened.
+
+Every profile then ran on seed 40 at 3bd2dd3, with the seven runs that had failed before. None of the old findings came
+back. Sixteen more runs followed the fixes. The 43 runs checked 516,107 traces, 5.5 million reads and 768,898 pin probes
+through 1,509 faults. Again no trace was lost, changed or falsely complete, and no pin was late. The machine was shared,
+but the probe never waited over 0.03 s for a CPU or 0.08 s for a sync.
+
+| finding | needs | how often | outcome |
+| --- | --- | --- | --- |
+| A manual trigger is counted as merged, and no revision lists it | It comes through the API while the seal is on its way to the store | 52 traces in 17 of 27 runs | Fixed in a44f35a. Five runs that had shown 31 showed none. |
+| `crashed` for a host whose pool is intact | It was wiped 4 s before the request and is now stopped, and a paused host makes the request seem older | 12 traces in `agents` and `everything` 40 | Fixed in 3f7e3ae, where the crumb names its present pool. Both runs were then clean. |
+| Complete 10.10 s after the request ended | By inference, a late visit offered to an owner that is back, just before its stand-in commits. The agent then waited 10 s. | 1 trace in `pauses` 40 | Fixed in c1e7f58. One clean repeat says little of so rare a race; a scripted test holds the new waits. |
+| A gap says that a parent span was not found, though every span is there | The entry's host is wiped just after the entry ends, in a fleet with stock SDKs. That host is rightly `crashed`, so the verdict is the same. | 2 traces in `otlp` 42 | Open at 3f7e3ae. |
+
+The commonest finding came from a new rule, and showed in most runs with faults. The 124 earlier runs had asked only that
+listed triggers had fired, and never that fired ones were listed.
+
+The changes to other tests were reviewed again. Four had become weaker:
+
+| change | outcome |
+| --- | --- |
+| A lab probe of an overdue pin first looked at 3 s, where it had looked at 2.55 s | Mended in a0c6eda. |
+| Untimed, `overload-small-tier` no longer held its coordinator to one thread | Mended in a0c6eda. |
+| The lab took the rate of storing from the coordinators' counters alone | Since a0c6eda they may not exceed what the store has. |
+| The lab's search for stored unflagged requests ends after a fifth of `--check-seconds` | Stands. |
 
 ## Wrong guesses
 
