@@ -114,7 +114,9 @@ impl Round {
     }
 
     fn sections<'a>(&'a self, services: &'a [ServiceId]) -> impl Iterator<Item = &'a Section> {
-        services.iter().filter_map(|service| self.by_service.get(service))
+        // A host that has named no service yet may be about to run any.
+        let all = services.is_empty().then(|| self.by_service.values()).into_iter().flatten();
+        services.iter().filter_map(|service| self.by_service.get(service)).chain(all)
     }
 
     fn message(&self, number: u64, services: &[ServiceId]) -> ToAgent {

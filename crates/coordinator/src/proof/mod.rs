@@ -214,7 +214,10 @@ impl Case<'_> {
         } else {
             // A missing caller may be older than anything that is here, and so may a call with no date.
             let may_be_older = matches!(role, Absent::Caller | Absent::Replier { is_dated: false });
-            let dropped = host.lost_at >= if may_be_older { LONG_AGO + 1 } else { self.born };
+            // Under the present pool's crumb, an exporter is likelier to hold the visit than an earlier pool to have had it.
+            let is_awaited = is_present && host.info.export_delay_ms > 0 && self.evidence.has_host(host.id);
+            let lost_at = if is_awaited && matches!(role, Absent::Caller) { host.dropped_at } else { host.lost_at };
+            let dropped = lost_at >= if may_be_older { LONG_AGO + 1 } else { self.born };
             let (reason, detail) = match role {
                 Absent::Dialled => return false,
                 Absent::Replier { .. } if !dropped && host.info.export_delay_ms > 0 => {
@@ -373,7 +376,9 @@ impl Case<'_> {
         for asked in self.walk.iter().filter(|asked| asked.evicted_stored && may_lack_visit) {
             verdict.add(Some(asked.host), GapReason::Unverified, "evicted this request, perhaps with a later visit");
         }
-        let may_hide_stock_sdk = shape.has_outside_parent() || shape.has_blind_hop;
+        // Records that are known to be lost explain a missing parent.
+        let may_hide_stock_sdk =
+            (shape.has_outside_parent() || shape.has_blind_hop) && !verdict.findings.iter().any(is_lost);
         // A hop between two visits is never outside.
         let lacks_span = lacks_parent || shape.edges.iter().any(|edge| edge.passed_stranger);
         if hosts.is_empty() && lacks_span {

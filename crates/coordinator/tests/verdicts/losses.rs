@@ -82,6 +82,38 @@ fn a_silent_host_that_has_named_no_service_may_run_any() {
 }
 
 #[test]
+fn a_host_that_has_named_no_service_is_asked_to_watch_for_any() {
+    let mut rig = Rig::new(4);
+    rig.describe(2, |info| info.services.clear());
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    assert_eq!((rig.hosts[2].rolls_heard, rig.hosts[3].rolls_heard), (1, 0));
+}
+
+#[test]
+fn an_exporters_missing_call_is_not_blamed_on_a_pool_that_it_lost_earlier() {
+    let mut rig = Rig::new(4);
+    rig.hosts[1].info.export_delay_ms = 1000;
+    rig.lose_pool(1);
+    rig.run(5000);
+    let (entry, trail) = rig.pair(Via::Queue);
+    let unexported = rig.begin(1, entry, &trail);
+    let callee = rig.call(unexported, 0, Via::Direct);
+    rig.end(&[callee], 0);
+    rig.remove(unexported, |_| true);
+    assert_eq!(rig.collect(0, 7100), ["3 spans, host-1 running"]);
+}
+
+#[test]
+fn a_lost_caller_is_not_also_taken_for_a_stock_sdk() {
+    let mut rig = Rig::new(4);
+    rig.describe(3, |info| info.uncounted = true);
+    rig.pair(Via::Direct);
+    rig.lose_pool(0);
+    assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 crashed"]);
+}
+
+#[test]
 fn a_dialled_host_that_lost_records_may_have_called_any_other() {
     let mut rig = Rig::new(4);
     let entry = rig.begin(0, 0, "");
