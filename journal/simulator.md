@@ -92,6 +92,8 @@ oracle alone.
 | 800,000 to 899,999 | 3da30c2 | 0 of 100,000 |
 | 900,000 to 939,999 | 4433c07 | 2 of 40,000 |
 | harsh 230,000 to 249,999 | 4433c07 | 0 of 20,000 |
+| 1,000,000 to 1,099,999 | 3f7e3ae | 2 of 100,000, both since fixed |
+| 1,100,000 to 1,199,999 | 241ceb3 | 1 of 100,000 |
 
 | kind | cause | rule now |
 | --- | --- | --- |
@@ -109,7 +111,8 @@ with none. It found the two cases of a gap that was never revised. No rule was l
 
 Two of the fixes were wrong at first. The deadline rule accepted a roll call that had been made without the roster, which a
 harsh seed showed. The carried losses included those that counted only while the entry was missing, which the oracle
-allows and the [history check](independent-check.md) does not.
+allows and the [history check](independent-check.md) does not. A third never landed: letting the present pool's crumb
+rule out `crashed` altogether failed 35 of 8,000 harsh seeds, so it does that only while the host is silent.
 
 Each of these fixes, and each verdict fix from the first 200,000 seeds, has a test in `crates/coordinator/tests/verdicts` or beside the agent's or
 store's code. For the coordinator, 34 rules were undone one at a time, and a test failed for each. Two tests had
@@ -121,7 +124,7 @@ The oracle was not taught to excuse these. Each is in [the promises](../docs/pro
 
 | seeds | what happens | why it stays |
 | --- | --- | --- |
-| 409684, 718322, 907443; harsh 27122, 111071, 139127 | False `complete`. A host starts another service while its agent is down or cut off, and takes a second copy of a call. | No message can tell the coordinator. Suspecting every silent host would leave each open call `unverified` whenever one host of 2,000 is down. |
+| 409684, 718322, 907443, 1119014; harsh 27122, 111071, 139127 | False `complete`. A host starts another service while its agent is down or cut off, and takes a second copy of a call. | No message can tell the coordinator. Suspecting every silent host would leave each open call `unverified` whenever one host of 2,000 is down. |
 | harsh 114793, 200545 | A host is not named, or gets the wrong reason. Another's clock was set back while it had no agent, so the request seemed younger than the loss. | That clock is the only date that the records have. |
 | 909979 | A late visit is never collected. A pool of 128 KiB watches 256 traces, and had forgotten this one. | The table must have a bound. At 512 MiB it has a million entries. |
 | harsh 37234 | An unflagged request is stored. A plug-in's Begin is exported again into a new pool, and looks hung. | Ignoring it would miss a request that really hangs. |
