@@ -20,7 +20,7 @@ Each row is one run of `backtrail-lab run`, on a machine that other work shared.
 
 Steering to 200 ms with a gain of 0.15, in place of 260 ms and 0.35, gave a p99 of 1.9 to 2.4 s in four runs against 2.4 and 2.6 s in
 two, one of which pinned late. It was kept. Throughput could not be ranked: the one saturated core stored between 5,500 and 10,900 traces/s within a
-run, which I put down to its neighbours.
+run.
 
 ## The wrong guess
 
@@ -31,6 +31,13 @@ link threads and the deciding thread now time their rests, and a delay counts on
 refused nothing, on a less busy machine; the unit test holds the case exactly.
 
 The price: a congested network, or agents that collection itself has starved, are seen only by the older counts.
+
+## Throughput that crept up
+
+All three overload scenarios then kept their promises, and stored only 85 to 89% of their best five seconds. I had blamed the machine's
+neighbours. On a quiet machine the series showed otherwise: the rate rose through the whole overload, from 6,400 to 8,800 traces/s, on a
+core that was full throughout. The further behind it fell, the larger its frames became. So a strained coordinator now sends an
+eighth of the frames at once. `overload` went from 7,879 to 9,924 stored/s, and all three passed, in one run each.
 
 ## Not built
 

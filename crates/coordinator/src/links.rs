@@ -11,6 +11,8 @@ use crate::time::{Time, halved_to, millis, next_beat};
 
 /// A frame costs both ends a system call, so the flush interval grows to keep to about this many a second.
 const FRAMES_PER_S: Time = 8000;
+/// Or to this, when the coordinator is short of time.
+const FRAMES_PER_S_STRAINED: Time = 1000;
 const MAX_FLUSH_INTERVAL: Time = millis(100);
 /// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
 const AWAIT_ANSWER: Time = millis(150);
@@ -132,7 +134,7 @@ impl Links {
         self.actions.push((link.id, LinkAction::Send(messages)));
     }
 
-    pub(crate) fn flush(&mut self, shared: &mut Shared) {
+    pub(crate) fn flush(&mut self, shared: &mut Shared, is_strained: bool) {
         let now = shared.now;
         if now < self.next_flush {
             if now >= self.next_bulk_flush && !shared.credit.bulk.is_empty() {
@@ -169,7 +171,8 @@ impl Links {
             false
         });
         if frames > 0 {
-            self.next_flush = next_beat(now, halved_to(MAX_FLUSH_INTERVAL, frames * millis(1000) / FRAMES_PER_S));
+            let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
+            self.next_flush = next_beat(now, halved_to(MAX_FLUSH_INTERVAL, frames * millis(1000) / per_s));
         }
         dead.into_iter().for_each(|id| self.close(id, shared));
     }

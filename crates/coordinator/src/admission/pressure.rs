@@ -72,9 +72,13 @@ impl Pressure {
         self.round_trip
     }
 
+    pub(crate) fn is_strained(&self) -> bool {
+        self.strain >= STRAINED
+    }
+
     /// The round trip, as far as it can be this coordinator's doing.
     fn own_delay(&self) -> Time {
-        if self.strain >= STRAINED { self.round_trip } else { self.round_trip.min(TARGET_ROUND_TRIP / 2) }
+        if self.is_strained() { self.round_trip } else { self.round_trip.min(TARGET_ROUND_TRIP / 2) }
     }
 
     pub(crate) fn note_finished(&mut self) {
@@ -109,7 +113,7 @@ impl Pressure {
         };
         let (in_hand, (traces, seconds)) = (load.backlog + load.pulling, limits.in_hand);
         let knows_rate =
-            (is_shedding && self.strain >= STRAINED) || (self.is_saturated && self.own_delay() > TARGET_ROUND_TRIP);
+            (is_shedding && self.is_strained()) || (self.is_saturated && self.own_delay() > TARGET_ROUND_TRIP);
         let is_congested = self.own_delay() > limits.round_trip
             || (knows_rate && load.pulling as f64 > self.peak_rate * limits.walking_seconds);
         in_hand as f64 > traces.max(self.peak_rate * seconds) || (is_congested && in_hand > ENOUGH_TO_CONGEST)

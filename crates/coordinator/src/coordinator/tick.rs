@@ -52,7 +52,7 @@ impl Coordinator {
             shared.credit.give_back(&mut shared.fleet, now);
         }
         self.report.tick(shared, || self.merger.thresholds(now as u64 / 1000));
-        self.links.flush(shared);
+        self.links.flush(shared, self.admission.is_shedding() || self.admission.pressure.is_strained());
     }
 
     fn advance(&mut self, ticket: Ticket) {
