@@ -82,7 +82,7 @@ Four changes to the lab's checker were reviewed:
 | 0994683, small streams are read back first | As strict. `--check-one-in` above 1 can still skip them, since it samples before they are sorted. |
 | 1a6e96c, the pin probe ignores `unavailable` | Right, since a released pin had been counted as missing. The lab now cannot see a missing pin while the store has no quorum. |
 
-## Where it stands
+## After the changes to links and verdicts
 
 After the changes to links, admission, verdicts and failover, the promises were listed afresh and the rules tightened.
 Only silent hosts count toward a shared gap. `span_count` must be exact, except for an unfinished visit that outlived its
@@ -99,7 +99,7 @@ but the probe never waited over 0.03 s for a CPU or 0.08 s for a sync.
 | A manual trigger is counted as merged, and no revision lists it | It comes through the API while the seal is on its way to the store | 52 traces in 17 of 27 runs | Fixed in a44f35a. Five runs that had shown 31 showed none. |
 | `crashed` for a host whose pool is intact | It was wiped 4 s before the request and is now stopped, and a paused host makes the request seem older | 12 traces in `agents` and `everything` 40 | Fixed in 3f7e3ae, where the crumb names its present pool. Both runs were then clean. |
 | Complete 10.10 s after the request ended | By inference, a late visit offered to an owner that is back, just before its stand-in commits. The agent then waited 10 s. | 1 trace in `pauses` 40 | Fixed in c1e7f58. One clean repeat says little of so rare a race; a scripted test holds the new waits. |
-| A gap says that a parent span was not found, though every span is there | The entry's host is wiped just after the entry ends, in a fleet with stock SDKs. That host is rightly `crashed`, so the verdict is the same. | 2 traces in `otlp` 42 | Open at 3f7e3ae. |
+| A gap says that a parent span was not found, though every span is there | The entry's host is wiped just after the entry ends, in a fleet with stock SDKs. That host is rightly `crashed`, so the verdict is the same. | 2 traces in `otlp` 42 | Fixed in 241ceb3. The run was then clean. |
 
 The commonest finding came from a new rule, and showed in most runs with faults. The 124 earlier runs had asked only that
 listed triggers had fired, and never that fired ones were listed.
@@ -112,6 +112,47 @@ The changes to other tests were reviewed again. Four had become weaker:
 | Untimed, `overload-small-tier` no longer held its coordinator to one thread | Mended in a0c6eda. |
 | The lab took the rate of storing from the coordinators' counters alone | Since a0c6eda they may not exceed what the store has. |
 | The lab's search for stored unflagged requests ends after a fifth of `--check-seconds` | Stands. |
+
+## Where it stands
+
+The last pass ran at bc5350e: every profile on the fresh seed 50, and ten earlier seeds that had failed. Each ran once, six
+at a time, with no rule changed. The 30 runs checked 365,810 stored traces, 3,832,779 reads and 573,135 pin probes through
+1,102 faults. The probe never waited over 0.02 s for a CPU or a sync.
+
+Twenty-nine runs found nothing, among them all ten that had failed before. No acknowledged trace was lost, changed or denied,
+none was falsely complete, and the ledger balanced. **`five-stores` 50 failed, and its findings are open at bc5350e:**
+
+| kind | finding | how often |
+| --- | --- | --- |
+| Needless refusal | Slow triggers are refused as `overload` at ordinary load. Each is counted, and no error is refused. The ledger's rule reports the same refusals. | 136 triggers; 95 traces were read as refused, and 93 of them were never stored |
+| Late | No pin 2 s after a slow trigger. Each trace was stored after a later trigger. Two were read as refused in between; for the other two a refusal is inferred. | 4 traces |
+
+Of five store nodes, one was away from 21.7 to 32.1 s and came back with an old disk, one was paused from 31.0 to 39.9 s, and
+one was stopped from 34.9 to 41.0 s. Some shards had no quorum while the others went on committing. The refused traces
+all fired between 31.9 and 40.1 s, and the coordinators logged refusals at backlogs of 580 to 661 traces.
+
+Admission ignores the backlog only while no trace at all finishes. In a partial outage some do, so the stalled shards' traces
+pass the floor of 500, and shedding starts for every shard. The first release has the same condition. Leaving out of the backlog
+the traces that wait for a shard with no quorum should cure it; that has not been tried. The promises let a fault cause
+a counted refusal, but this tier had room, so the rule stays as it is.
+
+### Limits stated since the first release
+
+[Where the promises stop](../docs/promises.md#where-the-promises-stop) was compared with its text at 2b9670e. To tell an old
+limit from a new one, the simulator's failing seeds were played on both commits, with the generator of harsh seeds copied to the old one.
+
+| entry | what it takes from the design | at 2b9670e |
+| --- | --- | --- |
+| A forged trail gives `crashed` for a pool lost in the minute before the request | A forged trail never costs a wrong verdict | **New**, in c20e8ad, by reading. It was only a loss during the request. |
+| A silent host starts a new service | Promise 1: the trace is called complete without it | Old: 718322 fails on both. Schedules differ, so three other seeds fail only there, and three only at bc5350e. |
+| A clock is set back | Promise 1: a host is not named, or its reason is wrong | Old: harsh 114793 and 200545 fail on both. |
+| A later revision by another coordinator | Promise 1: a loss is not counted | Old, by reading, and then true of every coordinator. |
+| A plug-in's Begin is exported twice | No byte of an unflagged request leaves its host | Old: harsh 37234 fails on both. |
+| Watches are bounded | A host watches for one horizon | Old: 909979 fails on both. |
+| Late work not yet offered is lost with its pool | Nothing | Old: see `overload-faults` 20 above. |
+
+The limits on `span_count` and on a parent from outside became smaller. Outside that section, promise 5 now asks for a host of
+four cores or more, which the design does not. No profile here aims at the first six entries, so a clean run says little of them.
 
 ## Wrong guesses
 
