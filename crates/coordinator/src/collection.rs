@@ -78,6 +78,8 @@ pub(crate) struct Sealed {
     pub class: Option<Class>,
     pub is_complete: bool,
     pub is_partial: bool,
+    /// A commit after this shows that the trace stood in a queue.
+    pub prompt_until: Time,
     /// The silent hosts that its gaps name, each with whether the evidence names it too.
     pub absent: Vec<(HostIndex, bool)>,
 }
@@ -130,7 +132,7 @@ pub(crate) struct Collection {
     pub was_pulling: bool,
     /// The asks that no piece has answered yet, on any link.
     asks_open: u32,
-    standing: Standing,
+    pub standing: Standing,
 }
 
 impl Collection {

@@ -6,7 +6,7 @@ use backtrail_model::{Gap, GapReason, Headline, RefusalReason, Seal};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
-use crate::collection::{Collection, Phase, Rolled, Sealed};
+use crate::collection::{Collection, Phase, Rolled, Sealed, Standing};
 use crate::proof::{Case, PARENT_MARGIN};
 use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
@@ -19,6 +19,7 @@ use crate::verdict::{Finding, Openings, Signature, Verdict};
 
 /// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
 const IDLE_CHECK: Time = millis(1000);
+const PROMPT_COMMIT: Time = millis(1000);
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
@@ -304,7 +305,8 @@ impl Collection {
         let absent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
         let absent = absent.filter_map(|finding| Some((finding.host?, finding.reason == GapReason::Unreachable)));
         let absent = absent.chain(verdict.one_of_crowd.map(|host| (host, false))).collect();
-        self.sealed = Sealed { class: Some(self.class), absent, ..Sealed::default() };
+        let prompt_until = if self.standing == Standing::Backlog { LONG_AGO } else { shared.now + PROMPT_COMMIT };
+        self.sealed = Sealed { class: Some(self.class), absent, prompt_until, ..Sealed::default() };
         self.walk.iter_mut().for_each(|asked| asked.taken = asked.received);
 
         let mut gaps = verdict.gaps(&shared.fleet);

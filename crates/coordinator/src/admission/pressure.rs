@@ -54,6 +54,7 @@ pub(crate) struct Pressure {
     round_trip: Time,
     pub strain: f64,
     finished_in_window: u64,
+    queued_in_window: u64,
     /// Traces finished a second: smoothed, and the fading peak of that.
     rate: f64,
     peak_rate: f64,
@@ -81,7 +82,8 @@ impl Pressure {
         if self.is_strained() { self.round_trip } else { self.round_trip.min(TARGET_ROUND_TRIP / 2) }
     }
 
-    pub(crate) fn note_finished(&mut self) {
+    pub(crate) fn note_finished(&mut self, had_queued: bool) {
+        self.queued_in_window += u64::from(had_queued);
         self.finished_in_window += 1;
     }
 
@@ -91,7 +93,10 @@ impl Pressure {
 
     /// Ends a window of so many seconds. Returns whether the backlog calls for shedding.
     pub(super) fn end_window(&mut self, seconds: f64, now: Time, load: Load) -> bool {
-        let rate = std::mem::take(&mut self.finished_in_window) as f64 / seconds;
+        let finished = std::mem::take(&mut self.finished_in_window);
+        // Where most traces pass at once, the backlog waits for shards that are away, and refusing others is no help.
+        let is_one_queue = 2 * std::mem::take(&mut self.queued_in_window) > finished;
+        let rate = finished as f64 / seconds;
         let is_queueing = self.own_delay() > TARGET_ROUND_TRIP * 3 / 4;
         let was_queueing = std::mem::replace(&mut self.was_queueing, is_queueing);
         self.is_saturated = was_queueing && (0.6..1.25).contains(&(rate / self.peak_rate));
@@ -100,7 +105,7 @@ impl Pressure {
         if rate > 0.0 {
             self.peak_rate = self.rate.max(self.peak_rate * 0.97);
         }
-        let is_over = rate > 0.0 && load.backlog as f64 > SMALL_BACKLOG.max(self.peak_rate * START_AT_SECONDS);
+        let is_over = is_one_queue && load.backlog as f64 > SMALL_BACKLOG.max(self.peak_rate * START_AT_SECONDS);
         self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
         self.over_since.is_some_and(|since| now - since >= PERSISTENCE)
     }

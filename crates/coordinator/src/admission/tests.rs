@@ -15,6 +15,8 @@ struct Tier {
     latency: Time,
     /// Traces that are out for that long, and wait for nothing here.
     travelling: u64,
+    /// Traces that wait for a shard with no quorum.
+    stuck: u64,
     step: i64,
     waiting: u64,
 }
@@ -28,12 +30,20 @@ struct Outcome {
 
 impl Tier {
     fn new(queue: Queue) -> Self {
-        Self { admission: Admission::default(), queue, latency: millis(100), travelling: 0, step: 0, waiting: 0 }
+        Self {
+            admission: Admission::default(),
+            queue,
+            latency: millis(100),
+            travelling: 0,
+            stuck: 0,
+            step: 0,
+            waiting: 0,
+        }
     }
 
     fn load(&self) -> Load {
         match self.queue {
-            Queue::BeforeStore => Load { backlog: self.waiting, ..Load::default() },
+            Queue::BeforeStore => Load { backlog: self.waiting + self.stuck, ..Load::default() },
             Queue::InWalks => Load { pulling: self.waiting + self.travelling, ..Load::default() },
         }
     }
@@ -61,7 +71,7 @@ impl Tier {
             let queued = if self.queue == Queue::InWalks { self.waiting as Time * 100 / 3 } else { 0 };
             for _ in 0..self.waiting.min(100) {
                 (0..12).for_each(|_| self.admission.pressure.note_round_trip(self.latency.max(queued)));
-                self.admission.pressure.note_finished();
+                self.admission.pressure.note_finished(self.waiting > 10_000);
                 (self.waiting, finished) = (self.waiting - 1, finished + is_measured);
             }
             self.admission.tick(now, self.load());
@@ -118,4 +128,10 @@ fn nothing_is_shed_within_capacity_however_slow_the_hosts() {
         shares(Tier { latency: millis(900), travelling: 20_000, ..Tier::new(Queue::InWalks) }, 4000),
         [1.0, 1.0]
     );
+}
+
+#[test]
+fn traces_that_wait_for_one_shard_are_no_reason_to_refuse_others() {
+    let mut tier = Tier { stuck: 5000, ..Tier::new(Queue::BeforeStore) };
+    assert_eq!(tier.run(10, &[(Class::Slow, 2, 300)]).shares, [1.0]);
 }

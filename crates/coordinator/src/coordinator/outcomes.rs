@@ -105,7 +105,7 @@ impl Coordinator {
                 stats.partial += u64::from(sealed.is_partial);
                 stats.unverified += u64::from(!sealed.is_complete && !sealed.is_partial);
                 stats.later_revisions += u64::from(collection.base.is_some());
-                self.admission.pressure.note_finished();
+                self.admission.pressure.note_finished(self.shared.now > sealed.prompt_until);
                 self.finish_stored(ticket);
             }
             SealResult::Conflict if collection.has_lost_pin => self.refuse(ticket, RefusalReason::PinSpace),
