@@ -39,6 +39,14 @@ neighbours. On a quiet machine the series showed otherwise: the rate rose throug
 core that was full throughout. The further behind it fell, the larger its frames became. So a strained coordinator now sends an
 eighth of the frames at once. `overload` went from 7,879 to 9,924 stored/s, and all three passed, in one run each.
 
+## Two more needless refusals
+
+- The history check refused 136 triggers at ordinary load, while some shards had no quorum. Their traces were backlog, and the other
+  shards' progress kept the rule for an absent store from applying. A backlog now counts only if most traces that finish had queued too.
+- A fleet run stored 343 more traces than its ledger said. A host offered two triggers for one trace, the first was refused and the
+  second admitted, and the refusal ended both on the host. A coordinator now remembers a refusal for a second. In the next two overload runs the
+  ledger's stored count was exact; an earlier one had been 10 short.
+
 ## Not built
 
 - **Withholding credit under load**, so that answers are small and walks quick. Each piece would be handled twice just when the

@@ -17,6 +17,7 @@ mod intake;
 mod late;
 mod links;
 mod proof;
+mod recent;
 mod report;
 mod returns;
 mod roll;

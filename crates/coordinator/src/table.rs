@@ -4,20 +4,17 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use backtrail_model::{Attempt, Ticket, TraceId};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 use crate::collection::Collection;
 use crate::fetch::fetch;
-use crate::time::{NEVER, Time, millis};
+use crate::time::{NEVER, Time};
 
 /// A ticket is a slot's number in these low bits, and above them the count of the slot's uses.
 const SLOT_BITS: u32 = 20;
 pub(crate) const MAX_SLOTS: usize = 1 << SLOT_BITS;
 /// This many collections fit in the nearest cache.
 pub(crate) const FETCHED_AT_ONCE: usize = 8;
-/// Stored traces are remembered for between one and two of these periods, and at most this many for each.
-const MEMORY_PERIOD: Time = millis(30_000);
-const MEMORY_SIZE: usize = 1_500_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Table {
@@ -110,30 +107,5 @@ impl Table {
             }
         }
         self.dirty.drain(..most.min(self.dirty.len())).collect()
-    }
-}
-
-/// The traces stored lately, so that a late trigger reads the store before it pulls anything.
-/// A wrong answer either way costs only time.
-#[derive(Debug, Default)]
-pub(crate) struct RecentlyStored {
-    current: HashSet<u64>,
-    previous: HashSet<u64>,
-    turned_at: Time,
-}
-
-impl RecentlyStored {
-    pub(crate) fn insert(&mut self, trace: TraceId, now: Time) {
-        if now - self.turned_at > MEMORY_PERIOD || self.current.len() >= MEMORY_SIZE {
-            std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.clear();
-            self.turned_at = now;
-        }
-        self.current.insert(trace.spread(0));
-    }
-
-    pub(crate) fn contains(&self, trace: TraceId) -> bool {
-        let hash = trace.spread(0);
-        self.current.contains(&hash) || self.previous.contains(&hash)
     }
 }

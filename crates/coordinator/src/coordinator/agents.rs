@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backtrail_model::{Cause, RefusalReason, Ticket, TraceId, Trigger};
+use backtrail_model::{Cause, Class, RefusalReason, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, RollAnswer, ToAgent, ToCoordinator};
 
 use crate::collection::{Collection, Phase, Standing};
@@ -191,14 +191,19 @@ impl Coordinator {
         if let Some(ticket) = self.table.ticket_of(trace) {
             return Ok(ticket);
         }
-        let (load, is_stored) = (self.load(), self.recently_stored.contains(trace));
-        if let Some(Trigger { class, kind, .. }) = trigger {
-            let is_admitted = if is_stored {
-                load.fullness < 1.0
-            } else {
-                self.admission.admit(trace, class, kind, load, self.shared.now)
+        let (load, is_stored) = (self.load(), self.recently_stored.contains(trace.spread(0)));
+        if let Some(Trigger { id, class, kind, .. }) = trigger {
+            let key = |class: Class| trace.spread(id.host.0 << 2 | class as u64);
+            let was_refused =
+                Class::ALL[class as usize..].iter().any(|&class| self.recently_refused.contains(key(class)));
+            let is_admitted = match is_stored {
+                true => load.fullness < 1.0,
+                false => !was_refused && self.admission.admit(trace, class, kind, load, self.shared.now),
             };
             if !is_admitted {
+                if !was_refused {
+                    self.recently_refused.insert(key(class));
+                }
                 self.shared.stats.refused[class as usize] += 1;
                 return Err(Outcome::Refused { class, reason: RefusalReason::Overload });
             }

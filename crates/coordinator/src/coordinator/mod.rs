@@ -14,11 +14,12 @@ use crate::admission::{Admission, Load};
 use crate::fleet::LinkId;
 use crate::late::LateWindow;
 use crate::links::{LinkAction, Links};
+use crate::recent::Recent;
 use crate::report::Report;
 use crate::returns::Returns;
 use crate::shared::{Settings, Shared, Stats};
-use crate::table::{MAX_SLOTS, RecentlyStored, Table};
-use crate::time::Time;
+use crate::table::{MAX_SLOTS, Table};
+use crate::time::{Time, millis};
 
 /// The longest that a caller may leave between ticks. A longer pause is taken as a stall of this process.
 pub const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,7 +33,11 @@ pub struct Coordinator {
     late_window: LateWindow,
     report: Report,
     returns: Returns,
-    recently_stored: RecentlyStored,
+    /// So that a late trigger reads the store before it pulls anything. A wrong answer either way costs only time.
+    recently_stored: Recent<{ millis(30_000) }>,
+    /// By trace, origin and class. A refusal ends the origin's other triggers for the trace too, so those that were
+    /// already on their way must not store it.
+    recently_refused: Recent<{ millis(1000) }>,
     merger: Merger,
     ticked_at: Time,
     chores_at: Time,
@@ -51,7 +56,8 @@ impl Coordinator {
             late_window: LateWindow::default(),
             report: Report::default(),
             returns: Returns::default(),
-            recently_stored: RecentlyStored::default(),
+            recently_stored: Recent::default(),
+            recently_refused: Recent::default(),
             ticked_at: 0,
             chores_at: 0,
             is_draining: false,

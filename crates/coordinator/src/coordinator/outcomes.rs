@@ -123,7 +123,7 @@ impl Coordinator {
         let Some(collection) = self.table.get(ticket) else { return };
         let (trace, first) = (collection.trace, collection.first.map(|first| first.id));
         let class = collection.sealed.class.unwrap_or(collection.class);
-        self.recently_stored.insert(trace, self.shared.now);
+        self.recently_stored.insert(trace.spread(0));
         collection.sealed.absent.iter().for_each(|&(host, is_named)| self.returns.remember(host, trace, is_named));
         if collection.is_over_limit {
             return self.finish(ticket, |_| Outcome::Closed);

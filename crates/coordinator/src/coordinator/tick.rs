@@ -82,6 +82,8 @@ impl Coordinator {
 
     fn do_chores(&mut self) {
         let now = self.shared.now;
+        self.recently_stored.age(now);
+        self.recently_refused.age(now);
         if self.admission.tick(now, self.load()) {
             let (fleet, shedding) = (&mut self.shared.fleet, &self.admission.advertised);
             fleet.indices().for_each(|host| fleet.send(host, ToAgent::Shed(Box::new(shedding.clone()))));
