@@ -113,14 +113,14 @@ The changes to other tests were reviewed again. Four had become weaker:
 | The lab took the rate of storing from the coordinators' counters alone | Since a0c6eda they may not exceed what the store has. |
 | The lab's search for stored unflagged requests ends after a fifth of `--check-seconds` | Stands. |
 
-## Where it stands
+## The pass at bc5350e
 
-The last pass ran at bc5350e: every profile on the fresh seed 50, and ten earlier seeds that had failed. Each ran once, six
+This pass had 30 runs: every profile on the fresh seed 50, and ten earlier seeds that had failed. Each ran once, six
 at a time, with no rule changed. The 30 runs checked 365,810 stored traces, 3,832,779 reads and 573,135 pin probes through
 1,102 faults. The probe never waited over 0.02 s for a CPU or a sync.
 
 Twenty-nine runs found nothing, among them all ten that had failed before. No acknowledged trace was lost, changed or denied,
-none was falsely complete, and the ledger balanced. **`five-stores` 50 failed, and its findings are open at bc5350e:**
+none was falsely complete, and the ledger balanced. **`five-stores` 50 failed**; 99494d7 is the fix:
 
 | kind | finding | how often |
 | --- | --- | --- |
@@ -131,10 +131,22 @@ Of five store nodes, one was away from 21.7 to 32.1 s and came back with an old 
 one was stopped from 34.9 to 41.0 s. Some shards had no quorum while the others went on committing. The refused traces
 all fired between 31.9 and 40.1 s, and the coordinators logged refusals at backlogs of 580 to 661 traces.
 
-Admission ignores the backlog only while no trace at all finishes. In a partial outage some do, so the stalled shards' traces
-pass the floor of 500, and shedding starts for every shard. The first release has the same condition. Leaving out of the backlog
-the traces that wait for a shard with no quorum should cure it; that has not been tried. The promises let a fault cause
+Admission ignored the backlog only while no trace at all finished. In a partial outage some do, so the stalled shards' traces
+passed the floor of 500, and shedding started for every shard. The first release has the same condition. The promises let a fault cause
 a counted refusal, but this tier had room, so the rule stays as it is.
+
+## Where it stands
+
+The same 30 runs were repeated at 82412b0, after [two fixes to admission](shedding-on-delay.md#two-more-needless-refusals).
+Each ran once, six at a time, with no rule, limit, workload or seed changed. **None found anything, wrong or late.** They checked
+366,048 stored traces, 3,833,346 reads and 567,996 pin probes through 1,099 faults. The probe never waited over 0.03 s for a CPU or a sync.
+
+| fix | what this pass shows |
+| --- | --- |
+| 99494d7, a backlog that only waits for absent shards | `five-stores` 50 met 18 faults again, refused nothing as `overload` (136 triggers before), and had no late pin (4 before). It stored 12,109 traces (12,008 before). The four runs that are meant to overload still shed, and favour errors. |
+| 82412b0, a ledger that called a stored trace refused | Only that it broke no rule. The check fails a ledger that counts too many stored or too few refused, but under overload it does not fail one that errs the other way. It passed those runs before the fix too. |
+
+No seed in this pass was new. A seed also does not fix a run exactly: `stores` 30 had 18 faults, where it had 21 at bc5350e.
 
 ### Limits stated since the first release
 
