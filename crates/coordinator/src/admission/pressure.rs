@@ -20,8 +20,8 @@ const SMALL_BACKLOG: f64 = 500.0;
 const ENOUGH_TO_CONGEST: u64 = 2000;
 const STRAINED: f64 = 0.88;
 /// Shedding steers the round trip to this. The budget changes by this share of the difference, within these bounds.
-const TARGET_ROUND_TRIP: Time = millis(200);
-const ROUND_TRIP_GAIN: f64 = 0.15;
+const TARGET_ROUND_TRIP: Time = millis(260);
+const ROUND_TRIP_GAIN: f64 = 0.2;
 const BUDGET_BOUNDS: (f64, f64) = (0.7, 1.5);
 /// The answers of one slow host, a few hundred in a row, move the median little.
 const MEDIAN_STEP: Time = 100;
@@ -117,8 +117,8 @@ impl Pressure {
             Class::Manual => return false,
         };
         let (in_hand, (traces, seconds)) = (load.backlog + load.pulling, limits.in_hand);
-        let knows_rate =
-            (is_shedding && self.is_strained()) || (self.is_saturated && self.own_delay() > TARGET_ROUND_TRIP);
+        // Requests that run long keep walks under way too, so their number alone shows nothing.
+        let knows_rate = (is_shedding || self.is_saturated) && self.own_delay() > TARGET_ROUND_TRIP;
         let is_congested = self.own_delay() > limits.round_trip
             || (knows_rate && load.pulling as f64 > self.peak_rate * limits.walking_seconds);
         in_hand as f64 > traces.max(self.peak_rate * seconds) || (is_congested && in_hand > ENOUGH_TO_CONGEST)

@@ -135,3 +135,10 @@ fn traces_that_wait_for_one_shard_are_no_reason_to_refuse_others() {
     let mut tier = Tier { stuck: 5000, ..Tier::new(Queue::BeforeStore) };
     assert_eq!(tier.run(10, &[(Class::Slow, 2, 300)]).shares, [1.0]);
 }
+
+#[test]
+fn shedding_ends_on_a_busy_tier_whose_requests_run_long() {
+    let mut tier = Tier { latency: millis(180), travelling: 12_000, ..Tier::new(Queue::InWalks) };
+    tier.run(10, &[(Class::Slow, 2, 30_000)]);
+    assert_eq!(tier.run(20, &[(Class::Slow, 2, 9500)]).shares, [1.0]);
+}
