@@ -6,8 +6,9 @@ mod pools;
 mod rig;
 mod timing;
 
-use backtrail_model::{Class, Epoch, HostId, Trigger, TriggerId};
-use backtrail_wire::link::{OfferReason, Outcome};
+use backtrail_coordinator::Settings;
+use backtrail_model::{Cause, Class, Epoch, HostId, Trigger, TriggerId};
+use backtrail_wire::link::{Offer, OfferReason, Outcome, ToCoordinator};
 use backtrail_wire::store::Manual;
 use rig::{Rig, Via};
 
@@ -45,6 +46,22 @@ fn a_manual_trigger_that_meets_a_seal_in_flight_gets_a_revision() {
     rig.run(1000);
     assert_eq!(Vec::from_iter(rig.revisions.iter().map(|(_, seal)| seal.class)), [Class::Error, Class::Manual]);
     assert_eq!(rig.manual, None);
+}
+
+#[test]
+fn a_trigger_on_its_way_behind_a_refused_one_stores_nothing() {
+    let mut rig = chain(Via::Direct);
+    rig.replace_coordinator_with(Settings { max_traces: 1, ..Settings::default() });
+    let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence: 1 };
+    let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
+    let reason = OfferReason::Fired { trigger, cause: Cause::default() };
+    let other = Offer { trace: 1.into(), reason, waited_ms: 0, crumbs: Default::default() };
+    // It fills the coordinator until it is found to be nowhere.
+    rig.send(7, ToCoordinator::Offer(Box::new(other)));
+    assert_eq!(rig.collect(0, 500), [""; 0]);
+    assert!(matches!(rig.hosts[7].released[..], [Outcome::Refused { .. }]));
+    assert_eq!(rig.collect(0, 2000), [""; 0]);
+    assert_eq!(rig.collect(0, 100), ["4 spans"]);
 }
 
 #[test]

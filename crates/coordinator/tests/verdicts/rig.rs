@@ -133,7 +133,11 @@ impl Rig {
     }
 
     pub fn replace_coordinator(&mut self) {
-        self.core = Coordinator::new(Settings { sealer: self.now_ms, ..Settings::default() });
+        self.replace_coordinator_with(Settings::default());
+    }
+
+    pub fn replace_coordinator_with(&mut self, settings: Settings) {
+        self.core = Coordinator::new(Settings { sealer: self.now_ms, ..settings });
         for host in 0..self.hosts.len() {
             if self.hosts[host].link.is_some() {
                 self.hosts[host].stream = None;
@@ -183,7 +187,7 @@ impl Rig {
         self.hosts[host].has_evicted = true;
     }
 
-    fn send(&mut self, host: usize, message: ToCoordinator) {
+    pub fn send(&mut self, host: usize, message: ToCoordinator) {
         let now = self.now();
         let (link, intake) = self.hosts[host].link.as_mut().unwrap();
         self.core.handle_agent(now, *link, intake.digest(vec![message]).unwrap());
