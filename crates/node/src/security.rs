@@ -152,9 +152,6 @@ pub(crate) fn is_loopback(address: SocketAddr) -> bool {
 fn tune(socket: SockRef) -> io::Result<()> {
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
     socket.set_tcp_keepalive(&probes.with_retries(12))?;
-    // BBR sizes its window by the shortest round trip, and our bursts lengthen the real one tenfold, so some flows crawl.
-    // Reno is the one alternative that every kernel has and lets any user choose.
-    socket.set_tcp_congestion(b"reno")?;
     socket.set_tcp_nodelay(true)
 }
 
