@@ -135,7 +135,7 @@ Admission ignored the backlog only while no trace at all finished. In a partial 
 passed the floor of 500, and shedding started for every shard. The first release has the same condition. The promises let a fault cause
 a counted refusal, but this tier had room, so the rule stays as it is.
 
-## Where it stands
+## The pass at 82412b0
 
 The same 30 runs were repeated at 82412b0, after [two fixes to admission](shedding-on-delay.md#two-more-needless-refusals).
 Each ran once, six at a time, with no rule, limit, workload or seed changed. **None found anything, wrong or late.** They checked
@@ -147,6 +147,19 @@ Each ran once, six at a time, with no rule, limit, workload or seed changed. **N
 | 82412b0, a ledger that called a stored trace refused | Only that it broke no rule. The check fails a ledger that counts too many stored or too few refused, but under overload it does not fail one that errs the other way. It passed those runs before the fix too. |
 
 No seed in this pass was new. A seed also does not fix a run exactly: `stores` 30 had 18 faults, where it had 21 at bc5350e.
+
+## Where it stands
+
+The same 30 runs were repeated at 5e02c2c, after one more fix to admission: since 266dff5, walks under way count against it only
+while answers queue. Each ran once, six at a time, with no rule, limit, workload or seed changed. **None found anything, wrong or late.**
+They checked 365,330 stored traces, 3,827,188 reads and 575,503 pin probes through 1,102 faults. The machine was shared with CI, but
+the probe never waited over 0.03 s for a CPU or 0.05 s for a sync.
+
+Only the four runs that are meant to overload refused anything as `overload`, and they still favour errors. They stored 47,213 traces
+(47,955 at 82412b0, 47,834 at bc5350e).
+
+The pass shows that 266dff5 broke no rule, and not that it works. Its own test is a busy tier at 9,500 triggers/s whose requests run
+long. No profile here reaches that rate, and the same runs passed before the fix. Again no seed was new.
 
 ### Limits stated since the first release
 
@@ -162,6 +175,7 @@ limit from a new one, the simulator's failing seeds were played on both commits,
 | A plug-in's Begin is exported twice | No byte of an unflagged request leaves its host | Old: harsh 37234 fails on both. |
 | Watches are bounded | A host watches for one horizon | Old: 909979 fails on both. |
 | Late work not yet offered is lost with its pool | Nothing | Old: see `overload-faults` 20 above. |
+| A request that keeps calling new hosts | It can be sealed after 10 s, with a live host called `unreachable` until the next revision | Not compared. Stated in 8f110f9, and no rule was widened for it. |
 
 The limits on `span_count` and on a parent from outside became smaller. Outside that section, promise 5 now asks for a host of
 four cores or more, which the design does not. No profile here aims at the first six entries, so a clean run says little of them.
