@@ -225,6 +225,10 @@ impl Link {
         Self { address: address.into(), dialer: dialer.clone(), dialling: <_>::default(), connection: <_>::default() }
     }
 
+    pub fn calls_open(&self) -> usize {
+        self.connection.lock().as_ref().map_or(0, |connection| connection.calls.lock().1.len())
+    }
+
     pub async fn call<T: DeserializeOwned>(
         &self,
         request: Message,

@@ -72,6 +72,11 @@ impl Peer {
         &self.bulk[group as usize % BULK_LINKS]
     }
 
+    /// For packs that need no order. One connection can crawl for many seconds after a loss, while the others are free.
+    fn idlest_bulk(&self) -> &Link {
+        self.bulk.iter().min_by_key(|link| link.calls_open()).expect("there are several")
+    }
+
     pub fn seen(&self) -> Seen {
         self.seen.lock().clone()
     }
@@ -241,7 +246,7 @@ impl View {
                 let direct = self.leader(group).map(|peer| (peer, request.clone()));
                 if let Some((peer, request)) = direct.or_else(|| Some((self.relay(group)?, relayed()))) {
                     let small = if is_question { &peer.questions } else { &peer.control };
-                    let link = if is_bulk { peer.bulk(group) } else { small };
+                    let link = if is_bulk { peer.idlest_bulk() } else { small };
                     let mut leaders = self.leaders.subscribe();
                     let is_replaced = |leaders: &Vec<Option<String>>| {
                         leaders

@@ -13,7 +13,7 @@ const TARGET_FULLNESS: f32 = 1.0 / 24.0;
 /// which takes about a tenth of a millisecond.
 const BRIEF_BYTES: u64 = 32 << 10;
 /// Only a ring that is filling up is drained more often than this, since each wake-up costs as much as several visits.
-const BRIEF_MS: u64 = 5;
+const BRIEF_MS: u64 = 15;
 /// The longest that a trigger waits in its ring. It does not grow on an idle host: a burst of 100 MB/s must fit in a
 /// default ring for this long, and then for as long as the drain takes.
 const LONGEST_MS: u64 = 50;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use backtrail_node::throttled;
@@ -19,9 +19,6 @@ use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
 use crate::{Commit, Revision, Store, Stored, Unavailable};
 
 const SEGMENT_BYTES: usize = 4 << 20;
-/// Segments that come closer together than this bypass the page cache, where fresh pages would be a sixth of a storm's
-/// cost. A search reads a tenth of one.
-const STORM_GAP: Duration = Duration::from_secs(2);
 const COMMITS_AT_ONCE: usize = 64;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -51,8 +48,6 @@ struct ShardIndex {
     segments: Option<BTreeMap<u64, Arc<Segment>>>,
     /// What follows the last segment.
     draft: Arc<Draft>,
-    /// When the last segment was.
-    written: Option<Instant>,
 }
 
 impl Index {
@@ -66,7 +61,7 @@ impl Index {
 
     fn shard(&self, shard: u32) -> Arc<tokio::sync::Mutex<ShardIndex>> {
         let dir = self.dir.join(shard.to_string());
-        let new = || Arc::new(ShardIndex { shard, dir, segments: None, draft: Arc::default(), written: None }.into());
+        let new = || Arc::new(ShardIndex { shard, dir, segments: None, draft: Arc::default() }.into());
         self.shards().entry(shard).or_insert_with(new).clone()
     }
 
@@ -148,10 +143,9 @@ impl ShardIndex {
         Ok(())
     }
 
-    async fn write(&mut self, draft: Arc<Draft>) -> io::Result<Arc<Segment>> {
-        let is_cached = self.written.replace(Instant::now()).is_none_or(|last| last.elapsed() > STORM_GAP);
+    async fn write(&self, draft: Arc<Draft>) -> io::Result<Arc<Segment>> {
         let dir = self.dir.clone();
-        blocking(move || draft.write(&dir, is_cached).map(Arc::new)).await
+        blocking(move || draft.write(&dir).map(Arc::new)).await
     }
 }
 

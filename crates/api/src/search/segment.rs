@@ -23,7 +23,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::query::Hashes;
-use crate::direct::{self, PAGE};
 
 const MAGIC: [u8; 4] = *b"BTS\x02";
 const PREFIX_LEN: u64 = 8;
@@ -119,7 +118,7 @@ impl Draft {
     }
 
     /// The file is not synced: what a crash damages fails its checksum, and is made again.
-    pub fn write(&self, dir: &Path, is_cached: bool) -> io::Result<Segment> {
+    pub fn write(&self, dir: &Path) -> io::Result<Segment> {
         let starts = || self.rows.as_chunks().0.iter().map(|row| Row::read(row).outline.start_unix_ns);
         let table = Table {
             after: self.after,
@@ -129,25 +128,18 @@ impl Draft {
             sizes: self.filters.iter().map(|(&blocks, filters)| (blocks, filters.owners.len())).collect(),
         };
         let encoded = postcard::to_stdvec(&table).map_err(io::Error::other)?;
-        let columns = self.filters.iter().map(|(blocks, filters)| blocks * CHECKSUM_LEN + filters.owners.len() * 4);
-        let len = PREFIX_LEN as usize + encoded.len() + 3 * CHECKSUM_LEN + self.size + columns.sum::<usize>();
-        let mut out = direct::buffer(len.next_multiple_of(PAGE), 0);
-        let start = out.len();
+        let mut out = Vec::with_capacity(self.size + self.size / 8);
         out.extend_from_slice(&MAGIC);
         out.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
         append_part(&mut out, [&encoded]);
-        let rows_offset = (out.len() - start) as u64;
+        let rows_offset = out.len() as u64;
         append_part(&mut out, [&self.rows]);
         append_part(&mut out, self.filters.values().flat_map(|filters| &filters.owners).map(|row| row.to_le_bytes()));
         for (&blocks, filters) in &self.filters {
             (0..blocks).for_each(|block| append_part(&mut out, filters.column(blocks, block)));
         }
         let path = dir.join(format!("{:020}.{EXTENSION}", self.after));
-        out.resize(start + (out.len() - start).next_multiple_of(PAGE), 0);
-        let options = File::options().write(true).create(true).truncate(true).clone();
-        let mut file = if is_cached { options.open(&path)? } else { direct::open(&options, &path)? };
-        file.write_all(&out[start..])?;
-        file.set_len(len as u64)?;
+        File::create(&path)?.write_all(&out)?;
         Ok(Segment { path, table, rows_offset })
     }
 }
