@@ -95,16 +95,16 @@ async fn bootstrap(view: &View, shards: u32) -> anyhow::Result<String> {
     }
     let live = view.live();
     let founders: Vec<_> = live.iter().map(|(_, status)| status.address.clone()).collect();
-    let layout = Layout::founding(&founders, shards.min(1024));
-    // A founder that learns of the cluster first joins it empty, and its groups then start from another's first entry.
-    let results = live.iter().map(|(peer, _)| tell(peer, Inner::Bootstrap { founders: founders.clone(), shards }));
-    let results = futures::future::join_all(results).await;
-    for nodes in &layout.places {
-        let mut results =
-            founders.iter().zip(&results).filter(|(founder, _)| nodes.contains(founder)).map(|(_, it)| it);
-        if let (Some(Err(error)), true) = (results.next(), results.all(Result::is_err)) {
-            return Err(anyhow!("{error}; empty the nodes' data folders, restart them and try again"));
-        }
+    let tell_all = || {
+        let bootstrap = || Inner::Bootstrap { founders: founders.clone(), shards };
+        futures::future::join_all(live.iter().map(move |(peer, _)| tell(peer, bootstrap())))
+    };
+    if let Some(error) = tell_all().await.into_iter().find_map(Result::err) {
+        return Err(anyhow!("{error}"));
+    }
+    // Every disk is prepared, and asking again starts the cluster. A node may hear of it from another first.
+    if let Some(Err(error)) = tell_all().await.into_iter().min_by_key(Result::is_err) {
+        return Err(anyhow!("{error}"));
     }
     Ok(format!("Made a cluster of {} store nodes with {shards} shards.", founders.len()))
 }

@@ -167,9 +167,14 @@ impl Context {
             return Err(unavailable(format!("{} is already in a cluster", self.name)));
         }
         let this = self.clone();
-        let layout =
-            blocking(move || super::found(&this.data_dir, this.lock.clone(), &this.address, &founders, shards));
-        self.view.offer(&layout.await.map_err(|error| unavailable(format!("{error:#}")))?);
+        let found = move || {
+            let saved = crate::disk::small::load_or_forget::<super::Cluster>(&this.data_dir.join(super::CLUSTER_FILE))?;
+            let layout = super::found(&this.data_dir, this.lock.clone(), &this.address, &founders, shards)?;
+            anyhow::Ok(saved.filter(|saved| saved.layout == layout))
+        };
+        // The first request only prepares the disk. A founder that heard of the cluster before that would join it empty.
+        let prepared = blocking(found).await.map_err(|error| unavailable(format!("{error:#}")))?;
+        prepared.iter().for_each(|saved| self.view.offer(&saved.layout));
         Ok(())
     }
 
