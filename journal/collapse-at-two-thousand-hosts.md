@@ -45,7 +45,9 @@ The lesson: a reaction to one slow trace needs a budget, so that it stops when a
 - **One machine would do.** On 32 cores, 2,000 agents took 16 cores at 40,000 traces/s and starved the coordinators; about a
   quarter came out complete. That measures the scheduler.
 
-## Left
+## Left in version 0.1.0
+
+[Shedding on delay](shedding-on-delay.md) and [a host that comes back](a-host-comes-back.md) take these up.
 
 Past saturation, throughput holds but waits reach 14 s, and agents can still turn away from a coordinator whose network is
 merely congested. A coordinator costs about 0.65 cores before its first trace, for its 2,000 links, so adding coordinators

@@ -65,3 +65,6 @@ as each of twelve does in the storm, peaked at 240 to 365 MiB. Neither default i
 
 **The page cache is first touch too.** Writing search segments through it was 14% of the store nodes' time in that run, all
 in clearing fresh pages. Segments that come under 2 s apart now use direct I/O. Slower ones stay cached for searches.
+
+**Search segments went back into the page cache.** With them written past it, the slowest search of 2 million traces had a p99 of 1.1 s (1.0 to 1.9), against
+a required 1 s. The gain had been checked at only 600,000 traces.

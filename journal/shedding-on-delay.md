@@ -19,7 +19,7 @@ Each row is one run of `backtrail-lab run`, on a machine that other work shared.
 | 3067f2e | The same, only while a thread here is 88% busy | Kept. See below. |
 
 Steering to 200 ms with a gain of 0.15, in place of 260 ms and 0.35, gave a p99 of 1.9 to 2.4 s in four runs against 2.4 and 2.6 s in
-two, one of which pinned late. It was kept. Throughput could not be ranked: the one saturated core stored between 5,500 and 10,900 traces/s within a
+two, one of which pinned late. It was kept until a [fleet run](one-slow-connection.md#at-full-size) showed that 200 ms is an ordinary round trip there. Throughput could not be ranked: the one saturated core stored between 5,500 and 10,900 traces/s within a
 run.
 
 ## The wrong guess

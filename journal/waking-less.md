@@ -20,7 +20,7 @@ answered 20 pollers at 20 different moments.
 | Polls, heartbeats, chores and coordinators' syncs follow the wall clock | A node wakes for one burst. The intervals that detect failures are unchanged. |
 | One thread for Raft where a node holds only some shards, and otherwise two | Threads of one runtime wake each other for every spawned task. |
 | Large packs are received at the offset that they have in a log page, and written from there | No copy. An earlier note had dismissed this as 4 to 5%. |
-| A storm's search segments bypass the page cache | See [first touch](first-touch-memory.md). |
+| A storm's search segments bypass the page cache | Undone, since it slowed searches; see [first touch](first-touch-memory.md). |
 
 One run each, on a shared machine:
 
