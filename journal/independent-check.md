@@ -148,7 +148,7 @@ Each ran once, six at a time, with no rule, limit, workload or seed changed. **N
 
 No seed in this pass was new. A seed also does not fix a run exactly: `stores` 30 had 18 faults, where it had 21 at bc5350e.
 
-## Where it stands
+## The pass at 5e02c2c
 
 The same 30 runs were repeated at 5e02c2c, after one more fix to admission: since 266dff5, walks under way count against it only
 while answers queue. Each ran once, six at a time, with no rule, limit, workload or seed changed. **None found anything, wrong or late.**
@@ -160,6 +160,14 @@ Only the four runs that are meant to overload refused anything as `overload`, an
 
 The pass shows that 266dff5 broke no rule, and not that it works. Its own test is a busy tier at 9,500 triggers/s whose requests run
 long. No profile here reaches that rate, and the same runs passed before the fix. Again no seed was new.
+
+## Where it stands
+
+At ef17736 the same 30 runs, once each and unchanged, checked 365,394 stored traces through 1,102 faults. No acknowledged trace was lost,
+changed or falsely complete, and nothing was late. **Two runs failed, and both findings are open.** A live host is `unverified`, as not having
+answered the roll call, in 9 traces of `otlp` 50 and 1 of `overload-faults` 20. In `otlp` 50 one revision 1 also lacks such a host's span, which
+revision 2 has. The cases read were stored 1.1 to 1.5 s after a coordinator came back from the death of both. By inference, the trace was
+overdue and sealed before every agent had reconnected. The coordinator's code has not changed since 5e02c2c, where both runs passed.
 
 ### Limits stated since the first release
 
