@@ -67,4 +67,4 @@ as each of twelve does in the storm, peaked at 240 to 365 MiB. Neither default i
 in clearing fresh pages. Segments that come under 2 s apart now use direct I/O. Slower ones stay cached for searches.
 
 **Search segments went back into the page cache.** With them written past it, the slowest search of 2 million traces had a p99 of 1.1 s (1.0 to 1.9), against
-a required 1 s. The gain had been checked at only 600,000 traces.
+a required 1 s. The gain had been checked at only 600,000 traces. With the cache it is 0.5 s (0.35 to 1.1).

@@ -127,5 +127,5 @@ The storm had read +3.8% before, and it would be wrong to credit the changes abo
 +1.7% in the short run at 60bb8f5, and the CPU added to a visit is the same 20 µs. Machines and days differ by more than
 one run's interval says.
 
-**The shortest drain interval went from 5 to 15 ms.** At 5 ms an agent took 5.0% of a core at 9,000 visits/s on the quiet machine, where 4.5% is allowed. The latency
+**The shortest drain interval went from 5 to 15 ms.** At 5 ms an agent took 5.0% of a core at 9,000 visits/s on the quiet machine, where 4.5% is allowed; at 15 it takes 3.9%. The latency
 figures were taken at 5 ms. Only hosts above about 2 MB/s are affected, which is the case of the empty handlers.
