@@ -16,7 +16,7 @@ use crate::roll::Audience;
 use crate::shared::Shared;
 use crate::skeleton::Skeleton;
 use crate::spool::{CHUNK_BYTES, Spool};
-use crate::time::{NEVER, Time, millis};
+use crate::time::{LAST_CALL, NEVER, Time, WALK_LIMIT, millis};
 use crate::verdict::Signature;
 use crate::walk::Walk;
 
@@ -70,6 +70,8 @@ pub(crate) struct Rolled {
     pub signature: Option<Signature>,
     /// Something has happened since that the round cannot have covered.
     pub is_outdated: bool,
+    /// The request was running at the last call, so no further round can make this revision complete.
+    pub is_last: bool,
 }
 
 /// What a seal in flight will have settled.
@@ -95,6 +97,8 @@ pub(crate) struct Collection {
     pub born: Time,
     /// The request had surely begun by then. A host that is slow to answer moves `born` back, and this not at all.
     pub begun_by: Time,
+    /// When the first host was asked.
+    asked_at: Time,
     /// The trigger that asks carry; `None` until the trace is known to be flagged.
     pub first: Option<Trigger>,
     pub class: Class,
@@ -144,6 +148,7 @@ impl Collection {
             start,
             born: start,
             begun_by: start,
+            asked_at: NEVER,
             first: None,
             class: Class::Slow,
             notes: Vec::new(),
@@ -222,6 +227,15 @@ impl Collection {
 
     /// Asks a host, or asks it again. One with no link is asked when it has one.
     pub(crate) fn ask(&mut self, index: HostIndex, shared: &mut Shared) {
+        self.ask_for(index, false, shared);
+    }
+
+    /// Whether a trigger that fired at this time came too late to hold the seal.
+    pub(crate) fn is_late_trigger(&self, fired_at: Time) -> bool {
+        fired_at >= self.start + LAST_CALL && fired_at >= self.asked_at + WALK_LIMIT
+    }
+
+    pub(crate) fn ask_for(&mut self, index: HostIndex, is_late_work: bool, shared: &mut Shared) {
         let host = &shared.fleet[index];
         let is_stored = self.base.as_ref().is_some_and(|base| base.hosts.binary_search(&host.id).is_ok());
         let asked = self.walk.entry(index);
@@ -229,7 +243,8 @@ impl Collection {
         let Some(first) = self.first.filter(|_| host.link.is_some() && self.phase != Phase::Reading) else { return };
         let is_second_stream = asked.generation != 0 && asked.generation != host.generation;
         self.asks_open -= asked.asks_open();
-        asked.count_ask(host, shared.now);
+        asked.count_ask(host, is_late_work, shared.now);
+        self.asked_at = self.asked_at.min(shared.now);
         self.asks_open += asked.asks_open();
         shared.fleet.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger: first });
         if is_second_stream {
@@ -250,17 +265,18 @@ impl Collection {
         self.whole = self.evidence.whole_visits();
     }
 
-    pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
+    pub(crate) fn follow(&mut self, crumbs: &[Crumb], is_late_work: bool, shared: &mut Shared) {
         for &crumb in crumbs {
             let hosts = self.walk.len();
             if !self.walk.has_followed(crumb)
-                && let Some(index) = shared.fleet.find(crumb.host).filter(|&index| self.visit_host(index, shared))
+                && let Some(index) = shared.fleet.find(crumb.host)
+                && self.visit_host(index, is_late_work, shared)
             {
                 // A host that was only dialled may have answered before its visit began.
                 if self.walk.len() == hosts
                     && self.walk.get(index).is_some_and(|asked| !asked.is_named() && asked.received == 0)
                 {
-                    self.ask(index, shared);
+                    self.ask_for(index, is_late_work, shared);
                 }
                 self.walk.note_followed(index, crumb);
             }
@@ -268,12 +284,12 @@ impl Collection {
     }
 
     /// Adds a host to the walk, unless a stored revision has its piece: then only a gap brings it in.
-    fn visit_host(&mut self, index: HostIndex, shared: &mut Shared) -> bool {
+    fn visit_host(&mut self, index: HostIndex, is_late_work: bool, shared: &mut Shared) -> bool {
         if self.walk.get(index).is_none() {
             if self.base.as_ref().is_some_and(|base| base.hosts.binary_search(&shared.fleet[index].id).is_ok()) {
                 return false;
             }
-            self.ask(index, shared);
+            self.ask_for(index, is_late_work, shared);
         }
         true
     }
@@ -325,6 +341,12 @@ impl Collection {
         if !digest.piece.evicted {
             self.begun_by = self.begun_by.min(shared.now - millis(digest.piece.age_ms));
         }
+        // Past the last call, the hosts that are named by records written during the collection do not hold the seal.
+        let is_late_work = shared.now >= self.start + LAST_CALL
+            && (asked.has_streamed() || shared.now - millis(digest.piece.age_ms) > self.asked_at);
+        if !is_late_work {
+            asked.stop_trailing();
+        }
         self.asks_open -= asked.asks_open();
         asked.count_piece(&digest.piece, digest.record_bytes);
         self.asks_open += asked.asks_open();
@@ -345,11 +367,11 @@ impl Collection {
                 self.spool.push(visit, group, shared);
             }
         }
-        self.follow(&facts.crumbs[digest.crumbs], shared);
+        self.follow(&facts.crumbs[digest.crumbs], is_late_work, shared);
         for call in &mut facts.calls[digest.calls] {
             let unanswered = call.sent.as_ref().filter(|_| call.reply.is_none_or(|reply| reply.replier.is_none()));
             if let Some(host) = unanswered.and_then(|sent| shared.fleet.dialled_by(sent)) {
-                self.visit_host(host, shared);
+                self.visit_host(host, is_late_work, shared);
             }
             self.evidence.calls.push(Call { sent: call.sent.take(), ..*call });
         }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use backtrail_model::{Gap, GapReason, Headline, RefusalReason, Seal};
-use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use crate::collection::{Collection, Phase, Rolled, Sealed, Standing};
@@ -12,13 +11,15 @@ use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Moment, Skeleton, Suspect};
 use crate::time::{
-    ANSWER_LIMIT, DEADLINE, LAST_CALL, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT, Time,
-    WALK_LIMIT, millis,
+    ANSWER_LIMIT, DEADLINE, LAST_CALL, LAST_MOMENT, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT,
+    Time, WALK_LIMIT, millis,
 };
 use crate::verdict::{Finding, Openings, Signature, Verdict};
 
 /// A collection that only waits is looked at again this often, in case a host that it waits for has changed.
 const IDLE_CHECK: Time = millis(1000);
+/// Or this often, between the last call and the seal.
+const CLOSING_CHECK: Time = millis(150);
 const PROMPT_COMMIT: Time = millis(1000);
 
 pub(crate) enum Next {
@@ -56,8 +57,18 @@ impl Collection {
         if self.ask_blamed_hosts(&verdict, shared) {
             return Next::Work(now + SILENCE);
         }
+        // The sooner a running host's silence is noticed, the less the seal waits for it.
+        if now >= self.start + SLOW_WALK_LIMIT {
+            let running = verdict.findings.iter().filter(|finding| finding.reason == GapReason::Running);
+            running.filter_map(|finding| finding.host).for_each(|host| shared.fleet.prod(host, now));
+        }
+        // The last asks go out beside the last roll call, so that a stalled link is waited for once.
+        let is_confirming = now >= self.start + LAST_CALL && self.confirm(&verdict, shared);
         if let Some(next) = self.close_open_edges(&mut verdict, shared) {
             return next;
+        }
+        if is_confirming {
+            return Next::Work(now + SILENCE);
         }
         if let Some(next) = self.wait_for_gaps(&verdict, shared) {
             return next;
@@ -75,6 +86,7 @@ impl Collection {
             born: self.born,
             begun_by: self.begun_by,
             default_export_delay: shared.default_export_delay(),
+            last_asked_at: self.confirmed_at.filter(|&at| at >= self.start + LAST_CALL).unwrap_or(NEVER),
             now: shared.now,
         }
     }
@@ -92,7 +104,7 @@ impl Collection {
             let host = &shared.fleet[asked.host];
             if host.link.is_some() && !asked.is_subscribed(host) {
                 relinked.push(asked.host);
-            } else if !is_pulling && !host.is_silent(now) {
+            } else if !is_pulling && !host.is_silent(now) && !asked.is_trailing(host) {
                 let owes = !asked.is_current(host) || (asked.has_more && now < self.start + LAST_CALL);
                 is_pulling = owes && !(asked.is_unanswered() && now - asked.first_asked_at > ANSWER_LIMIT);
             }
@@ -111,17 +123,10 @@ impl Collection {
         if !is_put_to_fleet && self.base.is_none() && shared.rolls.has_spare_room(&shared.fleet) {
             self.call_roll(Audience::Fleet, false, None, shared);
         }
-        // A host that stops in the middle of a piece owes no ping, so it would never count as silent.
-        for asked in self.walk.iter().filter(|asked| asked.has_more) {
-            if shared.fleet[asked.host]
-                .link
-                .as_ref()
-                .is_some_and(|link| link.pings.is_empty() && link.outbox.is_empty() && now - link.heard_at > SILENCE)
-            {
-                shared.fleet.send(asked.host, ToAgent::Ping);
-            }
-        }
-        Next::Work(now + SILENCE.max((now - self.start) / 8).min(IDLE_CHECK))
+        self.walk.iter().filter(|asked| asked.has_more).for_each(|asked| shared.fleet.prod(asked.host, now));
+        let next = now + SILENCE.max((now - self.start) / 8).min(IDLE_CHECK);
+        let is_in_time = now < self.start + LAST_MOMENT;
+        Next::Work(if is_in_time { next.min((self.start + LAST_CALL).max(now + CLOSING_CHECK)) } else { next })
     }
 
     /// No live host is blamed without having been asked.
@@ -132,12 +137,15 @@ impl Collection {
         hosts.iter().any(|&host| shared.fleet[host].link.is_some())
     }
 
-    fn call_roll(&mut self, audience: Audience, watch: bool, signature: Option<Signature>, shared: &mut Shared) {
+    fn call_roll(&mut self, audience: Audience, watch: bool, verdict: Option<&Verdict>, shared: &mut Shared) {
+        let signature = verdict.map(|verdict| verdict.openings.signature);
+        let is_last =
+            shared.now >= self.start + LAST_CALL && verdict.is_some_and(|found| found.has(GapReason::Running));
         let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
         let round = shared.rolls.call((self.attempt.ticket, self.trace), fingerprint, &audience, watch);
         shared.stats.rolled += 1;
         shared.stats.rolled_fleet += u64::from(audience == Audience::Fleet);
-        self.rolled = Some(Rolled { round, at: shared.now, audience, signature, is_outdated: false });
+        self.rolled = Some(Rolled { round, at: shared.now, audience, signature, is_outdated: false, is_last });
     }
 
     /// When every SDK that may hold spans of the trace will have exported them.
@@ -163,7 +171,7 @@ impl Collection {
         }
         let exported_at = self.exported_at(verdict);
         let Openings { audience, signature, is_settled, expects_more, .. } = &verdict.openings;
-        let is_running = verdict.findings.iter().any(|finding| finding.reason == GapReason::Running);
+        let is_running = verdict.has(GapReason::Running);
         let is_partial = verdict.findings.iter().any(|finding| finding.reason != GapReason::Unverified);
         let is_same = |rolled: &Rolled| {
             !rolled.is_outdated
@@ -182,7 +190,7 @@ impl Collection {
             // will one that is partial at the deadline, whatever late work is offered, and however often a slow host
             // falls silent with a roll call and then answers.
             is_same(rolled)
-                || (!rolled.is_outdated && is_running)
+                || (is_running && (rolled.is_last || !rolled.is_outdated))
                 || (is_partial && is_to_fleet && rolled.at >= self.start + DEADLINE)
         };
         if let Some(rolled) = self.rolled.as_ref().filter(covers) {
@@ -199,12 +207,7 @@ impl Collection {
                     self.case(shared).judge_roll(round, verdict);
                     // A receiver that cannot answer may have called any host.
                     if verdict.findings.len() > found && rolled.audience != Audience::Fleet {
-                        self.call_roll(
-                            Audience::Fleet,
-                            verdict.openings.expects_more,
-                            Some(verdict.openings.signature),
-                            shared,
-                        );
+                        self.call_roll(Audience::Fleet, verdict.openings.expects_more, Some(verdict), shared);
                         return Some(Next::Work(now + IDLE_CHECK));
                     }
                     if rolled.at < exported_at {
@@ -231,7 +234,10 @@ impl Collection {
         if now < due.min(last_call) {
             return Some(Next::Wait(due.min(last_call)));
         }
-        self.call_roll(audience.clone(), *expects_more, Some(*signature), shared);
+        // No call is declared unanswered before the fleet has been asked.
+        let is_widened = now >= last_call && verdict.has(GapReason::Unanswered);
+        let audience = if is_widened { Audience::Fleet } else { audience.clone() };
+        self.call_roll(audience, *expects_more, Some(verdict), shared);
         Some(Next::Work(now + IDLE_CHECK))
     }
 
@@ -242,29 +248,43 @@ impl Collection {
         if verdict.findings.is_empty() && !has_more {
             return None;
         }
-        let wait = |until: Time| (now < until).then(|| Next::Wait(until.min(now + IDLE_CHECK)));
         if shared.fleet.roster_version == 0 {
             return Some(Next::Wait(now + SILENCE));
         }
-        if let Some(next) = wait(verdict.hope_until().min(last_call).max(shared.grace_until)) {
-            return Some(next);
+        let until = verdict.hope_until().min(last_call).max(shared.grace_until);
+        if now < until {
+            return Some(Next::Wait(until.min(now + IDLE_CHECK)));
         }
-        if self.confirmed_at.is_none_or(|at| at < last_call && now >= last_call) {
-            self.confirmed_at = Some(now);
-            if self.ask_once_more(verdict, shared) {
-                return Some(Next::Work(now + SILENCE));
-            }
+        if self.confirm(verdict, shared) {
+            return Some(Next::Work(now + SILENCE));
         }
+        let confirmed_at = self.confirmed_at.unwrap_or(now);
         // A trace that the backlog has already made late gains nothing by giving up on a host that just fell silent.
-        let is_late = self.confirmed_at.is_some_and(|at| at > self.start + PROMISE);
-        let limit = if is_late { Time::MAX } else { self.start + DEADLINE };
+        let limit = if confirmed_at > self.start + PROMISE { NEVER } else { self.start + DEADLINE };
         let limit = limit.max(self.rolled.as_ref().map_or(LONG_AGO, |rolled| rolled.at + ROUND_LIMIT));
+        let limit = limit.max(shared.fleet.gathering_until);
+        let patience =
+            |finding: &Finding| finding.hope_until.min(limit.max(finding.stalled_until.min(self.start + LAST_MOMENT)));
         let silent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
-        wait(silent.map(|finding| finding.hope_until).max().unwrap_or(LONG_AGO).min(limit))
+        let mut until = silent.map(patience).max().unwrap_or(LONG_AGO);
+        if self.walk.iter().any(|asked| asked.is_trailing(&shared.fleet[asked.host])) {
+            until = until.max(confirmed_at + DEADLINE - LAST_CALL);
+        }
+        let period = if now < self.start + LAST_MOMENT { CLOSING_CHECK } else { IDLE_CHECK };
+        (now < until).then(|| Next::Wait(until.min(now + period)))
     }
 
-    /// Makes sure that each gap is still true. Returns whether there is anything to wait for.
-    fn ask_once_more(&mut self, verdict: &Verdict, shared: &mut Shared) -> bool {
+    /// Makes sure that each gap is still true, once before the last call and once after. Returns whether there is
+    /// anything to wait for.
+    fn confirm(&mut self, verdict: &Verdict, shared: &mut Shared) -> bool {
+        let last_call = self.start + LAST_CALL;
+        if self.confirmed_at.is_some_and(|at| at >= last_call || shared.now < last_call)
+            || shared.fleet.roster_version == 0
+            || shared.now < shared.grace_until
+        {
+            return false;
+        }
+        self.confirmed_at = Some(shared.now);
         let in_doubt = verdict.findings.iter().filter(|finding| {
             finding.hope_until == NEVER || !matches!(finding.reason, GapReason::Unverified | GapReason::Crashed)
         });
@@ -272,12 +292,10 @@ impl Collection {
         hosts.extend(self.walk.iter().filter(|asked| asked.has_more).map(|asked| asked.host));
         hosts.retain(|&host| !shared.fleet[host].is_silent(shared.now));
         hosts.iter().for_each(|&host| self.refresh(host, shared));
-        let is_unanswered = verdict.findings.iter().any(|finding| finding.reason == GapReason::Unanswered);
         let is_stale = |rolled: &Rolled| rolled.audience != Audience::Fleet || shared.now - rolled.at > ROLL_AGAIN;
-        let rolls_again = is_unanswered && self.rolled.as_ref().is_some_and(is_stale);
+        let rolls_again = verdict.has(GapReason::Unanswered) && self.rolled.as_ref().is_some_and(is_stale);
         if rolls_again {
-            let openings = &verdict.openings;
-            self.call_roll(Audience::Fleet, openings.expects_more, Some(openings.signature), shared);
+            self.call_roll(Audience::Fleet, verdict.openings.expects_more, Some(verdict), shared);
         }
         rolls_again || !hosts.is_empty()
     }
@@ -304,6 +322,8 @@ impl Collection {
         self.name_trigger(&shared.fleet);
         let absent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
         let absent = absent.filter_map(|finding| Some((finding.host?, finding.reason == GapReason::Unreachable)));
+        let trailing = self.walk.iter().filter(|asked| asked.is_trailing(&shared.fleet[asked.host]));
+        let absent = absent.chain(trailing.map(|asked| (asked.host, true)));
         let absent = absent.chain(verdict.one_of_crowd.map(|host| (host, false))).collect();
         let prompt_until = if self.standing == Standing::Backlog { LONG_AGO } else { shared.now + PROMPT_COMMIT };
         self.sealed = Sealed { class: Some(self.class), absent, prompt_until, ..Sealed::default() };

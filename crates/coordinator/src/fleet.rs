@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use crate::credit::Window;
 use crate::evidence::{Sent, ServiceId};
 use crate::fetch::fetch_end;
-use crate::time::{LONG_AGO, SILENCE, Time, millis};
+use crate::time::{LONG_AGO, PATIENCE_UNNAMED, SILENCE, Time, millis};
 
 /// A host's place in the fleet's table.
 pub(crate) type HostIndex = u32;
@@ -142,6 +142,8 @@ pub(crate) struct Fleet {
     losses: BTreeSet<(Time, HostIndex)>,
     /// Zero until the store's roster has been read. Before that no roll call can be whole.
     pub roster_version: u64,
+    /// Until then, the roster's live hosts may still be dialling this coordinator, which has just started.
+    pub gathering_until: Time,
     /// The hosts whose outbox may hold something.
     pub to_flush: Vec<HostIndex>,
 }
@@ -217,6 +219,14 @@ impl Fleet {
         fetch_end(&link.outbox);
     }
 
+    /// Pings a host that has been quiet. One that stops while it owes nothing would otherwise never count as silent.
+    pub(crate) fn prod(&mut self, index: HostIndex, now: Time) {
+        let is_idle = |link: &Link| link.pings.is_empty() && link.outbox.is_empty() && now - link.heard_at > SILENCE;
+        if self[index].link.as_ref().is_some_and(is_idle) {
+            self.send(index, ToAgent::Ping);
+        }
+    }
+
     /// Finds or adds the host, or says why it cannot join.
     pub(crate) fn admit(&mut self, name: &Text, now: Time) -> Result<HostIndex, &'static str> {
         let id = HostId::of(name);
@@ -289,7 +299,9 @@ impl Fleet {
 
     /// Takes the store's roster. What a connected host says of itself is newer.
     pub(crate) fn load_roster(&mut self, version: u64, roster: Vec<RosterEntry>, now: Time) {
-        self.roster_version = version;
+        if std::mem::replace(&mut self.roster_version, version) == 0 {
+            self.gathering_until = now + PATIENCE_UNNAMED;
+        }
         // A host that is in neither the roster nor a link has been forgotten by the store.
         self.hosts
             .iter_mut()

@@ -35,8 +35,12 @@ pub(crate) const PATIENCE_UNNAMED: Time = millis(4000);
 pub(crate) const PATIENCE_NAMED: Time = millis(6000);
 /// Nothing that has yet to happen is waited for after this. The hosts in doubt are asked once more.
 pub(crate) const LAST_CALL: Time = millis(6400);
-/// Silent hosts are not waited for after this, which leaves time for a store failover.
+/// Hosts that have long been silent are not waited for after this, which leaves time for a store failover.
 pub(crate) const DEADLINE: Time = millis(7000);
+/// A live host's link can stall for two seconds on a lossy network, so a shorter silence is no evidence.
+pub(crate) const STALL: Time = millis(2100);
+/// A host that may only have stalled is not waited for after this, which leaves time for a commit.
+pub(crate) const LAST_MOMENT: Time = millis(9300);
 /// A trace should be readable by then.
 pub(crate) const PROMISE: Time = millis(10_000);
 /// A host that answers pings but not an ask is given up on after this long.

@@ -18,6 +18,8 @@ pub(crate) struct Finding {
     pub detail: Text,
     /// It may be filled until then.
     pub hope_until: Time,
+    /// Until then, its host's silence may be no more than a stalled link.
+    pub stalled_until: Time,
 }
 
 /// What the open edges need from a roll call.
@@ -72,8 +74,19 @@ impl Finding {
 impl Verdict {
     pub(crate) fn add(&mut self, host: Option<HostIndex>, reason: GapReason, detail: &'static str) -> &mut Finding {
         let detail = Text::const_new(detail);
-        self.findings.push(Finding { host, reason, parent_span: 0, detail, hope_until: LONG_AGO });
+        self.findings.push(Finding {
+            host,
+            reason,
+            parent_span: 0,
+            detail,
+            hope_until: LONG_AGO,
+            stalled_until: LONG_AGO,
+        });
         self.findings.last_mut().expect("just pushed")
+    }
+
+    pub(crate) fn has(&self, reason: GapReason) -> bool {
+        self.findings.iter().any(|finding| finding.reason == reason)
     }
 
     /// Sorted hosts that some finding names.

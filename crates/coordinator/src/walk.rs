@@ -21,6 +21,8 @@ pub(crate) struct Asked {
     /// The last ask that was answered at all, and the last after which nothing was left to send.
     answered: u32,
     drained: u32,
+    /// Its open asks are only for work that began as the trace was being sealed.
+    is_for_late_work: bool,
     /// The host has records that it has not sent, as far as is known.
     pub has_more: bool,
     /// Some stream has given all that the host held.
@@ -52,6 +54,11 @@ impl Asked {
         self.is_subscribed(host) && self.drained == self.asks
     }
 
+    /// Whether all that the host owes is an answer that no seal waits for. A request may call new hosts for ever.
+    pub(crate) fn is_trailing(&self, host: &Host) -> bool {
+        self.is_for_late_work && self.is_subscribed(host) && self.drained != self.asks
+    }
+
     /// Whether something shows that the host served the request, beyond its having been dialled.
     pub(crate) fn is_named(&self) -> bool {
         self.has_claimed || self.has_more || !self.epoch_tags.is_empty()
@@ -74,6 +81,15 @@ impl Asked {
         self.has_more || (!self.is_current(host) && (self.has_news || !(self.ever_drained || self.is_stored)))
     }
 
+    pub(crate) fn has_streamed(&self) -> bool {
+        self.drained > 0
+    }
+
+    /// The host has older records than late work would be, and those are never cut off.
+    pub(crate) fn stop_trailing(&mut self) {
+        self.is_for_late_work = false;
+    }
+
     pub(crate) fn claim(&mut self) {
         (self.has_claimed, self.has_news) = (true, true);
     }
@@ -85,7 +101,8 @@ impl Asked {
     }
 
     /// Counts an ask on the host's present link, which starts a new stream if the link is new.
-    pub(crate) fn count_ask(&mut self, host: &Host, now: Time) {
+    pub(crate) fn count_ask(&mut self, host: &Host, is_for_late_work: bool, now: Time) {
+        self.is_for_late_work = is_for_late_work && (self.is_for_late_work || self.drained == self.asks);
         if self.generation != host.generation {
             (self.generation, self.first_asked_at) = (host.generation, now);
             (self.asks, self.answered, self.drained, self.received, self.taken) = (0, 0, 0, 0, 0);

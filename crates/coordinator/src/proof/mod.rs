@@ -8,7 +8,7 @@ use crate::edges::{Edge, Shape};
 use crate::evidence::{End, Evidence, Visit};
 use crate::fleet::{Fleet, HostIndex};
 use crate::roll::Audience;
-use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, Time, millis};
+use crate::time::{LONG_AGO, NEVER, PATIENCE_NAMED, STALL, Time, millis};
 use crate::verdict::{Finding, Verdict};
 use crate::walk::{Asked, Walk};
 
@@ -17,6 +17,7 @@ pub(crate) const PARENT_MARGIN: Time = millis(1000);
 /// A beginning that was lost may be this much older than the oldest piece that any host remembers.
 const UNDATED_MARGIN: Time = millis(60_000);
 const NOT_EXPORTED: &str = "has not exported its visit, or its SDK dropped it";
+const NOT_PULLED: &str = "took part as the trace was being sealed, and had yet to be pulled";
 
 /// Everything that a verdict depends on, apart from the roll call.
 pub(crate) struct Case<'a> {
@@ -30,6 +31,8 @@ pub(crate) struct Case<'a> {
     pub begun_by: Time,
     /// How long to wait for spans from an SDK that has not made itself known.
     pub default_export_delay: Time,
+    /// When the hosts in doubt were asked for the last time. A silence that began later casts no doubt on an answer.
+    pub last_asked_at: Time,
     pub now: Time,
 }
 
@@ -131,9 +134,15 @@ impl Case<'_> {
     }
 
     /// Whether the host's last word on this trace is missing or may be out of date.
-    fn is_unreachable(&self, host: HostIndex) -> bool {
-        self.fleet[host].is_silent(self.now)
-            || self.asked(host).is_some_and(|asked| !asked.is_current(&self.fleet[host]))
+    fn is_unreachable(&self, index: HostIndex) -> bool {
+        let host = &self.fleet[index];
+        let Some(asked) = self.asked(index) else { return host.is_silent(self.now) };
+        (host.is_silent(self.now) && host.quiet_since() <= Some(self.last_asked_at))
+            || !(asked.is_current(host) || asked.is_trailing(host))
+    }
+
+    fn is_trailing(&self, host: HostIndex) -> bool {
+        self.asked(host).is_some_and(|asked| asked.is_trailing(&self.fleet[host]))
     }
 
     fn patience(&self, host: HostIndex, patience: Time) -> Time {
@@ -144,6 +153,7 @@ impl Case<'_> {
     fn unreachable<'v>(&self, host: HostIndex, verdict: &'v mut Verdict) -> &'v mut Finding {
         let finding = verdict.add(Some(host), GapReason::Unreachable, "did not answer in time");
         finding.hope_until = self.patience(host, PATIENCE_NAMED);
+        finding.stalled_until = self.patience(host, STALL);
         finding
     }
 
@@ -172,6 +182,7 @@ impl Case<'_> {
                 add(GapReason::Crashed, "lost its pool during the visit", LONG_AGO);
             }
             _ if self.is_unreachable(index) => self.unreachable(index, verdict).parent_span = parent_span,
+            _ if self.is_trailing(index) => add(GapReason::Running, NOT_PULLED, NEVER),
             End::Counted(_) => add(GapReason::Evicted, "no longer has all of the visit's records", exports_until),
             End::Open if self.has_evicted(index) => add(GapReason::Evicted, "evicted part of this request", NEVER),
             // A missing beginning may be older than anything that is here.
@@ -211,6 +222,8 @@ impl Case<'_> {
             self.unreachable(index, verdict);
         } else if self.has_evicted(index) {
             verdict.add(Some(index), GapReason::Evicted, "evicted its part of this request");
+        } else if self.is_trailing(index) && !matches!(role, Absent::Dialled) {
+            verdict.add(Some(index), GapReason::Running, NOT_PULLED).hope_until = NEVER;
         } else {
             // A missing caller may be older than anything that is here, and so may a call with no date.
             let may_be_older = matches!(role, Absent::Caller | Absent::Replier { is_dated: false });
@@ -321,6 +334,11 @@ impl Case<'_> {
                 evicted += 1;
             } else if asked.has_more && !self.is_unreachable(asked.host) {
                 verdict.add(Some(asked.host), GapReason::Running, "recorded more after it was last asked");
+            } else if asked.is_trailing(host) && !self.is_unreachable(asked.host) {
+                // A stream that has begun brings new records unasked.
+                if asked.is_named() && asked.received == 0 {
+                    verdict.add(Some(asked.host), GapReason::Running, NOT_PULLED).hope_until = NEVER;
+                }
             } else if asked.is_named() && asked.lacks_piece(host) {
                 self.unreachable(asked.host, verdict);
             } else if self.has_forgotten(asked) && !self.evidence.has_host(host.id) {

@@ -9,7 +9,7 @@ use crate::edges::Shape;
 use crate::evidence::End;
 use crate::fleet::HostIndex;
 use crate::roll::{Audience, Round};
-use crate::time::{PATIENCE_UNNAMED, Time};
+use crate::time::{PATIENCE_UNNAMED, SILENCE, STALL, Time};
 use crate::verdict::{Openings, Verdict};
 
 /// Beyond this many, the silent hosts that nothing connects with a request are counted in one gap and not listed.
@@ -67,16 +67,21 @@ impl Case<'_> {
         let may_have_served = |host| suspects.includes(self.fleet, host) || self.fleet[host].lost_pool_since(since);
         let is_suspect = |host: HostIndex| may_have_served(host) && named.binary_search(&host).is_err();
         let silent: Vec<_> = round.awaiting().filter(|&host| is_suspect(host)).take(STRANGERS_LISTED + 1).collect();
+        // A host that is heard from and lags is never silent for long, so the round's own age counts too.
+        let stalled_until = |host| self.patience(host, STALL).min(round.sent_at + SILENCE + STALL);
         if silent.len() > STRANGERS_LISTED {
             let detail = "many hosts did not answer the roll call; nothing shows that they served this request";
             let hope_until = if round.is_final { round.sent_at } else { self.now + PATIENCE_UNNAMED };
-            verdict.add(None, GapReason::Unverified, detail).hope_until = hope_until;
+            let finding = verdict.add(None, GapReason::Unverified, detail);
+            finding.hope_until = hope_until;
+            finding.stalled_until = silent.iter().copied().map(stalled_until).fold(Time::MIN, Time::max);
             verdict.one_of_crowd = silent.first().copied();
         } else {
             for host in silent {
                 let detail = "did not answer the roll call; nothing shows that it served this request";
-                verdict.add(Some(host), GapReason::Unverified, detail).hope_until =
-                    self.patience(host, PATIENCE_UNNAMED);
+                let finding = verdict.add(Some(host), GapReason::Unverified, detail);
+                finding.hope_until = self.patience(host, PATIENCE_UNNAMED);
+                finding.stalled_until = stalled_until(host);
             }
         }
         // These will never say more, so each is listed however many they are.

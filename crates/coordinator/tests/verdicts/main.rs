@@ -4,6 +4,7 @@ mod ages;
 mod losses;
 mod pools;
 mod rig;
+mod stalls;
 mod timing;
 
 use backtrail_coordinator::Settings;

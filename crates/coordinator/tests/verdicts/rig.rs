@@ -30,6 +30,8 @@ pub struct Host {
     pub is_paused: bool,
     /// It reads each message this long after it was sent.
     pub delay_ms: u64,
+    /// Its link carries nothing until then, and loses nothing.
+    pub stalled_until_ms: u64,
     unread: VecDeque<(u64, ToAgent)>,
     /// It sends new records only when it is asked.
     pub is_slow_to_send: bool,
@@ -277,6 +279,9 @@ impl Rig {
                 }
             }
             for host in 0..self.hosts.len() {
+                if self.now_ms < self.hosts[host].stalled_until_ms {
+                    continue;
+                }
                 while let Some((_, message)) =
                     self.hosts[host].unread.pop_front_if(|(due_ms, _)| *due_ms <= self.now_ms)
                 {

@@ -1,0 +1,90 @@
+//! Live hosts that are slow to answer, which must neither be blamed nor make a trace late.
+
+use backtrail_model::{Class, GapReason};
+use backtrail_wire::link::OfferReason;
+
+use crate::rig::{Rig, Via};
+
+/// The time from `fired_ms` to the first revision, and the reasons of its gaps.
+fn first_revision(rig: &Rig, fired_ms: u64) -> (u64, Vec<GapReason>) {
+    let (stored_ms, seal) = rig.revisions.first().expect("the trace is stored");
+    let mut reasons = Vec::from_iter(seal.gaps.iter().map(|gap| gap.reason));
+    reasons.sort_unstable();
+    reasons.dedup();
+    (stored_ms - fired_ms, reasons)
+}
+
+#[test]
+fn an_overdue_trace_waits_for_agents_to_reconnect_and_no_longer() {
+    for via in [Via::Proxy, Via::Direct] {
+        let mut rig = Rig::new(8);
+        rig.pair(via);
+        (1..8).for_each(|host| rig.kill(host));
+        rig.replace_coordinator();
+        rig.fire_late(0, Class::Error, 7500);
+        rig.run(1800);
+        (1..8).for_each(|host| rig.start(host));
+        rig.run(400);
+        assert_eq!(rig.verdicts(), ["2 spans"]);
+    }
+}
+
+#[test]
+fn a_link_that_stalls_for_two_seconds_at_any_moment_is_not_blamed() {
+    for (via, stalled) in [(Via::Direct, 0), (Via::Direct, 1), (Via::Proxy, 5), (Via::Queue, 2)] {
+        for stall_ms in (0..8000).step_by(100) {
+            let mut rig = Rig::new(8);
+            let (entry, fired_ms) = (rig.begin(0, 0, ""), rig.now_ms);
+            rig.call(entry, 1, via);
+            rig.fire(0, Class::Error);
+            for step_ms in (0..9500).step_by(100) {
+                if step_ms == stall_ms {
+                    rig.hosts[stalled].stalled_until_ms = rig.now_ms + 2000;
+                }
+                // A new open edge needs a new roll call.
+                if step_ms == 6300 {
+                    rig.call(entry, 1, via);
+                }
+                rig.run(100);
+            }
+            assert_eq!(first_revision(&rig, fired_ms).1, [GapReason::Running], "host {stalled} at {stall_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_host_that_stops_early_in_a_running_request_costs_no_time() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.call(entry, 1, Via::Direct);
+    rig.collect(0, 2000);
+    rig.hosts[1].is_paused = true;
+    rig.run(5100);
+    assert_eq!(rig.verdicts(), ["2 spans, host-0 running, host-1 unreachable"]);
+}
+
+#[test]
+fn a_request_that_keeps_calling_new_hosts_is_stored_in_time_and_blames_none() {
+    for via in [Via::Direct, Via::Proxy, Via::Queue] {
+        let mut rig = Rig::new(250);
+        // Every tenth host is as late as a retransmission makes it.
+        (1..250).for_each(|host| rig.hosts[host].delay_ms = if host % 10 == 0 { 700 } else { 120 });
+        let (entry, fired_ms) = (rig.begin(0, 0, ""), rig.now_ms);
+        rig.fire(0, Class::Error);
+        for host in 1..250 {
+            let callee = rig.call(entry, host, via);
+            rig.end(&[callee], 0);
+            if via == Via::Queue {
+                rig.offer(host, OfferReason::Late);
+            }
+            rig.run(50);
+        }
+        let (wait_ms, mut reasons) = first_revision(&rig, fired_ms);
+        reasons.retain(|&reason| via != Via::Queue || reason != GapReason::Unanswered);
+        assert!(wait_ms < 8500 && reasons == [GapReason::Running], "{wait_ms} ms: {:?}", rig.verdicts());
+        rig.end(&[entry], 0);
+        rig.offer(0, OfferReason::Late);
+        rig.run(9000);
+        assert_eq!(rig.verdicts().pop().unwrap(), "250 spans");
+    }
+}
