@@ -8,7 +8,6 @@ use backtrail_wire::store::{Prior, StoreRequest};
 
 use crate::credit::bulk_window;
 use crate::evidence::{Call, Evidence, STORED_STREAM, Visit, VisitId};
-use crate::fetch::{fetch, fetch_end};
 use crate::fleet::{Fleet, HostIndex};
 use crate::headline::Title;
 use crate::intake::{Digest, Facts};
@@ -19,6 +18,7 @@ use crate::spool::{CHUNK_BYTES, Spool};
 use crate::time::{LAST_CALL, NEVER, Time, WALK_LIMIT, millis};
 use crate::verdict::Signature;
 use crate::walk::Walk;
+use backtrail_model::fetch::{fetch, fetch_end};
 
 /// A revision lists this many triggers, and beyond them only the first of a higher class.
 const MAX_TRIGGERS_LISTED: usize = 32;

@@ -9,8 +9,8 @@ use foldhash::HashMap;
 
 use crate::credit::Window;
 use crate::evidence::{Sent, ServiceId};
-use crate::fetch::fetch_end;
 use crate::time::{LONG_AGO, PATIENCE_UNNAMED, SILENCE, Time, millis};
+use backtrail_model::fetch::fetch_end;
 
 /// A host's place in the fleet's table.
 pub(crate) type HostIndex = u32;

@@ -19,8 +19,8 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::evidence::{Begin, Call, CallId, End, Mark, Reply, Sent, ServiceId, Target, Visit, VisitId};
-use crate::fetch::fetch;
 use crate::headline::Title;
+use backtrail_model::fetch::fetch;
 
 /// A link that defines more sources than this is closed, and starts afresh.
 const MAX_SOURCES: usize = 1 << 16;

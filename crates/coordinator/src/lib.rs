@@ -10,7 +10,6 @@ mod credit;
 mod decide;
 mod edges;
 mod evidence;
-mod fetch;
 mod fleet;
 mod headline;
 mod intake;

@@ -1,6 +1,6 @@
 //! What a revision keeps of its evidence, so that any coordinator can make the next one.
 
-use backtrail_model::{Class, HostId, Trigger};
+use backtrail_model::{Class, HostId, Trigger, plain};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -52,8 +52,8 @@ impl Skeleton {
         let evidence = if evidence.len() <= MAX_FACTS { evidence } else { &none };
         let mut bytes = Vec::with_capacity(128 + 64 * evidence.len());
         bytes.push(VERSION);
-        backtrail_wire::frame::append(&(self, evidence), &mut bytes);
-        sealed.inspect(|sealed| backtrail_wire::frame::append(sealed, &mut bytes));
+        plain::append(&(self, evidence), &mut bytes);
+        sealed.inspect(|sealed| plain::append(sealed, &mut bytes));
         bytes
     }
 

@@ -7,8 +7,8 @@ use backtrail_wire::store::StoreRequest;
 use bytes::BytesMut;
 
 use crate::evidence::VisitId;
-use crate::fetch::fetch_end;
 use crate::shared::Shared;
+use backtrail_model::fetch::fetch_end;
 
 /// Spans go to the store ahead of the seal once there are this many bytes of them.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;

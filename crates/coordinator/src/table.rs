@@ -7,8 +7,8 @@ use backtrail_model::{Attempt, Ticket, TraceId};
 use foldhash::HashMap;
 
 use crate::collection::Collection;
-use crate::fetch::fetch;
 use crate::time::{NEVER, Time};
+use backtrail_model::fetch::fetch;
 
 /// A ticket is a slot's number in these low bits, and above them the count of the slot's uses.
 const SLOT_BITS: u32 = 20;

@@ -1,7 +1,9 @@
 //! The vocabulary that every part of Backtrail shares. Nothing here does I/O or reads a clock.
 
+pub mod fetch;
 mod fleet;
 mod id;
+pub mod plain;
 pub mod proto;
 pub mod record;
 mod seal;

@@ -6,6 +6,7 @@
 //!
 //! The payload is postcard messages end to end, as one LZ4 block if it is compressed.
 
+use backtrail_model::plain::append;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,36 +26,6 @@ pub enum FrameError {
     TooLarge(usize),
     #[error("a frame is corrupt")]
     Corrupt,
-}
-
-/// Appends a value as postcard. Postcard's own writers call `memcpy` for each byte of an ID.
-pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
-    struct Appender<'a>(&'a mut Vec<u8>);
-
-    impl postcard::ser_flavors::Flavor for Appender<'_> {
-        type Output = ();
-
-        #[inline(always)]
-        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-            self.0.push(byte);
-            Ok(())
-        }
-
-        #[inline(always)]
-        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-            match bytes.len() {
-                ..=10 => bytes.iter().for_each(|&byte| self.0.push(byte)),
-                _ => self.0.extend_from_slice(bytes),
-            }
-            Ok(())
-        }
-
-        fn finalize(self) -> postcard::Result<()> {
-            Ok(())
-        }
-    }
-
-    postcard::serialize_with_flavor(value, Appender(out)).expect("the value is plain data and a Vec never fills");
 }
 
 /// Encodes and decodes frames, reusing one scratch buffer.

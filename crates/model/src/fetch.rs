@@ -14,7 +14,7 @@ fn bytes(start: *const u8, len: usize) {
 }
 
 #[inline]
-pub(crate) fn fetch<T: ?Sized>(value: &T) {
+pub fn fetch<T: ?Sized>(value: &T) {
     if size_of_val(value) > 0 {
         bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
     }
@@ -22,7 +22,7 @@ pub(crate) fn fetch<T: ?Sized>(value: &T) {
 
 /// The place after the last item, where the next will go.
 #[inline]
-pub(crate) fn fetch_end<T>(items: &[T]) {
+pub fn fetch_end<T>(items: &[T]) {
     if !items.is_empty() {
         bytes(items.as_ptr_range().end.cast(), size_of::<T>());
     }
