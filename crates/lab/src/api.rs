@@ -141,6 +141,23 @@ impl Api {
         })
     }
 
+    /// For each shard its store nodes, the leader first.
+    pub async fn shards(&self, store: &str) -> Result<Vec<Vec<String>>> {
+        #[derive(Deserialize)]
+        struct Group {
+            shard: Option<u32>,
+            nodes: Vec<String>,
+            leader: Option<String>,
+        }
+        let cluster: serde_json::Value = self.get(format!("{store}/api/v1/cluster"), QUICK).await?.json().await?;
+        let nodes = |Group { mut nodes, leader, .. }| {
+            nodes.sort_by_key(|node| Some(node) != leader.as_ref());
+            nodes
+        };
+        let groups: Vec<Group> = Vec::deserialize(&cluster["groups"])?;
+        Ok(groups.into_iter().filter(|group| group.shard.is_some()).map(nodes).collect())
+    }
+
     pub async fn is_pinned(&self, agent: &str, trace: TraceId) -> Result<bool> {
         let response = self.get(format!("{agent}/api/v1/pins/{trace}"), QUICK).await?;
         Ok(response.status() != StatusCode::NOT_FOUND && response.error_for_status().is_ok())

@@ -184,6 +184,11 @@ impl Book {
         });
     }
 
+    /// The request must have a fact.
+    pub fn page(&self, key: Key) -> &Page {
+        &self.pages[&(key.bits() / Self::PAGE)]
+    }
+
     pub fn triggers(&self) -> impl Iterator<Item = &TriggerFact> {
         self.pages.values().flat_map(|page| &page.triggers)
     }

@@ -7,22 +7,25 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::value_parser;
 use futures::future::join_all;
+use tokio::time::Instant;
 
-use crate::check::audit::Audit;
-use crate::check::deadlines::{self, DEADLINE_MS};
+use crate::check::audit::{Audit, Audited};
 use crate::check::expectations::Evidence;
 use crate::check::misses::Misses;
-use crate::check::{Circumstances, Harm, Promise, ledger};
+use crate::check::sweep::Limits;
+use crate::check::{Circumstances, Harm, Promise, deadlines, ledger};
 use crate::cluster::eventually;
-use crate::report::{Cost, Report, Setting};
+use crate::report::{Report, Setting};
 use crate::scenario::Expect;
-use crate::truth::Totals;
 use crate::usage::Timeline;
-use crate::watch::{Sighting, Subject, Watched};
+use crate::watch::{Subject, Watched};
 
 /// How long after a load its last traces may take to settle: a seal's deadline, and a late offer's.
-const SETTLE: Duration = Duration::from_secs(25);
+const SETTLE_S: f64 = 30.0;
+const LEAST_SETTLE: Duration = Duration::from_secs(10);
 const STORE_RETURN: Duration = Duration::from_secs(60);
+/// With more flagged requests than this, reading back takes long enough to print the polls' figures first.
+const LARGE_RUN: usize = 100_000;
 
 /// How much is judged.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -49,31 +52,28 @@ pub struct Trial {
     pub expects: Vec<Expect>,
     pub delays: bool,
     pub checking: Checking,
+    /// When the load and its faults were over.
+    pub ended_s: f64,
     /// What the run itself found wrong: a kind, and the detail.
     pub troubles: Vec<(&'static str, String)>,
 }
 
 impl Trial {
-    /// What polling alone has shown, since reading back can take minutes.
-    fn announce(&self) {
-        let in_time = |seen: &&Sighting| seen.complete_ms.saturating_sub(seen.fired_ms) <= DEADLINE_MS;
-        let (flagged, complete) = (self.watched.flagged().count(), self.watched.flagged().filter(in_time).count());
-        let Totals { requests, lag_max_us, .. } = self.watched.book.totals;
-        let Cost { agent_cores, coordinator_cores, store_cores, .. } =
-            Cost::of(self.timeline.between(0.0, self.setting.seconds));
-        eprintln!(
-            "Played {requests} requests, at most {} ms behind. Of {flagged} flagged, {complete} were called complete in 10 s.",
-            lag_max_us / 1000
-        );
-        eprintln!(
-            "Cores: agents {agent_cores}, coordinators {coordinator_cores}, store nodes {store_cores}. Reading back."
-        );
-        self.troubles.iter().for_each(|(kind, detail)| eprintln!("{kind}: {detail}"));
-    }
-
-    pub async fn judge(self) -> Result<Report> {
-        self.announce();
-        let Self { subject, watched, mut circumstances, setting, timeline, expects, delays, checking, troubles } = self;
+    /// Prints the report, writes it to `path`, and tells whether the run passed.
+    pub async fn judge(self, path: Option<&Path>) -> Result<bool> {
+        let Self {
+            subject,
+            watched,
+            mut circumstances,
+            setting,
+            timeline,
+            expects,
+            delays,
+            checking,
+            ended_s,
+            troubles,
+        } = self;
+        troubles.iter().for_each(|(kind, detail)| eprintln!("{kind}: {detail}"));
         circumstances.may_starve = !setting.timed;
         let overflowed = &watched.book.totals.overflowed;
         let unprovoked: Vec<u32> =
@@ -85,24 +85,37 @@ impl Trial {
                 .or_insert(Harm { from_ms: 0, until_ms: u32::MAX - 1, ..Harm::NONE })
                 .ring_lost = true;
         }
+        let stores = subject.stores.all();
+        let time = Duration::from_secs(checking.check_seconds.into());
+        let limits = || Limits {
+            sample_until: Instant::now() + time,
+            settle_until: Instant::now() + subject.clock.until(((ended_s + SETTLE_S) * 1e6) as u64).max(LEAST_SETTLE),
+        };
+        let one_in = checking.check_one_in.into();
+        let audit = Audit { subject: subject.clone(), watched, circumstances, stores, one_in, limits: limits() };
+        let mut audit = Arc::new(audit);
+        let mut polled = Audited { outcomes: audit.census().await?, ..Audited::default() };
+        let accounts = ledger::accounts(&audit).await;
+        let mut report = Report::new(setting.clone(), &audit, &polled, accounts, Misses::default(), &timeline);
+        polled.findings.add(Promise::Scenario, "not read back", "this report is from the polls alone".into());
+        report.set_findings(polled.findings);
+        write(&report, path)?;
+        if polled.outcomes.len() > LARGE_RUN {
+            eprintln!("By the polls alone, {:.1} s after the load:\n{}", since(&subject, ended_s), report.figures());
+        }
+
         let (stores, api) = (subject.stores.all(), &subject.store_api);
-        let are_ready = join_all(stores.iter().map(|store| eventually(STORE_RETURN, || api.is_ready(store)))).await;
+        let are_ready =
+            join_all(stores.iter().map(|store| eventually(STORE_RETURN.min(time), || api.is_ready(store)))).await;
         let (ready, absent): (Vec<_>, Vec<_>) = stores.into_iter().zip(are_ready).partition(|&(_, is_ready)| is_ready);
         anyhow::ensure!(!ready.is_empty(), "no store node is ready");
+        let own = Arc::get_mut(&mut audit).expect("the census is over");
+        (own.stores, own.limits) = (ready.into_iter().map(|(store, _)| store).collect(), limits());
 
-        let stores = ready.into_iter().map(|(store, _)| store).collect();
-        let audit = Arc::new(Audit {
-            subject,
-            watched,
-            circumstances,
-            stores,
-            one_in: checking.check_one_in.into(),
-            time_limit: Duration::from_secs(checking.check_seconds.into()),
-        });
-        let mut audited = audit.run(SETTLE).await?;
+        let mut audited = audit.run(polled.outcomes).await;
         let mut findings = std::mem::take(&mut audited.findings);
         let ((accounts, unbalanced), misses) =
-            tokio::join!(ledger::check(&audit, &audited, SETTLE), audit.misses(&audited));
+            tokio::join!(ledger::check(&audit, &audited), audit.limits.hold(audit.misses(&audited)));
         let misses = misses.unwrap_or_else(|error| {
             findings.add(Promise::Durable, "unreadable", format!("{error:#}"));
             Misses::default()
@@ -120,16 +133,19 @@ impl Trial {
         Evidence { report: &report, audit: &audit, audited: &audited, timeline: &timeline }
             .check(&expects, &mut findings);
         report.set_findings(findings);
-        Ok(report)
+        eprintln!("Judged {:.1} s after the load.", since(&subject, ended_s));
+        println!("{report}");
+        write(&report, path)?;
+        Ok(report.problems.is_empty())
     }
 }
 
-/// Prints the report, writes it to `path`, and tells whether the run passed.
-pub fn publish(report: &Report, path: Option<&Path>) -> Result<bool> {
-    println!("{report}");
-    if let Some(path) = path {
-        let text = serde_json::to_string_pretty(report)? + "\n";
-        std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    Ok(report.problems.is_empty())
+fn since(subject: &Subject, seconds: f64) -> f64 {
+    subject.clock.us() as f64 / 1e6 - seconds
+}
+
+fn write(report: &Report, path: Option<&Path>) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    let text = serde_json::to_string_pretty(report)? + "\n";
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }

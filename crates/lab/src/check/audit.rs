@@ -1,23 +1,22 @@
-//! The sweep after a load: it reads every tracked request back from the store nodes and judges it.
+//! Reads tracked requests back from the store nodes, and judges them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use backtrail_model::Class;
-use futures::{StreamExt, stream};
+use futures::future::try_join_all;
 
+use super::sweep::Limits;
 use super::{Case, Circumstances, Finding, Findings, Promise, Revision, Tally};
 use crate::api::Frame;
 use crate::load::{Key, Load, Request};
-use crate::random::mix;
-use crate::truth::{Book, NEVER, Page};
+use crate::truth::NEVER;
 use crate::watch::{Read, Subject, Watched};
 
-/// Past this many pages, the other store nodes are compared on an even sample of this many.
-const PAGES_COMPARED: usize = 256;
-const RETRY: Duration = Duration::from_millis(500);
+/// A first read that takes longer than this, and so much more for each span, is made again on another connection.
+const SLOW_READ: (Duration, Duration) = (Duration::from_secs(3), Duration::from_micros(50));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -65,22 +64,42 @@ pub struct Audited {
     pub gaps: BTreeMap<String, u64>,
     /// For each reason that a lookup gave, the number of refused traces. The store keeps only some of their IDs.
     pub refusals: BTreeMap<String, u64>,
-    /// Requests whose findings may yet go away.
-    unsettled: Vec<Key>,
 }
 
 impl Audited {
-    fn merge(&mut self, other: Self) {
+    pub(super) fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
         self.outcomes.extend(other.outcomes);
         self.unflagged_stored += other.unflagged_stored;
         self.later_revisions += other.later_revisions;
         self.spans_checked += other.spans_checked;
         self.compared_on_every_store += other.compared_on_every_store;
+        self.unflagged_checked += other.unflagged_checked;
         other.gaps.into_iter().for_each(|(reason, count)| *self.gaps.entry(reason).or_default() += count);
         other.refusals.into_iter().for_each(|(reason, count)| *self.refusals.entry(reason).or_default() += count);
-        self.unsettled.extend(other.unsettled);
     }
+
+    /// Adds the requests of the `census` that were not read back to those that were.
+    pub(super) fn place_among(&mut self, census: Vec<Outcome>) {
+        for read in std::mem::replace(&mut self.outcomes, census) {
+            if let Ok(place) = self.outcomes.binary_search_by_key(&read.key, |outcome| outcome.key) {
+                self.outcomes[place] = read;
+            }
+        }
+    }
+}
+
+/// One reading of some requests.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Look {
+    /// Counted round the store nodes.
+    pub store: usize,
+    /// The other store nodes must give the same.
+    pub compare: bool,
+    /// From one.
+    pub number: u32,
+    /// What is wrong now counts, and is not looked at again.
+    pub is_last: bool,
 }
 
 pub struct Audit {
@@ -91,121 +110,43 @@ pub struct Audit {
     pub stores: Vec<String>,
     /// Only one page in this many is read back.
     pub one_in: usize,
-    /// No page is begun after this. Pages are taken in no order, so those read by then are an even sample.
-    pub time_limit: Duration,
+    pub limits: Limits,
 }
 
 impl Audit {
-    /// What is merely not there yet is looked for again, for as long as `patience`.
-    pub async fn run(self: &Arc<Self>, patience: Duration) -> Result<Audited> {
-        let census = self.census().await?;
-        let mut audited = Audited::default();
-        let pages = self.watched.book.pages.keys().step_by(self.one_in);
-        let mut work: Vec<(u64, Option<Vec<Key>>)> = pages.map(|&page| (page, None)).collect();
-        // A stream of a few extreme requests would be missed by any sample, so it goes first.
-        let streams = &self.subject.schedule.streams;
-        let few: Vec<u64> = (0..streams.len())
-            .filter(|&stream| streams[stream].requests() <= Book::PAGE)
-            .map(|stream| Key::new(stream, 0).bits() / Book::PAGE)
-            .collect();
-        work.sort_by_key(|&(page, _)| (!few.contains(&page), mix(page, 0)));
-        // Before even those come the requests that were not seen complete in time.
-        let by_page = |keys: &[Key]| -> Vec<(u64, Option<Vec<Key>>)> {
-            let page = |key: &Key| key.bits() / Book::PAGE;
-            keys.chunk_by(|a, b| page(a) == page(b)).map(|keys| (page(&keys[0]), Some(keys.to_vec()))).collect()
-        };
-        let suspects = self.suspects(&census);
-        let mut suspect_pages = by_page(&suspects).len();
-        work.splice(0..0, by_page(&suspects));
-        let suspects: Arc<[Key]> = suspects.into();
-        let mut start = Instant::now();
-        let compare_one_in = work.len().div_ceil(PAGES_COMPARED).max(1);
-        let workers = crate::cores().div_ceil(2).max(2);
-        let mut first_round_ended: Option<Instant> = None;
-        while !work.is_empty() {
-            let is_last = first_round_ended.is_some_and(|ended| ended.elapsed() > patience);
-            let is_last = is_last || start.elapsed() > self.time_limit;
-            // The last look at what is unsettled has time of its own.
-            let limit = if is_last { start.elapsed() + patience } else { self.time_limit };
-            let mut work_left = work.into_iter();
-            let examine = |(turn, (page, keys)): (usize, (u64, Option<Vec<Key>>))| {
-                let (audit, suspects, compare) = (self.clone(), suspects.clone(), turn % compare_one_in == 0);
-                tokio::spawn(async move {
-                    let is_other = |key: &Key| suspects.binary_search(key).is_err();
-                    let keys =
-                        keys.unwrap_or_else(|| audit.watched.book.pages[&page].keys().filter(is_other).collect());
-                    audit.page(page, keys, turn / compare_one_in + turn, compare, is_last).await
-                })
-            };
-            let in_time = std::iter::from_fn(|| {
-                // The misses take none of the sample's time.
-                if suspect_pages > 0 {
-                    (suspect_pages, start) = (suspect_pages - 1, Instant::now());
-                }
-                (start.elapsed() < limit).then(|| work_left.next())?
-            });
-            let mut parts = stream::iter(in_time.enumerate()).map(examine).buffer_unordered(workers);
-            while let Some(part) = parts.next().await {
-                audited.merge(part?);
-            }
-            drop(parts);
-            let put_off: Vec<Key> = work_left.flat_map(|(_, keys)| keys).flatten().collect();
-            if is_last && !put_off.is_empty() {
-                audited.findings.add(
-                    Promise::Scenario,
-                    "unsettled when time ran out",
-                    format!("{} requests", put_off.len()),
-                );
-            } else {
-                audited.unsettled.extend(put_off);
-            }
-            first_round_ended.get_or_insert_with(Instant::now);
-            work = by_page(&std::mem::take(&mut audited.unsettled));
-            if !work.is_empty() {
-                tokio::time::sleep(RETRY).await;
-            }
-        }
-        if let Err(error) = self.complete(census, &mut audited).await.and(self.unflagged(&mut audited).await) {
-            audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}"));
-        }
-        let is_readable = !audited.findings.kinds.contains_key(&(Promise::Durable, "unreadable"));
-        audited.is_whole = is_readable && streams.iter().all(|stream| stream.tracked || !stream.flagged);
-        Ok(audited)
-    }
-
-    /// `requests` are the plans of `keys`, and `page` has their facts in order of key.
-    pub(super) fn cases<'a>(&'a self, page: &'a Page, keys: &[Key], requests: &'a [Arc<Request>]) -> Vec<Case<'a>> {
+    /// `requests` are the plans of `keys`.
+    pub(super) fn cases<'a>(&'a self, keys: &[Key], requests: &'a [Arc<Request>]) -> Vec<Case<'a>> {
         fn of<T>(facts: &[T], key: Key, key_of: impl Fn(&T) -> Key) -> &[T] {
             &facts[facts.partition_point(|fact| key_of(fact) < key)..facts.partition_point(|fact| key_of(fact) <= key)]
         }
         let case = |(&key, request): (&Key, &'a Arc<Request>)| {
+            let page = self.watched.book.page(key);
             let (visits, triggers) = (of(&page.visits, key, |fact| fact.key), of(&page.triggers, key, |fact| fact.key));
             Case::new(request, self.subject.schedule.cast(), &self.circumstances, visits, triggers)
         };
         keys.iter().zip(requests).map(case).collect()
     }
 
-    async fn page(&self, page: u64, keys: Vec<Key>, turn: usize, compare: bool, is_last: bool) -> Audited {
-        let requests: Vec<_> = keys.iter().map(|&key| self.subject.schedule.request(key)).collect();
-        let cases = self.cases(&self.watched.book.pages[&page], &keys, &requests);
-        let mut audited = Audited::default();
-        match self.examine(&keys, &cases, turn, compare, is_last).await {
-            Ok(examined) => audited = examined,
-            Err(error) if is_last => audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}")),
-            Err(error) => {
-                eprintln!("Reading {} traces again: {error:#}", keys.len());
-                audited.unsettled = keys;
-            }
-        }
-        audited
+    async fn fetch<'a>(&'a self, look: Look, revision: &str, cases: &[&'a Case<'a>]) -> Result<Vec<Revision<'a>>> {
+        let store = &self.stores[look.store % self.stores.len()];
+        let spans: u64 = cases.iter().map(|case| case.request.spans()).sum();
+        let patience =
+            if look.is_last { Duration::MAX } else { (SLOW_READ.0 + SLOW_READ.1 * spans as u32) * look.number };
+        let fetched = tokio::time::timeout(patience, self.fetch_from(store, revision, cases)).await;
+        fetched.with_context(|| format!("{store} took over {patience:.1?}"))?
     }
 
-    async fn fetch<'a>(&'a self, store: usize, revision: &str, cases: &[&'a Case<'a>]) -> Result<Vec<Revision<'a>>> {
+    async fn fetch_from<'a>(
+        &'a self,
+        store: &str,
+        revision: &str,
+        cases: &[&'a Case<'a>],
+    ) -> Result<Vec<Revision<'a>>> {
         let mut revisions: Vec<Revision<'a>> = Vec::with_capacity(cases.len());
         if cases.is_empty() {
             return Ok(revisions);
         }
-        let (store, traces) = (&self.stores[store % self.stores.len()], cases.iter().map(|case| case.request.trace));
+        let traces = cases.iter().map(|case| case.request.trace);
         let mut frames = self.subject.store_api.traces(store, revision, traces.collect()).await?;
         let place = |read: usize| format!("{store}, revision {revision}, after {read} traces");
         while let Some(frame) = frames.next().await.with_context(|| place(revisions.len()))? {
@@ -222,28 +163,22 @@ impl Audit {
         Ok(revisions)
     }
 
-    async fn examine(
-        &self,
-        keys: &[Key],
-        cases: &[Case<'_>],
-        turn: usize,
-        compare: bool,
-        is_last: bool,
-    ) -> Result<Audited> {
+    /// Judges `keys`, which are in order. Also returns those whose findings may yet go away.
+    pub(super) async fn examine(&self, keys: &[Key], look: Look) -> Result<(Audited, Vec<Key>)> {
+        let Look { store, compare, is_last, .. } = look;
+        let requests: Vec<_> = keys.iter().map(|&key| self.subject.schedule.request(key)).collect();
+        let cases = self.cases(keys, &requests);
         let cases: Vec<_> = cases.iter().collect();
-        let firsts = self.fetch(turn, "1", &cases).await?;
+        let firsts = self.fetch(look, "1", &cases).await?;
         let revised = cases.iter().zip(&firsts).filter(|(_, first)| first.head.latest_revision > 1);
         let revised: Vec<_> = revised.map(|(&case, _)| case).collect();
-        let mut latests = self.fetch(turn, "latest", &revised).await?.into_iter();
-        let mut elsewhere = Vec::new();
-        for other in (1..self.stores.len()).filter(|_| compare) {
-            elsewhere.push(self.fetch(turn + other, "1", &cases).await?);
-        }
-        let page = keys.first().map(|key| key.bits() / Book::PAGE);
-        let reads = self.watched.reads.answered.iter().filter(|read| Some(read.key.bits() / Book::PAGE) == page);
+        let mut latests = self.fetch(look, "latest", &revised).await?.into_iter();
+        let others = (1..self.stores.len()).filter(|_| compare).map(|other| Look { store: store + other, ..look });
+        let elsewhere = try_join_all(others.map(|look| self.fetch(look, "1", &cases))).await?;
+        let reads = self.watched.reads.answered.iter().filter(|read| keys.binary_search(&read.key).is_ok());
         let reads: Vec<_> = reads.collect();
 
-        let mut audited = Audited::default();
+        let (mut audited, mut unsettled) = (Audited::default(), Vec::new());
         for (place, ((&key, case), first)) in keys.iter().zip(cases).zip(&firsts).enumerate() {
             let latest = (first.head.latest_revision > 1).then(|| latests.next()).flatten();
             let (fate, mut passing) = self.fate(key, case, first);
@@ -256,7 +191,7 @@ impl Audit {
             }
             lasting.extend(reads.iter().filter(|read| read.key == key).find_map(|read| self.misread(read, first)));
             if !passing.is_empty() && !is_last && lasting.is_empty() {
-                audited.unsettled.push(key);
+                unsettled.push(key);
                 continue;
             }
             audited.findings.extend(lasting.into_iter().chain(passing));
@@ -265,7 +200,7 @@ impl Audit {
             reasons.into_iter().for_each(|reason| *audited.gaps.entry(reason.clone()).or_default() += 1);
             audited.compared_on_every_store += u64::from(compare && fate == Fate::Stored);
         }
-        Ok(audited)
+        Ok((audited, unsettled))
     }
 
     fn count(&self, audited: &mut Audited, key: Key, case: &Case<'_>, fate: Fate, latest: &Revision<'_>) {

@@ -1,14 +1,14 @@
 //! The fate of every request, from the polls and the store's index, since a large run can read back only a sample.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::Result;
 use backtrail_model::TraceId;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
+use tokio::time::Instant;
 
 use super::Promise;
 use super::audit::{Audit, Audited, Fate, Outcome};
@@ -24,11 +24,11 @@ pub const MAX_SUSPECTS: usize = 500;
 const MAX_STAMPED: usize = 100_000;
 const MAX_UNFLAGGED_CHECKED: u64 = 4_000_000;
 const LOOKUPS_AT_ONCE: usize = 24;
-const LOOKUP_TRIES: usize = 3;
+const LOOKUP_TRIES: usize = 5;
 
 impl Audit {
     /// Every flagged request in order of key, as stored if a poll found it and as missing if none did.
-    pub(super) async fn census(self: &Arc<Self>) -> Result<Vec<Outcome>> {
+    pub async fn census(self: &Arc<Self>) -> Result<Vec<Outcome>> {
         let audit = self.clone();
         let count = move || {
             let of_page = |page: &&Page| {
@@ -36,7 +36,7 @@ impl Audit {
                 let requests: Vec<_> = keys.iter().map(|&key| audit.subject.schedule.request(key)).collect();
                 let fate =
                     |key| if audit.watched.sighting(key).readable_ms == NEVER { Fate::Missing } else { Fate::Stored };
-                let cases = keys.iter().zip(audit.cases(page, &keys, &requests));
+                let cases = keys.iter().zip(audit.cases(&keys, &requests));
                 cases.filter_map(|(&key, case)| audit.outcome(key, &case, fate(key))).collect::<Vec<_>>()
             };
             let pages: Vec<&Page> = audit.watched.book.pages.values().collect();
@@ -77,7 +77,16 @@ impl Audit {
             }
             ask(&traces).await
         };
-        stream::iter(keys.chunks(Api::MAX_BULK)).map(batch).buffered(LOOKUPS_AT_ONCE).try_concat().await
+        // In no order, so that one slow answer holds up no others.
+        let numbered = async |(number, keys)| anyhow::Ok((number, batch(keys).await?));
+        let batches = stream::iter(keys.chunks(Api::MAX_BULK).enumerate()).map(numbered);
+        let answers: BTreeMap<usize, Vec<T>> = batches.buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await?;
+        Ok(answers.into_values().flatten().collect())
+    }
+
+    pub(super) async fn are_indexed(&self, keys: &[Key]) -> Result<Vec<bool>> {
+        let statuses = self.look_up(keys, async |traces| self.subject.statuses(traces).await).await?;
+        Ok(statuses.into_iter().map(|status| status.readable).collect())
     }
 
     pub(super) async fn stamps(&self, keys: &[Key]) -> Result<Vec<Vec<Stamp>>> {
@@ -85,27 +94,25 @@ impl Audit {
         Ok(stamps.into_iter().map(Option::unwrap_or_default).collect())
     }
 
-    /// Adds the requests that were not read back to those that were.
-    pub(super) async fn complete(&self, census: Vec<Outcome>, audited: &mut Audited) -> Result<()> {
-        for read in std::mem::replace(&mut audited.outcomes, census) {
-            if let Ok(place) = audited.outcomes.binary_search_by_key(&read.key, |outcome| outcome.key) {
-                audited.outcomes[place] = read;
-            }
-        }
+    /// Gives a fate to the requests that were not read back. For each outcome, `indexed` is what the index said when
+    /// the read-back began: those that the polls found are asked for too, since an acknowledged trace must stay.
+    pub(super) async fn complete(&self, indexed: &[bool], audited: &mut Audited) -> Result<()> {
         let has_refused = !audited.refusals.is_empty();
-        // Those that the polls found are asked for too, since an acknowledged trace must still be there.
-        let mut unread: Vec<&mut Outcome> = audited.outcomes.iter_mut().filter(|outcome| !outcome.is_read).collect();
-        let keys: Vec<Key> = unread.iter().map(|outcome| outcome.key).collect();
-        let statuses = self.look_up(&keys, async |traces| self.subject.statuses(traces).await).await?;
+        let (mut absent, unread) = (Vec::new(), audited.outcomes.iter_mut().zip(indexed).filter(|(o, _)| !o.is_read));
+        for (outcome, &is_indexed) in unread {
+            if is_indexed { outcome.fate = Fate::Stored } else { absent.push(outcome) }
+        }
+        // They may have been stored since.
+        let indexed = self.are_indexed(&Vec::from_iter(absent.iter().map(|outcome| outcome.key))).await?;
         // The quick lookup may come from a replica that is behind, so an absence that would be a violation is confirmed.
         let may_be_absent = |outcome: &Outcome| outcome.fate != Fate::Stored && self.circumstances.refuses;
         let doubts =
-            unread.iter().zip(&statuses).filter(|(outcome, status)| !status.readable && !may_be_absent(outcome));
+            absent.iter().zip(&indexed).filter(|(outcome, is_indexed)| !**is_indexed && !may_be_absent(outcome));
         let doubts: Vec<Key> = doubts.map(|(outcome, _)| outcome.key).collect();
         let stamps = self.stamps(&doubts).await?;
-        for (outcome, status) in unread.iter_mut().zip(statuses) {
+        for (outcome, is_indexed) in absent.into_iter().zip(indexed) {
             let is_stamped = || doubts.binary_search(&outcome.key).is_ok_and(|place| !stamps[place].is_empty());
-            let (fate, problem) = match (status.readable || is_stamped(), outcome.fate) {
+            let (fate, problem) = match (is_indexed || is_stamped(), outcome.fate) {
                 (true, _) => (Fate::Stored, None),
                 (_, Fate::Stored) if self.may_have_expired(outcome.key, self.subject.clock.ms()) => {
                     (Fate::Expired, None)
@@ -140,9 +147,10 @@ impl Audit {
         Ok(())
     }
 
-    /// No unflagged request may be stored. Each stream is sampled evenly, for a share of the time to check.
-    pub(super) async fn unflagged(&self, audited: &mut Audited) -> Result<()> {
-        let schedule = &self.subject.schedule;
+    /// No unflagged request may be stored. Each stream is sampled evenly, for its share of the time to check.
+    pub(super) async fn unflagged(&self) -> Result<Audited> {
+        let (schedule, mut audited) = (&self.subject.schedule, Audited::default());
+        let time = self.limits.sample_until.saturating_duration_since(Instant::now());
         let is_plain = |&number: &usize| !schedule.streams[number].tracked && !schedule.streams[number].flagged;
         let streams: Vec<usize> = (0..schedule.streams.len()).filter(is_plain).collect();
         for &number in &streams {
@@ -151,8 +159,7 @@ impl Audit {
             for first in 0..step.min(MAX_UNFLAGGED_CHECKED / (Api::MAX_BULK * LOOKUPS_AT_ONCE) as u64) {
                 let keys: Vec<Key> =
                     (first..requests).step_by(step as usize).map(|index| Key::new(number, index)).collect();
-                let statuses = self.look_up(&keys, async |traces| self.subject.statuses(traces).await).await?;
-                for (&key, _) in keys.iter().zip(statuses).filter(|(_, status)| status.readable) {
+                for (&key, _) in keys.iter().zip(self.are_indexed(&keys).await?).filter(|(_, is_stored)| *is_stored) {
                     audited.findings.add(
                         Promise::Scenario,
                         "unflagged request stored",
@@ -160,11 +167,11 @@ impl Audit {
                     );
                 }
                 audited.unflagged_checked += keys.len() as u64;
-                if start.elapsed() > self.time_limit / (5 * streams.len() as u32) {
+                if start.elapsed() > time / streams.len() as u32 {
                     break;
                 }
             }
         }
-        Ok(())
+        Ok(audited)
     }
 }

@@ -3,7 +3,7 @@
 use super::audit::{Audit, Audited, Fate, Outcome};
 use super::{Findings, Promise};
 use crate::load::Load;
-use crate::truth::{Book, NEVER};
+use crate::truth::NEVER;
 use crate::watch::{PinProbe, Sighting};
 
 pub const DEADLINE_MS: u32 = 10_000;
@@ -63,7 +63,7 @@ pub fn check(audit: &Audit, audited: &Audited, delays: bool, findings: &mut Find
         let own = visits.iter().position(|visit| visit.process == probe.host);
         let callers = std::iter::successors(own, |&place| (place > 0).then(|| visits[place].parent as usize)).skip(1);
         let callers: Vec<u32> = callers.map(|place| visits[place].process).collect();
-        let triggers = audit.watched.book.pages[&(probe.key.bits() / Book::PAGE)].triggers.iter();
+        let triggers = audit.watched.book.page(probe.key).triggers.iter();
         let triggers: Vec<_> =
             triggers.filter(|fact| fact.key == probe.key).map(|fact| (fact.host, fact.at_ms())).collect();
         let detail = format!(

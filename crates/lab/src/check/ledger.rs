@@ -1,10 +1,11 @@
 //! Holds the product's ledger against the lab's own count of triggers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use backtrail_model::Class;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use super::audit::{Audit, Audited, Fate};
 use super::{Findings, Promise};
@@ -12,6 +13,7 @@ use crate::api::{Ledger, Refused};
 use crate::load::host_number;
 
 const RETRY: Duration = Duration::from_millis(250);
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The product's count of triggers, and the lab's.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -43,9 +45,9 @@ impl Accounts {
     }
 }
 
-/// The ledger is a few seconds stale, so it is read again until it is right or `patience` is over.
-pub async fn check(audit: &Audit, audited: &Audited, patience: Duration) -> (Accounts, Findings) {
-    let (start, fired) = (Instant::now(), fired(audit));
+/// The ledger is a few seconds stale, so it is read again until it is right or the time to settle is over.
+pub async fn check(audit: &Audit, audited: &Audited) -> (Accounts, Findings) {
+    let (until, fired) = (audit.limits.settle_until.max(Instant::now() + LEAST_PATIENCE), fired(audit));
     loop {
         let mut findings = Findings::default();
         let ledger = audit.subject.ledger().await;
@@ -56,12 +58,18 @@ pub async fn check(audit: &Audit, audited: &Audited, patience: Duration) -> (Acc
             }
             Err(error) => findings.add(Promise::Counted, "ledger unavailable", format!("{error:#}")),
         }
-        if findings.kinds.is_empty() || start.elapsed() > patience {
+        if findings.kinds.is_empty() || Instant::now() > until {
             let (ledger, refusals) = ledger.unwrap_or_default();
             return (Accounts::new(ledger, &refusals, fired), findings);
         }
         tokio::time::sleep(RETRY).await;
     }
+}
+
+/// As they stand, without a judgement.
+pub async fn accounts(audit: &Audit) -> Accounts {
+    let (ledger, refusals) = audit.subject.ledger().await.unwrap_or_default();
+    Accounts::new(ledger, &refusals, fired(audit))
 }
 
 /// For each class: the triggers that the ledger must know of, and those that may have been lost with their hosts.

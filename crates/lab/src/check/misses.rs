@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use backtrail_model::Class;
+use futures::future::try_join_all;
 use serde::Serialize;
 
 use super::audit::{Audit, Audited, Fate, Outcome};
@@ -15,6 +16,7 @@ use crate::truth::NEVER;
 use crate::watch::Sighting;
 
 const MAX_GAPS_SHOWN: usize = 4;
+const HEADS_AT_ONCE: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -43,6 +45,9 @@ pub struct Miss {
     pub trace: String,
     pub stream: String,
     pub class: Class,
+    /// The one that owns it while all are up, and the store's shard for it.
+    pub coordinator: usize,
+    pub shard: u32,
     pub visits: usize,
     pub spans: u32,
     pub fired_at_ms: u32,
@@ -62,6 +67,11 @@ pub struct Miss {
 pub struct Misses {
     pub count: usize,
     pub causes: BTreeMap<Cause, u64>,
+    /// All but the refused, as in [`Miss`].
+    pub by_coordinator: BTreeMap<usize, u64>,
+    pub by_shard: BTreeMap<u32, u64>,
+    /// The store nodes of each of those shards at the end, its leader first.
+    pub shards: BTreeMap<u32, Vec<String>>,
     pub examined: Vec<Miss>,
 }
 
@@ -100,18 +110,23 @@ fn verdict(head: &Head) -> String {
 }
 
 impl Audit {
+    /// A store node at a time, a few traces each, so that one slow connection holds up little.
     async fn heads(&self, keys: &[Key]) -> Result<Vec<Head>> {
-        let (traces, mut heads) = (keys.iter().map(|&key| self.subject.schedule.trace(key)).collect(), Vec::new());
-        let mut frames = self.subject.store_api.traces(&self.stores[0], "1", traces).await?;
-        while let Some(frame) = frames.next().await? {
-            if let Frame::Head(head) = frame {
-                heads.push(head);
+        let read = async |(keys, store): (&[Key], &String)| {
+            let (traces, mut heads) = (keys.iter().map(|&key| self.subject.schedule.trace(key)).collect(), Vec::new());
+            let mut frames = self.subject.store_api.traces(store, "1", traces).await?;
+            // The last trace's spans are not waited for.
+            while heads.len() < keys.len() {
+                if let Frame::Head(head) = frames.next().await?.context("fewer traces than were asked for")? {
+                    heads.push(head);
+                }
             }
-        }
-        Ok(heads)
+            anyhow::Ok(heads)
+        };
+        Ok(try_join_all(keys.chunks(HEADS_AT_ONCE).zip(self.stores.iter().cycle()).map(read)).await?.concat())
     }
 
-    fn miss(&self, outcome: &Outcome, head: &Head, stamps: &[Stamp]) -> Miss {
+    fn miss(&self, outcome: &Outcome, (coordinator, shard): (usize, u32), head: &Head, stamps: &[Stamp]) -> Miss {
         let (seen, schedule) = (self.watched.sighting(outcome.key), &self.subject.schedule);
         let after = |ms: u32| (ms != NEVER && ms != 0).then(|| i64::from(ms) - i64::from(seen.fired_ms));
         let stamped_ms = |stamp: &Stamp| self.subject.clock.ms_at(stamp.stored_at);
@@ -125,6 +140,8 @@ impl Audit {
             trace: schedule.trace(outcome.key).to_string(),
             stream: schedule.streams[outcome.key.stream()].name.clone(),
             class: outcome.class,
+            coordinator,
+            shard,
             visits: schedule.request(outcome.key).visits.len(),
             spans: outcome.spans,
             fired_at_ms: seen.fired_ms,
@@ -144,16 +161,25 @@ impl Audit {
         if keys.is_empty() {
             return Ok(misses);
         }
-        let (heads, stamps) = tokio::try_join!(self.heads(&keys), self.stamps(&keys))?;
+        let (heads, stamps, shards) = tokio::join!(self.heads(&keys), self.stamps(&keys), self.subject.shards());
+        let (heads, stamps) = (heads?, stamps?);
         for outcome in audited.outcomes.iter().filter(|outcome| self.is_miss(outcome)) {
             let place = keys.binary_search(&outcome.key).ok();
-            let miss = place.and_then(|place| Some(self.miss(outcome, heads.get(place)?, &stamps[place])));
+            let trace = self.subject.schedule.trace(outcome.key);
+            let (coordinator, shard) = (self.subject.owner(trace), trace.shard(shards.len().max(1) as u32));
+            if outcome.fate != Fate::Refused {
+                *misses.by_coordinator.entry(coordinator).or_default() += 1;
+                *misses.by_shard.entry(shard).or_default() += 1;
+            }
+            let miss = place
+                .and_then(|place| Some(self.miss(outcome, (coordinator, shard), heads.get(place)?, &stamps[place])));
             let unexamined =
                 || cause(outcome, self.watched.sighting(outcome.key), None, !self.circumstances.harms.is_empty());
             *misses.causes.entry(miss.as_ref().map_or_else(unexamined, |miss| miss.cause)).or_default() += 1;
             misses.count += 1;
             misses.examined.extend(miss);
         }
+        misses.shards = (0..).zip(shards).filter(|(shard, _)| misses.by_shard.contains_key(shard)).collect();
         misses.examined.sort_by_key(|miss| (miss.cause, miss.fired_at_ms));
         Ok(misses)
     }
@@ -161,15 +187,12 @@ impl Audit {
 
 impl fmt::Display for Miss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cause, trace, stream, visits, fired_at_ms, verdict, .. } = self;
+        let Self { cause, trace, stream, visits, coordinator, shard, fired_at_ms, verdict, .. } = self;
         let ms = |ms: Option<i64>| ms.map_or("never".into(), |ms| format!("{ms:+}"));
         let revision = |&(at, complete): &(Option<i64>, bool)| ms(at) + if complete { " complete" } else { " partial" };
         let revisions = self.revisions.iter().map(revision).collect::<Vec<_>>().join(", ");
-        write!(
-            f,
-            "{cause:?} {trace} ({stream}, {visits} visits): fired at {fired_at_ms} ms, ended {}, ",
-            ms(self.ended_ms)
-        )?;
+        write!(f, "{cause:?} {trace} ({stream}, {visits} visits, coordinator {coordinator}, shard {shard}): ")?;
+        write!(f, "fired at {fired_at_ms} ms, ended {}, ", ms(self.ended_ms))?;
         let [lacking, complete] = [self.last_seen_lacking_ms, self.seen_complete_ms].map(ms);
         write!(f, "stored [{revisions}], seen lacking {lacking}, seen complete {complete}; {verdict}")
     }

@@ -10,6 +10,7 @@ mod harm;
 mod judge;
 pub mod ledger;
 pub mod misses;
+pub mod sweep;
 mod tally;
 #[cfg(test)]
 mod tests;

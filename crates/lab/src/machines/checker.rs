@@ -18,7 +18,7 @@ use crate::report::Setting;
 use crate::scenario::Step;
 use crate::truth::{Facts, NEVER};
 use crate::usage::Usage;
-use crate::verdict::{self, Trial};
+use crate::verdict::Trial;
 use crate::watch::{Stores, Subject, Watcher};
 
 const SKEW_MS: u32 = 100;
@@ -43,6 +43,7 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
         agents: (0..args.hosts).map(|host| layout.agent(host)).map(|(address, port)| address.url(port)).collect(),
         coordinator_api: credentials.api(Role::Coordinator)?,
         coordinators: layout.nodes(Role::Coordinator).map(|node| node.url()).collect(),
+        coordinator_addresses: layout.peers(Role::Coordinator).split(',').map(String::from).collect(),
     });
     for stream in part.script.streams.iter().filter(|stream| stream.flagged) {
         println!("From {} s to {} s: {}, {:.0} flagged/s.", stream.from_s, stream.until_s, stream.name, stream.per_s);
@@ -83,8 +84,10 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
     let troubles = deaths.map(|(_, death)| ("node died by itself", format!("{}: {}", death.name, death.last_words)));
     let unheard = (1..presences.len()).filter(|&index| !presences[index].was_heard());
     let troubles = troubles.chain(unheard.map(|index| ("machine never heard", format!("machine {index}")))).collect();
-    let trial = Trial { subject, watched, circumstances, setting, timeline, expects, delays, checking, troubles };
-    verdict::publish(&trial.judge().await?, args.report.as_deref())
+    let ended_s = programme.size.seconds;
+    let trial =
+        Trial { subject, watched, circumstances, setting, timeline, expects, delays, checking, ended_s, troubles };
+    trial.judge(args.report.as_deref()).await
 }
 
 /// Bootstraps the store as an operator would, and waits for it until the load begins.

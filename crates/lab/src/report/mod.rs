@@ -190,6 +190,8 @@ pub struct Report {
     pub polling: Polling,
     pub misses: Misses,
     pub by_second: Vec<Second>,
+    /// For each coordinator, each second.
+    pub by_coordinator: Vec<Vec<Work>>,
 }
 
 fn percentile(values: &mut [u32], share: f64) -> Option<u32> {
@@ -392,6 +394,7 @@ impl Report {
             polling: audit.watched.polling,
             misses,
             by_second: Second::all(audit, audited, timeline),
+            by_coordinator: audit.watched.tier.by_coordinator.clone(),
             checked: Checked {
                 share_of_flagged: if flagged > 0.0 { read as f64 / flagged } else { 1.0 },
                 spans: audited.spans_checked,

@@ -1,5 +1,6 @@
 //! The report as it is printed.
 
+use std::cmp::Reverse;
 use std::fmt;
 
 use super::{Figures, Pools, Problem, Report, RoleCost, Setting, StreamReport};
@@ -29,9 +30,14 @@ impl fmt::Display for Figures {
     }
 }
 
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { setting, load, checked, .. } = self;
+impl Report {
+    /// All but what was checked, and the verdict.
+    pub fn figures(&self) -> impl fmt::Display {
+        fmt::from_fn(|f| self.write_figures(f))
+    }
+
+    fn write_figures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { setting, load, .. } = self;
         let Setting { scenario, hosts, seconds, seed, store_medium, .. } = setting;
         writeln!(f, "{scenario}: {hosts} hosts, {seconds} s, seed {seed}, store on {store_medium}")?;
         let (requests, flagged, lag) = (load.requests_per_s, self.flagged_per_s, load.lag_max_ms);
@@ -55,6 +61,10 @@ impl fmt::Display for Report {
         }
         if self.misses.count > 0 {
             writeln!(f, "misses    {:?}; {} examined", self.misses.causes, self.misses.examined.len())?;
+            let mut shards = Vec::from_iter(&self.misses.by_shard);
+            shards.sort_by_key(|&(_, count)| Reverse(count));
+            shards.truncate(MISSES_SHOWN);
+            writeln!(f, "          by coordinator {:?}; worst (shard, misses) {shards:?}", self.misses.by_coordinator)?;
             self.misses.examined.iter().take(MISSES_SHOWN).try_for_each(|miss| writeln!(f, "          {miss}"))?;
         }
         writeln!(f, "polls     {:?}", self.polling)?;
@@ -96,7 +106,14 @@ impl fmt::Display for Report {
         if let Pools { evicting, history_ms: [Some(least), Some(median), Some(most)] } = self.pools {
             writeln!(f, "pools     {evicting} evict, and hold {least} to {most} ms; the median is {median}")?;
         }
-        writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)?;
+        writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_figures(f)?;
+        let checked = &self.checked;
         let (spans, unflagged, pins, reads) = (checked.spans, checked.unflagged_requests, checked.pins, checked.reads);
         write!(f, "checked   {:.1}% of the flagged traces: {spans} spans; ", 100.0 * checked.share_of_flagged)?;
         writeln!(f, "{unflagged} unflagged requests, {pins} pins, {reads} reads under load")?;

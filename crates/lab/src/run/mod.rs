@@ -28,7 +28,7 @@ use crate::report::Setting;
 use crate::scenario::{self, Expect, Scenario, Size, Who};
 use crate::truth::Clock;
 use crate::usage::Meter;
-use crate::verdict::{self, Checking, Trial};
+use crate::verdict::{Checking, Trial};
 use crate::watch::{Stores, Subject, Watcher};
 
 /// The lab process that plays the victims.
@@ -254,6 +254,7 @@ impl Run<'_> {
             self.start_victims(&part, clock, &mut saboteur)?;
         }
         let urls = |role: Role| saboteur.nodes[role as usize].iter().map(|node| node.http.clone());
+        let first_agent = &saboteur.nodes[Role::Agent as usize][0];
         let subject = Arc::new(Subject {
             schedule: part.script.schedule(),
             clock,
@@ -263,6 +264,12 @@ impl Run<'_> {
             agents: urls(Role::Agent).collect(),
             coordinator_api: saboteur.api.clone(),
             coordinators: urls(Role::Coordinator).collect(),
+            coordinator_addresses: first_agent
+                .flag("--coordinators")
+                .unwrap_or_default()
+                .split(',')
+                .map(String::from)
+                .collect(),
         });
         let mut usage = saboteur.meter.start(clock, self.size.seconds as u32 + 2);
 
@@ -273,6 +280,7 @@ impl Run<'_> {
         });
         let struck = saboteur.strike(self.scenario.steps, self.size.seconds, clock, &subject.stores);
         tokio::try_join!(played, struck)?;
+        let ended_s = clock.us() as f64 / 1e6;
         let watched = watcher.finish(self.setting.timed).await?;
         let disk_kept = self.await_expiry(&saboteur.nodes[Role::Store as usize]).await;
         let died = self.unexpected_deaths(&saboteur);
@@ -294,9 +302,10 @@ impl Run<'_> {
             expects: self.scenario.expects.iter().copied().chain(is_held_back.then_some(Expect::Refusals)).collect(),
             delays: self.scenario.delays,
             checking: self.args.checking,
+            ended_s,
             troubles: disk_kept.into_iter().chain(died).chain(unshown).collect(),
         };
-        verdict::publish(&trial.judge().await?, self.args.report.as_deref())
+        trial.judge(self.args.report.as_deref()).await
     }
 
     fn unexpected_deaths(&self, saboteur: &Saboteur<'_>) -> Vec<(&'static str, String)> {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use backtrail_model::TraceId;
+use backtrail_model::{HostId, TraceId, rendezvous};
 use bytes::Bytes;
 pub use pins::PinProbe;
 pub use poller::{Polling, Sighting, Watched, Watcher, is_finely_polled};
@@ -35,6 +35,8 @@ pub struct Subject {
     pub agents: Vec<String>,
     pub coordinator_api: Api,
     pub coordinators: Vec<String>,
+    /// The addresses by which agents know those.
+    pub coordinator_addresses: Vec<String>,
 }
 
 /// The URLs of the store nodes that belong to the cluster.
@@ -101,6 +103,17 @@ impl Subject {
     /// A plain read from any store node.
     pub async fn read(&self, trace: TraceId) -> anyhow::Result<Bytes> {
         self.stores.ask(|store| async move { self.store_api.trace(&store, trace).await }).await
+    }
+
+    /// The coordinator that agents choose while all are up. It only explains misses, and judges nothing.
+    pub fn owner(&self, trace: TraceId) -> usize {
+        let addresses = self.coordinator_addresses.iter().enumerate();
+        addresses.max_by_key(|(_, address)| rendezvous(trace, HostId::of(address))).map_or(0, |(place, _)| place)
+    }
+
+    /// Empty if the store cannot say.
+    pub async fn shards(&self) -> Vec<Vec<String>> {
+        self.stores.ask(|store| async move { self.store_api.shards(&store).await }).await.unwrap_or_default()
     }
 
     pub async fn ledger(&self) -> anyhow::Result<(Ledger, Vec<Refused>)> {
