@@ -54,6 +54,8 @@ pub struct Header {
     pub crumb_epoch: AtomicU32,
     /// Reader: its name, padded with zeros.
     pub host_name: [AtomicU8; 256],
+    /// Writer: how far the wall clock was ahead of `CLOCK_BOOTTIME` when the ring was made, or zero if unknown.
+    pub clock_lead_ms: AtomicU64,
     /// Writer; cumulative.
     pub dropped: Line<[AtomicU64; COUNTERS]>,
     /// Reader: the part of `dropped` that it has accounted for.
@@ -71,7 +73,7 @@ pub struct Staged {
     pub consumed: [AtomicU64; CHUNKS],
 }
 
-const _: () = assert!(size_of::<Header>() <= SOURCES_OFFSET);
+const _: () = assert!(size_of::<Header>() <= SOURCES_OFFSET && std::mem::offset_of!(Header, dropped) == 384);
 
 /// Each chunk's first unit and number of units.
 const PLACES: [(u8, u8); CHUNKS] = {

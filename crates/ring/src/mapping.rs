@@ -196,6 +196,17 @@ pub fn prefetch(mut next: *const u8, len: usize) {
     }
 }
 
+/// How far the wall clock is ahead of the time since boot.
+pub fn clock_lead_ms() -> u64 {
+    let [wall_ms, boot_ms] = [libc::CLOCK_REALTIME, libc::CLOCK_BOOTTIME].map(|clock| {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: the call only writes `time`.
+        unsafe { libc::clock_gettime(clock, &mut time) };
+        time.tv_sec as u64 * 1_000 + time.tv_nsec as u64 / 1_000_000
+    });
+    wall_ms.saturating_sub(boot_ms)
+}
+
 /// Makes this descriptor the ring's only reader, until it is closed. False if there is another.
 pub fn lock_for_reading(file: &File) -> bool {
     let whole =

@@ -34,6 +34,8 @@ pub struct Batch<'a> {
     pub corrupt: bool,
     /// The writer is gone, and this is the ring's last batch. It may come again after a restart.
     pub closed: bool,
+    /// How far the wall clock was ahead of the time since boot when the ring was made, or zero.
+    pub clock_lead_ms: u64,
 }
 
 /// The owned side of a [`Batch`], used again for each.
@@ -45,12 +47,14 @@ pub struct Harvest {
     pub corrupt: bool,
     /// Writers moved while the cursors were read, so a record may have overtaken an earlier one of another thread.
     pub raced: bool,
+    clock_lead_ms: u64,
 }
 
 impl Harvest {
     pub fn clear(&mut self) {
         self.records.clear();
         self.triggers.clear();
+        self.clock_lead_ms = 0;
         (self.dropped, self.corrupt, self.raced) = ([0; COUNTERS], false, false);
     }
 
@@ -68,6 +72,7 @@ impl Harvest {
             dropped_triggers: std::array::from_fn(|class| self.dropped[class]),
             corrupt: self.corrupt,
             closed,
+            clock_lead_ms: self.clock_lead_ms,
         }
     }
 
@@ -159,6 +164,7 @@ impl Reader {
     pub fn read(&mut self, mapping: &Mapping, audit: bool, most_bytes: usize, harvest: &mut Harvest) {
         const LANE_BITS: u64 = (1 << LANES) - 1;
         let header = mapping.header();
+        harvest.clock_lead_ms = header.clock_lead_ms.load(Ordering::Relaxed);
         if !self.is_partway() {
             self.ends = self.consumed;
             let (moved, steady) = Self::snapshot(mapping, audit, &mut self.ends);

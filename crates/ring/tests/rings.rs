@@ -344,3 +344,13 @@ fn slices_free_room_as_they_go_and_end_with_the_triggers_and_losses_of_their_sna
     assert!(numbers.into_iter().eq(0..written as u64));
     assert_eq!(agent.audit().records, [1 << 20]);
 }
+
+#[test]
+fn a_ring_says_how_the_wall_clock_stood_when_it_was_made() {
+    let folder = tempdir().unwrap();
+    let (writer, mut lead_ms) = (writer(folder.path(), 64 << 10), 0);
+    assert!(fire(&writer, Class::Error, 1));
+    Agent::new(folder.path(), 1, 0).rings.drain(Instant::now(), 1, |batch| lead_ms = batch.clock_lead_ms);
+    let wall_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!((wall_ms / 2..wall_ms).contains(&lead_ms), "{lead_ms}");
+}

@@ -4,6 +4,7 @@
 //! [`Agent::advance`], and sends what [`Agent::output`] then holds. It calls `advance` again by [`Agent::deadline_ms`].
 //! Everything between two commits is one transaction: a kill keeps all of it or none.
 
+mod clock;
 mod ingest;
 mod links;
 mod offers;
@@ -87,6 +88,8 @@ pub struct Batch<'a> {
     pub corrupt: bool,
     /// The process has died. Saying so again does nothing.
     pub closed: bool,
+    /// [`Now::lead_ms`] when the process's ring was made, or zero.
+    pub clock_lead_ms: u64,
 }
 
 impl Batch<'_> {
@@ -101,6 +104,7 @@ impl Batch<'_> {
             dropped_triggers: [0; Class::ALL.len()],
             corrupt: false,
             closed: false,
+            clock_lead_ms: 0,
         }
     }
 }
@@ -232,6 +236,7 @@ impl Agent {
     /// leaves the rest to a deadline that is the present.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
+        self.watch_clock();
         if now.ms >= self.sweep_ms {
             self.sweep();
         }

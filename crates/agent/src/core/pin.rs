@@ -1,11 +1,11 @@
 //! One pinned trace: where its records are, who is waiting for them, and why it must stay.
 
-use backtrail_model::record::{Body, Record};
+use backtrail_model::record::Record;
 use backtrail_model::{Cause, Class, Crumb, Ticket, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Now;
+use super::clock::Dating;
 use crate::pool::Pool;
 
 /// A pin lists at most this many other hosts. The coordinator finds any more in the records themselves.
@@ -120,18 +120,6 @@ pub struct Pin {
     pub unsaved: bool,
 }
 
-/// The time since a record that came at `came_ms` was written, by whichever clock makes it longer.
-#[inline]
-pub fn age_of(record: &Record<'_>, came_ms: u64, now: Now) -> u64 {
-    let age_ms = now.ms.saturating_sub(came_ms);
-    match record.body {
-        Body::Begin { start_unix_ns: start @ 1.., .. } => {
-            age_ms.max((now.unix_us / 1_000).saturating_sub(start / 1_000_000))
-        }
-        _ => age_ms,
-    }
-}
-
 impl Pin {
     /// What a pin with no trigger counts for: at least the length of its journal entry.
     pub const BASE_CHARGE: usize = 72;
@@ -184,7 +172,7 @@ impl Pin {
 
     /// Learns from the records that were there before the pin. Most pins never need it: their piece goes out whole,
     /// and the coordinator finds the crumbs in that.
-    pub fn read_up(&mut self, pool: &mut Pool, now: Now) {
+    pub fn read_up(&mut self, pool: &mut Pool, dating: Dating) {
         if !std::mem::take(&mut self.unread) {
             return;
         }
@@ -194,15 +182,15 @@ impl Pin {
             if place == 0 || pool.log.is_structural(extent) {
                 let came_ms = pool.log.extent_ms(extent);
                 let records = pool.log.read(&pool.memory, extent, self.trace);
-                records.for_each(|(record, _)| self.learn(&record, came_ms, now));
+                records.for_each(|(record, _)| self.learn(&record, came_ms, dating));
             }
         }
     }
 
     /// Learns the hosts and the time that a record names. It came at `came_ms`.
     #[inline]
-    pub fn learn(&mut self, record: &Record<'_>, came_ms: u64, now: Now) {
-        self.raise_age(age_of(record, came_ms, now), now.ms);
+    pub fn learn(&mut self, record: &Record<'_>, came_ms: u64, dating: Dating) {
+        self.raise_age(dating.age_of(record, came_ms), dating.now.ms);
         for crumb in record.crumbs() {
             if self.crumbs.len() < MOST_CRUMBS && !self.crumbs.contains(&crumb) {
                 self.crumbs.push(crumb);

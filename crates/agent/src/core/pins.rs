@@ -6,8 +6,9 @@ use std::collections::BinaryHeap;
 use backtrail_model::record::Record;
 use backtrail_model::{Class, ClusterKey, TraceId};
 
+use super::clock::Dating;
 use super::pin::{Part, Pin};
-use super::{Agent, Map, Now, new_map};
+use super::{Agent, Map, new_map};
 use crate::pool::log::Keeper;
 
 /// Timers are rounded up to this, so that a storm's pins share wake-ups.
@@ -150,10 +151,10 @@ impl Pins {
 
     /// A record of a pinned trace was appended.
     #[inline]
-    pub fn arrived(&mut self, hash: u64, record: &Record<'_>, len: usize, new_extent: Option<u64>, now: Now) {
+    pub fn arrived(&mut self, hash: u64, record: &Record<'_>, len: usize, new_extent: Option<u64>, dating: Dating) {
         let Some(pin) = self.all.get_mut(&hash) else { return };
         pin.parts.extend(new_extent.map(|extent| Part { extent: Some(extent), carried: 0 }));
-        pin.learn(record, now.ms, now);
+        pin.learn(record, dating.now.ms, dating);
         pin.version += 1;
         pin.unstored = true;
         pin.bytes += len as u64;

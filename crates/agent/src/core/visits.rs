@@ -180,7 +180,7 @@ impl Agent {
             }
             if visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY && age_ms >= half_ms {
                 visit.flags &= !flag::ENTRY;
-                hung.push((trace, visit.id));
+                hung.push((trace, *visit));
             }
             let keep = match visit {
                 Visit { ended: true, .. } => age_ms < horizon_ms / 2,
@@ -192,12 +192,24 @@ impl Agent {
             keep
         });
         for (trace, visit) in hung {
-            let cause = self.describe(trace, visit, "still_open");
+            if visit.process.is_none() && self.predates_pool(trace, visit.id) {
+                continue;
+            }
+            let cause = self.describe(trace, visit.id, "still_open");
             if self.judge.watches_open(&cause.service, cause.operation.as_bytes()) {
                 self.fire(trace, Class::Slow, self.now.unix_us, cause);
             }
         }
         forgotten.into_iter().for_each(|trace| self.pins.touch(self.settings.key.hash(trace)));
+    }
+
+    /// An exporter may send a Begin again. If that is older than the pool, its End may have gone to the last one.
+    fn predates_pool(&mut self, trace: TraceId, visit: u64) -> bool {
+        let (dating, hash) = (self.dating(), self.settings.key.hash(trace));
+        let age_ms = find_in_visit(&mut self.pool, hash, trace, visit, |record| {
+            matches!(record.body, Body::Begin { .. }).then(|| dating.age_of(&record, dating.now.ms))
+        });
+        age_ms > Some(self.now.ms.saturating_sub(self.pool.created_ms))
     }
 
     /// Names the visit's service and operation, if its Begin is still here.

@@ -36,6 +36,8 @@ const CREATED_AT: usize = 32;
 const CHECKSUM_AT: usize = 40;
 const JOURNAL_CONTROL_AT: usize = 64;
 const PACKER_CONTROL_AT: usize = 72;
+/// Three words, for the wall clock.
+pub const CLOCK_AT: usize = 80;
 const LOG_CONTROL_AT: usize = 128;
 const HASHES_CONTROL_AT: usize = 256;
 const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;

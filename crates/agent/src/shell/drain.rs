@@ -86,6 +86,7 @@ impl Drain {
                 dropped_triggers: batch.dropped_triggers,
                 corrupt: batch.corrupt,
                 closed: batch.closed,
+                clock_lead_ms: batch.clock_lead_ms,
             };
             agent.ingest(now, &batch);
         });

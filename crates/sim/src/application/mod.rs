@@ -153,7 +153,8 @@ impl Applications {
         let (id, machine) = (self.new_id(), &mut self.hosts[host]);
         if machine.process.is_some() {
             let (service, exported) = (machine.service, self.workload.is_exported(machine.service));
-            machine.staging.rings.push(Ring { id, service, exported, ..Ring::default() });
+            let clock_lead_ms = machine.unix_us / MS;
+            machine.staging.rings.push(Ring { id, service, exported, clock_lead_ms, ..Ring::default() });
             machine.staging.crumb = None;
         }
     }

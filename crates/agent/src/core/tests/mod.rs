@@ -1,5 +1,6 @@
 //! The core against a fake clock and scripted coordinators.
 
+mod clocks;
 mod kills;
 mod offers;
 mod room;
