@@ -7,7 +7,7 @@ use backtrail_wire::link::{INITIAL_ALLOWANCE, ToAgent};
 use backtrail_wire::store::{Prior, StoreRequest};
 
 use crate::credit::bulk_window;
-use crate::evidence::{Call, Evidence, STORED_STREAM, Visit, VisitId};
+use crate::evidence::{Call, Evidence, STORED_STREAM, ServiceId, Visit, VisitId};
 use crate::fleet::{Fleet, HostIndex};
 use crate::headline::Title;
 use crate::intake::{Digest, Facts};
@@ -84,6 +84,8 @@ pub(crate) struct Sealed {
     pub prompt_until: Time,
     /// The silent hosts that its gaps name, each with whether the evidence names it too.
     pub absent: Vec<(HostIndex, bool)>,
+    /// The services whose hosts were the only ones waited for, if another did not answer the roll call.
+    pub narrowed_to: Vec<ServiceId>,
 }
 
 #[derive(Debug)]

@@ -327,6 +327,11 @@ impl Collection {
         let absent = absent.chain(verdict.one_of_crowd.map(|host| (host, false))).collect();
         let prompt_until = if self.standing == Standing::Backlog { LONG_AGO } else { shared.now + PROMPT_COMMIT };
         self.sealed = Sealed { class: Some(self.class), absent, prompt_until, ..Sealed::default() };
+        if let (Some(rolled), Audience::Services(services)) = (&self.rolled, &verdict.openings.suspects)
+            && matches!(shared.rolls.state(rolled.round), RoundState::Sent(round) if round.awaiting().len() > 0)
+        {
+            self.sealed.narrowed_to = services.to_vec();
+        }
         self.walk.iter_mut().for_each(|asked| asked.taken = asked.received);
 
         let mut gaps = verdict.gaps(&shared.fleet);

@@ -15,6 +15,7 @@ mod headline;
 mod intake;
 mod late;
 mod links;
+mod newcomers;
 mod proof;
 mod recent;
 mod report;

@@ -11,7 +11,7 @@ use crate::time::{Time, millis};
 /// half of the room.
 const MAX_REMEMBERED: usize = 4_000_000;
 /// A host that has been silent for this long has evicted whatever it held, or lost it.
-const GIVE_UP: Time = millis(600_000);
+pub(crate) const GIVE_UP: Time = millis(600_000);
 
 #[derive(Debug, Default)]
 pub(crate) struct Returns {

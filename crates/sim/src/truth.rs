@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use backtrail_model::{Class, Epoch, TraceId};
+use backtrail_model::{Class, Epoch, Text, TraceId};
 
 use crate::agenda::{NEVER, Time};
 use crate::application::EXPORT_DELAY;
@@ -15,6 +15,10 @@ pub struct Truth {
     pub hosts: Vec<HostHistory>,
     pub coordinators: Vec<Periods>,
     pub store: Periods,
+    /// Each coordinator process that ended, and when.
+    pub coordinator_stops: Vec<(usize, Time)>,
+    /// The traces that a host can be sure to watch at once.
+    pub watch_room: u64,
 }
 
 #[derive(Debug)]
@@ -30,6 +34,7 @@ pub struct Trace {
 #[derive(Debug)]
 pub struct Visit {
     pub host: usize,
+    pub service: usize,
     /// The call that caused it.
     pub call: Option<usize>,
     /// From a stock SDK: no trails and no counts.
@@ -56,6 +61,8 @@ pub struct Call {
     pub hop: Hop,
     /// Its trail names the caller's host.
     pub is_signed: bool,
+    /// It names the service that it is for.
+    pub is_named: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +87,10 @@ pub struct HostHistory {
     pub first_eviction: Option<Time>,
     /// When an OpenTelemetry SDK first exported to it.
     pub first_export: Option<Time>,
+    /// By coordinator and service: when the host's word that it runs the service first arrived.
+    pub announced: BTreeMap<(usize, Text), Time>,
+    /// When it was asked to watch traces, and how many.
+    pub watches: Vec<(Time, u32)>,
 }
 
 impl Visit {

@@ -14,6 +14,7 @@ use crate::admission::{Admission, Load};
 use crate::fleet::LinkId;
 use crate::late::LateWindow;
 use crate::links::{LinkAction, Links};
+use crate::newcomers::Newcomers;
 use crate::recent::Recent;
 use crate::report::Report;
 use crate::returns::Returns;
@@ -33,6 +34,7 @@ pub struct Coordinator {
     late_window: LateWindow,
     report: Report,
     returns: Returns,
+    newcomers: Newcomers,
     /// So that a late trigger reads the store before it pulls anything. A wrong answer either way costs only time.
     recently_stored: Recent<{ millis(30_000) }>,
     /// By trace, origin and class. A refusal ends the origin's other triggers for the trace too, so those that were
@@ -56,6 +58,7 @@ impl Coordinator {
             late_window: LateWindow::default(),
             report: Report::default(),
             returns: Returns::default(),
+            newcomers: Newcomers::default(),
             recently_stored: Recent::default(),
             recently_refused: Recent::default(),
             ticked_at: 0,

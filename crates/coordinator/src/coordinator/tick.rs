@@ -74,7 +74,9 @@ impl Coordinator {
         collection.set_standing(standing, shared);
         match next {
             Next::Work(time) | Next::Wait(time) => self.table.wake_by(ticket, time),
-            Next::Store => {}
+            Next::Store => {
+                self.newcomers.note(collection.trace, &std::mem::take(&mut collection.sealed.narrowed_to), shared.now);
+            }
             Next::Unchanged => self.finish_stored(ticket),
             Next::Refuse(reason) => self.refuse(ticket, reason),
         }
@@ -107,6 +109,7 @@ impl Coordinator {
         }
         self.relieve_memory();
         self.late_window.adjust(self.shared.stats.late_work, self.admission.pressure.round_trip());
+        self.newcomers.review(&self.shared.fleet, now, &mut self.returns);
         let room = self.room_for_late_work() as usize;
         if room > 0 {
             for (host, trace) in self.returns.take(&self.shared.fleet, now, room) {

@@ -229,7 +229,7 @@ impl Case<'_> {
             let may_be_older = matches!(role, Absent::Caller | Absent::Replier { is_dated: false });
             // Under the present pool's crumb, an exporter is likelier to hold the visit than an earlier pool to have had it.
             let is_awaited = is_present && host.info.export_delay_ms > 0 && self.evidence.has_host(host.id);
-            let lost_at = if is_awaited && matches!(role, Absent::Caller) { host.dropped_at } else { host.lost_at };
+            let lost_at = if is_awaited { host.dropped_at } else { host.lost_at };
             let dropped = lost_at >= if may_be_older { LONG_AGO + 1 } else { self.born };
             let (reason, detail) = match role {
                 Absent::Dialled => return false,

@@ -223,3 +223,33 @@ fn a_beginning_that_is_exported_again_after_a_lost_pool_is_not_called_running() 
     rig.append(1, &begin);
     assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 crashed"]);
 }
+
+#[test]
+fn an_exporters_missing_reply_to_an_undated_call_is_not_blamed_on_a_pool_that_it_lost_earlier() {
+    let mut rig = Rig::new(4);
+    rig.hosts[1].info.export_delay_ms = 1000;
+    rig.lose_pool(1);
+    rig.run(5000);
+    let entry = rig.begin(0, 0, "");
+    let [exported, unexported] = [(); 2].map(|()| rig.call(entry, 1, Via::Direct));
+    rig.end(&[exported, entry], 0);
+    rig.remove(unexported, |_| true);
+    rig.remove(entry, is_begin);
+    assert_eq!(rig.collect(0, 7100), ["2 spans, host-0 evicted, host-1 running"]);
+}
+
+#[test]
+fn a_copy_taken_by_a_service_that_began_on_a_silent_host_is_collected_when_the_host_is_back() {
+    for (service, last) in [("service-1", &["3 spans"][..]), ("service-3", &[])] {
+        let mut rig = Rig::new(4);
+        rig.kill(2);
+        rig.run(20_000);
+        let (entry, trail) = rig.pair(Via::Proxy);
+        rig.visit(2, entry, &trail);
+        assert_eq!(rig.collect(0, 30_000), ["2 spans"]);
+        rig.hosts[2].info.services.push(service.into());
+        rig.start(2);
+        rig.run(1000);
+        assert_eq!(rig.verdicts()[1..], *last);
+    }
+}

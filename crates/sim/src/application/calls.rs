@@ -39,10 +39,10 @@ impl Applications {
         visit.call_number += 1;
         // A stock SDK passes `tracestate` on unchanged.
         let mut down = visit.inbound.down.clone();
+        let is_named = !loose && hop != Hop::Untraced && self.rng.random_bool(self.workload.named);
         if !loose {
             down = Some(Down { span, number: call_number, marks: Down::passed_on(down.as_ref(), own) });
             let dialled = if is_dialled { host_name(target) } else { "gateway:80".into() };
-            let is_named = hop != Hop::Untraced && self.rng.random_bool(self.workload.named);
             let service = if is_named { service_name(service) } else { String::new() };
             let body =
                 Body::Call { span, number: call_number, dialled: dialled.as_bytes(), service: service.as_bytes() };
@@ -62,7 +62,8 @@ impl Applications {
             twin: None,
         });
         let facts = &mut truth.traces[trace].calls;
-        facts.push(truth::Call { visit: place, sent: now, hop, is_signed: own.is_some() && hop != Hop::Stripped });
+        let is_signed = own.is_some() && hop != Hop::Stripped;
+        facts.push(truth::Call { visit: place, sent: now, hop, is_signed, is_named });
         let inbound =
             Inbound { parent_span: span, down, cause: Some(facts.len() - 1), reply_to: None, consumer: is_message };
         // The longest delay of each delivery. Only the first can reply.

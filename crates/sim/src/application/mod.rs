@@ -281,6 +281,7 @@ impl Applications {
         let (facts, call, spans) = (&mut truth.traces[trace].visits, inbound.cause, Vec::new());
         facts.push(truth::Visit {
             host,
+            service: plan.service,
             call,
             loose,
             exported,

@@ -6,10 +6,10 @@ use backtrail_model::{Gap, GapReason};
 
 use super::{Check, Revision, Violation};
 use crate::agenda::{SECOND, Time};
-use crate::host_name;
 use crate::scenario::HORIZON;
 use crate::truth::{Trace, Truth, Visit};
 use crate::workload::Hop;
+use crate::{host_name, service_name};
 
 pub struct Case<'a> {
     pub truth: &'a Truth,
@@ -54,6 +54,22 @@ impl Case<'_> {
             && first.is_none_or(|first| {
                 first + SECOND > self.trace.flagged || history.troubled.touch(first, first + SECOND)
             })
+    }
+
+    /// Whether the visit's call named its service, and its silent host had never told the sealer that it runs that.
+    fn is_unannounced(&self, visit: &Visit) -> bool {
+        let Revision { sealer, sealed, .. } = *self.revision();
+        let announced = self.truth.hosts[visit.host].announced.get(&(sealer, service_name(visit.service).into()));
+        visit.call.is_some_and(|call| self.trace.calls[call].is_named)
+            && announced.is_none_or(|&announced| announced > sealed)
+            && self.was_troubled(visit.host)
+    }
+
+    /// Whether the visit is such a one or lies behind one, and nothing in the revision leads to it.
+    fn is_behind_new_service(&self, place: usize) -> bool {
+        let visit = &self.trace.visits[place];
+        let is_behind = |call: usize| self.is_behind_new_service(self.trace.calls[call].visit);
+        !self.is_in_evidence(place) && (self.is_unannounced(visit) || visit.call.is_some_and(is_behind))
     }
 
     /// Whether a record that the coordinator surely has shows that the visit took place, and where.
@@ -106,7 +122,8 @@ impl Case<'_> {
             let has_vanished =
                 visit.exported && !visit.loose && visit.dropped <= revision.sealed && !self.is_in_evidence(place);
             let is_knowable = !self.is_stranger(visit) && !has_vanished && visit.begun >= oldest_knowable;
-            let is_covered = self.held(visit) > 0 || is_knowable && (visit.begun < trace.flagged || has_shown_callee);
+            let is_due = visit.begun < trace.flagged && !self.is_behind_new_service(place);
+            let is_covered = self.held(visit) > 0 || is_knowable && (is_due || has_shown_callee);
             if is_covered && !self.is_whole(visit) {
                 self.check_declared(place, visit)?;
             }
@@ -214,7 +231,19 @@ impl Case<'_> {
         let mut owed: Vec<bool> = Vec::new();
         for (place, visit) in trace.visits.iter().enumerate() {
             // A host's watch is lost with its pool, and work that only it could have led to is lost with that.
-            let is_watched = !self.truth.hosts[visit.host].lost_pool(trace.flagged, now)
+            let history = &self.truth.hosts[visit.host];
+            let watches = history.watches.iter().filter(|(at, _)| (trace.flagged..=visit.begun).contains(at));
+            let is_crowded_out = watches.map(|&(_, count)| u64::from(count)).sum::<u64>() > self.truth.watch_room;
+            // Only the sealer knows that it passed a silent host over.
+            let is_forgotten = self.is_unannounced(visit)
+                && self
+                    .truth
+                    .coordinator_stops
+                    .iter()
+                    .any(|&(who, at)| who == revision.sealer && at >= revision.sealed);
+            let is_watched = !history.lost_pool(trace.flagged, now)
+                && !is_crowded_out
+                && !is_forgotten
                 && visit.call.is_none_or(|call| {
                     owed[trace.calls[call].visit] || self.held(&trace.visits[trace.calls[call].visit]) > 0
                 });
@@ -223,7 +252,10 @@ impl Case<'_> {
                 && visit.ended < now
                 && self.truth.is_intact(visit, now);
             owed.push(is_owed);
-            if is_owed && self.held(visit) < visit.spans.len() && (is_faultless || revision.gaps.is_empty()) {
+            let is_promised = is_faultless
+                || revision.gaps.is_empty()
+                || (visit.begun < trace.flagged && self.is_behind_new_service(place));
+            if is_owed && self.held(visit) < visit.spans.len() && is_promised {
                 let what = format!("no revision brought visit {place} on {}", host_name(visit.host));
                 return self.violation(Check::LateWorkLost, what);
             }

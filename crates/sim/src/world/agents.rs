@@ -164,6 +164,9 @@ impl World<'_> {
         self.drain(host);
         let now = clocks(&self.applications.hosts[host], self.now);
         for message in messages {
+            if let ToAgent::RollCall { watched: count @ 1.., .. } = message {
+                self.truth.hosts[host].watches.push((self.now, count));
+            }
             let asked = if let ToAgent::Ask { trace, .. } = message { Some(trace) } else { None };
             self.hosts[host].agent.as_mut().expect("only a running agent has a link").receive(
                 now,

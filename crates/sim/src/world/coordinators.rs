@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use backtrail_coordinator::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL, Settings};
-use backtrail_wire::link::ToAgent;
+use backtrail_wire::link::{ToAgent, ToCoordinator};
 use rand::Rng;
 
 use super::{Event, World};
@@ -139,6 +139,12 @@ impl World<'_> {
         while let Some(frame) = self.links[link].up.receive(self.now) {
             match (frame, &mut self.links[link].intake) {
                 (Frame::Messages(messages), Some(intake)) => {
+                    for message in &messages {
+                        let ToCoordinator::Hello { info, .. } = message else { continue };
+                        for service in &info.services {
+                            self.truth.hosts[host].announced.entry((coordinator, service.clone())).or_insert(self.now);
+                        }
+                    }
                     let inbound = intake.digest(messages).expect("an agent keeps to the protocol");
                     let state = &mut self.coordinators[coordinator];
                     state.stirred = self.now;

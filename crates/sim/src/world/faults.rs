@@ -153,6 +153,7 @@ impl World<'_> {
     }
 
     fn kill_coordinator(&mut self, coordinator: usize, end: Time) {
+        self.truth.coordinator_stops.push((coordinator, self.now));
         let state = &mut self.coordinators[coordinator];
         (state.core, state.paused_until, state.stops_by) = (None, 0, None);
         extend(&mut state.down_until, end);

@@ -154,6 +154,8 @@ impl<'a> World<'a> {
             meter: None,
         };
         world.truth.hosts.resize_with(scenario.hosts, Default::default);
+        // An entry for each 512 bytes, forgotten a thirty-second at a time.
+        world.truth.watch_room = scenario.pool_bytes as u64 / 512 * 31 / 32;
         world.truth.coordinators.resize_with(scenario.coordinators, Default::default);
         (0..scenario.coordinators).for_each(|coordinator| world.start_coordinator(coordinator));
         for host in 0..scenario.hosts {
