@@ -7,7 +7,7 @@ use backtrail_wire::link::{INITIAL_ALLOWANCE, ToAgent};
 use backtrail_wire::store::{Prior, StoreRequest};
 
 use crate::credit::bulk_window;
-use crate::evidence::{Call, Evidence, STORED_STREAM, ServiceId, Visit, VisitId};
+use crate::evidence::{Call, End, Evidence, STORED_STREAM, ServiceId, Visit, VisitId};
 use crate::fleet::{Fleet, HostIndex};
 use crate::headline::Title;
 use crate::intake::{Digest, Facts};
@@ -100,7 +100,7 @@ pub(crate) struct Collection {
     /// The request had surely begun by then. A host that is slow to answer moves `born` back, and this not at all.
     pub begun_by: Time,
     /// When the first host was asked.
-    asked_at: Time,
+    pub asked_at: Time,
     /// The trigger that asks carry; `None` until the trace is known to be flagged.
     pub first: Option<Trigger>,
     pub class: Class,
@@ -131,6 +131,8 @@ pub(crate) struct Collection {
     pub rolled: Option<Rolled>,
     /// When the hosts in doubt were last asked again.
     pub confirmed_at: Option<Time>,
+    /// No verdict can change what is done before this visit ends or this time comes.
+    pub awaited: Option<(VisitId, Time)>,
     pub sealed: Sealed,
     pub wake_at: Time,
     pub is_dirty: bool,
@@ -171,6 +173,7 @@ impl Collection {
             export_lag: None,
             rolled: None,
             confirmed_at: None,
+            awaited: None,
             sealed: Sealed::default(),
             wake_at: NEVER,
             is_dirty: false,
@@ -357,11 +360,9 @@ impl Collection {
             let lag = first.unix_us.saturating_sub(digest.loose_end_unix_ns / 1000).min(NEVER as u64) as Time;
             self.export_lag = Some(self.export_lag.map_or(lag, |known| known.min(lag)));
         }
-        self.evidence.visits.extend(facts.visits[digest.visits].iter().map(|visit| Visit {
-            stream,
-            epoch_tag,
-            ..*visit
-        }));
+        let visits = &facts.visits[digest.visits];
+        self.awaited.take_if(|(id, _)| visits.iter().any(|visit| visit.id == *id && visit.end != End::Open));
+        self.evidence.visits.extend(visits.iter().map(|visit| Visit { stream, epoch_tag, ..*visit }));
         self.evidence.marks.extend_from_slice(&facts.marks[digest.marks]);
         Title::keep_better(&mut self.title, digest.title);
         for (visit, group) in facts.spans[digest.spans].iter_mut().filter_map(Option::take) {
@@ -434,7 +435,7 @@ impl Collection {
         if prior.revision >= MAX_REVISIONS || skeleton.bytes > MAX_TRACE_BYTES {
             return false;
         }
-        self.first = Some(skeleton.first);
+        (self.first, self.awaited) = (Some(skeleton.first), None);
         // What a running host had yet to send may prove to be stored already.
         self.is_recheck |= prior.gaps.iter().any(|gap| gap.reason == GapReason::Running);
         let ours = std::mem::replace(&mut self.notes, prior.triggers);

@@ -11,8 +11,8 @@ use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::Shared;
 use crate::skeleton::{Moment, Skeleton, Suspect};
 use crate::time::{
-    ANSWER_LIMIT, DEADLINE, LAST_CALL, LAST_MOMENT, LONG_AGO, NEVER, PROMISE, ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT,
-    Time, WALK_LIMIT, millis,
+    ANSWER_LIMIT, DEADLINE, LAST_CALL, LAST_MOMENT, LONG_AGO, NEVER, PIN_LIMIT, PROMISE, ROLL_AGAIN, SILENCE,
+    SLOW_WALK_LIMIT, Time, WALK_LIMIT, millis,
 };
 use crate::verdict::{Finding, Openings, Signature, Verdict};
 
@@ -45,6 +45,9 @@ impl Collection {
         if self.was_pulling {
             return self.keep_pulling(shared);
         }
+        if let Some((_, until)) = self.awaited.filter(|&(_, until)| now < until && !self.is_over_limit) {
+            return Next::Wait(until);
+        }
         self.evidence.tidy();
         if self.has_nothing_new() && !self.is_recheck {
             return self.seal(&Verdict::default(), shared);
@@ -57,6 +60,7 @@ impl Collection {
         if self.ask_blamed_hosts(&verdict, shared) {
             return Next::Work(now + SILENCE);
         }
+        self.awaited = verdict.running.map(|visit| (visit, self.next_judgement(now)));
         // The sooner a running host's silence is noticed, the less the seal waits for it.
         if now >= self.start + SLOW_WALK_LIMIT {
             let running = verdict.findings.iter().filter(|finding| finding.reason == GapReason::Running);
@@ -88,6 +92,18 @@ impl Collection {
             default_export_delay: shared.default_export_delay(),
             last_asked_at: self.confirmed_at.filter(|&at| at >= self.start + LAST_CALL).unwrap_or(NEVER),
             now: shared.now,
+        }
+    }
+
+    /// When a request that is still running is judged again. Its records stream in all the while, and a verdict on
+    /// each piece would cost more than everything else. Roll calls are not held back until its hosts are pinned.
+    fn next_judgement(&self, now: Time) -> Time {
+        if now >= self.asked_at + PIN_LIMIT {
+            (now + IDLE_CHECK).min(self.start + LAST_CALL)
+        } else if self.rolled.is_none() {
+            self.start + WALK_LIMIT
+        } else {
+            now
         }
     }
 

@@ -27,6 +27,8 @@ pub(crate) const SILENCE: Time = millis(300);
 pub(crate) const WALK_LIMIT: Time = millis(700);
 /// Likewise one whose hosts answer, and still owe pieces. It leaves time for the roll call to pin within 2 s.
 pub(crate) const SLOW_WALK_LIMIT: Time = millis(1000);
+/// A trace should be pinned by then.
+pub(crate) const PIN_LIMIT: Time = millis(2000);
 /// The least time between the roll calls for a trace that is still running.
 pub(crate) const ROLL_AGAIN: Time = millis(500);
 /// A seal waits this long, from when it fell silent, for a host that could have received a call.

@@ -2,6 +2,7 @@
 
 use backtrail_model::{Gap, GapReason, Text};
 
+use crate::evidence::VisitId;
 use crate::fleet::{Fleet, HostIndex};
 use crate::roll::Audience;
 use crate::time::{LONG_AGO, NEVER, Time};
@@ -59,6 +60,8 @@ pub(crate) struct Verdict {
     pub has_lost_entry: bool,
     /// A trail shows that a caller is missing, and does not say where it ran.
     pub has_nameless_caller: bool,
+    /// A visit that has not ended: the entry, if that is one.
+    pub running: Option<VisitId>,
     /// One of the silent hosts that are too many to list.
     pub one_of_crowd: Option<HostIndex>,
 }

@@ -197,7 +197,10 @@ impl Case<'_> {
                     NEVER,
                 );
             }
-            End::Open => add(GapReason::Running, "the visit had not ended", NEVER),
+            End::Open => {
+                add(GapReason::Running, "the visit had not ended", NEVER);
+                verdict.running = verdict.running.filter(|_| parent_span != 0).or(Some(visit.id));
+            }
         }
     }
 

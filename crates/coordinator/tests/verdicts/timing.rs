@@ -135,3 +135,19 @@ fn a_host_that_answers_and_has_more_is_running_until_it_has_no_more() {
     rig.hosts[1].has_more = false;
     assert_eq!(rig.revise(1, 7100), "2 spans, host-3 unreachable");
 }
+
+#[test]
+fn a_long_request_is_rolled_once_a_second_and_sealed_as_soon_as_it_ends() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.fire(0, Class::Error);
+    for _ in 0..110 {
+        let callee = rig.call(entry, 1, Via::Proxy);
+        rig.end(&[callee], 0);
+        rig.run(50);
+    }
+    assert!(rig.hosts[1].rolls_heard <= 7, "{}", rig.hosts[1].rolls_heard);
+    rig.end(&[entry], 0);
+    rig.run(50);
+    assert_eq!(rig.verdicts(), ["111 spans"]);
+}
