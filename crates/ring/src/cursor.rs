@@ -31,9 +31,13 @@ impl Cursor {
     pub fn claim(&self, len: u64, capacity: u64, active: &AtomicU64, bit: u64) -> Option<u64> {
         let mut state = self.state.load(Ordering::Relaxed);
         loop {
-            match self.claim_from(state, len, capacity)? {
-                Ok(position) if state & PARKED == 0 => return Some(position),
-                Ok(position) => {
+            let position = state >> FLAG_BITS;
+            if state & BUSY != 0 || self.room(position, capacity) < len {
+                return None;
+            }
+            match self.take(state) {
+                Ok(_) if state & PARKED == 0 => return Some(position),
+                Ok(_) => {
                     active.fetch_or(bit, Ordering::Relaxed);
                     return Some(position);
                 }
@@ -44,27 +48,23 @@ impl Cursor {
         }
     }
 
-    /// As [`Cursor::claim`], but it also passes over a parked chunk, and a place where the bytes would wrap.
+    /// Takes the chunk if it is free, not parked and at `position`, for which the caller knows its room.
     #[inline(always)]
-    pub fn claim_quickly(&self, len: u64, capacity: u64) -> Option<u64> {
-        let state = self.state.load(Ordering::Relaxed);
-        if state & (BUSY | PARKED) != 0 || (state >> FLAG_BITS & (capacity - 1)) + len > capacity {
-            return None;
-        }
-        self.claim_from(state, len, capacity)?.ok()
+    pub fn claim_at(&self, position: u64) -> bool {
+        self.take(position << FLAG_BITS).is_ok()
     }
 
-    /// `None` if the chunk is busy or full, and the new state if it is no longer `state`.
     #[inline(always)]
-    fn claim_from(&self, state: u64, len: u64, capacity: u64) -> Option<Result<u64, u64>> {
-        let position = state >> FLAG_BITS;
-        // Acquire: the reader has finished copying the bytes that are about to be overwritten.
-        let used = position.wrapping_sub(self.consumed.load(Ordering::Acquire));
-        if state & BUSY != 0 || used > capacity.checked_sub(len)? {
-            return None;
-        }
-        // Acquire: follows the previous owner's bytes, and the reader's clearing of `bit`.
-        Some(self.state.compare_exchange(state, state | BUSY, Ordering::Acquire, Ordering::Relaxed).map(|_| position))
+    fn take(&self, state: u64) -> Result<u64, u64> {
+        // Acquire: follows the previous owner's bytes, and the reader's clearing of the chunk's bit.
+        self.state.compare_exchange(state, state | BUSY, Ordering::Acquire, Ordering::Relaxed)
+    }
+
+    /// The bytes from `position` on that may be overwritten.
+    #[inline]
+    pub fn room(&self, position: u64, capacity: u64) -> u64 {
+        // Acquire: the reader has finished copying them.
+        capacity.saturating_sub(position.wrapping_sub(self.consumed.load(Ordering::Acquire)))
     }
 
     /// Commits everything before `end`, and gives the chunk back.

@@ -109,12 +109,6 @@ impl Geometry {
         CHUNKS_OFFSET + self.unit * UNITS
     }
 
-    /// As [`Geometry::place`], for a lane or a small chunk.
-    #[inline(always)]
-    pub fn small_place(self, chunk: usize) -> (usize, usize) {
-        (CHUNKS_OFFSET + chunk * self.unit, self.unit)
-    }
-
     /// The chunk's offset in the file, and its capacity, which is a power of two.
     #[inline]
     pub fn place(self, chunk: usize) -> (usize, usize) {

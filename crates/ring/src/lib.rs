@@ -6,6 +6,7 @@
 mod cursor;
 mod dead;
 mod fired;
+mod lane;
 mod layout;
 mod mapping;
 mod reader;
@@ -15,11 +16,12 @@ mod writer;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use fired::{Fired, Firing};
+pub use lane::Lane;
 pub use layout::{MAX_RING_BYTES, MIN_RING_BYTES};
 pub use mapping::prefetch;
 pub use reader::{Batch, RingId};
 pub use rings::{Drained, Rings};
-pub use writer::{Lane, Writer};
+pub use writer::Writer;
 
 /// The folder, under the agent's data directory, that holds the rings.
 pub const RINGS_FOLDER: &str = "rings";

@@ -6,20 +6,17 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, OnceLock, PoisonError};
 use std::{io, ptr};
 
 use libc::{c_int, c_void};
 use memmap2::{MmapOptions, MmapRaw};
 
-use crate::layout::{CHUNKS_OFFSET, Geometry, Header, LANES, MAGIC, SMALL_CHUNKS, SOURCES_CAPACITY, SOURCES_OFFSET};
-
-/// The agent's core was the last to touch the lines ahead, and an atomic operation waits for every earlier store.
-/// Asking for them this many bytes early hides that wait.
-const PREFETCH_AHEAD: usize = 2048;
+use crate::layout::{CHUNKS_OFFSET, Geometry, Header, MAGIC, SOURCES_CAPACITY, SOURCES_OFFSET};
 
 pub struct Mapping {
+    id: u64,
     map: MmapRaw,
     geometry: Geometry,
     guard: usize,
@@ -41,13 +38,20 @@ impl Mapping {
     }
 
     fn guarded(map: MmapRaw, geometry: Geometry) -> io::Result<Self> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         PREVIOUS_HANDLER.get_or_init(install_handler);
         let _lock = REGISTERING.lock().unwrap_or_else(PoisonError::into_inner);
         let guard = GUARDED.iter().position(|range| range.start.load(Ordering::Relaxed) == 0);
         let guard = guard.ok_or_else(|| io::Error::other("too many rings in one process"))?;
         GUARDED[guard].len.store(map.len(), Ordering::SeqCst);
         GUARDED[guard].start.store(map.as_ptr() as usize, Ordering::SeqCst);
-        Ok(Self { map, geometry, guard })
+        Ok(Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), map, geometry, guard })
+    }
+
+    /// Never zero, and unlike an address never used again in this process.
+    #[inline]
+    pub fn id(&self) -> u64 {
+        self.id
     }
 
     #[inline]
@@ -70,38 +74,13 @@ impl Mapping {
         self.geometry.place(chunk).1
     }
 
-    /// Appends to a lane or a small chunk, unless that would take more than the usual steps.
-    #[inline(always)]
-    pub fn append_quickly<const HEAD: usize, const PARTS: usize, const FOOT: usize>(
-        &self,
-        chunk: usize,
-        head: impl FnOnce() -> [u8; HEAD],
-        parts: [&[u8]; PARTS],
-        foot: impl FnOnce() -> [u8; FOOT],
-    ) -> bool {
-        let Some(cursor) = self.header().cursors[..LANES + SMALL_CHUNKS].get(chunk) else { return false };
-        let len = HEAD + parts.iter().map(|part| part.len()).sum::<usize>() + FOOT;
-        let (start, capacity) = self.geometry.small_place(chunk);
-        let Some(position) = cursor.claim_quickly(len as u64, capacity as u64) else { return false };
-        let mut next = self.map.as_mut_ptr().wrapping_add(start + (position as usize & (capacity - 1)));
-        prefetch(next.wrapping_add(PREFETCH_AHEAD), len.min(PREFETCH_AHEAD));
-        let mut put = |bytes: &[u8]| {
-            // SAFETY: the claim found `len` bytes before the chunk's end, to which no reference exists.
-            unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), next, bytes.len()) };
-            next = next.wrapping_add(bytes.len());
-        };
-        put(&head());
-        for part in parts {
-            put(part);
-        }
-        put(&foot());
-        cursor.publish(position + len as u64);
-        true
+    pub fn chunk_start(&self, chunk: usize) -> *mut u8 {
+        self.map.as_mut_ptr().wrapping_add(self.geometry.place(chunk).0)
     }
 
-    /// Appends `parts` as one to the first of `chunks` that is free and has room, and returns that chunk.
+    /// Appends `parts` as one to the first of `chunks` that is free and has room. Returns it, and its new position.
     #[inline]
-    pub fn append(&self, mut chunks: impl Iterator<Item = usize>, parts: &[&[u8]]) -> Option<usize> {
+    pub fn append(&self, mut chunks: impl Iterator<Item = usize>, parts: &[&[u8]]) -> Option<(usize, u64)> {
         let (header, len) = (self.header(), parts.iter().map(|part| part.len() as u64).sum());
         let (chunk, mut position) = chunks.find_map(|chunk| {
             let capacity = self.capacity(chunk) as u64;
@@ -116,7 +95,7 @@ impl Mapping {
             position += part.len() as u64;
         }
         header.cursors[chunk].publish(position);
-        Some(chunk)
+        Some((chunk, position))
     }
 
     /// Appends `len` committed bytes of the chunk, at most its capacity, to `out`.
@@ -175,24 +154,19 @@ impl Drop for Mapping {
     }
 }
 
-/// Asks for the cache lines of about `len` bytes from `next` on, for writing.
+/// Asks for `LINES` cache lines from `start` on, for writing.
 #[inline(always)]
-pub fn prefetch(mut next: *const u8, len: usize) {
-    let end = next.wrapping_add(len);
-    loop {
-        // SAFETY: a prefetch changes no memory or register, and never faults.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            std::arch::asm!(
-                "prefetchw [{0}]; prefetchw [{0} + 64]; prefetchw [{0} + 128]",
-                in(reg) next,
-                options(nostack, preserves_flags, readonly),
-            );
-        }
-        next = next.wrapping_add(3 * 64);
-        if next >= end {
-            return;
-        }
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub fn prefetch<const LINES: usize>(start: *const u8) {
+    // SAFETY: a prefetch changes no memory or register, and never faults.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::asm!(
+            ".set .Loffset, 0; .rept {lines}; prefetchw [{start} + .Loffset]; .set .Loffset, .Loffset + 64; .endr",
+            start = in(reg) start,
+            lines = const LINES,
+            options(nostack, preserves_flags, readonly),
+        );
     }
 }
 

@@ -1,10 +1,9 @@
 //! The application's side. Appending takes no lock that could be waited for, and makes no system call.
 
-use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, iter};
@@ -13,6 +12,7 @@ use backtrail_model::trail::{CRUMB_LEN, UNKNOWN_CRUMB};
 use backtrail_model::{Source, record};
 
 use crate::fired::{self, Firing};
+use crate::lane::Lane;
 use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, SOURCES_CAPACITY};
 use crate::mapping::{Mapping, clock_lead_ms, lock_for_reading};
 use crate::reader::{Harvest, Reader, RingId};
@@ -21,35 +21,6 @@ use crate::{RINGS_FOLDER, dead};
 
 /// How long a replaced ring is kept, for threads that were about to append to it.
 const RETIRED_FOR: Duration = Duration::from_secs(10);
-
-/// The chunk that a thread tries first. Each thread keeps one, and may use it with any number of writers.
-#[derive(Debug)]
-pub struct Lane(Cell<usize>);
-
-impl Lane {
-    const UNUSED: usize = usize::MAX;
-
-    pub const fn new() -> Self {
-        Self(Cell::new(Self::UNUSED))
-    }
-
-    /// The first use spreads threads over the small chunks, with gaps for the bursts that overflow into the next.
-    fn chunk(&self) -> usize {
-        /// Has no factor in common with the number of chunks.
-        const STRIDE: usize = 17;
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        if self.0.get() == Self::UNUSED {
-            self.0.set(LANES + THREADS.fetch_add(STRIDE, Ordering::Relaxed) % SMALL_CHUNKS);
-        }
-        self.0.get()
-    }
-}
-
-impl Default for Lane {
-    fn default() -> Self {
-        Self::new()
-    }
-}
 
 /// One process's ring. Dropping it is what the agent sees as the death of the process.
 pub struct Writer {
@@ -126,36 +97,25 @@ impl Writer {
 
     /// Appends `count` whole records, or drops and counts them if no chunk has room.
     pub fn append(&self, lane: &Lane, records: &[u8], count: u64) -> bool {
-        self.append_parts(lane, || [], [records], || [], count)
+        self.append_parts::<4, _, _>(lane, || [], [records], count)
     }
 
-    /// As [`Writer::append`], for records that are put together in the ring itself. The two ends come from
-    /// functions, so that they can go there from registers.
+    /// As [`Writer::append`], for records that are put together in the ring itself, and take about `LINES` cache
+    /// lines. Their start comes from a function, so that it can go there from registers.
     #[inline(always)]
-    pub fn append_parts<const HEAD: usize, const FOOT: usize, const PARTS: usize>(
+    pub fn append_parts<const LINES: usize, const HEAD: usize, const PARTS: usize>(
         &self,
         lane: &Lane,
         head: impl Copy + FnOnce() -> [u8; HEAD],
         parts: [&[u8]; PARTS],
-        foot: impl Copy + FnOnce() -> [u8; FOOT],
-        count: u64,
-    ) -> bool {
-        self.ring().append_quickly(lane.0.get(), head, parts, foot)
-            || self.append_slowly(lane, (head, parts, foot), count)
-    }
-
-    /// The tuple is made only for this call. Separate arguments would be put on the stack for the quick way too.
-    #[cold]
-    #[inline(never)]
-    fn append_slowly<const HEAD: usize, const FOOT: usize, const PARTS: usize>(
-        &self,
-        lane: &Lane,
-        (head, parts, foot): (impl FnOnce() -> [u8; HEAD], [&[u8]; PARTS], impl FnOnce() -> [u8; FOOT]),
         count: u64,
     ) -> bool {
         const { assert!(PARTS <= 2) };
-        let [first, second] = [0, 1].map(|place| parts.get(place).copied().unwrap_or_default());
-        append_anywhere(self.ring(), lane, &[&head(), first, second, &foot()], DROPPED_RECORDS, count)
+        lane.append::<LINES, _, _>(self.ring(), head, parts) || {
+            std::hint::cold_path();
+            let [first, second] = [0, 1].map(|place| parts.get(place).copied().unwrap_or_default());
+            append_anywhere(self.ring(), lane, &[&head(), first, second], DROPPED_RECORDS, count)
+        }
     }
 
     /// Appends a trigger to its class's lane or failing that to any chunk, or drops and counts it.
@@ -164,7 +124,7 @@ impl Writer {
         let mut buffer = [0; fired::MAX_LEN];
         let record = firing.encode(&mut buffer);
         ring.append(iter::once(class), &[record]).is_some()
-            || append_anywhere(ring, &Lane(Cell::new(LANES)), &[record], class, 1)
+            || append_anywhere(ring, &Lane::at(LANES), &[record], class, 1)
     }
 
     /// The agent's crumb, or [`UNKNOWN_CRUMB`] until an agent has found a ring. A replacement ring that none has
@@ -243,7 +203,7 @@ impl Writer {
     }
 
     fn take_over(&self, old: &Mapping) {
-        let (mut reader, mut harvest, lane) = (Reader::new(old), Harvest::default(), Lane(Cell::new(LANES)));
+        let (mut reader, mut harvest, lane) = (Reader::new(old), Harvest::default(), Lane::at(LANES));
         reader.read(old, false, usize::MAX, &mut harvest);
         reader.commit(old);
         for (_, bytes) in record::records(&harvest.records).flatten() {
@@ -337,13 +297,14 @@ impl Upkeep {
 
 /// Tries the lane's chunk, the other small ones and then the large ones, and moves the lane to the first that has room.
 #[cold]
+#[inline(never)]
 fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], counter: usize, count: u64) -> bool {
-    let (from, large) = (lane.chunk(), LANES + SMALL_CHUNKS);
+    let (from, large) = (lane.first_choice(parts.iter().map(|part| part.len() as u64).sum()), LANES + SMALL_CHUNKS);
     // Its own chunk comes twice, since the reader may have freed it meanwhile.
     match ring.append((from..large).chain(LANES..from + 1).chain(large..CHUNKS), parts) {
         // Staying in a large chunk would take the room of large spans.
-        Some(chunk) if chunk >= large => {}
-        Some(chunk) => lane.0.set(chunk),
+        Some((chunk, _)) if chunk >= large => {}
+        Some((chunk, position)) => lane.move_to(ring, chunk, position),
         None => {
             ring.header().dropped.0[counter].fetch_add(count, Ordering::Relaxed);
             return false;

@@ -8,7 +8,7 @@ use loom::thread;
 #[path = "../src/cursor.rs"]
 mod cursor;
 
-const LONE_WRITERS: [&[&[u8]]; 2] = [&[&[1, 2]], &[&[1, 3]]];
+const LONE_WRITERS: [&[&[u8]]; 2] = [&[&[1, 2]], &[&[0, 3]]];
 
 /// A chunk whose records are one byte long. Loom fails the test if two accesses to a byte are not ordered.
 struct Chunk {
@@ -24,14 +24,16 @@ impl Chunk {
         Arc::new(Self { cursor: cursor::Cursor::default(), active: AtomicU64::new(1), bytes })
     }
 
-    fn append(&self, byte: u8) -> Option<u8> {
+    /// `window` is where this writer's last append ended, if it saw room there.
+    fn append(&self, byte: u8, window: &mut Option<u64>) -> Option<u8> {
         let (cursor, capacity) = (&self.cursor, self.bytes.len() as u64);
-        // The two ways of claiming share the step in which writers race, so only a lone writer's 3 tries both.
-        let quickly = if byte == 3 { cursor.claim_quickly(1, capacity) } else { None };
+        // Only a 0 looks for a window and only a 3 uses one, which keeps the interleavings few.
+        let quickly = window.take().filter(|&position| byte == 3 && cursor.claim_at(position));
         let position = quickly.or_else(|| cursor.claim(1, capacity, &self.active, 1))?;
         // SAFETY: loom checks that the access is exclusive.
         self.bytes[position as usize % self.bytes.len()].with_mut(|cell| unsafe { *cell = byte });
         self.cursor.publish(position + 1);
+        *window = (byte == 0 && cursor.room(position + 1, capacity) > 0).then_some(position + 1);
         Some(byte)
     }
 
@@ -53,7 +55,8 @@ fn check(capacity: usize, writers: &'static [&'static [u8]], read: fn(&Chunk, &m
         let chunk = Chunk::new(capacity);
         let spawn = |bytes: &'static &[u8]| {
             let chunk = Arc::clone(&chunk);
-            thread::spawn(move || bytes.iter().filter_map(|&byte| chunk.append(byte)).collect::<Vec<_>>())
+            let mut window = None;
+            thread::spawn(move || bytes.iter().filter_map(|&byte| chunk.append(byte, &mut window)).collect::<Vec<_>>())
         };
         let threads: Vec<_> = writers.iter().map(spawn).collect();
         let mut seen = Vec::new();
@@ -69,6 +72,7 @@ fn check(capacity: usize, writers: &'static [&'static [u8]], read: fn(&Chunk, &m
 #[test]
 fn two_writers_never_share_a_byte() {
     check(2, &[&[1], &[2]], Chunk::drain);
+    check(3, &[&[0, 3], &[4]], |_, _| ());
     check(2, &[&[1], &[2]], |chunk, seen| {
         while chunk.cursor.committed() == 0 {
             thread::yield_now();

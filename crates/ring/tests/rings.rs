@@ -119,6 +119,19 @@ fn a_parked_chunk_is_read_without_an_audit() {
 }
 
 #[test]
+fn a_lane_outlives_the_rings_that_it_wrote_to() {
+    let (folder, lane) = (tempdir().unwrap(), Lane::default());
+    let mut agent = Agent::new(folder.path(), 1, 0);
+    // Each new ring is likely to get the addresses of an earlier one.
+    for number in 0..20 {
+        let writer = writer(folder.path(), 1 << (16 + number % 3));
+        assert!((0..3).all(|_| append(&writer, &lane, number, 10)));
+        drop(writer);
+        assert_eq!(agent.audit(), Seen { records: vec![number; 3], closed: 1, ..Seen::default() });
+    }
+}
+
+#[test]
 fn a_flood_of_records_and_slow_triggers_leaves_room_for_errors() {
     let folder = tempdir().unwrap();
     let (writer, mut agent) = (writer(folder.path(), 64 << 10), Agent::new(folder.path(), 1, 0));

@@ -6,7 +6,7 @@ use backtrail_model::record::{HEADER_LEN, flag, kind};
 
 use crate::local::Local;
 use crate::span::Context;
-use crate::text::{HeaderText, to_hex};
+use crate::text::{HeaderText, number_to_hex};
 use crate::trail::{self, Back, MAX_REPLY_LEN};
 use crate::visit::{self, Visit};
 use crate::w3c::{self, MAX_TRACESTATE_LEN, TRACEPARENT_LEN, Traceparent};
@@ -53,6 +53,7 @@ impl Context {
         self.send(peer, flag::MESSAGE)
     }
 
+    #[inline]
     fn send(&self, peer: Peer<'_>, flags: u8) -> Call {
         let Some((visit, number)) = self.visit.as_ref().and_then(|visit| visit.share(1)) else {
             return Call::default();
@@ -64,7 +65,7 @@ impl Context {
             of.head(kind::CALL, flags, [&self.span.to_le_bytes(), &number.to_le_bytes(), &[dialled_len]], len)
         };
         Local::with(|local| {
-            visit.shared.writer.append_parts(&local.lane, head, [dialled.as_bytes(), service.as_bytes()], || [], 1)
+            visit.shared.writer.append_parts::<2, _, _>(&local.lane, head, [dialled.as_bytes(), service.as_bytes()], 1)
         });
         Call { context: Context { visit: Some(visit), span: self.span }, number }
     }
@@ -102,7 +103,7 @@ impl Call {
 
     #[inline(never)]
     fn long_tracestate(&self, visit: &Visit) -> HeaderText<MAX_TRACESTATE_LEN> {
-        let digits = &to_hex(self.number.into())[15 - (self.number | 1).ilog2() as usize / 4..];
+        let digits = &number_to_hex(self.number.into())[15 - (self.number | 1).ilog2() as usize / 4..];
         let mut text = trail::down(self.context.span, digits, &visit.shared.writer.crumb(), &visit.passed);
         w3c::append_others(&mut text, &visit.others);
         text
@@ -132,7 +133,7 @@ impl Call {
         let (trail, flags) = (back.map_or(&[][..], |back| back.text), if direct { flag::DIRECT } else { 0 });
         let (of, number, len) = (&*visit, self.number, trail.len());
         let head = move || -> [u8; HEADER_LEN + 4] { of.head(kind::REPLY, flags, [&number.to_le_bytes()], len) };
-        Local::with(|local| visit.shared.writer.append_parts(&local.lane, head, [trail], || [], 1));
+        Local::with(|local| visit.shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail], 1));
         visit::release(visit, 1);
     }
 }

@@ -19,22 +19,51 @@ pub static CLOCK: LazyLock<Clock> = LazyLock::new(|| {
     clock
 });
 
-impl Clock {
-    /// A visit keeps the origin that it began with, so its durations are right even if the system time is stepped.
-    #[inline]
-    pub fn origin(&self) -> u64 {
-        self.origin.load(Ordering::Relaxed)
+/// The clock as it was set at one moment. A visit keeps one, so its durations are right even if the system time is
+/// stepped.
+#[derive(Clone, Copy, Default)]
+pub struct Watch {
+    scale: u64,
+    origin: u64,
+}
+
+impl Watch {
+    #[inline(always)]
+    pub fn unix_ns(self) -> u64 {
+        self.at(self.ticks())
     }
 
-    #[inline]
-    pub fn unix_ns(&self, origin: u64) -> u64 {
-        origin.wrapping_add(((u128::from(self.counter.raw()) * u128::from(self.scale)) >> 32) as u64)
+    #[inline(always)]
+    fn at(self, ticks: u64) -> u64 {
+        self.origin.wrapping_add(((u128::from(ticks) * u128::from(self.scale)) >> 32) as u64)
+    }
+
+    /// `quanta` counts whole nanoseconds unless it uses the processor's counter, which is then read directly.
+    #[inline(always)]
+    #[allow(unsafe_code)]
+    fn ticks(self) -> u64 {
+        #[cfg(target_arch = "x86_64")]
+        if self.scale as u32 != 0 {
+            // SAFETY: the instruction has no operands, and `quanta` has used it.
+            return unsafe { std::arch::x86_64::_rdtsc() };
+        } else {
+            std::hint::cold_path();
+        }
+        CLOCK.counter.raw()
+    }
+}
+
+impl Clock {
+    #[inline(always)]
+    pub fn watch(&self) -> Watch {
+        Watch { scale: self.scale, origin: self.origin.load(Ordering::Relaxed) }
     }
 
     /// Takes the tightest of a few readings, since the thread may be preempted within one.
     pub fn follow_system_time(&self) {
+        let since_zero = || Watch { scale: self.scale, origin: 0 }.at(self.counter.raw());
         let readings = [(); 3].map(|()| {
-            let (before, system, after) = (self.unix_ns(0), unix_ns(SystemTime::now()), self.unix_ns(0));
+            let (before, system, after) = (since_zero(), unix_ns(SystemTime::now()), since_zero());
             (after.wrapping_sub(before), system.wrapping_sub(after))
         });
         self.origin.store(readings.into_iter().fold(readings[0], Ord::min).1, Ordering::Relaxed);

@@ -7,6 +7,7 @@ use backtrail_ring::Lane;
 
 use crate::encode::{Buffer, attributes_len, cut, field_len, key_of};
 use crate::local::Spare;
+use crate::quick;
 use crate::span::{Kind, Link};
 use crate::value::{Attributes, Value};
 use crate::visit::Visit;
@@ -47,25 +48,25 @@ pub const RESERVED_BYTES: usize = 2 * MAX_NAME_LEN + 1536;
 /// The fields that every span uses come first, and share a cache line.
 #[repr(C, align(64))]
 pub struct Draft {
-    /// A Bloom filter of the attribute keys, so that setting a new key needs no search.
+    /// A Bloom filter of the attribute keys, so that setting a new key needs no search. A key clears its bits, which
+    /// makes looking it up one instruction.
     keys: [u32; 8],
     next: Option<Box<Self>>,
     start_unix_ns: u64,
     /// The length at which the span is full.
     limit: u32,
     flags: u8,
-    /// It has more than attributes that all fitted. Without this, the three fields below are at their defaults.
+    /// It has more than attributes that all fitted. Without this, `has_status` and the last two fields are at their
+    /// defaults.
     eventful: bool,
     has_status: bool,
+    buffer: Buffer,
     source: u32,
     /// Attributes, events and links that did not fit.
     dropped: [u32; 3],
-    buffer: Buffer,
 }
 
 impl Spare for Draft {
-    const USED_BYTES: usize = 384;
-
     #[inline(always)]
     fn next(&mut self) -> &mut Option<Box<Self>> {
         &mut self.next
@@ -97,7 +98,7 @@ impl Draft {
     #[inline(always)]
     #[allow(clippy::too_many_arguments)]
     pub fn begin(&mut self, visit: &Visit, id: u64, parent: u64, name: &str, kind: Kind, flags: u8, start: u64) {
-        (self.keys, self.start_unix_ns, self.limit, self.flags) = ([0; _], start, visit.span_limit, flags);
+        (self.keys, self.start_unix_ns, self.limit, self.flags) = ([!0; _], start, visit.span_limit, flags);
         // In OTLP's span flags, bit 8 says that bit 9 is known, and bit 9 that the parent is remote.
         let remote = if kind != Kind::Internal && parent != 0 { 3 } else { 1 };
         let fixed = self.buffer.start::<FIXED_LEN>();
@@ -107,8 +108,15 @@ impl Draft {
         fixed[PARENT_AT - 2..PARENT_AT].copy_from_slice(&[field::PARENT << 3 | 2, 8]);
         fixed[PARENT_AT..].copy_from_slice(&parent.to_be_bytes());
         self.buffer.restart(if kind != Kind::Internal && parent == 0 { PARENT_AT - 2 } else { FIXED_LEN });
-        self.buffer.quick_bytes_field(field::NAME, cut(name, MAX_NAME_LEN));
+        if let Some((len, room)) = self.buffer.room()
+            && let Some(more) = quick::name(room, name)
+        {
+            self.buffer.restart(len + more);
+        } else {
+            self.buffer.bytes_field(field::NAME, cut(name, MAX_NAME_LEN));
+        }
         if let [_comma, others @ ..] = visit.others.as_slice() {
+            std::hint::cold_path();
             self.buffer.bytes_field(field::TRACE_STATE, others);
         }
     }
@@ -116,9 +124,12 @@ impl Draft {
     #[inline(always)]
     pub fn attribute(&mut self, key: &str, value: Value<'_>) {
         let (word, bits) = key_bits(key.as_bytes());
-        let before = self.keys[word];
-        if before | bits != before && self.buffer.quick_attribute(field::ATTRIBUTES, key, value) {
-            self.keys[word] = before | bits;
+        if self.keys[word] & bits != 0
+            && let Some((len, room)) = self.buffer.room()
+            && let Some(more) = quick::attribute(room, key, value)
+        {
+            self.buffer.restart(len + more);
+            self.keys[word] &= !bits;
             return;
         }
         // A whole value would be written to the stack for this call even where the call is not made.
@@ -133,10 +144,10 @@ impl Draft {
     #[inline(never)]
     fn slow_attribute<'a>(&mut self, key: &str, value: impl Into<Value<'a>>) {
         let (value, (word, bits)) = (value.into(), key_bits(key.as_bytes()));
-        if self.keys[word] & bits == bits {
+        if self.keys[word] & bits == 0 {
             self.buffer.remove_field(field::ATTRIBUTES, |pair| key_of(pair) == Some(key.as_bytes()));
         }
-        self.keys[word] |= bits;
+        self.keys[word] &= !bits;
         if self.has_room(field::ATTRIBUTES, attributes_len(&[(key, value)])) {
             self.buffer.attributes(field::ATTRIBUTES, &[(key, value)]);
         }
@@ -200,8 +211,10 @@ impl Draft {
         (self.source, self.eventful) = (source, true);
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.flags & flag::FAILED != 0
+    pub fn fail_unless_failed(&mut self, message: &str) {
+        if self.flags & flag::FAILED == 0 {
+            self.status(true, message);
+        }
     }
 
     pub fn status(&mut self, failed: bool, message: &str) {
@@ -220,7 +233,7 @@ impl Draft {
     /// if that is due.
     #[inline(always)]
     pub fn finish(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
-        if self.buffer.has_moved() || self.eventful {
+        if self.eventful || !self.buffer.has_quick_room() {
             return self.finish_eventful(visit, end_unix_ns, records, lane);
         }
         self.append(visit, 0, end_unix_ns, records, lane);
@@ -236,11 +249,11 @@ impl Draft {
             }
         }
         const FIRES: u8 = flag::AUTOMATIC | flag::ENTRY | flag::FAILED;
-        let fires = self.flags & FIRES == FIRES;
+        let (fires, len) = (self.flags & FIRES == FIRES, self.buffer.len());
         self.flags |= if fires { flag::FIRED } else { 0 };
         self.append(visit, self.source, end_unix_ns, records, lane);
         if fires {
-            let head = SpanHead::scan(self.buffer.as_bytes());
+            let head = SpanHead::scan(&self.buffer.as_bytes()[..len]);
             visit.shared.fire(visit.trace, Class::Error, "failed", head.name, head.status_message);
         }
         (self.eventful, self.has_status, self.source, self.dropped) = (false, false, 0, [0; 3]);
@@ -248,10 +261,12 @@ impl Draft {
     }
 
     #[inline(always)]
-    fn append(&self, visit: &Visit, source: u32, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
-        let (writer, fields) = (&visit.shared.writer, self.buffer.as_bytes());
-        let len = HEAD_LEN + fields.len();
-        let head = move || {
+    fn append(&mut self, visit: &Visit, source: u32, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
+        let len = HEAD_LEN + self.buffer.len();
+        if let Some(records) = records {
+            self.buffer.push(&visit.end_record(records));
+        }
+        let head = || {
             let (mut head, start_unix_ns) = ([0; HEAD_LEN], self.start_unix_ns);
             let header = Header { source, ..visit.header(self.flags) };
             head[..HEADER_LEN].copy_from_slice(&header.to_bytes(kind::SPAN, len));
@@ -262,10 +277,8 @@ impl Draft {
             head[HEADER_LEN + 10..].copy_from_slice(&end_unix_ns.max(start_unix_ns).to_le_bytes());
             head
         };
-        match records {
-            None => writer.append_parts(lane, head, [fields], || [], 1),
-            Some(records) => writer.append_parts(lane, head, [fields], move || visit.end_record(records), 2),
-        };
+        let count = 1 + u64::from(records.is_some());
+        visit.shared.writer.append_parts::<9, _, _>(lane, head, [self.buffer.as_bytes()], count);
     }
 }
 

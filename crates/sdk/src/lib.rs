@@ -28,6 +28,7 @@ mod draft;
 mod encode;
 mod handle;
 mod local;
+mod quick;
 mod recorder;
 mod span;
 mod text;

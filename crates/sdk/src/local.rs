@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::mem::{self, ManuallyDrop};
 use std::sync::Mutex;
 
+use backtrail_model::TraceId;
 use backtrail_ring::Lane;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -79,6 +80,11 @@ impl Local {
         }
     }
 
+    #[inline(always)]
+    pub fn random_trace(&self) -> TraceId {
+        (u128::from(self.random_id()) << 64 | u128::from(self.random_id())).into()
+    }
+
     #[cold]
     fn seed(&self) -> u64 {
         let mut seed = [0; 16];
@@ -90,14 +96,12 @@ impl Local {
 
 /// Something that holds the link to the next spare while it is one itself.
 pub trait Spare {
-    /// The part of it that is nearly always used.
-    const USED_BYTES: usize;
-
     fn next(&mut self) -> &mut Option<Box<Self>>;
 
+    /// Asks for the part of it that is nearly always used.
     #[inline(always)]
     fn prefetch(&self) {
-        backtrail_ring::prefetch((&raw const *self).cast(), Self::USED_BYTES);
+        backtrail_ring::prefetch::<5>((&raw const *self).cast());
     }
 }
 

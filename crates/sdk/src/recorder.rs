@@ -126,7 +126,7 @@ impl Shared {
     }
 
     pub fn fire(&self, trace: TraceId, class: Class, rule: &str, operation: &[u8], error: &[u8]) -> bool {
-        let unix_us = self.clock.unix_ns(self.clock.origin()) / 1000;
+        let unix_us = self.clock.watch().unix_ns() / 1000;
         !trace.is_zero() && self.writer.fire(&Firing { trace, class, unix_us, rule: rule.as_bytes(), operation, error })
     }
 }

@@ -1,5 +1,6 @@
 //! Spans, and the places in a visit under which they are made.
 
+use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -45,11 +46,13 @@ pub struct Context {
 
 impl Context {
     /// Begins a child span, which ends when it is dropped.
+    #[inline(always)]
     pub fn span(&self, name: &str) -> Span {
-        let Some((visit, _)) = self.visit.as_ref().and_then(|visit| visit.share(1)) else { return Span::default() };
-        let start_unix_ns = visit.now();
-        let (id, mut draft) = Local::with(|local| (local.random_id(), local.drafts.take(Draft::new)));
-        draft.begin(&visit, id, self.span, name, Kind::Internal, visit.automatic_flag, start_unix_ns);
+        let Some((visit, number)) = self.visit.as_ref().and_then(|visit| visit.share(1)) else {
+            return Span::default();
+        };
+        let (id, mut draft) = (visit.span_id(number), Local::with(|local| local.drafts.take(Draft::new)));
+        draft.begin(&visit, id, self.span, name, Kind::Internal, visit.automatic_flag, visit.now());
         Span::new(visit, id, draft)
     }
 
@@ -104,19 +107,20 @@ impl fmt::Debug for Context {
 #[derive(Default)]
 #[must_use = "a span ends when it is dropped"]
 pub struct Span {
-    context: Context,
-    draft: Option<Box<Draft>>,
+    // `drop` empties both. Without the wrappers the compiler would look at them again, and not inline it.
+    context: ManuallyDrop<Context>,
+    draft: ManuallyDrop<Option<Box<Draft>>>,
 }
 
 impl Span {
     #[inline]
     pub(crate) fn new(visit: Handle, span: u64, draft: Box<Draft>) -> Self {
-        Self { context: Context { visit: Some(visit), span }, draft: Some(draft) }
+        Self { context: ManuallyDrop::new(Context { visit: Some(visit), span }), draft: ManuallyDrop::new(Some(draft)) }
     }
 
     #[inline(always)]
     fn edit(&mut self, edit: impl FnOnce(&mut Draft)) -> &mut Self {
-        if let Some(draft) = &mut self.draft {
+        if let Some(draft) = &mut *self.draft {
             edit(draft);
         }
         self
@@ -125,13 +129,13 @@ impl Span {
     /// A context for a task that may outlive this span.
     #[inline]
     pub fn context(&self) -> Context {
-        self.context.clone()
+        Context::clone(self)
     }
 
     /// Sets an attribute, in place of any with the same key.
     #[inline(always)]
     pub fn attribute<'a>(&mut self, key: &str, value: impl Into<Value<'a>>) -> &mut Self {
-        if let Some(draft) = &mut self.draft {
+        if let Some(draft) = &mut *self.draft {
             draft.attribute(key, value.into());
         }
         self
@@ -144,7 +148,7 @@ impl Span {
 
     #[cfg(feature = "tracing")]
     pub(crate) fn encoded_event(&mut self, name: &str, attributes: &[u8]) {
-        if let (Some(visit), Some(draft)) = (&self.context.visit, &mut self.draft)
+        if let (Some(visit), Some(draft)) = (&self.context.visit, &mut *self.draft)
             && let Some(buffer) = draft.open_event(visit.now(), name, attributes.len())
         {
             buffer.push(attributes);
@@ -200,12 +204,19 @@ impl Span {
         self.finish(|_| unix_ns(time));
     }
 
+    #[inline(always)]
+    fn finish(&mut self, end_unix_ns: impl FnOnce(&Visit) -> u64) {
+        if let Some(handle) = self.context.visit.take() {
+            finish(handle, self.draft.take(), end_unix_ns);
+        }
+    }
+
     /// Asks for this span's memory, which another core may have had last. Left to the code that uses it, the misses
     /// would come one after another.
     #[inline]
     #[cfg_attr(not(feature = "tower"), expect(dead_code))]
     pub(crate) fn prefetch(&self) {
-        if let (Some(visit), Some(draft)) = (&self.context.visit, &self.draft) {
+        if let (Some(visit), Some(draft)) = (&self.context.visit, &*self.draft) {
             visit.prefetch();
             draft.prefetch();
         }
@@ -213,40 +224,36 @@ impl Span {
 
     /// Keeps an error that was set before, which says more.
     pub(crate) fn fail_unless_failed(&mut self, message: &str) {
-        if self.draft.as_ref().is_some_and(|draft| !draft.has_failed()) {
-            self.fail(message);
-        }
+        self.edit(|draft| draft.fail_unless_failed(message));
     }
+}
 
-    #[inline(never)]
-    fn finish(&mut self, end_unix_ns: impl FnOnce(&Visit) -> u64) {
-        if thread::panicking() {
-            self.fail_unless_failed("panicked");
-        }
-        let (Some(mut draft), Some(handle)) = (self.draft.take(), self.context.visit.take()) else { return };
-        let end_unix_ns = end_unix_ns(&handle);
-        Local::with(|local| {
-            match handle.into_only() {
-                Ok((visit, records)) => {
-                    draft.finish(&visit, end_unix_ns, Some(records), &local.lane);
-                    local.visits.put(visit);
-                }
-                Err(handle) => {
-                    draft.finish(&handle, end_unix_ns, None, &local.lane);
-                    visit::release(handle, 0);
-                }
-            }
-            local.drafts.put(draft);
-        });
+#[inline(never)]
+fn finish(handle: Handle, draft: Option<Box<Draft>>, end_unix_ns: impl FnOnce(&Visit) -> u64) {
+    let Some(mut draft) = draft else { return visit::release(handle, 0) };
+    if thread::panicking() {
+        draft.fail_unless_failed("panicked");
     }
+    let end_unix_ns = end_unix_ns(&handle);
+    Local::with(|local| {
+        match handle.into_only() {
+            Ok((visit, records)) => {
+                draft.finish(&visit, end_unix_ns, Some(records), &local.lane);
+                local.visits.put(visit);
+            }
+            Err(handle) => {
+                draft.finish(&handle, end_unix_ns, None, &local.lane);
+                visit::release(handle, 0);
+            }
+        }
+        local.drafts.put(draft);
+    });
 }
 
 impl Drop for Span {
     #[inline(always)]
     fn drop(&mut self) {
-        if self.draft.is_some() {
-            self.finish(Visit::now);
-        }
+        self.finish(Visit::now);
     }
 }
 
@@ -263,12 +270,12 @@ impl Deref for Span {
 impl From<Context> for Span {
     #[inline]
     fn from(context: Context) -> Self {
-        Self { context, draft: None }
+        Self { context: ManuallyDrop::new(context), draft: ManuallyDrop::new(None) }
     }
 }
 
 impl fmt::Debug for Span {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.context.fmt(f)
+        Context::fmt(self, f)
     }
 }

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use arrayvec::ArrayVec;
-use wide::{i16x8, u8x16};
+use bytemuck::cast;
+use wide::{CmpGt, i8x16, u8x16, u16x8};
 
 /// The value of a header, in printable ASCII.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -59,30 +60,48 @@ pub type Characters<const N: usize> = [(u8, u8); N];
 
 /// Lower case only, as W3C Trace Context demands.
 pub const HEX: Characters<2> = [(b'0', b'9'), (b'a', b'f')];
-const LOW_NIBBLES: u64 = 0x0f0f_0f0f_0f0f_0f0f;
 
+/// The digits of the first eight bytes, and of the last.
 #[inline(always)]
-pub fn to_hex(value: u64) -> [u8; 16] {
-    let nibbles = |bits: u64| u8x16::new(u128::from(bits & LOW_NIBBLES).to_le_bytes());
-    let nibbles = u8x16::unpack_low(nibbles(value.swap_bytes() >> 4), nibbles(value.swap_bytes()));
-    let letters = in_range(nibbles, (10, 15)) & u8x16::splat(b'a' - b'0' - 10);
-    (nibbles + u8x16::splat(b'0') + letters).to_array()
+pub fn to_hex(bytes: [u8; 16]) -> [[u8; 16]; 2] {
+    let low = u8x16::splat(15);
+    let (high, low) = (cast::<u16x8, u8x16>(cast::<_, u16x8>(bytes) >> 4_u8) & low, u8x16::new(bytes) & low);
+    let digits = |nibbles: u8x16| {
+        let letters: u8x16 = cast(cast::<_, i8x16>(nibbles).cmp_gt(i8x16::splat(9)));
+        (nibbles + u8x16::splat(b'0') + (letters & u8x16::splat(b'a' - b'0' - 10))).to_array()
+    };
+    [digits(u8x16::unpack_low(high, low)), digits(u8x16::unpack_high(high, low))]
 }
 
 #[inline(always)]
-pub fn from_hex(digits: &[u8; 16]) -> Option<u64> {
-    let text = u8x16::new(*digits);
-    let nibbles = (text & u8x16::splat(15)) + (in_range(text, HEX[1]) & u8x16::splat(9));
-    let pairs: i16x8 = bytemuck::cast(nibbles);
-    let bytes = (pairs << 4_u8 | pairs >> 8_u8) & i16x8::splat(0xff);
-    let [value, _]: [[u8; 8]; 2] = bytemuck::cast(u8x16::narrow_i16x8(bytes, bytes));
-    only(digits, HEX).then_some(u64::from_be_bytes(value))
+pub fn number_to_hex(number: u64) -> [u8; 16] {
+    to_hex(cast([number.to_be(), 0]))[0]
 }
 
+/// Eight bytes for each block, if all its characters are [`HEX`].
+#[inline(always)]
+pub fn from_hex<const N: usize>(blocks: [&[u8; 16]; N]) -> Option<[[u8; 8]; N]> {
+    let (mut bytes, mut all) = ([[0; 8]; N], u8x16::splat(0));
+    for (bytes, &block) in bytes.iter_mut().zip(blocks) {
+        // Each of the two is a character's value if it is of that sort, and otherwise above 15.
+        let digits = (u8x16::new(block) + u8x16::splat(!b'9')).saturating_sub(u8x16::splat(6)) + u8x16::splat(16);
+        let letters = (u8x16::new(block) - u8x16::splat(b'a')).saturating_add(u8x16::splat(10));
+        let nibbles = digits.min(letters);
+        let pairs = cast((cast::<_, u16x8>(nibbles) * u16x8::splat(0x1001)) >> 8_u8);
+        [*bytes, _] = cast::<_, [[u8; 8]; 2]>(u8x16::narrow_i16x8(pairs, pairs));
+        all |= nibbles;
+    }
+    all.saturating_add(u8x16::splat(0x70)).none().then_some(bytes)
+}
+
+/// The range is moved to the top of the signed numbers, where one comparison finds it.
 #[inline(always)]
 fn in_range(bytes: u8x16, (first, last): (u8, u8)) -> u8x16 {
-    let offsets = bytes - u8x16::splat(first);
-    offsets.min(u8x16::splat(last - first)).cmp_eq(offsets)
+    if first == last {
+        return bytes.cmp_eq(u8x16::splat(first));
+    }
+    let moved: i8x16 = cast(bytes + u8x16::splat(0x7f - last));
+    cast(moved.cmp_gt(i8x16::splat((0x7e - last + first) as i8)))
 }
 
 #[inline(always)]
@@ -99,11 +118,25 @@ fn among<const N: usize>(block: &[u8; 16], characters: Characters<N>) -> u8x16 {
 pub fn only<const N: usize>(text: &[u8], characters: Characters<N>) -> bool {
     let mut good = match (text.last_chunk::<16>(), text.first_chunk(), text.last_chunk()) {
         (Some(last), ..) => among(last, characters),
-        (_, Some(&first), Some(&last)) => among(&bytemuck::cast::<[[u8; 8]; 2], _>([first, last]), characters),
+        (_, Some(&first), Some(&last)) => among(&cast::<[[u8; 8]; 2], _>([first, last]), characters),
         _ => return text.iter().all(|byte| characters.iter().any(|(first, last)| (first..=last).contains(&byte))),
     };
     for block in text[..text.len() - 1].as_chunks().0 {
         good &= among(block, characters);
     }
     good.all()
+}
+
+#[test]
+fn every_byte_is_judged_and_converted_in_every_place() {
+    for (place, byte) in (0..32).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
+        let mut text = *b"0123456789abcdeffedcba9876543210";
+        text[place] = byte;
+        let is_hex = matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+        let expected = is_hex.then(|| u128::from_str_radix(str::from_utf8(&text).unwrap(), 16).unwrap().to_be_bytes());
+        let bytes = from_hex([text.first_chunk().unwrap(), text.last_chunk().unwrap()]).map(cast::<_, [u8; 16]>);
+        assert_eq!((bytes, only(&text, HEX)), (expected, is_hex));
+        assert!(bytes.is_none_or(|bytes| to_hex(bytes).as_flattened() == text));
+        assert_eq!(only(&text, [(b' ', b'~')]), matches!(byte, b' '..=b'~'));
+    }
 }

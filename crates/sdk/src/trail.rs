@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use arrayvec::ArrayVec;
 use backtrail_model::trail::{CRUMB_LEN, MAX_CRUMBS, TRACESTATE_KEY, UNKNOWN_CRUMB, VERSION};
 
-use crate::text::{Characters, HEX, HeaderText, only, to_hex};
+use crate::text::{Characters, HEX, HeaderText, number_to_hex, only};
 use crate::w3c::MAX_TRACESTATE_LEN;
 
 pub type CrumbText = [u8; CRUMB_LEN];
@@ -25,42 +25,8 @@ fn crumbs(text: &[u8]) -> Option<&[CrumbText]> {
     (!crumbs.is_empty() && only(text, BASE64URL)).then(|| &crumbs[..crumbs.len().min(MAX_CRUMBS)])
 }
 
-/// A valid `bt` value.
-#[derive(Clone, Copy)]
-pub struct Down<'a> {
-    /// Up to the last crumb that counts.
-    pub text: &'a [u8],
-    crumbs: &'a [CrumbText],
-}
-
-impl<'a> Down<'a> {
-    #[inline(always)]
-    pub fn parse(value: &'a [u8]) -> Option<Self> {
-        let (span, rest) = value.strip_prefix(&[VERSION])?.split_first_chunk::<16>()?;
-        let digits = match rest {
-            [b'0'..=b'9', b'.', ..] => 1,
-            _ => rest.iter().take(9).position(|&byte| !only(&[byte], HEX)).filter(|&digits| digits > 0)?,
-        };
-        let crumbs = crumbs(rest[digits..].strip_prefix(b".")?).filter(|_| only(span, HEX))?;
-        Some(Self { text: &value[..18 + digits + crumbs.len() * CRUMB_LEN], crumbs })
-    }
-
-    /// What this visit's own calls carry after its crumb: the entry, the caller, then the earlier hosts.
-    #[inline(always)]
-    pub fn pass_on(self, out: &mut Passed) {
-        out.count = self.crumbs.len().min(out.crumbs.len());
-        match self.crumbs {
-            [caller, entry, earlier @ ..] => {
-                (out.crumbs[0], out.crumbs[1]) = (*entry, *caller);
-                out.crumbs[2..].iter_mut().zip(earlier).for_each(|(place, crumb)| *place = *crumb);
-            }
-            [entry] => out.crumbs[0] = *entry,
-            [] => {}
-        }
-    }
-}
-
-/// As [`Others`], but with every place initialised, so that it can be copied whole.
+/// What a visit's calls carry after its own crumb: the entry, the caller, then the earlier hosts. Every place is
+/// initialised, so that it can be copied whole.
 #[derive(Default)]
 pub struct Passed {
     count: usize,
@@ -72,6 +38,48 @@ impl Passed {
     pub fn clear(&mut self) {
         self.count = 0;
     }
+
+    /// Takes the crumbs of a `bt` value, and returns its text up to the last that counts. If the value is not valid,
+    /// the count stays as it was.
+    #[inline(always)]
+    pub fn read<'a>(&mut self, value: &'a [u8]) -> Option<&'a [u8]> {
+        let (span, rest) = value.strip_prefix(&[VERSION])?.split_first_chunk::<16>()?;
+        let all = match rest {
+            [b'0'..=b'9', b'.', all @ ..] => all,
+            _ => after_number(rest)?,
+        };
+        let (mut rest, mut count) = (all, 0);
+        while let Some((crumb, after)) = rest.split_first_chunk() {
+            only(crumb, BASE64URL).then_some(())?;
+            if let Some(place) = self.crumbs.get_mut(count) {
+                *place = *crumb;
+            }
+            (rest, count) = (after, count + 1);
+        }
+        if count == 0 || !only(span, HEX) || !(rest.is_empty() || is_base64url(rest)) {
+            return None;
+        }
+        if count > 1 {
+            self.crumbs[0].copy_from_slice(&all[CRUMB_LEN..2 * CRUMB_LEN]);
+            self.crumbs[1].copy_from_slice(&all[..CRUMB_LEN]);
+        }
+        self.count = count.min(self.crumbs.len());
+        value.get(..value.len() - all.len() + count.min(MAX_CRUMBS) * CRUMB_LEN)
+    }
+}
+
+/// What follows a call's number and its dot.
+#[cold]
+#[inline(never)]
+fn after_number(text: &[u8]) -> Option<&[u8]> {
+    let digits = text.iter().take(9).position(|&byte| !only(&[byte], HEX)).filter(|&digits| digits > 0)?;
+    text[digits..].strip_prefix(b".")
+}
+
+#[cold]
+#[inline(never)]
+fn is_base64url(text: &[u8]) -> bool {
+    only(text, BASE64URL)
 }
 
 /// Our member of an outbound `tracestate`. With `digits` of a known length, every write has a known place.
@@ -80,7 +88,7 @@ pub fn down(span: u64, digits: &[u8], own: &CrumbText, passed: &Passed) -> Heade
     let mut out = HeaderText::default();
     out.push(TRACESTATE_KEY.as_bytes());
     out.push(&[b'=', VERSION]);
-    out.push(&to_hex(span));
+    out.push(&number_to_hex(span));
     out.push(digits);
     out.push(b".");
     out.push(own);

@@ -6,14 +6,14 @@ use std::sync::{Arc, Mutex};
 use backtrail_model::TraceId;
 use backtrail_model::record::{HEADER_LEN, Header, flag, kind};
 
-use crate::clock::Clock;
+use crate::clock::Watch;
 use crate::draft::{Draft, MAX_NAME_LEN, RESERVED_BYTES};
 use crate::encode::cut;
 use crate::handle::Handle;
 use crate::local::{Local, Spare};
 use crate::recorder::Shared;
 use crate::span::{Kind, Span};
-use crate::trail::{Down, Others, Passed};
+use crate::trail::{Others, Passed};
 use crate::w3c::{RANDOM, SAMPLED, Traceparent, own_value, split_tracestate};
 
 /// How a request arrived. The default begins a new trace.
@@ -61,8 +61,7 @@ pub struct Visit {
     /// Belongs to [`Handle`].
     pub counts: AtomicU64,
     pub shared: Arc<Shared>,
-    clock: &'static Clock,
-    clock_origin: u64,
+    watch: Watch,
     /// The length at which a span is full.
     pub span_limit: u32,
     pub automatic_flag: u8,
@@ -78,8 +77,6 @@ pub struct Visit {
 }
 
 impl Spare for Visit {
-    const USED_BYTES: usize = size_of::<Self>();
-
     #[inline(always)]
     fn next(&mut self) -> &mut Option<Box<Self>> {
         &mut self.next
@@ -94,8 +91,7 @@ impl Visit {
             id: 0,
             counts: AtomicU64::new(0),
             shared: Arc::clone(shared),
-            clock: shared.clock,
-            clock_origin: 0,
+            watch: Watch::default(),
             span_limit: (shared.writer.max_append() - RESERVED_BYTES) as u32,
             automatic_flag: if shared.automatic { flag::AUTOMATIC } else { 0 },
             trace_flags: 0,
@@ -128,7 +124,44 @@ impl Visit {
 
     #[inline(always)]
     pub fn now(&self) -> u64 {
-        self.clock.unix_ns(self.clock_origin)
+        self.watch.unix_ns()
+    }
+
+    /// The ID of the span that promised the visit's `number`th record. The visit's own is random and the step is odd,
+    /// so IDs always differ within a visit, and between two visits as random ones do.
+    #[inline(always)]
+    pub fn span_id(&self, number: u32) -> u64 {
+        self.id.wrapping_add(u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15)).max(1)
+    }
+
+    /// Joins or begins a trace. Returns the parent span, and the trail or nothing.
+    #[inline(always)]
+    fn read<'a>(&mut self, inbound: &Inbound<'a>) -> (u64, &'a [u8]) {
+        let Some(parent) = Traceparent::parse(inbound.traceparent) else {
+            (self.trace, self.trace_flags) = match inbound.trace.is_zero() {
+                true => (Local::with(Local::random_trace), SAMPLED | RANDOM),
+                false => (inbound.trace, SAMPLED),
+            };
+            return (0, &[]);
+        };
+        // Every request is recorded, so whatever flags came in, downstream is told so.
+        (self.trace, self.trace_flags) = (parent.trace, parent.flags | SAMPLED);
+        match own_value(inbound.tracestate) {
+            Some(value)
+                if !inbound.from_outside
+                    && let Some(trail) = self.passed.read(value) =>
+            {
+                (parent.span, trail)
+            }
+            _ if inbound.tracestate.is_empty() => (parent.span, &[]),
+            _ => (parent.span, self.trail_among_others(inbound).unwrap_or_default()),
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn trail_among_others<'a>(&mut self, inbound: &Inbound<'a>) -> Option<&'a [u8]> {
+        self.passed.read(split_tracestate(inbound.tracestate, &mut self.others).filter(|_| !inbound.from_outside)?)
     }
 
     #[inline(always)]
@@ -163,49 +196,22 @@ impl Visit {
 }
 
 pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Span {
-    let (mut visit, mut draft, id) = Local::with(|local| {
-        (local.visits.take(|| Box::new(Visit::new(shared))), local.drafts.take(Draft::new), local.random_id())
-    });
+    let mut visit = Local::with(|local| local.visits.take(|| Box::new(Visit::new(shared))));
     visit.reuse(shared);
-    (visit.id, visit.clock_origin) = (id, visit.clock.origin());
-    let start_unix_ns = visit.now();
+    let (parent_span, trail) = visit.read(inbound);
+    (visit.id, visit.watch, visit.has_trail) = (Local::with(Local::random_id), shared.clock.watch(), !trail.is_empty());
+    let flags = visit.automatic_flag | if inbound.consumer || trail.is_empty() { flag::ENTRY } else { 0 };
+    let kind = if inbound.consumer { Kind::Consumer } else { Kind::Server };
+    let (id, start_unix_ns, name) = (visit.id, visit.now(), cut(operation, MAX_NAME_LEN));
 
-    let (mut parent_span, mut trail) = (0, None);
-    // Every request is recorded, so whatever flags came in, downstream is told so.
-    if let Some(parent) = Traceparent::parse(inbound.traceparent) {
-        (visit.trace, visit.trace_flags, parent_span) = (parent.trace, parent.flags | SAMPLED, parent.span);
-        trail = own_value(inbound.tracestate).and_then(Down::parse);
-        if trail.is_none() && !inbound.tracestate.is_empty() {
-            trail = trail_among_others(inbound.tracestate, &mut visit.others);
-        }
-    } else if inbound.trace.is_zero() {
-        let trace = Local::with(|local| u128::from(local.random_id()) << 64 | u128::from(local.random_id()));
-        (visit.trace, visit.trace_flags) = (trace.into(), SAMPLED | RANDOM);
-    } else {
-        (visit.trace, visit.trace_flags) = (inbound.trace, SAMPLED);
-    }
-    let trail = trail.filter(|_| !inbound.from_outside);
-    visit.has_trail = trail.is_some();
-    if let Some(trail) = trail {
-        trail.pass_on(&mut visit.passed);
-    }
-    let flags = visit.automatic_flag | if inbound.consumer || trail.is_none() { flag::ENTRY } else { 0 };
-
-    let (trail, name) = (trail.map_or(&[][..], |trail| trail.text), cut(operation, MAX_NAME_LEN));
+    let mut draft = Local::with(|local| local.drafts.take(Draft::new));
+    draft.begin(&visit, id, parent_span, operation, kind, flags | flag::TOP, start_unix_ns);
     let (of, trail_len, len) = (&*visit, trail.len() as u8, trail.len() + name.len());
     let head = move || -> [u8; HEADER_LEN + 17] {
         of.head(kind::BEGIN, flags, [&start_unix_ns.to_le_bytes(), &parent_span.to_le_bytes(), &[trail_len]], len)
     };
-    Local::with(|local| shared.writer.append_parts(&local.lane, head, [trail, name], || [], 1));
-
-    let kind = if inbound.consumer { Kind::Consumer } else { Kind::Server };
-    draft.begin(&visit, id, parent_span, operation, kind, flags | flag::TOP, start_unix_ns);
+    Local::with(|local| shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail, name], 1));
     Span::new(Handle::new(visit), id, draft)
-}
-
-#[inline(never)]
-fn trail_among_others<'a>(tracestate: &'a [u8], others: &mut Vec<u8>) -> Option<Down<'a>> {
-    split_tracestate(tracestate, others).and_then(Down::parse)
 }
 
 /// Gives up a handle, counting `records` that it had not promised. The last one ends the visit.
@@ -219,7 +225,7 @@ pub fn release(handle: Handle, records: u32) {
 #[inline(never)]
 fn end(visit: Box<Visit>, records: u32) {
     Local::with(|local| {
-        visit.shared.writer.append_parts(&local.lane, || visit.end_record(records), [], || [], 1);
+        visit.shared.writer.append_parts::<2, _, _>(&local.lane, || visit.end_record(records), [], 1);
         local.visits.put(visit);
     });
 }

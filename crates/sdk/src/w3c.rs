@@ -3,7 +3,7 @@
 use backtrail_model::TraceId;
 use backtrail_model::trail::TRACESTATE_KEY;
 
-use crate::text::{HEX, HeaderText, from_hex, only, to_hex};
+use crate::text::{HEX, HeaderText, from_hex, number_to_hex, only, to_hex};
 
 pub const TRACEPARENT_LEN: usize = 55;
 pub const MAX_TRACESTATE_LEN: usize = 512;
@@ -33,22 +33,22 @@ impl Traceparent {
         if text[2] != b'-' || text[35] != b'-' || text[52] != b'-' {
             return None;
         }
-        let high = from_hex(text[3..].first_chunk()?)?;
-        let trace = u128::from(high) << 64 | u128::from(from_hex(text[19..].first_chunk()?)?);
-        let span = from_hex(text[36..].first_chunk()?)?;
+        let blocks = [text[3..].first_chunk()?, text[19..].first_chunk()?, text[36..].first_chunk()?];
+        let [high, low, span] = from_hex(blocks)?;
+        let (trace, span) = (TraceId(bytemuck::cast([high, low])), u64::from_be_bytes(span));
         let flags = ((text[54] & 15) + 9 * (text[54] >> 6)) & (SAMPLED | RANDOM);
-        (trace != 0 && span != 0).then(|| Self { trace: trace.into(), span, flags })
+        (!trace.is_zero() && span != 0).then_some(Self { trace, span, flags })
     }
 
     #[inline]
     pub fn to_text(self) -> HeaderText<TRACEPARENT_LEN> {
-        let trace = u128::from_be_bytes(self.trace.0);
         let mut text = HeaderText::default();
         text.push(b"00-");
-        text.push(&to_hex((trace >> 64) as u64));
-        text.push(&to_hex(trace as u64));
+        let [high, low] = to_hex(self.trace.0);
+        text.push(&high);
+        text.push(&low);
         text.push(b"-");
-        text.push(&to_hex(self.span));
+        text.push(&number_to_hex(self.span));
         text.push(&[b'-', b'0', b'0' + (self.flags & (SAMPLED | RANDOM))]);
         text
     }

@@ -201,6 +201,8 @@ fn hundreds_of_threads_share_visits_and_every_count_is_right() {
         drop(visits);
     });
     assert_eq!((host.drain().whole_visits(), host.spans().len(), host.dropped), (20, 20 * 301, 0));
+    let ids: std::collections::HashSet<_> = host.spans().into_iter().map(|span| span.span_id).collect();
+    assert_eq!(ids.len(), 20 * 301);
 }
 
 #[test]
