@@ -12,7 +12,7 @@ use crate::shared::Shared;
 use crate::skeleton::{Moment, Skeleton, Suspect};
 use crate::time::{
     ANSWER_LIMIT, DEADLINE, LAST_CALL, LAST_MOMENT, LONG_AGO, NEVER, PIN_LIMIT, PROMISE, ROLL_AGAIN, SILENCE,
-    SLOW_WALK_LIMIT, Time, WALK_LIMIT, millis,
+    SLOW_WALK_LIMIT, STALL, Time, WALK_LIMIT, millis,
 };
 use crate::verdict::{Finding, Openings, Signature, Verdict};
 
@@ -285,6 +285,10 @@ impl Collection {
         let mut until = silent.map(patience).max().unwrap_or(LONG_AGO);
         if self.walk.iter().any(|asked| asked.is_trailing(&shared.fleet[asked.host])) {
             until = until.max(confirmed_at + DEADLINE - LAST_CALL);
+            // A request that has ended may need only these answers to be complete.
+            if verdict.running.is_none() {
+                until = until.max((confirmed_at + STALL).min(self.start + LAST_MOMENT));
+            }
         }
         let period = if now < self.start + LAST_MOMENT { CLOSING_CHECK } else { IDLE_CHECK };
         (now < until).then(|| Next::Wait(until.min(now + period)))

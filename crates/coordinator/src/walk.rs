@@ -85,7 +85,7 @@ impl Asked {
         self.drained > 0
     }
 
-    /// The host has older records than late work would be, and those are never cut off.
+    /// The host may have older records than late work would be, and those are never cut off.
     pub(crate) fn stop_trailing(&mut self) {
         self.is_for_late_work = false;
     }
@@ -102,7 +102,9 @@ impl Asked {
 
     /// Counts an ask on the host's present link, which starts a new stream if the link is new.
     pub(crate) fn count_ask(&mut self, host: &Host, is_for_late_work: bool, now: Time) {
-        self.is_for_late_work = is_for_late_work && (self.is_for_late_work || self.drained == self.asks);
+        // A host that was named earlier, or has a new link, may owe older records too.
+        let is_new = self.generation == 0 && !self.is_named();
+        self.is_for_late_work = is_for_late_work && (is_new || self.is_current(host) || self.is_trailing(host));
         if self.generation != host.generation {
             (self.generation, self.first_asked_at) = (host.generation, now);
             (self.asks, self.answered, self.drained, self.received, self.taken) = (0, 0, 0, 0, 0);

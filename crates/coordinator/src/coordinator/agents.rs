@@ -136,6 +136,7 @@ impl Coordinator {
             if let Some(collection) = self.table.touch(ticket) {
                 collection.refresh(host, shared);
                 collection.walk.entry(host).claim();
+                collection.walk.entry(host).stop_trailing();
             } else if is_late {
                 // The trace was sealed without this host, which nothing led it to suspect.
                 self.returns.remember(host, trace, true);

@@ -88,3 +88,16 @@ fn a_request_that_keeps_calling_new_hosts_is_stored_in_time_and_blames_none() {
         assert_eq!(rig.verdicts().pop().unwrap(), "250 spans");
     }
 }
+
+#[test]
+fn a_request_that_ends_at_the_last_call_waits_for_its_last_callee() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.hosts[0].delay_ms = 200;
+    rig.collect(0, 6500);
+    rig.hosts[1].stalled_until_ms = rig.now_ms + 1500;
+    let callee = rig.call(entry, 1, Via::Direct);
+    rig.end(&[callee, entry], 0);
+    rig.run(1600);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+}
