@@ -10,9 +10,9 @@ use crate::credit::bulk_window;
 use crate::evidence::{Call, End, Evidence, STORED_STREAM, ServiceId, Visit, VisitId};
 use crate::fleet::{Fleet, HostIndex};
 use crate::headline::Title;
-use crate::intake::{Digest, Facts};
+use crate::inbound::{Digest, Facts};
 use crate::roll::Audience;
-use crate::shared::Shared;
+use crate::shared::{Effect, Shared};
 use crate::skeleton::Skeleton;
 use crate::spool::{CHUNK_BYTES, Spool};
 use crate::time::{LAST_CALL, NEVER, Time, WALK_LIMIT, millis};
@@ -196,7 +196,7 @@ impl Collection {
 
     pub(crate) fn read_store(&mut self, shared: &mut Shared) {
         (self.phase, self.read_at) = (Phase::Reading, shared.now);
-        shared.to_store.push(StoreRequest::Prior { trace: self.trace, ticket: self.attempt.ticket });
+        shared.output.to_store.push(StoreRequest::Prior { trace: self.trace, ticket: self.attempt.ticket });
     }
 
     pub(crate) fn add_trigger(&mut self, trigger: Trigger, cause: Cause, fleet: &Fleet) {
@@ -251,7 +251,7 @@ impl Collection {
         asked.count_ask(host, is_late_work, shared.now);
         self.asked_at = self.asked_at.min(shared.now);
         self.asks_open += asked.asks_open();
-        shared.fleet.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger: first });
+        shared.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger: first });
         if is_second_stream {
             self.list_whole_visits();
         }
@@ -390,7 +390,7 @@ impl Collection {
         if self.walk.entry(index).received < INITIAL_ALLOWANCE / 2 {
             return;
         }
-        let whole_window = bulk_window(&shared.fleet);
+        let whole_window = bulk_window(shared.fleet);
         let window = INITIAL_ALLOWANCE.max(whole_window / self.walk.len() as u64);
         let asked = self.walk.entry(index);
         if asked.received + window / 2 <= asked.allowed {
@@ -400,10 +400,8 @@ impl Collection {
             self.is_held_back = true;
         } else if asked.is_subscribed(&shared.fleet[index]) && !self.is_over_limit {
             asked.allowed = asked.received + window;
-            shared.credit.allowed(&shared.fleet, index);
-            shared
-                .fleet
-                .send(index, ToAgent::Allow { trace: self.trace, ticket: self.attempt.ticket, bytes: asked.allowed });
+            shared.defer(Effect::Allowed(index));
+            shared.send(index, ToAgent::Allow { trace: self.trace, ticket: self.attempt.ticket, bytes: asked.allowed });
         }
     }
 

@@ -8,7 +8,7 @@ use backtrail_wire::store::StoreRequest;
 use crate::collection::{Collection, Phase, Rolled, Sealed, Standing};
 use crate::proof::{Case, PARENT_MARGIN};
 use crate::roll::{Audience, ROUND_LIMIT, RoundState};
-use crate::shared::Shared;
+use crate::shared::{Effect, Shared};
 use crate::skeleton::{Moment, Skeleton, Suspect};
 use crate::time::{
     ANSWER_LIMIT, DEADLINE, LAST_CALL, LAST_MOMENT, LONG_AGO, NEVER, PIN_LIMIT, PROMISE, ROLL_AGAIN, SILENCE,
@@ -64,7 +64,7 @@ impl Collection {
         // The sooner a running host's silence is noticed, the less the seal waits for it.
         if now >= self.start + SLOW_WALK_LIMIT {
             let running = verdict.findings.iter().filter(|finding| finding.reason == GapReason::Running);
-            running.filter_map(|finding| finding.host).for_each(|host| shared.fleet.prod(host, now));
+            running.filter_map(|finding| finding.host).for_each(|host| shared.prod(host));
         }
         // The last asks go out beside the last roll call, so that a stalled link is waited for once.
         let is_confirming = now >= self.start + LAST_CALL && self.confirm(&verdict, shared);
@@ -81,7 +81,7 @@ impl Collection {
     }
 
     fn case<'a>(&'a self, shared: &'a Shared) -> Case<'a> {
-        let (evidence, walk, fleet) = (&self.evidence, &self.walk, &shared.fleet);
+        let (evidence, walk, fleet) = (&self.evidence, &self.walk, shared.fleet);
         Case {
             evidence,
             walk,
@@ -136,10 +136,10 @@ impl Collection {
             return Next::Work(limit.min(now + SILENCE + millis(100)));
         }
         let is_put_to_fleet = self.rolled.as_ref().is_some_and(|rolled| rolled.audience == Audience::Fleet);
-        if !is_put_to_fleet && self.base.is_none() && shared.rolls.has_spare_room(&shared.fleet) {
+        if !is_put_to_fleet && self.base.is_none() && shared.has_spare_roll_room() {
             self.call_roll(Audience::Fleet, false, None, shared);
         }
-        self.walk.iter().filter(|asked| asked.has_more).for_each(|asked| shared.fleet.prod(asked.host, now));
+        self.walk.iter().filter(|asked| asked.has_more).for_each(|asked| shared.prod(asked.host));
         let next = now + SILENCE.max((now - self.start) / 8).min(IDLE_CHECK);
         let is_in_time = now < self.start + LAST_MOMENT;
         Next::Work(if is_in_time { next.min((self.start + LAST_CALL).max(now + CLOSING_CHECK)) } else { next })
@@ -157,8 +157,13 @@ impl Collection {
         let signature = verdict.map(|verdict| verdict.openings.signature);
         let is_last =
             shared.now >= self.start + LAST_CALL && verdict.is_some_and(|found| found.has(GapReason::Running));
-        let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
-        let round = shared.rolls.call((self.attempt.ticket, self.trace), fingerprint, &audience, watch);
+        let round = shared.rolls.next_number();
+        shared.defer(Effect::Roll {
+            ticket: self.attempt.ticket,
+            trace: self.trace,
+            audience: audience.clone(),
+            watch,
+        });
         shared.stats.rolled += 1;
         shared.stats.rolled_fleet += u64::from(audience == Audience::Fleet);
         self.rolled = Some(Rolled { round, at: shared.now, audience, signature, is_outdated: false, is_last });
@@ -339,7 +344,7 @@ impl Collection {
         if !self.spool.is_flushed() {
             return Next::Work(shared.now + IDLE_CHECK);
         }
-        self.name_trigger(&shared.fleet);
+        self.name_trigger(shared.fleet);
         let absent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
         let absent = absent.filter_map(|finding| Some((finding.host?, finding.reason == GapReason::Unreachable)));
         let trailing = self.walk.iter().filter(|asked| asked.is_trailing(&shared.fleet[asked.host]));
@@ -354,7 +359,7 @@ impl Collection {
         }
         self.walk.iter_mut().for_each(|asked| asked.taken = asked.received);
 
-        let mut gaps = verdict.gaps(&shared.fleet);
+        let mut gaps = verdict.gaps(shared.fleet);
         let mut skeleton = self.skeleton(verdict, weight, shared);
         if let Some(base) = self.base.as_ref().filter(|base| weight <= base.skeleton.weight)
             && !(self.is_recheck && weight > 0 && is_better(&gaps, &base.gaps))
@@ -389,7 +394,7 @@ impl Collection {
             skeleton: skeleton.encode(&self.evidence, moment),
         });
         self.spool.lent_to = Some(Arc::clone(&seal));
-        shared.to_store.push(StoreRequest::Seal(seal));
+        shared.output.to_store.push(StoreRequest::Seal(seal));
         Next::Store
     }
 

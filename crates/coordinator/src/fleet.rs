@@ -80,6 +80,12 @@ impl Host {
         self.link.is_none() || self.quiet_since().is_some_and(|since| now - since >= SILENCE)
     }
 
+    /// Whether it has been quiet for a while, and owes nothing that would show it to be silent.
+    pub(crate) fn is_idle(&self, now: Time) -> bool {
+        let is_idle = |link: &Link| link.pings.is_empty() && link.outbox.is_empty() && now - link.heard_at > SILENCE;
+        self.link.as_ref().is_some_and(is_idle)
+    }
+
     pub(crate) fn has_lost(&self, epoch_tag: u32) -> bool {
         epoch_tag != self.info.epoch.tag() && self.lost_epochs.iter().any(|epoch| epoch.tag() == epoch_tag)
     }
@@ -217,14 +223,6 @@ impl Fleet {
         link.urgent |= !matches!(message, ToAgent::Release { ticket: Some(_), .. } | ToAgent::Credit(_));
         link.outbox.push(message);
         fetch_end(&link.outbox);
-    }
-
-    /// Pings a host that has been quiet. One that stops while it owes nothing would otherwise never count as silent.
-    pub(crate) fn prod(&mut self, index: HostIndex, now: Time) {
-        let is_idle = |link: &Link| link.pings.is_empty() && link.outbox.is_empty() && now - link.heard_at > SILENCE;
-        if self[index].link.as_ref().is_some_and(is_idle) {
-            self.send(index, ToAgent::Ping);
-        }
     }
 
     /// Finds or adds the host, or says why it cannot join.

@@ -1,8 +1,5 @@
-//! Splits pieces into facts and span bytes. Each link does this on its own thread, so the one thread that decides
-//! never touches a span.
-//!
-//! Memory that crosses between threads is what a coordinator mostly pays for, so all the pieces of one read share a
-//! few flat arrays and one buffer of spans.
+//! Splits pieces into facts and span bytes. Each link does this on its own thread, so the threads that decide
+//! never touch a span.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +7,7 @@ use std::sync::Arc;
 use backtrail_model::proto::{self, SpanHead, Value};
 use backtrail_model::record::{self, Body, LOOSE_VISIT, Record, flag};
 use backtrail_model::trail::{Crumbs, Trail};
-use backtrail_model::{Crumb, HostId, Source, SpanGroup, Text, Ticket};
+use backtrail_model::{Crumb, HostId, Source, SpanGroup, Text};
 use backtrail_wire::link::{Piece, ToCoordinator};
 use backtrail_wire::uplink::Received;
 use bytes::Bytes;
@@ -19,8 +16,10 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::evidence::{Begin, Call, CallId, End, Mark, Reply, Sent, ServiceId, Target, Visit, VisitId};
+use crate::fleet::LinkId;
 use crate::headline::Title;
-use backtrail_model::fetch::fetch;
+use crate::inbound::{Digest, Facts, Inbound, Item, Read};
+use crate::table::{part_of_ticket, part_of_trace};
 
 /// A link that defines more sources than this is closed, and starts afresh.
 const MAX_SOURCES: usize = 1 << 16;
@@ -40,81 +39,20 @@ pub enum IntakeError {
     TooManySources,
 }
 
-/// Messages from an agent, ready for [`crate::Coordinator::handle_agent`].
-#[derive(Debug)]
-pub struct Inbound {
-    pub(crate) messages: Vec<Message>,
-    pub(crate) facts: Facts,
-}
-
-#[derive(Debug)]
-pub(crate) enum Message {
-    Piece(Digest),
-    Other(ToCoordinator),
-}
-
-impl Inbound {
-    /// Another core has written it.
-    pub(crate) fn fetch(&self) {
-        fetch(&self.messages[..]);
-        fetch(&self.facts.visits[..]);
-        fetch(&self.facts.calls[..]);
-        fetch(&self.facts.crumbs[..]);
-        fetch(&self.facts.spans[..]);
-    }
-}
-
-impl Message {
-    pub(crate) fn ticket(&self) -> Option<Ticket> {
-        match self {
-            Self::Piece(digest) => Some(digest.piece.ticket),
-            Self::Other(_) => None,
-        }
-    }
-}
-
-/// What the pieces of one [`Inbound`] held, end to end.
-#[derive(Debug, Default)]
-pub(crate) struct Facts {
-    pub visits: Vec<Visit>,
-    pub calls: Vec<Call>,
-    pub marks: Vec<Mark>,
-    pub crumbs: Vec<Crumb>,
-    /// Each is taken by the collection that keeps it.
-    pub spans: Vec<Option<(VisitId, SpanGroup)>>,
-}
-
-/// One piece, with its places in the [`Facts`].
-#[derive(Debug, Default)]
-pub(crate) struct Digest {
-    /// Its records and crumbs have been taken out.
-    pub piece: Piece,
-    pub record_bytes: u32,
-    pub visits: Range<usize>,
-    pub calls: Range<usize>,
-    pub marks: Range<usize>,
-    pub crumbs: Range<usize>,
-    pub spans: Range<usize>,
-    /// The piece's best claim to name the trace.
-    pub title: Option<Box<Title>>,
-    /// The latest end among its loose spans, on its host's clock.
-    pub loose_end_unix_ns: u64,
-    pub longest_loose_ms: u64,
-}
-
 /// Spans in a row that share a visit and a source.
 struct Run {
+    /// Its part, and its place among that share's spans.
+    place: (usize, usize),
     visit: VisitId,
     source: Arc<Source>,
     count: u32,
     bytes: Range<usize>,
 }
 
-#[derive(Default)]
-struct Output {
-    facts: Facts,
-    span_bytes: Vec<u8>,
-    runs: Vec<Run>,
+/// The spans of one read, which share a buffer.
+struct Spans {
+    bytes: Vec<u8>,
+    runs: SmallVec<[Run; 16]>,
 }
 
 /// The receiving side of one link.
@@ -125,53 +63,91 @@ pub struct Intake {
 }
 
 impl Intake {
-    /// Takes the link's next messages. After an error, close the link.
-    pub fn digest(&mut self, messages: Vec<ToCoordinator>) -> Result<Inbound, IntakeError> {
-        let mut received = Received::default();
-        messages.into_iter().for_each(|message| received.push(message));
-        self.digest_received(&mut received)
+    /// Adds the link's next messages to `inbound`. After an error, close the link.
+    pub(crate) fn digest(
+        &mut self,
+        link: LinkId,
+        received: &mut Received,
+        inbound: &mut Inbound,
+    ) -> Result<(), IntakeError> {
+        let (mut read, before) = (Read::default(), inbound.messages.len());
+        let result = self.sort(received, &mut read, inbound);
+        inbound.reads.push(Read {
+            link: result.is_ok().then_some(link),
+            messages: inbound.messages.len() - before,
+            ..read
+        });
+        result
     }
 
-    pub(crate) fn digest_received(&mut self, received: &mut Received) -> Result<Inbound, IntakeError> {
-        let mut output = Output::sized_for(received);
-        let mut digested = Vec::with_capacity(received.messages.len());
+    fn sort(&mut self, received: &mut Received, read: &mut Read, inbound: &mut Inbound) -> Result<(), IntakeError> {
+        let mut spans = Spans { bytes: Vec::with_capacity(received.records.len()), runs: SmallVec::new() };
+        // A host that can send but not receive goes on offering, reporting and streaming, which is no sign that it will
+        // answer. An answer may be queued behind bulk, though, and credit bounds that.
+        read.is_answering =
+            received.messages.iter().all(|(message, _)| matches!(message, ToCoordinator::Source { .. }));
+        let note_loss = |known: Option<u64>, told: Option<u64>| known.into_iter().chain(told).min();
         for (message, place) in received.messages.drain(..) {
-            match message {
+            let (part, item) = match message {
+                ToCoordinator::Piece(piece) => {
+                    (read.pieces, read.record_bytes) = (read.pieces + 1, read.record_bytes + place.len() as u32);
+                    read.has_more |= piece.more;
+                    read.loss_ms_ago = note_loss(read.loss_ms_ago, piece.loss_ms_ago);
+                    let part = part_of_ticket(piece.ticket);
+                    let facts = &mut inbound.shares[part].open().facts;
+                    (part, Item::Piece(self.split(piece, &received.records[place], facts, &mut spans)?))
+                }
+                ToCoordinator::Offer(offer) => (part_of_trace(offer.trace), Item::Offer(offer)),
+                ToCoordinator::GaveUp { ticket } => (part_of_ticket(ticket), Item::GaveUp(ticket)),
                 ToCoordinator::Source { number, source } => {
                     let service = ServiceId::of(source.service.as_bytes());
                     self.sources.insert(number, (Arc::from(source), service));
                     if self.sources.len() > MAX_SOURCES {
                         return Err(IntakeError::TooManySources);
                     }
-                }
-                ToCoordinator::Piece(piece) => {
-                    digested.push(Message::Piece(self.split(piece, &received.records[place], &mut output)?))
+                    continue;
                 }
                 other => {
-                    if let ToCoordinator::Hello { info, .. } = &other {
-                        self.host = Some(HostId::of(&info.name));
+                    match &other {
+                        ToCoordinator::Hello { info, .. } => self.host = Some(HostId::of(&info.name)),
+                        ToCoordinator::RollAnswer(answer) => {
+                            read.loss_ms_ago = note_loss(read.loss_ms_ago, answer.loss_ms_ago);
+                        }
+                        _ => {}
                     }
-                    digested.push(Message::Other(other));
+                    read.is_answering |= matches!(
+                        other,
+                        ToCoordinator::Pong | ToCoordinator::RollAnswer(_) | ToCoordinator::Hello { .. }
+                    );
+                    inbound.messages.push(other);
+                    continue;
                 }
-            }
+            };
+            inbound.shares[part].open().items.push((inbound.reads.len() as u32, item));
         }
-        let Output { mut facts, span_bytes, runs } = output;
-        let span_bytes = Bytes::from(span_bytes);
-        let group = |Run { visit, source, count, bytes }| {
-            Some((visit, SpanGroup { source, count, bytes: span_bytes.slice(bytes) }))
-        };
-        facts.spans = runs.into_iter().map(group).collect();
-        Ok(Inbound { messages: digested, facts })
+        read.is_answering |= read.has_more;
+        let all = Bytes::from(spans.bytes);
+        for Run { place: (part, place), visit, source, count, bytes } in spans.runs {
+            inbound.shares[part].facts.spans[place] =
+                Some((visit, SpanGroup { source, count, bytes: all.slice(bytes) }));
+        }
+        Ok(())
     }
 
     fn source(&self, number: u32) -> Result<&(Arc<Source>, ServiceId), IntakeError> {
         self.sources.get(&number).ok_or(IntakeError::UnknownSource(number))
     }
 
-    fn split(&self, mut piece: Piece, records: &[u8], output: &mut Output) -> Result<Digest, IntakeError> {
+    fn split(
+        &self,
+        mut piece: Piece,
+        records: &[u8],
+        facts: &mut Facts,
+        spans: &mut Spans,
+    ) -> Result<Digest, IntakeError> {
         let host = self.host.ok_or(IntakeError::NoHello)?;
         let crumbs = std::mem::take(&mut piece.crumbs);
-        let Output { facts, span_bytes, runs } = output;
+        let (Spans { bytes: span_bytes, runs }, part) = (spans, part_of_ticket(piece.ticket));
         let from = |start: usize| start..start;
         let digest = Digest {
             piece,
@@ -180,7 +156,7 @@ impl Intake {
             calls: from(facts.calls.len()),
             marks: from(facts.marks.len()),
             crumbs: from(facts.crumbs.len()),
-            spans: from(runs.len()),
+            spans: from(facts.spans.len()),
             ..Digest::default()
         };
         facts.crumbs.extend(crumbs);
@@ -193,24 +169,16 @@ impl Intake {
             let Body::Span(span) = record.body else { continue };
             if open_run.replace((visit, record.header.source)) != open_run {
                 let source = Arc::clone(&self.source(record.header.source)?.0);
-                runs.push(Run { visit, source, count: 0, bytes: from(span_bytes.len()) });
+                let place = (part, reader.facts.spans.len());
+                reader.facts.spans.push(None);
+                runs.push(Run { place, visit, source, count: 0, bytes: from(span_bytes.len()) });
             }
             proto::write_field(span_bytes, 2, Value::Bytes(span));
             let run = runs.last_mut().expect("one is open");
             (run.count, run.bytes.end) = (run.count + 1, span_bytes.len());
         }
-        reader.digest.spans.end = runs.len();
+        reader.digest.spans.end = reader.facts.spans.len();
         Ok(reader.finish())
-    }
-}
-
-impl Output {
-    fn sized_for(received: &Received) -> Self {
-        let pieces = received.messages.iter().filter(|(_, place)| !place.is_empty()).count();
-        let bytes = received.records.len();
-        let (visits, calls) = (Vec::with_capacity(pieces + pieces / 4), Vec::with_capacity(2 * pieces));
-        let facts = Facts { visits, calls, crumbs: Vec::with_capacity(6 * pieces), ..Facts::default() };
-        Self { facts, span_bytes: Vec::with_capacity(bytes), runs: Vec::with_capacity(pieces + pieces / 4) }
     }
 }
 

@@ -1,12 +1,19 @@
 //! How much work on stored traces may be in hand. It shares every queue with new traces, which have deadlines, and a
 //! host that comes back brings thousands of such traces at once.
 
+use crate::admission::Load;
+use crate::fleet::Fleet;
 use crate::time::{Time, millis};
 
 const FEWEST: u64 = 200;
 const MOST: u64 = 2000;
 /// Past this round trip to hosts, work is queueing. It is well below that at which new traces are refused.
 const QUEUEING: Time = millis(200);
+
+/// Whether any such work may begin.
+pub(crate) fn may_begin(is_shedding: bool, load: Load, fleet: &Fleet) -> bool {
+    !is_shedding && load.fullness < 0.5 && fleet.roster_version != 0
+}
 
 #[derive(Debug)]
 pub(crate) struct LateWindow(u64);

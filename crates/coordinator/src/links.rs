@@ -6,7 +6,7 @@ use foldhash::HashMap;
 
 use crate::fleet::{HostIndex, Link, LinkId};
 use crate::roll::Rolls;
-use crate::shared::Shared;
+use crate::shared::Common;
 use crate::time::{Time, halved_to, millis, next_beat};
 
 /// A frame costs both ends a system call, so the flush interval grows to keep to about this many a second.
@@ -62,19 +62,19 @@ impl Links {
         info: HostInfo,
         key_check: u64,
         pool_born: Time,
-        shared: &mut Shared,
+        common: &mut Common,
     ) -> Option<HostIndex> {
-        let admitted = if key_check == shared.settings.cluster_key.check() {
-            shared.fleet.admit(&info.name, shared.now)
+        let admitted = if key_check == common.settings.cluster_key.check() {
+            common.fleet.admit(&info.name, common.now)
         } else {
             Err("its cluster key differs from the coordinator's")
         };
         let known = self.host(id);
         let checked = admitted.and_then(|index| match known {
-            Some(known) if known != index || shared.fleet[index].info.epoch != info.epoch => {
+            Some(known) if known != index || common.fleet[index].info.epoch != info.epoch => {
                 Err("it changed its name or epoch on one link")
             }
-            _ if shared.fleet[index].barred_epochs.contains(&info.epoch) => {
+            _ if common.fleet[index].barred_epochs.contains(&info.epoch) => {
                 Err("another pool has registered under its name since; give it a name of its own, or remove its pool")
             }
             _ => Ok(index),
@@ -83,38 +83,38 @@ impl Links {
             Ok(index) => index,
             Err(reason) => {
                 self.actions.push((id, LinkAction::Send(vec![ToAgent::Rejected(Text::const_new(reason))])));
-                self.close(id, shared);
+                self.close(id, common);
                 return None;
             }
         };
         if known.is_none() {
-            if let Some(former) = shared.fleet[index].link.as_ref().map(|link| link.id) {
-                self.close(former, shared);
+            if let Some(former) = common.fleet[index].link.as_ref().map(|link| link.id) {
+                self.close(former, common);
             }
             self.hosts.insert(id, index);
-            shared.fleet.connect(index, id, shared.now);
+            common.fleet.connect(index, id, common.now);
             self.has_news = true;
         }
-        shared.fleet.hello(index, info, pool_born);
+        common.fleet.hello(index, info, pool_born);
         known.is_none().then_some(index)
     }
 
-    pub(crate) fn close(&mut self, id: LinkId, shared: &mut Shared) {
+    pub(crate) fn close(&mut self, id: LinkId, common: &mut Common) {
         self.actions.push((id, LinkAction::Close));
-        self.forget(id, shared);
+        self.forget(id, common);
     }
 
-    pub(crate) fn forget(&mut self, id: LinkId, shared: &mut Shared) {
-        if let Some(link) = self.hosts.remove(&id).and_then(|index| shared.fleet.disconnect(index, shared.now)) {
-            shared.credit.close(&link.window);
+    pub(crate) fn forget(&mut self, id: LinkId, common: &mut Common) {
+        if let Some(link) = self.hosts.remove(&id).and_then(|index| common.fleet.disconnect(index, common.now)) {
+            common.credit.close(&link.window);
         }
     }
 
     /// A busy tick's output leaves well after the time that the tick was given, so silence counts from the next one.
-    pub(crate) fn stamp_pings(&mut self, shared: &mut Shared) {
+    pub(crate) fn stamp_pings(&mut self, common: &mut Common) {
         for host in self.pinged.drain(..) {
-            if let Some(sent) = shared.fleet[host].link.as_mut().and_then(|link| link.pings.back_mut()) {
-                *sent = shared.now;
+            if let Some(sent) = common.fleet[host].link.as_mut().and_then(|link| link.pings.back_mut()) {
+                *sent = common.now;
             }
         }
     }
@@ -134,28 +134,28 @@ impl Links {
         self.actions.push((link.id, LinkAction::Send(messages)));
     }
 
-    pub(crate) fn flush(&mut self, shared: &mut Shared, is_strained: bool) {
-        let now = shared.now;
+    pub(crate) fn flush(&mut self, common: &mut Common, is_strained: bool) {
+        let now = common.now;
         if now < self.next_flush {
-            if now >= self.next_bulk_flush && !shared.credit.bulk.is_empty() {
+            if now >= self.next_bulk_flush && !common.credit.bulk.is_empty() {
                 self.next_bulk_flush = now + BULK_FLUSH_INTERVAL;
-                for host in std::iter::from_fn(|| shared.credit.bulk.pop_first()).take(BULK_LINKS) {
-                    let link = shared.fleet[host].link.as_mut().filter(|link| !link.outbox.is_empty());
+                for host in std::iter::from_fn(|| common.credit.bulk.pop_first()).take(BULK_LINKS) {
+                    let link = common.fleet[host].link.as_mut().filter(|link| !link.outbox.is_empty());
                     link.into_iter().for_each(|link| self.send(host, link, now));
                 }
             }
             return;
         }
-        shared.credit.bulk.clear();
+        common.credit.bulk.clear();
         let is_lazy_due = now >= self.next_lazy_flush;
         if is_lazy_due {
-            self.next_lazy_flush = next_beat(now, LAZY_FLUSH_INTERVAL.max(Rolls::interval(&shared.fleet)));
+            self.next_lazy_flush = next_beat(now, LAZY_FLUSH_INTERVAL.max(Rolls::interval(&common.fleet)));
         }
         let (mut frames, mut dead) = (0, Vec::new());
-        let fleet = &mut shared.fleet;
+        let fleet = &mut common.fleet;
         fleet.to_flush.retain(|&index| {
             let host = &mut fleet.hosts[index as usize];
-            let is_dead = host.quiet_since().is_some_and(|since| now - since > CLOSE_AFTER && now > shared.grace_until);
+            let is_dead = host.quiet_since().is_some_and(|since| now - since > CLOSE_AFTER && now > common.grace_until);
             let Some(link) = host.link.as_mut().filter(|link| !link.outbox.is_empty()) else { return false };
             if is_dead {
                 dead.push(link.id);
@@ -174,6 +174,6 @@ impl Links {
             let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
             self.next_flush = next_beat(now, halved_to(MAX_FLUSH_INTERVAL, frames * millis(1000) / per_s));
         }
-        dead.into_iter().for_each(|id| self.close(id, shared));
+        dead.into_iter().for_each(|id| self.close(id, common));
     }
 }

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 
 use crate::time::Time;
 
-const MOST_IN_A_PERIOD: usize = 1_500_000;
+const MOST_IN_A_PERIOD: usize = 400_000;
 
 /// A hash stays for between one and two periods, unless too many follow it.
 #[derive(Debug, Default)]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use backtrail_model::{Epoch, HostId, HostStatus, Refusal, Threshold, TriggerId};
 use backtrail_wire::store::{Manual, ManualOutcome, StoreRequest, Sync};
 
-use crate::shared::Shared;
+use crate::shared::Common;
 use crate::time::{Time, millis};
 
 const SYNC_EVERY: Time = millis(200);
@@ -43,23 +43,23 @@ impl Report {
         !self.is_in_flight && self.statuses.is_empty() && self.manual_outcomes.is_empty() && self.departed.is_empty()
     }
 
-    pub(crate) fn tick(&mut self, shared: &mut Shared, thresholds: impl FnOnce() -> Vec<Threshold>) {
-        if self.is_in_flight || shared.now < self.next_at {
+    pub(crate) fn tick(&mut self, common: &mut Common, thresholds: impl FnOnce() -> Vec<Threshold>) {
+        if self.is_in_flight || common.now < self.next_at {
             return;
         }
-        (self.is_in_flight, self.next_at) = (true, shared.now + SYNC_EVERY);
-        let thresholds = (shared.now >= self.thresholds_at).then(thresholds).filter(|all| !all.is_empty());
-        if shared.now >= self.thresholds_at {
-            self.thresholds_at = shared.now + THRESHOLDS_EVERY;
+        (self.is_in_flight, self.next_at) = (true, common.now + SYNC_EVERY);
+        let thresholds = (common.now >= self.thresholds_at).then(thresholds).filter(|all| !all.is_empty());
+        if common.now >= self.thresholds_at {
+            self.thresholds_at = common.now + THRESHOLDS_EVERY;
         }
-        let unregistered = shared.fleet.hosts.iter().filter(|host| host.should_register());
-        let fleet = &shared.fleet;
+        let unregistered = common.fleet.hosts.iter().filter(|host| host.should_register());
+        let fleet = &common.fleet;
         let is_due = |&(id, _): &(HostId, Epoch), _: &mut HostStatus| {
             fleet.find(id).is_none_or(|host| !fleet[host].is_joining())
         };
-        shared.to_store.push(StoreRequest::Sync(Box::new(Sync {
-            coordinator: shared.settings.name.clone(),
-            roster_version: shared.fleet.roster_version,
+        common.to_store.push(StoreRequest::Sync(Box::new(Sync {
+            coordinator: common.settings.name.clone(),
+            roster_version: common.fleet.roster_version,
             registered: unregistered.map(|host| host.info.clone()).collect(),
             departed: std::mem::take(&mut self.departed),
             statuses: self.statuses.extract_if(.., is_due).map(|((id, epoch), status)| (id, epoch, status)).collect(),

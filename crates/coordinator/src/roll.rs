@@ -155,14 +155,18 @@ pub(crate) enum RoundState<'a> {
 }
 
 impl Rolls {
-    /// Adds a trace to the next round, and returns that round's number.
+    pub(crate) fn next_number(&self) -> u64 {
+        self.first + self.sent.len() as u64
+    }
+
+    /// Adds a trace to the next round.
     pub(crate) fn call(
         &mut self,
         ticket: (Ticket, TraceId),
         fingerprint: Fingerprint,
         audience: &Audience,
         watch: bool,
-    ) -> u64 {
+    ) {
         let round = &mut self.filling;
         round.members.push(ticket.0);
         match audience {
@@ -172,13 +176,13 @@ impl Rolls {
                 services.iter().for_each(|&id| round.by_service.entry(id).or_default().push(ticket, fingerprint));
             }
         }
-        self.first + self.sent.len() as u64
     }
 
     /// Whether the next round can take a trace that may not need it. When most walks are slow, the network or this
     /// coordinator is the cause, and sending each trace to every host would make it worse.
-    pub(crate) fn has_spare_room(&self, fleet: &Fleet) -> bool {
-        (self.filling.watched.tickets.len() + self.filling.unwatched.tickets.len()) * fleet.hosts.len() < SPARE_PROBES
+    pub(crate) fn has_spare_room(&self, fleet: &Fleet, on_their_way: usize) -> bool {
+        (self.filling.watched.tickets.len() + self.filling.unwatched.tickets.len() + on_their_way) * fleet.hosts.len()
+            < SPARE_PROBES
     }
 
     pub(crate) fn state(&self, number: u64) -> RoundState<'_> {
@@ -226,7 +230,7 @@ impl Rolls {
 
     /// Sends a host the rounds that it has not had.
     pub(crate) fn catch_up(&mut self, fleet: &mut Fleet, host: HostIndex, now: Time) {
-        let end = self.first + self.sent.len() as u64;
+        let end = self.next_number();
         let is_held = fleet[host].quiet_since().is_some_and(|since| now - since >= HOLD_BACK);
         let Some(link) = fleet[host].link.as_mut().filter(|link| !is_held && link.next_round < end) else { return };
         for number in std::mem::replace(&mut link.next_round, end).max(self.first)..end {

@@ -1,11 +1,16 @@
-//! The state that all of a coordinator's collections share.
+//! The state that all of a coordinator's collections share, and how a part sees it during its turn.
 
-use backtrail_model::ClusterKey;
-use backtrail_wire::store::StoreRequest;
+use backtrail_model::{ClusterKey, Refusal, Ticket, TraceId, TriggerId};
+use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::{ManualOutcome, StoreRequest};
 
+use crate::admission::Load;
 use crate::credit::Credit;
-use crate::fleet::Fleet;
-use crate::roll::Rolls;
+use crate::evidence::ServiceId;
+use crate::fleet::{Fleet, HostIndex};
+use crate::roll::{Audience, Rolls};
+use crate::stats::Stats;
+use crate::table::PARTS;
 use crate::time::{Time, millis};
 
 #[derive(Clone, Debug)]
@@ -37,40 +42,8 @@ impl Default for Settings {
     }
 }
 
-/// Cumulative counts, and present levels.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Stats {
-    pub offers: u64,
-    pub pieces: u64,
-    pub record_bytes: u64,
-    /// Traces put on a roll call, and those of them put to the whole fleet.
-    pub rolled: u64,
-    pub rolled_fleet: u64,
-    /// Committed revisions.
-    pub complete: u64,
-    pub unverified: u64,
-    pub partial: u64,
-    pub later_revisions: u64,
-    pub conflicts: u64,
-    pub chunks: u64,
-    /// Offers and traces refused here, by class. Agents refuse more themselves, and the ledger counts both.
-    pub refused: [u64; 3],
-    pub traces: u64,
-    /// Traces that wait for the collection tier, not for their request or a silent host.
-    pub backlog: u64,
-    /// Young traces whose pieces are on their way.
-    pub pulling: u64,
-    /// Stored traces for which a later revision is being worked on.
-    pub late_work: u64,
-    pub held_bytes: u64,
-    pub links: u64,
-    pub is_shedding: bool,
-    /// The median time that hosts have lately taken to answer.
-    pub round_trip_us: u64,
-}
-
 #[derive(Debug)]
-pub(crate) struct Shared {
+pub(crate) struct Common {
     pub settings: Settings,
     pub now: Time,
     /// This process was itself stalled, so no host is given up on before this.
@@ -79,10 +52,11 @@ pub(crate) struct Shared {
     pub rolls: Rolls,
     pub credit: Credit,
     pub to_store: Vec<StoreRequest>,
+    /// With the parts' figures as they were after their last turn.
     pub stats: Stats,
 }
 
-impl Shared {
+impl Common {
     pub(crate) fn new(settings: Settings) -> Self {
         Self {
             now: 0,
@@ -94,6 +68,104 @@ impl Shared {
             stats: Stats::default(),
             settings,
         }
+    }
+
+    pub(crate) fn load(&self) -> Load {
+        load(&self.settings, |read| read(&self.stats))
+    }
+}
+
+type Reading = fn(&Stats) -> u64;
+
+fn load(settings: &Settings, total: impl Fn(Reading) -> u64) -> Load {
+    let fullness = total(|stats| stats.traces) as f64 / settings.max_traces as f64;
+    Load { backlog: total(|stats| stats.backlog), pulling: total(|stats| stats.pulling), fullness }
+}
+
+/// A change to what the parts share, which is made once they have all had their turn.
+#[derive(Debug)]
+pub(crate) enum Effect {
+    Send(HostIndex, ToAgent),
+    /// A trace on the host's link has been allowed more.
+    Allowed(HostIndex),
+    Roll {
+        ticket: Ticket,
+        trace: TraceId,
+        audience: Audience,
+        watch: bool,
+    },
+    Finished {
+        had_queued: bool,
+    },
+    /// The trace was sealed without the host.
+    Absent {
+        host: HostIndex,
+        trace: TraceId,
+        is_named: bool,
+    },
+    /// The trace is being sealed on the word of the service's hosts, while some other host has not answered.
+    PassedOver(TraceId, ServiceId),
+    Refusal(Refusal),
+    Manual(TriggerId, ManualOutcome),
+    PutBack(TriggerId),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Output {
+    pub effects: Vec<Effect>,
+    pub to_store: Vec<StoreRequest>,
+    /// From asking a host to reading its first answer.
+    pub round_trips: Vec<Time>,
+}
+
+pub(crate) struct Shared<'a> {
+    pub settings: &'a Settings,
+    pub now: Time,
+    pub grace_until: Time,
+    pub fleet: &'a Fleet,
+    pub rolls: &'a Rolls,
+    /// This part's.
+    pub stats: &'a mut Stats,
+    pub output: &'a mut Output,
+    /// As the turn began: the whole coordinator's, and this part's.
+    before: (&'a Stats, Stats),
+}
+
+impl<'a> Shared<'a> {
+    pub(crate) fn new(common: &'a Common, stats: &'a mut Stats, output: &'a mut Output) -> Self {
+        let &Common { ref settings, now, grace_until, ref fleet, ref rolls, .. } = common;
+        Self { settings, now, grace_until, fleet, rolls, before: (&common.stats, *stats), stats, output }
+    }
+
+    /// The whole coordinator's figure, as if every part had done in this turn what this one has. So a bound that each
+    /// part keeps by it holds for all together.
+    pub(crate) fn total(&self, read: Reading) -> u64 {
+        let parts = PARTS as u64;
+        (read(self.before.0) + parts * read(self.stats)).saturating_sub(parts * read(&self.before.1))
+    }
+
+    pub(crate) fn load(&self) -> Load {
+        load(self.settings, |read| self.total(read))
+    }
+
+    pub(crate) fn defer(&mut self, effect: Effect) {
+        self.output.effects.push(effect);
+    }
+
+    pub(crate) fn send(&mut self, host: HostIndex, message: ToAgent) {
+        self.defer(Effect::Send(host, message));
+    }
+
+    /// Pings a host that has been quiet. One that stops while it owes nothing would otherwise never count as silent.
+    pub(crate) fn prod(&mut self, host: HostIndex) {
+        if self.fleet[host].is_idle(self.now) {
+            self.send(host, ToAgent::Ping);
+        }
+    }
+
+    pub(crate) fn has_spare_roll_room(&self) -> bool {
+        let deferred = self.total(|stats| stats.rolled_fleet) - self.before.0.rolled_fleet;
+        self.rolls.has_spare_room(self.fleet, deferred as usize)
     }
 
     pub(crate) fn default_export_delay(&self) -> Time {

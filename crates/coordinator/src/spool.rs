@@ -96,7 +96,7 @@ impl Spool {
     pub(crate) fn spill(&mut self, trace: TraceId, attempt: Attempt, class: Class, shared: &mut Shared) {
         let spans = self.lend();
         self.visits.clear();
-        shared.to_store.push(StoreRequest::Chunk(Chunk { trace, attempt, class, index: self.chunks, spans }));
+        shared.output.to_store.push(StoreRequest::Chunk(Chunk { trace, attempt, class, index: self.chunks, spans }));
         self.unacknowledged.push((self.chunks, std::mem::take(&mut self.buffered)));
         self.chunks += 1;
         shared.stats.chunks += 1;

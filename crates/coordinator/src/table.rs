@@ -10,7 +10,9 @@ use crate::collection::Collection;
 use crate::time::{NEVER, Time};
 use backtrail_model::fetch::fetch;
 
-/// A ticket is a slot's number in these low bits, and above them the count of the slot's uses.
+/// The traces are split into this many parts, each with a table.
+pub(crate) const PARTS: usize = 4;
+/// A ticket is its part's number, then a slot's number in these bits, and above them the count of the slot's uses.
 const SLOT_BITS: u32 = 20;
 pub(crate) const MAX_SLOTS: usize = 1 << SLOT_BITS;
 /// This many collections fit in the nearest cache.
@@ -18,6 +20,7 @@ pub(crate) const FETCHED_AT_ONCE: usize = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Table {
+    part: usize,
     /// Each slot's latest ticket, and its collection while that lasts.
     slots: Vec<(Ticket, Option<Box<Collection>>)>,
     free: Vec<u32>,
@@ -27,12 +30,24 @@ pub(crate) struct Table {
 }
 
 fn slot(ticket: Ticket) -> usize {
-    ticket.0 as usize % MAX_SLOTS
+    ticket.0 as usize / PARTS % MAX_SLOTS
+}
+
+pub(crate) fn part_of_ticket(ticket: Ticket) -> usize {
+    ticket.0 as usize % PARTS
+}
+
+pub(crate) fn part_of_trace(trace: TraceId) -> usize {
+    (trace.spread(0) >> 32) as usize % PARTS
 }
 
 impl Table {
-    pub(crate) fn len(&self) -> usize {
-        self.by_trace.len()
+    pub(crate) fn new(part: usize) -> Self {
+        Self { part, ..Self::default() }
+    }
+
+    pub(crate) fn dirty(&self) -> usize {
+        self.dirty.len()
     }
 
     pub(crate) fn ticket_of(&self, trace: TraceId) -> Option<Ticket> {
@@ -42,9 +57,9 @@ impl Table {
     pub(crate) fn open(&mut self, trace: TraceId, sealer: u64, start: Time) -> Ticket {
         let place = self.free.pop().map_or(self.slots.len(), |place| place as usize);
         if place == self.slots.len() {
-            self.slots.push((Ticket(place as u64), None));
+            self.slots.push((Ticket((place * PARTS + self.part) as u64), None));
         }
-        let ticket = Ticket(self.slots[place].0.0 + MAX_SLOTS as u64);
+        let ticket = Ticket(self.slots[place].0.0 + (MAX_SLOTS * PARTS) as u64);
         self.slots[place] = (ticket, Some(Box::new(Collection::new(trace, Attempt { sealer, ticket }, start))));
         self.by_trace.insert(trace, ticket);
         ticket

@@ -59,7 +59,7 @@ impl HttpServer {
 async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, app: Router, watcher: Watcher) -> Option<()> {
     let stream = match tls {
         Some(tls) => Stream::Tls(Box::new(
-            timeout(HANDSHAKE_TIMEOUT, tls.accept(crate::stream::buffered(socket))).await.ok()?.ok()?.into(),
+            timeout(HANDSHAKE_TIMEOUT, tls.accept(crate::read_ahead::ReadAhead::new(socket))).await.ok()?.ok()?.into(),
         )),
         None => Stream::Plain(socket),
     };

@@ -26,6 +26,7 @@ mod http;
 mod metrics;
 mod node;
 pub mod parse;
+mod read_ahead;
 mod security;
 mod stream;
 mod throttle;

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use crate::certificates::{holder, server_name};
-use crate::stream::buffered;
+use crate::read_ahead::ReadAhead;
 use crate::tls::Tls;
 use crate::{Role, Stream, throttled};
 
@@ -56,7 +56,7 @@ impl Security {
             tune(SockRef::from(&socket))?;
             Ok(match &self.tls {
                 Some(tls) => {
-                    Stream::Tls(Box::new(tls.dialer.connect(server_name(role), buffered(socket)).await?.into()))
+                    Stream::Tls(Box::new(tls.dialer.connect(server_name(role), ReadAhead::new(socket)).await?.into()))
                 }
                 None => Stream::Plain(socket),
             })
@@ -98,9 +98,11 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    /// Moves it to the calling thread's runtime.
-    pub fn move_here(self) -> io::Result<Self> {
-        Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
+    /// As [`Self::handshake`], having moved the connection to the calling thread's runtime.
+    pub async fn handshake_here(self) -> io::Result<(Stream, Peer)> {
+        let moved = self.socket.into_std().and_then(TcpStream::from_std);
+        let socket = moved.inspect_err(|error| throttled!(warn, %error, "cannot take a connection"))?;
+        Self { socket, ..self }.handshake().await
     }
 
     /// Checks the peer's certificate and role, and logs a refusal. Call it in the connection's own task, so that a
@@ -111,7 +113,7 @@ impl Incoming {
             return Ok((Stream::Plain(socket), Peer { address, role: None, name: None }));
         };
         let handshake = async {
-            let stream = timeout(HANDSHAKE_TIMEOUT, tls.peers.accept(buffered(socket))).await??;
+            let stream = timeout(HANDSHAKE_TIMEOUT, tls.peers.accept(ReadAhead::new(socket))).await??;
             match stream.get_ref().1.peer_certificates().and_then(|chain| holder(chain.first()?)) {
                 Some((role, name)) if roles.contains(&role) => {
                     Ok((Stream::Tls(Box::new(stream.into())), Peer { address, role: Some(role), name }))

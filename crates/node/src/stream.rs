@@ -4,20 +4,17 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-/// What lies beneath TLS, which would otherwise read 4 kB to a system call and acknowledge each.
-pub(crate) fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(64 << 10, socket)
-}
+use crate::read_ahead::ReadAhead;
 
 /// A connection between nodes. TLS buffers what it cannot send at once, so follow each batch of writes with a flush.
 #[derive(Debug)]
 pub enum Stream {
     Plain(TcpStream),
-    Tls(Box<TlsStream<BufReader<TcpStream>>>),
+    Tls(Box<TlsStream<ReadAhead>>),
 }
 
 impl Stream {
@@ -25,7 +22,7 @@ impl Stream {
     pub fn socket(&self) -> &TcpStream {
         match self {
             Self::Plain(socket) => socket,
-            Self::Tls(stream) => stream.get_ref().0.get_ref(),
+            Self::Tls(stream) => &stream.get_ref().0.socket,
         }
     }
 }

@@ -12,10 +12,13 @@ use tokio_util::sync::CancellationToken;
 use super::lanes::Lanes;
 use super::metrics::CoreMetrics;
 use super::strain::Strain;
-use crate::{Coordinator, Inbound, LinkAction, LinkId, MAX_TICK_INTERVAL};
+use crate::inbound::Inbound;
+use crate::time::{Time, next_beat};
+use crate::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL};
 
-/// While there is work, input gathers for this long between ticks, so that no message costs a thread's wake-up.
-const BUSY_TICK: Duration = Duration::from_millis(1);
+/// While there is work, input gathers for this long between ticks, so that no message costs a thread's wake-up. Every
+/// beat on which frames leave is a multiple of it.
+const BUSY_TICK: Duration = Duration::from_micros(3125);
 /// A core that has not taken its input for this long is stuck, and its agents should turn to another coordinator.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// A stopping coordinator abandons what is left after this long. Agents offer it to another.
@@ -23,7 +26,7 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(9);
 
 pub(super) enum Event {
     Opened(LinkId),
-    Messages(LinkId, Inbound),
+    Messages(Box<Inbound>),
     Closed(LinkId),
     Store(Vec<StoreReply>),
 }
@@ -100,13 +103,7 @@ impl Driver {
             if let Some(share) = strain.measure(woke) {
                 self.core.set_strain(share);
             }
-            let mut waiting = events.drain(..);
-            while let Some(event) = waiting.next() {
-                if let Some(Event::Messages(_, next)) = waiting.as_slice().first() {
-                    next.fetch();
-                }
-                self.handle(woke - began, event);
-            }
+            events.drain(..).for_each(|event| self.handle(woke - began, event));
             // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
             self.core.tick(woke - began);
             self.send();
@@ -122,7 +119,8 @@ impl Driver {
                 _ => {}
             }
             rests.begin();
-            std::thread::sleep(BUSY_TICK.saturating_sub(busy));
+            let next_tick = next_beat((woke - began).as_micros() as Time, BUSY_TICK.as_micros() as Time);
+            std::thread::sleep(Duration::from_micros(next_tick as u64).saturating_sub(began.elapsed()));
         }
         // Lets the lanes write the last releases.
         std::thread::sleep(MAX_TICK_INTERVAL);
@@ -131,16 +129,18 @@ impl Driver {
     fn handle(&mut self, now: Duration, event: Event) {
         match event {
             Event::Opened(link) => drop(self.links.insert(link)),
-            // A link that the core has closed may still have messages on their way.
-            Event::Messages(link, messages) if self.links.contains(&link) => {
-                self.core.handle_agent(now, link, messages)
+            Event::Messages(mut inbound) => {
+                // A link that the core has closed may still have messages on their way.
+                for read in &mut inbound.reads {
+                    read.link.take_if(|link| !self.links.contains(link));
+                }
+                self.core.handle_inbound(now, *inbound);
             }
-            Event::Messages(..) => {}
             Event::Closed(link) => {
                 self.links.remove(&link);
                 self.core.handle_link_closed(now, link);
             }
-            Event::Store(replies) => self.core.handle_store_replies(now, replies),
+            Event::Store(replies) => replies.into_iter().for_each(|reply| self.core.handle_store(now, reply)),
         }
     }
 

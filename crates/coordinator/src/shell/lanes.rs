@@ -11,11 +11,12 @@ use std::time::Duration;
 use backtrail_node::{Incoming, throttled};
 use backtrail_wire::link::ToAgent;
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local, unconstrained, yield_now};
 
 use super::driver::{Event, Inbox};
-use super::link::{Link, Traffic};
+use super::link::{Link, Traffic, hand_over};
 use super::strain::Strain;
 use crate::{LinkAction, LinkId};
 
@@ -40,8 +41,9 @@ impl Lanes {
     ) -> std::io::Result<Self> {
         let start = |_| {
             let rests = strain.add_thread();
-            let ended = rests.clone();
+            let (ended, core) = (rests.clone(), Arc::clone(inbox));
             let rest = move || {
+                hand_over(&core);
                 rests.begin();
                 std::thread::sleep(REST);
             };
@@ -66,7 +68,7 @@ impl Lanes {
     }
 
     pub(super) fn act(&self, actions: impl Iterator<Item = (LinkId, LinkAction)>) {
-        let mut shares: Vec<_> = self.0.iter().map(|_| Vec::new()).collect();
+        let mut shares: SmallVec<[_; 8]> = self.0.iter().map(|_| Vec::new()).collect();
         actions.for_each(|action| shares[self.place(action.0)].push(action));
         for (lane, share) in self.0.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
             lane.send(Order::Act(share)).ok();
@@ -93,6 +95,7 @@ impl Lane {
                 Order::Act(actions) => {
                     // The runtime would otherwise refuse a task's 129th write.
                     unconstrained(async { actions.into_iter().for_each(|(id, action)| self.act(id, action)) }).await;
+                    hand_over(&self.inbox);
                     yield_now().await;
                 }
             }
@@ -114,10 +117,7 @@ impl Lane {
     }
 
     async fn serve(self: Rc<Self>, id: LinkId, incoming: Incoming) {
-        let (stream, peer) = match async { incoming.move_here()?.handshake().await }.await {
-            Ok(accepted) => accepted,
-            Err(error) => return throttled!(warn, %error, "refused a connection"),
-        };
+        let Ok((stream, peer)) = incoming.handshake_here().await else { return };
         let address = peer.address;
         let link = Rc::new(RefCell::new(Link::new(id, stream, peer, self.traffic.clone())));
         self.links.borrow_mut().insert(id, Rc::clone(&link));
@@ -135,6 +135,7 @@ struct Open<'a>(&'a Lane, LinkId);
 impl Drop for Open<'_> {
     fn drop(&mut self) {
         self.0.links.borrow_mut().remove(&self.1);
+        hand_over(&self.0.inbox);
         self.0.inbox.push(Event::Closed(self.1));
     }
 }

@@ -16,6 +16,7 @@ use tokio::io::AsyncWrite;
 use tokio_util::io::poll_read_buf;
 
 use super::driver::{Event, Inbox};
+use crate::inbound::Inbound;
 use crate::{Intake, LinkId};
 
 /// An agent that lets this much pile up is hung up on.
@@ -32,10 +33,23 @@ struct Scratch {
     codec: Codec,
     bytes: Vec<u8>,
     received: Received,
+    /// What the thread's links have read, and the core has yet to be given.
+    inbound: Inbound,
 }
 
 thread_local! {
     static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+/// Gives the core what this thread's links have read.
+pub(super) fn hand_over(inbox: &Inbox) {
+    SCRATCH.with_borrow_mut(|scratch| push(&mut scratch.inbound, inbox));
+}
+
+fn push(inbound: &mut Inbound, inbox: &Inbox) {
+    if !inbound.reads.is_empty() {
+        inbox.push(Event::Messages(Box::new(std::mem::take(inbound))));
+    }
 }
 
 /// Into an empty buffer. A long frame changes hands, so that it is not copied again for each part of it.
@@ -165,14 +179,21 @@ impl Link {
 
     /// Hands the whole frames to the core, and leaves the rest. Returns whether a ping is to be answered here: if a
     /// busy core looked dead, its load would fall on the others and on itself twice.
-    fn pass_on(&mut self, Scratch { codec, bytes, received }: &mut Scratch, inbox: &Inbox) -> anyhow::Result<bool> {
+    fn pass_on(
+        &mut self,
+        Scratch { codec, bytes, received, inbound }: &mut Scratch,
+        inbox: &Inbox,
+    ) -> anyhow::Result<bool> {
         received.clear(KEEP_BYTES);
         let used = self.receiver.decode(codec, bytes, received)?;
         bytes.drain(..used);
         received.messages.iter().try_for_each(|(message, _)| self.check_name(message))?;
         let ping = received.messages.iter().position(|(message, _)| matches!(message, ToCoordinator::Ping));
         let ping = ping.filter(|_| inbox.is_attended()).map(|place| received.messages.remove(place));
-        inbox.push(Event::Messages(self.id, self.intake.digest_received(received)?));
+        self.intake.digest(self.id, received, inbound)?;
+        if inbound.is_full() {
+            push(inbound, inbox);
+        }
         Ok(ping.is_some())
     }
 

@@ -1,4 +1,4 @@
-//! The coordinator as a process. Lanes read, decompress and split pieces, one thread runs the core, and the store's
+//! The coordinator as a process. Lanes read, decompress and split pieces, the core decides, and the store's
 //! client packs and sends on the runtime's threads.
 
 mod driver;
@@ -33,7 +33,7 @@ pub struct Config {
     /// The store nodes, as host:port.
     #[arg(long, env = "BACKTRAIL_STORES", default_value = "127.0.0.1:7430", value_delimiter = ',', value_parser = parse::peer_address)]
     pub stores: Vec<String>,
-    /// Threads for links and compression, beside the one that decides. The default is one for each core, up to 8.
+    /// Threads for links and compression. Half as many, and at most four, decide in a storm. The default is one for each core, up to 8.
     #[arg(long, env = "BACKTRAIL_THREADS")]
     pub threads: Option<std::num::NonZeroUsize>,
     /// Span bytes to hold before pulls are delayed. The process needs about twice this at its busiest.
@@ -72,7 +72,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let inbox = Arc::new(Inbox::default());
     let mut strain = Strain::new();
     let lanes = Lanes::start(config.worker_threads(), &inbox, &link::Traffic::new(&node.metrics), &mut strain)?;
-    let core = Coordinator::new(Settings {
+    let mut core = Coordinator::new(Settings {
         name: node.name.as_str().into(),
         cluster_key: node.cluster_key,
         sealer: rand::random(),
@@ -81,6 +81,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         export_delay: config.export_delay,
         merger: config.merger,
     });
+    core.use_threads(config.worker_threads())?;
     let driver = Driver::new(core, Arc::clone(&inbox), lanes.clone(), store, node, shutdown);
     let mut driver = tokio::task::spawn_blocking(move || driver.run(strain));
     let mut links = 0;

@@ -192,7 +192,7 @@ impl Rig {
     pub fn send(&mut self, host: usize, message: ToCoordinator) {
         let now = self.now();
         let (link, intake) = self.hosts[host].link.as_mut().unwrap();
-        self.core.handle_agent(now, *link, intake.digest(vec![message]).unwrap());
+        self.core.handle_agent(now, *link, intake, vec![message]).unwrap();
     }
 
     fn crumb(&self, host: usize) -> String {

@@ -12,7 +12,7 @@ use crate::application::EXPORT_DELAY;
 use crate::network::{Frame, Link};
 use crate::{KEY, coordinator_name};
 
-/// The real shell ticks every millisecond while it has work. Here ticks thin out while nothing arrives or leaves.
+/// The real shell ticks every three milliseconds while it has work. Here ticks thin out while nothing arrives or leaves.
 const BUSY_TICK: Time = MS;
 const WAITING_TICK: Time = 20 * MS;
 
@@ -145,11 +145,11 @@ impl World<'_> {
                             self.truth.hosts[host].announced.entry((coordinator, service.clone())).or_insert(self.now);
                         }
                     }
-                    let inbound = intake.digest(messages).expect("an agent keeps to the protocol");
                     let state = &mut self.coordinators[coordinator];
                     state.stirred = self.now;
                     let (core, clock) = state.at(self.now).expect("only a running coordinator has a link");
-                    core.handle_agent(clock, LinkId(link as u64), inbound);
+                    core.handle_agent(clock, LinkId(link as u64), intake, messages)
+                        .expect("an agent keeps to the protocol");
                 }
                 (Frame::Messages(_), None) => self.send_down(link, Frame::Closed),
                 (Frame::Closed, _) => self.close_coordinator_end(link),

@@ -1,0 +1,53 @@
+//! The parts' turns: each works on its own traces while the fleet stands still, and then their effects are applied.
+
+use std::sync::Mutex;
+
+use rayon::iter::{IntoParallelRefMutIterator, ParallelIterator};
+use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
+
+use super::Coordinator;
+use crate::part::{Gate, Part};
+use crate::shared::{Common, Effect};
+use crate::table::PARTS;
+
+/// Less work than this, about a millisecond's, does not pay for waking other threads.
+const WORTH_SHARING: usize = 300;
+
+impl Coordinator {
+    /// Lets up to so many threads decide at once, when there is much to do.
+    pub fn use_threads(&mut self, count: usize) -> Result<(), ThreadPoolBuildError> {
+        let builder = ThreadPoolBuilder::new().num_threads(count.min(PARTS)).thread_name(|_| "parts".into());
+        self.threads = (count > 1).then(|| builder.build()).transpose()?;
+        Ok(())
+    }
+
+    pub(super) fn take_turns(&mut self, decides: bool) {
+        let gate = Gate { admission: Mutex::new(&mut self.admission), late_window: &self.late_window };
+        let turn = |part: &mut Part| part.take_turn(&self.common, &gate, decides);
+        match self.threads.as_ref().filter(|_| self.parts.iter().map(Part::waiting).sum::<usize>() >= WORTH_SHARING) {
+            Some(threads) => threads.install(|| self.parts.par_iter_mut().for_each(turn)),
+            None => self.parts.iter_mut().for_each(turn),
+        }
+        self.common.stats.sum_up(self.parts.iter().map(|part| &part.stats));
+        let Common { settings, fleet, rolls, credit, to_store, now, .. } = &mut self.common;
+        for Part { output, .. } in &mut self.parts {
+            to_store.append(&mut output.to_store);
+            output.round_trips.drain(..).for_each(|time| self.admission.pressure.note_round_trip(time));
+            for effect in output.effects.drain(..) {
+                match effect {
+                    Effect::Send(host, message) => fleet.send(host, message),
+                    Effect::Allowed(host) => credit.allowed(fleet, host),
+                    Effect::Roll { ticket, trace, audience, watch } => {
+                        rolls.call((ticket, trace), settings.cluster_key.fingerprint(trace), &audience, watch);
+                    }
+                    Effect::Finished { had_queued } => self.admission.pressure.note_finished(had_queued),
+                    Effect::Absent { host, trace, is_named } => self.returns.remember(host, trace, is_named),
+                    Effect::PassedOver(trace, service) => self.newcomers.note(trace, &[service], *now),
+                    Effect::Refusal(refusal) => self.report.add_refusal(refusal),
+                    Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
+                    Effect::PutBack(trigger) => self.report.put_back(trigger),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What agents have sent, sorted for the core: what concerns a link, and each part's share of what concerns a trace.
+//!
+//! Memory that crosses between threads is what a coordinator mostly pays for, so the reads of many links share a few
+//! flat arrays.
+
+use std::ops::Range;
+
+use backtrail_model::fetch::fetch;
+use backtrail_model::{Crumb, SpanGroup, Ticket};
+use backtrail_wire::link::{Offer, Piece, ToCoordinator};
+
+use crate::evidence::{Call, Mark, Visit, VisitId};
+use crate::fleet::LinkId;
+use crate::headline::Title;
+use crate::table::PARTS;
+
+/// Waiting for more than this would save nothing.
+const MOST_READS: usize = 128;
+const MOST_ITEMS_IN_A_SHARE: usize = 128;
+
+#[derive(Debug, Default)]
+pub(crate) struct Inbound {
+    pub reads: Vec<Read>,
+    /// Those that concern no one trace, in the order of the reads.
+    pub messages: Vec<ToCoordinator>,
+    pub shares: [Share; PARTS],
+}
+
+impl Inbound {
+    pub(crate) fn is_full(&self) -> bool {
+        self.reads.len() >= MOST_READS || self.shares.iter().any(|share| share.items.len() >= MOST_ITEMS_IN_A_SHARE)
+    }
+}
+
+/// What one link had to say at one time.
+#[derive(Debug, Default)]
+pub(crate) struct Read {
+    /// `None` if all that it said is to be ignored.
+    pub link: Option<LinkId>,
+    /// How many of [`Inbound::messages`] are its own.
+    pub messages: usize,
+    pub is_answering: bool,
+    pub pieces: u32,
+    pub record_bytes: u32,
+    pub has_more: bool,
+    /// The latest loss that a piece or an answer told of.
+    pub loss_ms_ago: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Share {
+    /// Each with the place of its read.
+    pub items: Vec<(u32, Item)>,
+    pub facts: Facts,
+}
+
+impl Share {
+    /// Makes room for a usual batch at once.
+    pub(crate) fn open(&mut self) -> &mut Self {
+        const PIECES: usize = 32;
+        if self.items.capacity() == 0 {
+            self.items.reserve(PIECES);
+            self.facts.visits.reserve(PIECES);
+            self.facts.spans.reserve(PIECES);
+            self.facts.calls.reserve(2 * PIECES);
+            self.facts.crumbs.reserve(6 * PIECES);
+        }
+        self
+    }
+
+    /// Another core has written it.
+    pub(crate) fn fetch(&self) {
+        fetch(&self.items[..]);
+        fetch(&self.facts.visits[..]);
+        fetch(&self.facts.calls[..]);
+        fetch(&self.facts.crumbs[..]);
+        fetch(&self.facts.spans[..]);
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Item {
+    Piece(Digest),
+    Offer(Box<Offer>),
+    GaveUp(Ticket),
+}
+
+/// What the pieces of one [`Share`] held, end to end.
+#[derive(Debug, Default)]
+pub(crate) struct Facts {
+    pub visits: Vec<Visit>,
+    pub calls: Vec<Call>,
+    pub marks: Vec<Mark>,
+    pub crumbs: Vec<Crumb>,
+    /// Each is taken by the collection that keeps it.
+    pub spans: Vec<Option<(VisitId, SpanGroup)>>,
+}
+
+/// One piece, with its places in the [`Facts`].
+#[derive(Debug, Default)]
+pub(crate) struct Digest {
+    /// Its records and crumbs have been taken out.
+    pub piece: Piece,
+    pub record_bytes: u32,
+    pub visits: Range<usize>,
+    pub calls: Range<usize>,
+    pub marks: Range<usize>,
+    pub crumbs: Range<usize>,
+    pub spans: Range<usize>,
+    /// The piece's best claim to name the trace.
+    pub title: Option<Box<Title>>,
+    /// The latest end among its loose spans, on its host's clock.
+    pub loose_end_unix_ns: u64,
+    pub longest_loose_ms: u64,
+}
