@@ -138,7 +138,7 @@ impl<'a> Shared<'a> {
     }
 
     /// The whole coordinator's figure, as if every part had done in this turn what this one has. So a bound that each
-    /// part keeps by it holds for all together.
+    /// part keeps by it holds for all together, to within one step of each.
     pub(crate) fn total(&self, read: Reading) -> u64 {
         let parts = PARTS as u64;
         (read(self.before.0) + parts * read(self.stats)).saturating_sub(parts * read(&self.before.1))

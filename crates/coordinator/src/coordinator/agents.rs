@@ -44,7 +44,11 @@ impl Coordinator {
         let handle = |read: &Read| self.handle_read(read, messages.by_ref().take(read.messages));
         let senders: Senders = reads.iter().map(handle).collect();
         for (part, share) in self.parts.iter_mut().zip(shares).filter(|(_, share)| !share.items.is_empty()) {
-            part.input.shares.push((share, Senders::clone(&senders)));
+            part.input.add(share, &senders);
+        }
+        // The last places go to the offers that came first, whatever their part.
+        if self.common.stats.traces as usize + self.waiting() >= self.common.settings.max_traces {
+            self.take_turns(false);
         }
     }
 

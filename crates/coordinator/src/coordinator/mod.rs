@@ -82,7 +82,7 @@ impl Coordinator {
     /// Whether it has no trace in progress and nothing to report.
     pub fn is_idle(&self) -> bool {
         self.common.stats.traces == 0
-            && self.parts.iter().all(|part| part.waiting() == 0)
+            && self.waiting() == 0
             && self.report.is_idle()
             && self.common.fleet.to_flush.is_empty()
     }

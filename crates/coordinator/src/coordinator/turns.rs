@@ -21,10 +21,15 @@ impl Coordinator {
         Ok(())
     }
 
+    pub(super) fn waiting(&self) -> usize {
+        self.parts.iter().map(Part::waiting).sum()
+    }
+
     pub(super) fn take_turns(&mut self, decides: bool) {
+        let is_much = self.waiting() >= WORTH_SHARING;
         let gate = Gate { admission: Mutex::new(&mut self.admission), late_window: &self.late_window };
         let turn = |part: &mut Part| part.take_turn(&self.common, &gate, decides);
-        match self.threads.as_ref().filter(|_| self.parts.iter().map(Part::waiting).sum::<usize>() >= WORTH_SHARING) {
+        match self.threads.as_ref().filter(|_| is_much) {
             Some(threads) => threads.install(|| self.parts.par_iter_mut().for_each(turn)),
             None => self.parts.iter_mut().for_each(turn),
         }

@@ -48,9 +48,18 @@ pub(crate) enum Errand {
 /// What waits for a part's next turn.
 #[derive(Debug, Default)]
 pub(crate) struct Input {
-    pub shares: Vec<(Share, Senders)>,
+    shares: Vec<(Share, Senders)>,
+    /// In all the shares.
+    items: usize,
     pub replies: Vec<StoreReply>,
     pub errands: Vec<Errand>,
+}
+
+impl Input {
+    pub(crate) fn add(&mut self, share: Share, senders: &Senders) {
+        self.items += share.items.len();
+        self.shares.push((share, Arc::clone(senders)));
+    }
 }
 
 #[derive(Debug, Default)]
@@ -101,8 +110,7 @@ impl Part {
 
     /// About how many things its next turn will do.
     pub(crate) fn waiting(&self) -> usize {
-        let Input { shares, replies, errands } = &self.input;
-        let items: usize = shares.iter().map(|(share, _)| share.items.len()).sum();
+        let Input { items, replies, errands, .. } = &self.input;
         items + replies.len() + errands.len() + self.table.dirty()
     }
 
@@ -110,6 +118,7 @@ impl Part {
     pub(crate) fn take_turn(&mut self, common: &Common, gate: &Gate<'_>, decides: bool) {
         let Self { table, recently, input, output, stats } = self;
         let mut turn = Turn { table, recently, shared: Shared::new(common, stats, output), gate };
+        input.items = 0;
         let mut shares = input.shares.drain(..);
         while let Some((share, senders)) = shares.next() {
             shares.as_slice().first().inspect(|(next, _)| next.fetch());
