@@ -1,5 +1,6 @@
 //! The vocabulary that every part of Backtrail shares. Nothing here does I/O or reads a clock.
 
+pub mod cursor;
 pub mod fetch;
 mod fleet;
 mod id;

@@ -1,8 +1,8 @@
 //! The decoder. It trusts nothing in a block.
 
+use backtrail_model::cursor::{Cursor, SLACK};
 use backtrail_model::proto::read_varint;
 
-use super::cursor::{Cursor, SLACK};
 use super::hex::unpack_hex;
 use super::phrases::phrase_and_rest;
 use super::{
@@ -51,14 +51,8 @@ fn decode_into(packed: &[u8], dictionary: &[u8], len: usize, room: &mut [u8]) ->
                 let (rest, len) = phrase_and_rest(dictionary, place)?;
                 out.put_start(rest, Some(read_varint(&mut operations)? as usize).filter(|&part| part <= len)?)?;
             }
-            RAW => {
-                out.put_start(operations, count)?;
-                operations = operations.get(count..)?;
-            }
-            TEXT => {
-                out.put_start(text, count)?;
-                text = text.get(count..)?;
-            }
+            RAW => out.take(&mut operations, count)?,
+            TEXT => out.take(&mut text, count)?,
             HEX => {
                 let (packed, _) = operations.split_off(..count.checked_mul(8)?)?.as_chunks();
                 packed.iter().try_for_each(|&packed| out.put(unpack_hex(packed)))?;

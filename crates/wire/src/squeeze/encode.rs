@@ -1,10 +1,10 @@
 //! The encoder. Its reading of records is only a guess at where repeats begin and end: every operation is checked
 //! against the bytes that it stands for, so any input comes back unchanged.
 
+use backtrail_model::cursor::{Cursor, SLACK};
 use backtrail_model::proto::read_varint;
 use backtrail_model::record::{self, kind};
 
-use super::cursor::{Cursor, SLACK};
 use super::hex::pack_hex;
 use super::phrases::{Found, Phrases, RUN_KEY};
 use super::{

@@ -19,7 +19,6 @@
 //! dictionary  phrases, each a u16 length (its top bit is the encoder's) and its bytes, padded to a multiple of 8
 //! ```
 
-mod cursor;
 mod decode;
 mod encode;
 mod hex;

@@ -18,6 +18,7 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
+    #[allow(clippy::len_without_is_empty)]
     pub fn len(&self) -> usize {
         self.len
     }
@@ -26,6 +27,14 @@ impl<'a> Cursor<'a> {
     pub fn put<const N: usize>(&mut self, bytes: [u8; N]) -> Option<()> {
         *self.room.get_mut(self.len..)?.first_chunk_mut()? = bytes;
         self.len += N;
+        Some(())
+    }
+
+    /// Writes all `N` bytes, and keeps the first `len`.
+    #[inline(always)]
+    pub fn put_cut<const N: usize>(&mut self, bytes: [u8; N], len: usize) -> Option<()> {
+        self.put(bytes)?;
+        self.len -= N.saturating_sub(len);
         Some(())
     }
 
@@ -39,6 +48,13 @@ impl<'a> Cursor<'a> {
         }
         self.len += len;
         Some(())
+    }
+
+    /// Writes the first `len` of `bytes`, and takes them off it.
+    #[inline(always)]
+    pub fn take(&mut self, bytes: &mut &[u8], len: usize) -> Option<()> {
+        self.put_start(bytes, len)?;
+        bytes.split_off(..len).map(drop)
     }
 
     /// Writes again the `len` bytes that begin `distance` back.
@@ -57,6 +73,12 @@ impl<'a> Cursor<'a> {
             value >>= 7;
         }
         self.put([value as u8])
+    }
+
+    /// What has been written from `start` on.
+    #[inline(always)]
+    pub fn written_from(&mut self, start: usize) -> Option<&mut [u8]> {
+        self.room.get_mut(start..self.len)
     }
 
     /// Sets bits of a byte that was written before.
