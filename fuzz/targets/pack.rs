@@ -5,8 +5,8 @@ use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Attempt, Chunk, Class, Source, SpanGroup, Ticket};
 use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, Packer, VERSION};
 
-fn section(content: &[u8]) -> Vec<u8> {
-    let rest = [&[VERSION], content].concat();
+fn section(version: u8, content: &[u8]) -> Vec<u8> {
+    let rest = [&[version], content].concat();
     [&xxhash_rust::xxh3::xxh3_64(&rest).to_le_bytes()[..], &rest].concat()
 }
 
@@ -15,7 +15,7 @@ fn stream(raw: &[u8]) -> Vec<u8> {
     [&(packed.len() as u32).to_le_bytes()[..], &(raw.len() as u32).to_le_bytes(), &packed].concat()
 }
 
-libfuzzer_sys::fuzz_target!(|parts: [&[u8]; 3]| {
+libfuzzer_sys::fuzz_target!(|parts: [&[u8]; 4]| {
     let mut bytes = Vec::new();
     [0, 1, 0].into_iter().for_each(|part| write_field(&mut bytes, 2, Value::Bytes(parts[part])));
     bytes.extend(parts[2]);
@@ -26,8 +26,11 @@ libfuzzer_sys::fuzz_target!(|parts: [&[u8]; 3]| {
     let block = Directory::verify(&pack).unwrap().entries[0].location.block.of(&pack).unwrap();
     assert!(Content::read(block, 0).unwrap().spans == chunk.spans);
 
-    let (codec, any) = (&block[9..10], section(parts[0]));
-    let _ = Block::open(&section(&[codec, &stream(parts[0]), &stream(parts[1]), parts[2]].concat()));
+    let (codec, any) = (&block[9..10], section(VERSION, parts[0]));
+    let [shape, codes, listed] = [0, 1, 3].map(|part| stream(parts[part]));
+    let _ = Block::open(&section(VERSION, &[codec, &shape, &codes, &listed, parts[2]].concat()));
+    let _ = Block::open(&section(2, &[codec, &shape, &listed, parts[2]].concat()));
     let _ = (Block::open(&any), Note::parse(&any));
-    let _ = Directory::verify(&[&pack[..4], &(any.len() as u32).to_le_bytes(), &any, &section(parts[1])].concat());
+    let other = section(VERSION, parts[1]);
+    let _ = Directory::verify(&[&pack[..4], &(any.len() as u32).to_le_bytes(), &any, &other].concat());
 });

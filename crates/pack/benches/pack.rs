@@ -63,9 +63,10 @@ fn main() {
     false_candidates(&items);
 
     println!(
-        "effort  traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one"
+        "effort    traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one"
     );
-    for (effort, per_pack) in [Effort::Fast, Effort::Small].into_iter().flat_map(|e| [1, 4, 100].map(|n| (e, n))) {
+    let efforts = [Effort::Smallest, Effort::Small, Effort::Fast];
+    for (effort, per_pack) in efforts.into_iter().flat_map(|effort| [1, 4, 100].map(|count| (effort, count))) {
         let (mut packer, mut packs) = (Packer::default(), Vec::new());
         let [median, least, greatest] = time(|| {
             packs.clear();
@@ -84,7 +85,7 @@ fn main() {
         let index = entries().map(|(_, entry)| entry.location.note.len as usize).sum::<usize>() / TRACES;
         let (effort, cores) = (format!("{effort:?}"), median * STORM_TRACES_PER_S / 1e6);
         println!(
-            "{effort:6}  {per_pack:13}  {median:5.1} ({least:4.1}–{greatest:4.1})  {cores:19.2}  {bytes:9}  {index:14}  {read:14.1}"
+            "{effort:8}  {per_pack:13}  {median:5.1} ({least:4.1}–{greatest:4.1})  {cores:19.2}  {bytes:9}  {index:14}  {read:14.1}"
         );
     }
 }

@@ -1,48 +1,26 @@
 //! Blocks: a few entries, compressed together.
 //!
 //! ```text
-//! block  codec: u8, shape, text, noise
-//! shape  length: u32 LE, length before compression: u32 LE, compressed bytes; and text likewise
+//! block  codec: u8, shape, codes, listing and letters, noise
 //! ```
 //!
-//! The [streams](crate::streams) make up the entries' spans, end to end. The text begins with the block's sources and
-//! each entry's evidence and groups (source, count, length), in postcard.
+//! All but the noise are [compressed](crate::compress). The [listing](crate::listing) says what the entries are, and
+//! the other [streams](crate::spans) make up their spans, end to end.
 
-use std::cell::RefCell;
-use std::ops::Range;
-use std::sync::Arc;
-
-use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
-use foldhash::{HashMap, HashMapExt};
+use backtrail_model::cursor::{Cursor, SLACK};
+use backtrail_model::fetch::fetch;
+use backtrail_model::{Gap, Headline, SpanGroup, TriggerNote};
 use serde::{Deserialize, Serialize};
-use serde_bytes::Bytes;
 
-use crate::section::{self, PackError};
-use crate::splitter::{Slots, Splitter};
-use crate::streams::{self, Streams};
-use crate::{Extent, Item};
+use crate::compress::{Compressor, decompress};
+use crate::listing::{Lister, Listing};
+use crate::section::{self, PackError, VERSION};
+use crate::spans::{self, Splitter};
+use crate::{Effort, Extent, Item, format_2, words};
 
-const LZ4: u8 = 1;
-const ZSTD: u8 = 2;
-const ZSTD_LEVEL: i32 = 1;
-/// Neither can expand its input more than this.
-const LZ4_MAX_RATIO: usize = 255;
-const ZSTD_MAX_RATIO: usize = 32 << 10;
-
-/// Whether a pack saves CPU or bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Effort {
-    Fast,
-    Small,
-}
-
-impl Effort {
-    /// The choice for a cluster that packs this many span bytes a second: small packs, until a storm makes
-    /// cores scarcer than bandwidth.
-    pub fn for_rate(span_bytes_per_s: u64) -> Self {
-        if span_bytes_per_s < 500_000_000 { Self::Small } else { Self::Fast }
-    }
-}
+/// Of spans in a block.
+pub(crate) const MOST_BYTES: usize = 256 << 20;
+const GROUPS_AHEAD: usize = 2;
 
 /// What a seal says apart from its spans.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,24 +61,25 @@ pub struct Block {
 
 impl Block {
     pub fn open(block: &[u8]) -> Result<Self, PackError> {
-        type Listed = (Vec<Arc<Source>>, Vec<(Option<Evidence>, Vec<(u32, u32, u32)>)>);
-        let (&codec, mut rest) = section::open(block)?.split_first().ok_or(PackError::Corrupt)?;
-        let shape = decompress(codec, &mut rest).ok_or(PackError::Corrupt)?;
-        let text = decompress(codec, &mut rest).ok_or(PackError::Corrupt)?;
-        let ((sources, listed), text) = postcard::take_from_bytes::<Listed>(&text)?;
-        let size = listed.iter().flat_map(|(_, groups)| groups).map(|&(_, _, len)| len as usize).sum();
-        let mut spans = bytes::Bytes::from(streams::join(&shape, text, rest, size).ok_or(PackError::Corrupt)?);
-        let mut group = |(source, count, len): (u32, u32, u32)| {
-            Some(SpanGroup {
-                source: sources.get(source as usize)?.clone(),
-                count,
-                bytes: spans.split_to(len as usize),
-            })
-        };
-        let entry = |(evidence, groups): (_, Vec<_>)| {
-            Some(Content { evidence, spans: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
-        };
-        Ok(Self { entries: listed.into_iter().map(entry).collect::<Option<_>>().ok_or(PackError::Corrupt)?, size })
+        let (version, content) = section::open_versioned(block)?;
+        Self::decode(version, content).ok_or(PackError::Corrupt)
+    }
+
+    fn decode(version: u8, content: &[u8]) -> Option<Self> {
+        let (&codec, mut rest) = content.split_first()?;
+        let shape = decompress(version, codec, &mut rest)?;
+        let codes = if version == VERSION { Some(decompress(version, codec, &mut rest)?) } else { None };
+        let listed = decompress(version, codec, &mut rest)?;
+        let (listing, letters) = postcard::take_from_bytes::<Listing>(&listed).ok()?;
+        let size = listing.span_bytes();
+        let mut spans = vec![0; Some(size).filter(|&size| size <= MOST_BYTES)? + SLACK];
+        let out = &mut Cursor::new(&mut spans);
+        match codes {
+            Some(codes) => spans::join(&shape, &words::decode(&codes, letters)?, rest, out)?,
+            None => format_2::join(&shape, letters, rest, out)?,
+        }
+        (out.len() == size).then_some(())?;
+        Some(Self { entries: listing.fill(spans.into())?, size })
     }
 
     /// The bytes of its spans.
@@ -114,106 +93,54 @@ impl Block {
     }
 }
 
-/// Takes one compressed stream off the front of `rest`.
-fn decompress(codec: u8, rest: &mut &[u8]) -> Option<Vec<u8>> {
-    let mut length = || Some(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?) as usize);
-    let (compressed_len, len) = (length()?, length()?);
-    let compressed = rest.split_off(..compressed_len)?;
-    let stream = match codec {
-        LZ4 if len / LZ4_MAX_RATIO <= compressed.len() => lz4_flex::block::decompress(compressed, len).ok()?,
-        ZSTD if len / ZSTD_MAX_RATIO <= compressed.len() => {
-            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).ok()?
-        }
-        _ => return None,
-    };
-    (stream.len() == len).then_some(stream)
-}
-
-thread_local! {
-    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
-}
-
 /// Writes blocks, reusing its buffers.
 #[derive(Default)]
 pub(crate) struct BlockWriter {
-    streams: Streams,
-    slots: Slots,
-    terms: Vec<u64>,
-    /// Where each entry's hashes are in `terms`.
-    entry_terms: Vec<Range<usize>>,
+    lister: Lister,
+    splitter: Splitter,
+    codes: Vec<u8>,
+    listed: Vec<u8>,
     compressor: Compressor,
+    /// For each compressed stream; see [`Compressor::append`].
+    rests: [u8; 3],
 }
 
 impl BlockWriter {
-    pub fn write(&mut self, items: &[Item<'_>], effort: Effort, out: &mut Vec<u8>) -> Extent {
-        let Streams { shape, text, noise } = &mut self.streams;
-        [shape, &mut *text, noise].into_iter().for_each(Vec::clear);
-        list(items, text);
-        self.terms.clear();
-        self.entry_terms.clear();
-        let size = items.iter().map(|item| item.size()).sum();
-        let mut splitter = Splitter::new(&mut self.streams, &mut self.slots, &mut self.terms, size);
-        for (place, item) in items.iter().enumerate() {
-            self.entry_terms.push(splitter.add(item.spans(), items.get(place + 1).map_or(&[], |next| next.spans())));
-        }
-        section::write(out, |out| {
-            out.push(if effort == Effort::Fast { LZ4 } else { ZSTD });
-            self.compressor.append(&self.streams.shape, effort, out);
-            self.compressor.append(&self.streams.text, effort, out);
-            out.extend_from_slice(&self.streams.noise);
-        })
+    /// Begins a block of so many entries, which have at most `span_bytes`.
+    pub fn begin(&mut self, entries: usize, span_bytes: usize) {
+        self.lister.begin_block(entries);
+        self.splitter.begin_block(span_bytes);
     }
 
-    /// The hashes of the terms in the spans of an entry of the last block.
-    pub fn terms(&self, slot: u32) -> &[u64] {
-        &self.terms[self.entry_terms[slot as usize].clone()]
-    }
-}
-
-/// Appends all of the items but their spans' bytes.
-fn list(items: &[Item<'_>], out: &mut Vec<u8>) {
-    let groups = items.iter().map(|item| item.spans().len()).sum::<usize>().min(1024);
-    let (mut sources, mut numbers) = (Vec::new(), HashMap::<&Source, u32>::with_capacity(groups));
-    let mut entries = Vec::with_capacity(items.len());
-    for item in items {
-        let mut groups = Vec::with_capacity(item.spans().len());
+    /// Adds an entry, and returns the hashes of its spans' terms. `next` is fetched into the cache meanwhile: spans
+    /// have waited since another core wrote them, and each group lies apart.
+    pub fn add(&mut self, item: Item<'_>, next: &[SpanGroup]) -> &mut Vec<u64> {
+        self.lister.begin_entry(item);
+        self.splitter.begin_entry();
+        let mut ahead = item.spans().iter().chain(next).skip(GROUPS_AHEAD);
         for group in item.spans() {
-            let source = *numbers.entry(&group.source).or_insert_with(|| {
-                sources.push(&*group.source);
-                sources.len() as u32 - 1
-            });
-            groups.push((source, group.count, group.bytes.len() as u32));
+            if let Some(SpanGroup { source, bytes, .. }) = ahead.next() {
+                fetch(&source.resource[..]);
+                fetch(&source.scope[..]);
+                fetch(&bytes[..]);
+            }
+            self.lister.add(group, self.splitter.terms());
+            self.splitter.add(group);
         }
-        let evidence = item.seal().map(|seal| (&seal.gaps, &seal.triggers, &seal.headline, Bytes::new(&seal.skeleton)));
-        entries.push((evidence, groups));
+        self.splitter.terms()
     }
-    section::append(out, &(sources, entries));
-}
 
-struct Compressor {
-    zstd: zstd::bulk::Compressor<'static>,
-    buffer: Vec<u8>,
-}
-
-impl Default for Compressor {
-    fn default() -> Self {
-        Self { zstd: zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid"), buffer: Vec::new() }
-    }
-}
-
-impl Compressor {
-    fn append(&mut self, stream: &[u8], effort: Effort, out: &mut Vec<u8>) {
-        let room = lz4_flex::block::get_maximum_output_size(stream.len());
-        let room = room.max(zstd::zstd_safe::compress_bound(stream.len()));
-        if self.buffer.len() < room {
-            self.buffer.resize(room, 0);
-        }
-        let len = match effort {
-            Effort::Fast => lz4_flex::block::compress_into(stream, &mut self.buffer).ok(),
-            Effort::Small => self.zstd.compress_to_buffer(stream, &mut self.buffer[..]).ok(),
-        };
-        let len = len.expect("the buffer has room for the worst case");
-        out.extend([len, stream.len()].into_iter().flat_map(|len| (len as u32).to_le_bytes()));
-        out.extend_from_slice(&self.buffer[..len]);
+    pub fn finish(&mut self, effort: Effort, out: &mut Vec<u8>) -> Extent {
+        self.codes.clear();
+        self.listed.clear();
+        self.lister.finish(&mut self.listed);
+        let (shape, noise) = self.splitter.finish(&mut self.codes, &mut self.listed);
+        section::write(out, |out| {
+            out.push(effort.codec());
+            for (stream, rest) in [shape, &self.codes, &self.listed].into_iter().zip(&mut self.rests) {
+                self.compressor.append(stream, effort, rest, out);
+            }
+            out.extend_from_slice(noise);
+        })
     }
 }

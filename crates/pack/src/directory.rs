@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use backtrail_model::{Attempt, Class, TraceId};
+use backtrail_model::{Attempt, Class, TraceId, plain};
 use serde::{Deserialize, Serialize};
 
 use crate::section::{self, PackError, VERSION};
@@ -96,9 +96,8 @@ impl Directory {
         let &[b, t, p, version, w, x, y, z] = pack.first_chunk::<PREFIX_LEN>().ok_or(PackError::Corrupt)?;
         if [b, t, p] != MAGIC {
             return Err(PackError::Corrupt);
-        } else if version != VERSION {
-            return Err(PackError::Version(version));
         }
+        section::check_version(version)?;
         let extent = Extent { offset: PREFIX_LEN as u32, len: u32::from_le_bytes([w, x, y, z]) };
         let (notes_len, mut entries): (u32, Vec<Entry>) = postcard::from_bytes(section::open(extent.of(pack)?)?)?;
         let end = extent.offset.checked_add(extent.len).ok_or(PackError::Corrupt)?;
@@ -115,7 +114,7 @@ pub(crate) fn join(entries: &[Entry], notes: &[u8], blocks: &[u8]) -> Vec<u8> {
     let mut pack = Vec::with_capacity(32 + entries.len() * 64 + notes.len() + blocks.len());
     pack.extend_from_slice(&MAGIC);
     pack.extend_from_slice(&[VERSION, 0, 0, 0, 0]);
-    let extent = section::write(&mut pack, |out| section::append(out, &(notes.len() as u32, entries)));
+    let extent = section::write(&mut pack, |out| plain::append(&(notes.len() as u32, entries), out));
     pack[4..PREFIX_LEN].copy_from_slice(&extent.len.to_le_bytes());
     pack.extend_from_slice(notes);
     pack.extend_from_slice(blocks);

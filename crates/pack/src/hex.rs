@@ -2,42 +2,48 @@
 
 use std::ops::Range;
 
+use backtrail_model::cursor::Cursor;
 use wide::{bytemuck, i16x8, u8x16, u16x8};
 
-const SHORTEST: usize = 16;
-pub const UUID_LEN: usize = 36;
-pub const UUID_DIGITS: [Range<usize>; 5] = [0..8, 9..13, 14..18, 19..23, 24..36];
+use crate::ample::padded;
 
+/// Anything shorter may well be a word.
+const SHORTEST: usize = 12;
+const UUID_LEN: usize = 36;
+const UUID_DIGITS: [Range<usize>; 5] = [0..8, 9..13, 14..18, 19..23, 24..36];
+
+/// Packs the first `len` digits, and zeros after them.
 #[inline(always)]
-fn pack_16(digits: &[u8; 16]) -> Option<[u8; 8]> {
-    let digits = u8x16::from_array(*digits);
-    let (number, letter) = (digits - u8x16::splat(b'0'), digits - u8x16::splat(b'a'));
-    let strays = number.saturating_sub(u8x16::splat(9)).min(letter.saturating_sub(u8x16::splat(5)));
-    let pairs: u16x8 = bytemuck::cast(number.min(letter + u8x16::splat(10)));
-    let bytes: i16x8 = bytemuck::cast((pairs << 4 | pairs >> 8) & u16x8::splat(0xff));
-    let bytes = u8x16::narrow_i16x8(bytes, bytes).to_array();
-    strays.simd_eq(u8x16::ZERO).all().then(|| bytes.as_chunks().0[0])
+fn pack_32(digits: &[u8; 32], len: usize) -> Option<[u8; 16]> {
+    static ONES_THEN_ZEROS: [[u8; 32]; 2] = [[0xff; 32], [0; 32]];
+    let mask = &ONES_THEN_ZEROS.as_flattened()[32 - len.min(32)..][..32];
+    let half = |half: usize| {
+        let [digits, mask] = [u8x16::from_array(digits.as_chunks().0[half]), mask.as_chunks::<16>().0[half].into()];
+        let (number, letter) = (digits - u8x16::splat(b'0'), digits - u8x16::splat(b'a'));
+        let strays = number.saturating_sub(u8x16::splat(9)).min(letter.saturating_sub(u8x16::splat(5)));
+        let pairs: u16x8 = bytemuck::cast(number.min(letter + u8x16::splat(10)) & mask);
+        (bytemuck::cast::<_, i16x8>((pairs << 4 | pairs >> 8) & u16x8::splat(0xff)), strays & mask)
+    };
+    let ((first, strays), (second, more_strays)) = (half(0), half(1));
+    (strays | more_strays).simd_eq(u8x16::ZERO).all().then(|| u8x16::narrow_i16x8(first, second).to_array())
 }
 
+/// Appends the first `len` bytes of `ample` if they are hex. At least 31 more must follow them.
 #[inline(always)]
-pub fn ends_in_hex(text: &[u8]) -> bool {
-    text.last_chunk().and_then(pack_16).is_some()
-}
-
-/// If the text is hex, and long enough for it to pay, appends all of it but an odd first digit.
-#[inline(always)]
-pub fn pack(text: &[u8], out: &mut Vec<u8>) -> bool {
-    let (digits, start) = (&text[text.len() & 1..], out.len());
-    let Some(last) = digits.last_chunk::<SHORTEST>().and_then(pack_16) else { return false };
-    for chunk in digits[..digits.len() - 1].as_chunks().0 {
-        let Some(bytes) = pack_16(chunk) else {
+pub fn pack(ample: &[u8], len: usize, out: &mut Vec<u8>) -> bool {
+    let (start, mut done) = (out.len(), 0);
+    if len < SHORTEST {
+        return false;
+    }
+    while done < len {
+        let Some(bytes) = pack_32(ample[done..].first_chunk().expect("slack follows"), len - done) else {
             out.truncate(start);
             return false;
         };
         out.extend_from_slice(&bytes);
+        done += 32;
     }
-    out.truncate(start + digits.len() / 2 - last.len());
-    out.extend_from_slice(&last);
+    out.truncate(start + len.div_ceil(2));
     true
 }
 
@@ -52,25 +58,36 @@ pub fn pack_uuid(text: &[u8], out: &mut Vec<u8>) -> bool {
         digits[len..][..part.len()].copy_from_slice(&text[part.clone()]);
         len += part.len();
     }
-    pack(&digits, out)
+    pack(&digits, len, out)
 }
 
 #[inline(always)]
-fn unpack_8(bytes: [u8; 8]) -> [u8; 16] {
-    let pairs = u16x8::from_u8x16_low(bytemuck::cast([bytes; 2]));
-    let nibbles: u8x16 = bytemuck::cast((pairs >> 4 | pairs << 8) & u16x8::splat(0x0f0f));
-    let is_number = nibbles.min(u8x16::splat(9)).simd_eq(nibbles);
-    (nibbles + u8x16::splat(b'a' - 10) - (is_number & u8x16::splat(b'a' - 10 - b'0'))).to_array()
+fn unpack_16(bytes: [u8; 16]) -> [u8; 32] {
+    let digits = |pairs: u16x8| {
+        let nibbles: u8x16 = bytemuck::cast((pairs >> 4 | pairs << 8) & u16x8::splat(0x0f0f));
+        let is_number = nibbles.min(u8x16::splat(9)).simd_eq(nibbles);
+        nibbles + u8x16::splat(b'a' - 10) - (is_number & u8x16::splat(b'a' - 10 - b'0'))
+    };
+    bytemuck::cast([digits(u16x8::from_u8x16_low(bytes.into())), digits(u16x8::from_u8x16_high(bytes.into()))])
 }
 
-/// Appends the digits of the first `len` bytes. It may read past them.
+/// Takes `len` digits from the start of `bytes`.
 #[inline(always)]
-pub fn unpack(bytes: &mut &[u8], len: usize, out: &mut Vec<u8>) -> Option<()> {
-    let (all, end) = (*bytes, out.len() + 2 * bytes.split_off(..len)?.len());
-    for start in (0..len).step_by(8) {
-        let padded = || std::array::from_fn(|place| all.get(start + place).copied().unwrap_or(0));
-        out.extend_from_slice(&unpack_8(all[start..].first_chunk().copied().unwrap_or_else(padded)));
+pub fn unpack(bytes: &mut &[u8], mut len: usize, out: &mut Cursor<'_>) -> Option<()> {
+    let mut rest = *bytes;
+    bytes.split_off(..len.div_ceil(2))?;
+    while len > 32 {
+        out.put(unpack_16(*rest.first_chunk()?))?;
+        (rest, len) = (&rest[16..], len - 32);
     }
-    out.truncate(end);
-    Some(())
+    out.put_cut(unpack_16(padded(rest)), len)
+}
+
+#[inline(always)]
+pub fn unpack_uuid(bytes: &mut &[u8], out: &mut Cursor<'_>) -> Option<()> {
+    let (mut uuid, digits) = ([b'-'; UUID_LEN], unpack_16(*bytes.split_off(..16)?.first_chunk()?));
+    for (part, dashes) in UUID_DIGITS.into_iter().zip(0..) {
+        uuid[part.clone()].copy_from_slice(&digits[part.start - dashes..part.end - dashes]);
+    }
+    out.put(uuid)
 }

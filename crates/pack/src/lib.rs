@@ -12,20 +12,29 @@
 //! - An entry's [`Note`] is what search needs of it, uncompressed.
 //! - A *block* holds a few whole entries and their sources, compressed together.
 
+mod ample;
 mod block;
+mod compress;
 mod directory;
+mod format_2;
 mod hex;
+mod listing;
 mod note;
+mod number;
 mod packer;
 mod section;
 mod span_set;
-mod splitter;
-mod streams;
+mod spans;
 pub mod term;
+mod words;
 
-pub use block::{Block, Content, Effort, Evidence};
+pub use block::{Block, Content, Evidence};
+pub use compress::Effort;
 pub use directory::{Directory, Entry, Extent, Location, Part};
 pub use note::{FILTER_BLOCK, Note, Outline, Verdict, salted};
 pub use packer::{Item, Packer};
 pub use section::{PackError, VERSION, is_intact};
 pub use span_set::SpanSet;
+
+/// Multiplying by it spreads any bits into the high ones.
+const ODD: u64 = 0x9e37_79b9_7f4a_7c15;

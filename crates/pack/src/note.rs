@@ -1,6 +1,6 @@
 //! Notes: what search knows of an entry without decompressing it.
 
-use backtrail_model::{Cause, Class, Gap, GapReason, Headline, Seal, TraceId, TriggerNote};
+use backtrail_model::{Cause, Class, Gap, GapReason, Headline, Seal, TraceId, TriggerNote, plain};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -114,34 +114,32 @@ fn salt(trace: TraceId) -> u64 {
 /// Writes notes, reusing its buffers.
 #[derive(Default)]
 pub(crate) struct NoteWriter {
-    hashes: Vec<u64>,
     seen: Vec<u64>,
 }
 
 impl NoteWriter {
-    pub fn write(&mut self, item: Item<'_>, span_terms: &[u64], out: &mut Vec<u8>) -> Extent {
-        self.hashes.clear();
-        self.hashes.extend_from_slice(span_terms);
+    /// `hashes` has those of the terms in the item's spans.
+    pub fn write(&mut self, item: Item<'_>, hashes: &mut Vec<u64>, out: &mut Vec<u8>) -> Extent {
         if let Some(seal) = item.seal() {
-            term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut |term| self.hashes.push(term.hash()));
+            term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut |term| hashes.push(term.hash()));
         }
-        let blocks = filter_blocks(self.count_distinct());
+        let blocks = filter_blocks(self.count_distinct(hashes));
         let (mut filter, trace) = (Filter::new(FILTER_BLOCK * 8, blocks), item.trace());
-        for &hash in &self.hashes {
+        for &hash in &*hashes {
             filter.insert_hash(salted(hash, trace));
         }
         section::write(out, |out| {
-            section::append(out, &item.seal().map(Outline::of_seal));
+            plain::append(&item.seal().map(Outline::of_seal), out);
             out.extend_from_slice(filter.as_bytes());
         })
     }
 
     /// Counts the bits that the hashes set in a sparse bitmap, which is at most 3% under the true number.
-    fn count_distinct(&mut self) -> usize {
-        let words = (self.hashes.len() / 4).next_power_of_two();
+    fn count_distinct(&mut self, hashes: &[u64]) -> usize {
+        let words = (hashes.len() / 4).next_power_of_two();
         self.seen.clear();
         self.seen.resize(words, 0);
-        for &hash in &self.hashes {
+        for &hash in hashes {
             self.seen[(hash >> 6) as usize & (words - 1)] |= 1 << (hash & 63);
         }
         self.seen.iter().map(|word| word.count_ones() as usize).sum()

@@ -1,5 +1,6 @@
 //! Building packs.
 
+use backtrail_model::fetch::fetch;
 use backtrail_model::{Chunk, Seal, SpanGroup, TraceId};
 
 use crate::block::BlockWriter;
@@ -44,6 +45,15 @@ impl<'a> Item<'a> {
         }
     }
 
+    /// Asks for what it points to, apart from its spans.
+    fn fetch_parts(self) {
+        self.spans().iter().take(32).for_each(|group| fetch(&*group.source));
+        if let Some(seal) = self.seal() {
+            fetch(&seal.triggers[..]);
+            fetch(&seal.skeleton[..]);
+        }
+    }
+
     fn entry(self, location: Location) -> Entry {
         let complete = self.seal().is_some_and(|seal| seal.gaps.is_empty());
         match self {
@@ -67,33 +77,42 @@ pub struct Packer {
 }
 
 impl Packer {
-    /// Packs the items in order. Their sizes must add up to less than 2 GiB.
+    /// Packs the items in order. Each size must be at most 256 MiB, and their sum less than 2 GiB.
     pub fn pack(&mut self, items: &[Item<'_>], effort: Effort) -> Vec<u8> {
         self.notes.clear();
         self.blocks.clear();
-        let mut entries = Vec::with_capacity(items.len());
-        let mut rest = items;
-        while let Some(batch) = rest.split_off(..block_len(rest)).filter(|batch| !batch.is_empty()) {
-            let block = self.block_writer.write(batch, effort, &mut self.blocks);
-            for (&item, slot) in batch.iter().zip(0..) {
-                let note = self.note_writer.write(item, self.block_writer.terms(slot), &mut self.notes);
-                entries.push(item.entry(Location { note, block, slot }));
+        let mut entries = Vec::<Entry>::with_capacity(items.len());
+        while entries.len() < items.len() {
+            let first = entries.len();
+            let (count, size) = next_block(&items[first..]);
+            self.block_writer.begin(count, size);
+            for (place, slot) in (first..first + count).zip(0..) {
+                let (item, next) = (items[place], items.get(place + 1));
+                next.into_iter().for_each(|next| next.fetch_parts());
+                let terms = self.block_writer.add(item, next.map_or(&[], |next| next.spans()));
+                let note = self.note_writer.write(item, terms, &mut self.notes);
+                entries.push(item.entry(Location { note, slot, ..Location::default() }));
             }
+            let block = self.block_writer.finish(effort, &mut self.blocks);
+            entries[first..].iter_mut().for_each(|entry| entry.location.block = block);
         }
         directory::join(&entries, &self.notes, &self.blocks)
     }
 }
 
-/// How many of the items go into the next block. A large item gets a block to itself, so that reading a small trace
-/// never means decompressing a large one.
-fn block_len(items: &[Item<'_>]) -> usize {
+/// How many of the items go into the next block, and their size. A large item gets a block to itself, so that reading
+/// a small trace never means decompressing a large one.
+fn next_block(items: &[Item<'_>]) -> (usize, usize) {
     let mut filled = 0;
     for (place, item) in items.iter().enumerate() {
+        // Each of these needs the one before it to have come.
+        items.get(place + 8).and_then(|item| item.seal()).inspect(|&seal| fetch(seal));
+        items.get(place + 4).inspect(|item| fetch(item.spans()));
         let size = item.size();
         if filled >= BLOCK_BYTES || (place > 0 && size >= BLOCK_BYTES) {
-            return place;
+            return (place, filled);
         }
         filled += size;
     }
-    items.len()
+    (items.len(), filled)
 }

@@ -4,12 +4,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Extent;
 
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
+/// The formats differ only in their blocks.
+const OLDEST_VERSION: u8 = 2;
 const CHECKSUM_LEN: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PackError {
-    #[error("the pack is in format {0}, and this node reads format {VERSION}")]
+    #[error("the pack is in format {0}, and this node reads formats {OLDEST_VERSION} to {VERSION}")]
     Version(u8),
     #[error("the pack is corrupt")]
     Corrupt,
@@ -34,11 +36,18 @@ pub(crate) fn write(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) -> Exten
 }
 
 pub(crate) fn open(section: &[u8]) -> Result<&[u8], PackError> {
+    Ok(open_versioned(section)?.1)
+}
+
+pub(crate) fn check_version(version: u8) -> Result<u8, PackError> {
+    if (OLDEST_VERSION..=VERSION).contains(&version) { Ok(version) } else { Err(PackError::Version(version)) }
+}
+
+pub(crate) fn open_versioned(section: &[u8]) -> Result<(u8, &[u8]), PackError> {
     let (checksum, rest) = section.split_first_chunk::<CHECKSUM_LEN>().ok_or(PackError::Corrupt)?;
     match rest {
         _ if u64::from_le_bytes(*checksum) != xxh3_64(rest) => Err(PackError::Corrupt),
-        [VERSION, content @ ..] => Ok(content),
-        [version, ..] => Err(PackError::Version(*version)),
+        [version, content @ ..] => Ok((check_version(*version)?, content)),
         [] => Err(PackError::Corrupt),
     }
 }
@@ -46,8 +55,4 @@ pub(crate) fn open(section: &[u8]) -> Result<&[u8], PackError> {
 /// Whether the bytes of a [`crate::Location`]'s note or block match their checksum.
 pub fn is_intact(section: &[u8]) -> bool {
     open(section).is_ok()
-}
-
-pub(crate) fn append<T: serde::Serialize>(out: &mut Vec<u8>, value: &T) {
-    postcard::to_io(value, out).expect("plain data always encodes and a Vec never fills");
 }

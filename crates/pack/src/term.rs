@@ -2,6 +2,8 @@
 //!
 //! The same walk fills an entry's filter and later confirms a match, so the two cannot disagree.
 
+use std::sync::LazyLock;
+
 use backtrail_model::proto::{Fields, Value, read_varint};
 use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -40,17 +42,17 @@ impl<'a> Term<'a> {
             Self::Host(host) => xxh3_64_with_seed(host, 1),
             Self::Service(service) => xxh3_64_with_seed(service, 2),
             Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
-            Self::Endpoint(service, operation) => pair(4, xxh3_64(service), operation),
+            Self::Endpoint(service, operation) => pair(4, xxh3_64(service), xxh3_64(operation)),
             Self::Attribute(key, value) => Key::of(key).with_text(value),
             Self::Integer(key, number) => Key::of(key).with_integer(number),
-            Self::Fraction(key, bits) => pair(6, xxh3_64(key), &bits.to_le_bytes()),
+            Self::Fraction(key, bits) => pair(6, xxh3_64(key), xxh3_64(&bits.to_le_bytes())),
         }
     }
 }
 
 #[inline(always)]
-fn pair(tag: u64, first_hash: u64, second: &[u8]) -> u64 {
-    let product = u128::from(first_hash ^ tag) * u128::from(xxh3_64(second).rotate_left(23) | 1);
+fn pair(tag: u64, first_hash: u64, second_hash: u64) -> u64 {
+    let product = u128::from(first_hash ^ tag) * u128::from(second_hash.rotate_left(23) | 1);
     (product >> 64) as u64 ^ product as u64
 }
 
@@ -66,12 +68,18 @@ impl Key {
 
     #[inline(always)]
     pub fn with_text(self, text: &[u8]) -> u64 {
-        pair(5, self.0, text)
+        pair(5, self.0, xxh3_64(text))
     }
 
     #[inline(always)]
     pub fn with_integer(self, number: i64) -> u64 {
-        self.with_text(itoa::Buffer::new().format(number).as_bytes())
+        /// Of the small numbers, which most are.
+        static HASHES: LazyLock<[u64; 256]> =
+            LazyLock::new(|| std::array::from_fn(|number| digits_hash(number as i64)));
+        fn digits_hash(number: i64) -> u64 {
+            xxh3_64(itoa::Buffer::new().format(number).as_bytes())
+        }
+        pair(5, self.0, u8::try_from(number).map_or_else(|_| digits_hash(number), |small| HASHES[usize::from(small)]))
     }
 }
 
@@ -86,10 +94,12 @@ pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each
 /// The terms of a group's source and spans, with repeats.
 pub fn of_group(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
     of_source(&group.source, each);
-    for field in Fields::new(&group.bytes) {
-        if let (2, Value::Bytes(span)) = field {
-            Fields::new(span).for_each(|field| of_span_field(group.source.service.as_bytes(), field, each));
-        }
+    Fields::new(&group.bytes).for_each(|field| of_group_field(group.source.service.as_bytes(), field, each));
+}
+
+pub(crate) fn of_group_field(service: &[u8], field: (u32, Value<'_>), each: &mut impl FnMut(Term<'_>)) {
+    if let (2, Value::Bytes(span)) = field {
+        Fields::new(span).for_each(|field| of_span_field(service, field, each));
     }
 }
 
@@ -101,7 +111,7 @@ pub(crate) fn of_source(source: &Source, each: &mut impl FnMut(Term<'_>)) {
 }
 
 #[inline]
-fn of_operation(service: &[u8], operation: &[u8], each: &mut impl FnMut(Term<'_>)) {
+pub(crate) fn of_operation(service: &[u8], operation: &[u8], each: &mut impl FnMut(Term<'_>)) {
     each(Term::Operation(operation));
     each(Term::Endpoint(service, operation));
 }

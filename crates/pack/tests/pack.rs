@@ -66,6 +66,57 @@ fn group(random: &mut StdRng, spans: u32) -> SpanGroup {
     SpanGroup { source: source.into(), count: spans, bytes: bytes.into() }
 }
 
+/// A field whose length takes `width` bytes or more, as the Rust SDK pads it.
+fn padded_field(tag: u8, width: usize, bytes: &[u8]) -> Vec<u8> {
+    let mut field = field((tag >> 3).into(), Value::Bytes(bytes));
+    while field.len() - bytes.len() <= width {
+        let end = field.len() - bytes.len();
+        field[end - 1] |= 0x80;
+        field.insert(end, 0);
+    }
+    field
+}
+
+/// Spans that repeat a few layouts with other values and lengths, as one service's do.
+fn alike_group(random: &mut StdRng, spans: u32) -> SpanGroup {
+    let mut words = StdRng::seed_from_u64(random.random_range(0..3));
+    let mut word = |place: usize| {
+        format!("{}{}", words.random_range(0..400u64).pow(words.random_range(1..7)), [" ", ", ", "é="][place % 3])
+    };
+    let statement: String = (0..300).map(&mut word).collect();
+    let (width, layout) = (random.random_range(1..3), random.random::<u16>() | random.random::<u16>());
+    let keyed = |key: &str, any: Vec<u8>| {
+        padded_field(0x4a, width, &[field(1, Value::Bytes(key.as_bytes())), padded_field(0x12, width, &any)].concat())
+    };
+    let mut span = |_| {
+        let (few, start) = (random.random_range(0..3), (1 << 60) + random.random_range(0..1 << 30));
+        let len = *[0, 9, 31, 32, 33, 100, 100, 100, 500, 1000].choose(random).unwrap();
+        let fields = [
+            field(2, Value::Bytes(&random.random::<[u8; 8]>())),
+            field(4, Value::Bytes(&[few as u8; 8])),
+            field(5, Value::Bytes(b"look up a tariff")),
+            field(6, Value::Varint([1, 2, 300][few])),
+            field(7, Value::Fixed64(start)),
+            field(8, Value::Fixed64(start + random.random_range(0..1000))),
+            keyed("a.key.that.is.longer.than.one.comparison", field(3, Value::Varint([200, 7, u64::MAX][few]))),
+            keyed("a.key.that.is.longer.than.one.comparisoN", field(2, Value::Varint(few as u64 % 2))),
+            keyed("id", padded_field(0x0a, width, &text(random))),
+            keyed("statement", padded_field(0x0a, width, &statement.as_bytes()[..len])),
+            keyed("excerpt", padded_field(0x0a, width, &statement.as_bytes()[len + few..][..200])),
+            field(15, Value::Bytes(&field(3, Value::Varint(few as u64)))),
+            field(16, Value::Fixed32(few as u32)),
+        ];
+        let chosen = fields.into_iter().enumerate().filter(|(place, _)| layout >> place & 1 == 1);
+        let mut span: Vec<u8> = chosen.flat_map(|(_, field)| field).collect();
+        if random.random_bool(0.1) {
+            mutate(&mut span, random);
+        }
+        padded_field(0x12, random.random_range(1..7), &span)
+    };
+    let bytes: Vec<u8> = (0..spans).flat_map(&mut span).collect();
+    SpanGroup { count: spans, bytes: bytes.into(), ..group(random, 0) }
+}
+
 fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
     let gap = Gap { host: None, reason: GapReason::Evicted, detail: "d".into(), parent_span: 1 };
     Seal {
@@ -83,7 +134,11 @@ fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
 }
 
 fn seals(random: &mut StdRng, count: u64) -> Vec<Seal> {
-    let mut groups = || (0..random.random_range(0..5)).map(|spans| group(random, spans * 4)).collect();
+    let mut groups = || {
+        (0..random.random_range(0..5))
+            .map(|spans| [alike_group, group, group][spans as usize % 3](random, spans * 4 + 3))
+            .collect()
+    };
     (1..=count).map(|trace| seal(trace, groups())).collect()
 }
 
@@ -131,15 +186,17 @@ fn any_bytes_come_back_and_every_term_is_in_its_filter() {
         let chunk = Chunk { trace: 1.into(), attempt: Attempt::default(), class: Class::Slow, index: 5, spans };
         let mut items: Vec<Item<'_>> = seals.iter().map(Item::Seal).collect();
         items.insert(items.len() / 2, Item::Chunk(&chunk));
-        check(&mut packer, &items, [Effort::Fast, Effort::Small][seed as usize % 2]);
+        check(&mut packer, &items, [Effort::Fast, Effort::Small, Effort::Smallest][seed as usize % 3]);
     }
     check(&mut packer, &[], Effort::Fast);
 }
 
 #[test]
-fn an_entry_may_have_more_pieces_and_stems_than_can_be_numbered() {
-    let span =
-        |number: u32| field(2, Value::Bytes(&attribute(&(number % 50_000).to_le_bytes(), &field(3, Value::Varint(1)))));
+fn an_entry_may_have_more_stems_and_words_than_can_be_numbered() {
+    let span = |number: u32| {
+        let key = format!("key{}", number % 50_000);
+        field(2, Value::Bytes(&attribute(key.as_bytes(), &field(3, Value::Varint(1)))))
+    };
     let bytes: Vec<u8> = (0..100_000).flat_map(span).collect();
     let large = seal(1, vec![SpanGroup { source: Source::default().into(), count: 100_000, bytes: bytes.into() }]);
     let small = seal(2, vec![group(&mut StdRng::seed_from_u64(1), 5)]);
@@ -149,18 +206,42 @@ fn an_entry_may_have_more_pieces_and_stems_than_can_be_numbered() {
     assert!(directory.entries.iter().all(|entry| entry.location.slot == 0), "a small trace shares a large one's block");
 }
 
-/// Release 0.1.0 wrote the fixture, from `seals(&mut StdRng::seed_from_u64(3), 4)`.
 #[test]
-fn a_released_pack_opens_whole_and_its_terms_hash_as_they_did() {
-    let (pack, mut spans) = (include_bytes!("format-2.pack"), Vec::new());
+fn fields_of_any_size_come_back() {
+    let value = |len: usize| field(1, Value::Bytes(&b"0123456789abcdef".repeat(len / 16 + 1)[..len]));
+    let lens = (16_360..16_390).chain([17 << 20, 40, 40, 41, 40]);
+    let bytes: Vec<u8> = lens.flat_map(|len| field(2, Value::Bytes(&attribute(b"k", &value(len))))).collect();
+    let seal = seal(1, vec![SpanGroup { source: Source::default().into(), count: 35, bytes: bytes.into() }]);
+    check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast);
+}
+
+/// The length and hash of a stored pack's spans, once every term has been found in its filter.
+fn digest(pack: &[u8]) -> (usize, u64) {
+    let mut bytes = Vec::new();
     for entry in Directory::verify(pack).unwrap().entries {
         let filter = Filter::from_bytes(Note::parse(entry.location.note.of(pack).unwrap()).unwrap().filter).unwrap();
-        for group in Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap().spans {
+        let content = Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap();
+        assert_eq!(content.evidence.unwrap().skeleton, entry.attempt.ticket.0.to_le_bytes());
+        for group in content.spans {
             term::of_group(&group, &mut |term| assert!(filter.contains_hash(salted(term.hash(), entry.trace))));
-            spans.extend_from_slice(&group.bytes);
+            bytes.extend_from_slice(&group.bytes);
         }
     }
-    assert_eq!((spans.len(), xxh3_64(&spans)), (7904, 0xfb97528a399429cf));
+    (bytes.len(), xxh3_64(&bytes))
+}
+
+/// Each file is named for the release that wrote it. All but the first have the same seals.
+#[test]
+fn released_packs_open_whole_and_their_terms_hash_as_they_did() {
+    assert_eq!(digest(include_bytes!("stored/0.1.0.pack")), (7904, 0xfb97528a399429cf));
+    let later: [&[u8]; 4] = [
+        include_bytes!("stored/0.2.0-lz4.pack"),
+        include_bytes!("stored/0.2.0-zstd.pack"),
+        include_bytes!("stored/0.3.0-lz4.pack"),
+        include_bytes!("stored/0.3.0-zstd.pack"),
+    ];
+    assert_eq!(later.map(|pack| pack[3]), [2, 2, 3, 3]);
+    assert_eq!(later.map(digest), [(19992, 0xc86a057400c10f2a); 4]);
 }
 
 #[test]

@@ -250,7 +250,8 @@ impl Shared {
 
             // Traces are spread evenly over the coordinators.
             let coordinators = self.coordinators(shards);
-            let effort = Effort::for_rate(rate.bytes as u64 * coordinators as u64);
+            let effort =
+                Effort::for_rate((rate.items * coordinators as f64) as u64, rate.bytes as u64 * coordinators as u64);
             let (period, mut until_next) = (rate.period(shards, coordinators), LONGEST_SLEEP);
             for ([seals, chunks], shard) in lanes.iter_mut().zip(0..) {
                 // Every coordinator's pack reaches the leader together, and they share one round of Raft.

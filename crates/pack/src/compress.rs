@@ -1,0 +1,101 @@
+//! A block's streams under a general compressor.
+//!
+//! ```text
+//! stream  length: u32 LE, length before compression: u32 LE, compressed bytes
+//! ```
+//!
+//! From format 3 on, a stream that did not shrink is left as it is, and both its lengths are the same.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use zstd::zstd_safe::CCtx;
+
+const LZ4: u8 = 1;
+const ZSTD: u8 = 2;
+/// Neither can expand its input more than this.
+const LZ4_MAX_RATIO: usize = 255;
+const ZSTD_MAX_RATIO: usize = 32 << 10;
+/// A shorter stream is not worth a try.
+const SHORTEST: usize = 48;
+const REST_BLOCKS: u8 = 7;
+
+/// Whether a pack saves CPU or bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    Fast,
+    Small,
+    Smallest,
+}
+
+impl Effort {
+    /// The choice for a cluster that packs so many items and bytes a second: small packs, until a storm makes cores
+    /// scarcer than bandwidth. A trace takes a coordinator's time however few its bytes, so either figure shows a storm.
+    pub fn for_rate(items_per_s: u64, bytes_per_s: u64) -> Self {
+        match (items_per_s, bytes_per_s) {
+            (..3_000, ..75_000_000) => Self::Smallest,
+            (..20_000, ..500_000_000) => Self::Small,
+            _ => Self::Fast,
+        }
+    }
+
+    pub(crate) fn codec(self) -> u8 {
+        if self == Self::Fast { LZ4 } else { ZSTD }
+    }
+}
+
+/// Takes one stream off the front of `rest`.
+pub fn decompress<'a>(version: u8, codec: u8, rest: &mut &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    let mut length = || Some(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?) as usize);
+    let (compressed_len, len) = (length()?, length()?);
+    let compressed = rest.split_off(..compressed_len)?;
+    let stream = match codec {
+        _ if compressed_len == len && version >= 3 => return Some(compressed.into()),
+        LZ4 if len / LZ4_MAX_RATIO <= compressed.len() => lz4_flex::block::decompress(compressed, len).ok()?,
+        ZSTD if len / ZSTD_MAX_RATIO <= compressed.len() => {
+            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).ok()?
+        }
+        _ => return None,
+    };
+    (stream.len() == len).then_some(stream.into())
+}
+
+thread_local! {
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Default)]
+pub struct Compressor {
+    zstd: CCtx<'static>,
+    buffer: Vec<u8>,
+}
+
+impl Compressor {
+    /// `rest` counts the blocks in which this stream is not to be tried, since it hardly shrank before.
+    pub fn append(&mut self, stream: &[u8], effort: Effort, rest: &mut u8, out: &mut Vec<u8>) {
+        let is_tried = stream.len() >= SHORTEST && (effort != Effort::Fast || *rest == 0);
+        *rest = rest.saturating_sub(1);
+        let mut stored = stream;
+        if is_tried {
+            let compressed = self.compress(stream, effort);
+            stored = if compressed.len() < stream.len() { compressed } else { stream };
+            *rest = if stored.len() > stream.len() - stream.len() / 8 { REST_BLOCKS } else { 0 };
+        }
+        out.extend([stored.len(), stream.len()].into_iter().flat_map(|len| (len as u32).to_le_bytes()));
+        out.extend_from_slice(stored);
+    }
+
+    fn compress(&mut self, stream: &[u8], effort: Effort) -> &[u8] {
+        let room = lz4_flex::block::get_maximum_output_size(stream.len());
+        let room = room.max(zstd::zstd_safe::compress_bound(stream.len()));
+        if self.buffer.len() < room {
+            self.buffer.resize(room, 0);
+        }
+        let len = match effort {
+            Effort::Fast => lz4_flex::block::compress_into(stream, &mut self.buffer).ok(),
+            Effort::Small => self.zstd.compress(&mut self.buffer[..], stream, 1).ok(),
+            Effort::Smallest => self.zstd.compress(&mut self.buffer[..], stream, 5).ok(),
+        };
+        &self.buffer[..len.expect("the buffer has room for the worst case")]
+    }
+}

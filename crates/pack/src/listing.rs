@@ -1,0 +1,87 @@
+//! All of a block's entries but their spans' bytes.
+//!
+//! It is postcard: the block's sources, and then each entry's evidence and groups (source, count, length).
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use backtrail_model::{Source, SpanGroup, plain};
+use bytes::Bytes;
+use foldhash::HashMap;
+use serde::Deserialize;
+
+use crate::term::{self, Term};
+use crate::{Content, Evidence, Item};
+
+#[derive(Deserialize)]
+pub struct Listing {
+    sources: Vec<Arc<Source>>,
+    entries: Vec<(Option<Evidence>, Groups)>,
+}
+
+type Groups = Vec<(u32, u32, u32)>;
+
+impl Listing {
+    pub fn span_bytes(&self) -> usize {
+        self.entries.iter().flat_map(|(_, groups)| groups).map(|&(_, _, len)| len as usize).sum()
+    }
+
+    /// Shares out `spans`, which has [`Self::span_bytes`].
+    pub fn fill(self, mut spans: Bytes) -> Option<Vec<Content>> {
+        let mut group = |(source, count, len): (u32, u32, u32)| {
+            let source = self.sources.get(source as usize)?.clone();
+            Some(SpanGroup { source, count, bytes: spans.split_to(len as usize) })
+        };
+        let entry = |(evidence, groups): (_, Groups)| {
+            Some(Content { evidence, spans: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
+        };
+        self.entries.into_iter().map(entry).collect()
+    }
+}
+
+/// Writes the listing of one block after another, reusing its buffers.
+#[derive(Default)]
+pub struct Lister {
+    /// By a source's address, its number and where its hashes are in `terms`. A link's groups share their sources.
+    known: HashMap<usize, (u32, Range<usize>)>,
+    terms: Vec<u64>,
+    sources: Vec<u8>,
+    entries: Vec<u8>,
+}
+
+impl Lister {
+    pub fn begin_block(&mut self, entries: usize) {
+        self.known.clear();
+        self.terms.clear();
+        self.sources.clear();
+        self.entries.clear();
+        plain::append(&entries, &mut self.entries);
+    }
+
+    /// Its groups must be added next.
+    pub fn begin_entry(&mut self, item: Item<'_>) {
+        let evidence = item
+            .seal()
+            .map(|seal| (&seal.gaps, &seal.triggers, &seal.headline, serde_bytes::Bytes::new(&seal.skeleton)));
+        plain::append(&(evidence, item.spans().len()), &mut self.entries);
+    }
+
+    /// Adds the hashes of its source's terms to `terms`. The source must live until the block is finished.
+    pub fn add(&mut self, group: &SpanGroup, terms: &mut Vec<u64>) {
+        let count = self.known.len() as u32;
+        let (number, place) = self.known.entry(Arc::as_ptr(&group.source).addr()).or_insert_with(|| {
+            let start = self.terms.len();
+            term::of_source(&group.source, &mut |term: Term<'_>| self.terms.push(term.hash()));
+            plain::append(&group.source, &mut self.sources);
+            (count, start..self.terms.len())
+        });
+        terms.extend_from_slice(&self.terms[place.clone()]);
+        plain::append(&(*number, group.count, group.bytes.len() as u32), &mut self.entries);
+    }
+
+    pub fn finish(&self, out: &mut Vec<u8>) {
+        plain::append(&self.known.len(), out);
+        out.extend_from_slice(&self.sources);
+        out.extend_from_slice(&self.entries);
+    }
+}
