@@ -72,15 +72,20 @@ impl Context {
 
     /// The value of the response's [`REPLY_HEADER`](crate::REPLY_HEADER). It is `None` unless the request carried
     /// a trail, so that none leaves the fleet. `listening_on` is this server's own `host:port`, or empty.
-    #[inline]
+    #[inline(always)]
     pub fn reply_trail(&self, listening_on: &str) -> Option<HeaderText<MAX_REPLY_LEN>> {
         let visit = self.visit.as_ref().filter(|visit| visit.has_trail)?;
-        let served = visit.was_served.load(Ordering::Relaxed).then(|| visit.served.try_lock().ok()).flatten();
-        let served = served.as_ref().map_or(&[][..], |served| served);
-        let mut text = HeaderText::default();
-        trail::write_back(&mut text, &visit.shared.writer.crumb(), served, listening_on.as_bytes());
-        Some(text)
+        let mut text = Some(HeaderText::default());
+        write_reply_trail(visit, listening_on, text.as_mut()?);
+        text
     }
+}
+
+/// It writes in place, since returning the text would copy all its room.
+fn write_reply_trail(visit: &Visit, listening_on: &str, text: &mut HeaderText<MAX_REPLY_LEN>) {
+    let served = visit.was_served.load(Ordering::Relaxed).then(|| visit.served.try_lock().ok()).flatten();
+    let served = served.as_ref().map_or(&[][..], |served| served);
+    trail::write_back(text, &visit.shared.writer.crumb(), served, listening_on.as_bytes());
 }
 
 impl Call {

@@ -18,13 +18,6 @@ pub const MAX_REPLY_LEN: usize = 1 + MAX_CRUMBS * CRUMB_LEN + 1 + MAX_ADDRESS_LE
 const HOST_LEN: usize = 8;
 const BASE64URL: Characters<5> = [(b'A', b'Z'), (b'a', b'z'), (b'0', b'9'), (b'-', b'-'), (b'_', b'_')];
 
-/// The whole crumbs of `text`, up to the limit; `None` if there is none or a character is not base64url.
-#[inline]
-fn crumbs(text: &[u8]) -> Option<&[CrumbText]> {
-    let (crumbs, _) = text.as_chunks();
-    (!crumbs.is_empty() && only(text, BASE64URL)).then(|| &crumbs[..crumbs.len().min(MAX_CRUMBS)])
-}
-
 /// What a visit's calls carry after its own crumb: the entry, the caller, then the earlier hosts. Every place is
 /// initialised, so that it can be copied whole.
 #[derive(Default)]
@@ -76,6 +69,14 @@ fn after_number(text: &[u8]) -> Option<&[u8]> {
     text[digits..].strip_prefix(b".")
 }
 
+/// The address, if any, after characters that are too few for a crumb.
+#[cold]
+#[inline(never)]
+fn after_part_of_crumb(text: &[u8]) -> Option<&[u8]> {
+    let mut parts = text.splitn(2, |&byte| byte == b'.');
+    is_base64url(parts.next()?).then(|| parts.next().unwrap_or_default())
+}
+
 #[cold]
 #[inline(never)]
 fn is_base64url(text: &[u8]) -> bool {
@@ -110,10 +111,14 @@ impl<'a> Back<'a> {
     pub fn parse(header: &'a [u8]) -> Option<Self> {
         let rest = header.strip_prefix(&[VERSION])?;
         // Crumbs are passed over whole, so that the dot is nearly always the next byte.
-        let whole =
-            rest.as_chunks().0.iter().take_while(|crumb: &&CrumbText| only(*crumb, BASE64URL)).count() * CRUMB_LEN;
-        let dot = whole + rest[whole..].iter().take_while(|&&byte| byte != b'.').count();
-        let (crumbs, address) = (crumbs(&rest[..dot])?, rest.get(dot + 1..).unwrap_or_default());
+        let (crumbs, _) = rest.as_chunks();
+        let whole = crumbs.iter().take_while(|crumb: &&CrumbText| only(*crumb, BASE64URL)).count();
+        let address = match &rest[whole * CRUMB_LEN..] {
+            _ if whole == 0 => return None,
+            [b'.', address @ ..] | address @ [] => address,
+            longer => after_part_of_crumb(longer)?,
+        };
+        let crumbs = &crumbs[..whole.min(MAX_CRUMBS)];
         Some(Self { text: &header[..1 + crumbs.len() * CRUMB_LEN], crumbs, address })
     }
 

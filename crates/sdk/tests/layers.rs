@@ -102,13 +102,32 @@ async fn a_reply_is_direct_only_with_proof_or_a_declaration() {
 }
 
 #[tokio::test]
+async fn an_address_without_a_port_has_that_of_its_scheme() {
+    let mut host = Host::new("host-0");
+    for (url, header, direct) in [
+        ("http://user@rates/", "server", true),
+        ("https://rates/", "server", false),
+        ("http://rates/", "x-envoy-upstream-service-time", false),
+    ] {
+        let reply = async |_| {
+            Response::builder().header(REPLY_HEADER, "1BBBBBBBBBBBB.rates:80").header(header, 1).body(Body::empty())
+        };
+        let call = ClientLayer::new().layer(tower::service_fn(reply)).oneshot(Request::get(url).body(()).unwrap());
+        call.in_span(host.recorder.visit("op", Inbound::default())).await.unwrap();
+        assert_eq!(host.drain().replies(), [direct], "{url} {header}");
+        host.forget();
+    }
+}
+
+#[tokio::test]
 async fn header_lines_are_joined_and_a_wildcard_listener_gives_its_host_name() {
-    let host = Host::new("host-7");
+    let mut host = Host::new("host-7");
     let layer = ServerLayer::new(host.recorder.clone()).listening_on("0.0.0.0:8080".parse().unwrap());
     let request = || {
         Request::get("/")
             .header("traceparent", "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01")
             .header("tracestate", "rojo=1")
+            .header("user-agent", "curl/8")
             .header("tracestate", "bt=100f067aa0ba902b71.BBBBBBBBBBBB")
     };
     let ask = async |layer: ServerLayer| -> HeaderMap {
@@ -117,6 +136,9 @@ async fn header_lines_are_joined_and_a_wildcard_listener_gives_its_host_name() {
     };
     assert!(ask(layer.clone()).await[REPLY_HEADER].to_str().unwrap().ends_with(".host-7:8080"));
     assert!(!ask(layer.edge()).await.contains_key(REPLY_HEADER));
+    let spans = host.drain().spans();
+    assert_eq!(spans.iter().map(|span| &*span.trace_state).collect::<Vec<_>>(), ["rojo=1"; 2]);
+    assert!(show(&spans[0].attributes).contains("user_agent.original='curl/8'"));
 }
 
 #[tokio::test]

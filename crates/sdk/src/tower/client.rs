@@ -5,9 +5,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{self, Poll, ready};
 
-use http::header::VIA;
+use http::header::CONTENT_TYPE;
 use http::uri::Authority;
-use http::{HeaderName, HeaderValue, Request, Response};
+use http::{HeaderMap, HeaderValue, Request, Response};
 use http_body::Body;
 use pin_project_lite::pin_project;
 use tower_layer::Layer;
@@ -16,10 +16,8 @@ use tower_service::Service;
 use super::exchange::{Exchange, Short, Side, TracedBody};
 use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE, header_value};
 use crate::local::Local;
+use crate::text::only;
 use crate::{Call, Context, Kind, Peer, Route};
-
-/// Envoy sets this on every response that it passes on, also as a sidecar that the caller cannot see.
-static ENVOY_TIME: HeaderName = HeaderName::from_static("x-envoy-upstream-service-time");
 
 /// Records each request as a client span and a call, under the current span or under a [`Context`] in the request's
 /// extensions. Outside a visit it leaves requests alone.
@@ -92,7 +90,8 @@ where
         Local::prefetch();
         let parent = request.extensions_mut().remove::<Context>();
         let begin = |name: &str| parent.map_or_else(|| crate::span(name), |parent| parent.span(name));
-        let mut exchange = Exchange::new(Side::Client, &request, self.settings.service.as_deref(), begin);
+        let (content_type, service) = (request.headers().get(CONTENT_TYPE), self.settings.service.as_deref());
+        let mut exchange = Exchange::new(Side::Client, &request, content_type, service, begin);
         let authority = self.settings.dialled.as_ref().or(request.uri().authority());
         let (address, host, port) = authority.map(split).unwrap_or_default();
         let implied_port = match request.uri().scheme_str() {
@@ -100,8 +99,7 @@ where
             Some("https") => ":443",
             _ => ":80",
         };
-        let dialled = Short::of(&[address, implied_port]);
-        let service = self.settings.service.as_deref().unwrap_or_default();
+        let service = service.unwrap_or_default();
 
         exchange.span.set_kind(Kind::Client);
         if !service.is_empty() {
@@ -113,7 +111,12 @@ where
         if let Some(port) = port {
             exchange.span.attribute("server.port", port);
         }
-        let call = exchange.span.call(Peer { dialled: dialled.as_str(), service });
+        let call = with_port(address, implied_port, |dialled| exchange.span.call(Peer { dialled, service }));
+        let dialled = authority.map(|authority| Dialled {
+            authority: authority.clone(),
+            start: authority.as_str().len() - address.len(),
+            implied_port,
+        });
         if exchange.span.is_recording() {
             let (traceparent, tracestate) = (call.traceparent(), call.tracestate());
             for (name, text) in [(&TRACEPARENT, traceparent.as_bytes()), (&TRACESTATE, tracestate.as_bytes())] {
@@ -126,12 +129,33 @@ where
     }
 }
 
+/// What a future keeps of its address. The text itself would make it several times larger.
+struct Dialled {
+    authority: Authority,
+    /// The place of the host, after any user name and password.
+    start: usize,
+    implied_port: &'static str,
+}
+
+#[inline(always)]
+fn with_port<T>(address: &str, implied_port: &str, work: impl FnOnce(&str) -> T) -> T {
+    if implied_port.is_empty() { work(address) } else { Short::with([address, implied_port], work) }
+}
+
+/// Envoy sets its header on every response that it passes on, also as a sidecar that the caller cannot see.
+fn shows_proxy(headers: &HeaderMap) -> bool {
+    headers.keys().any(|name| matches!(name.as_str(), "via" | "x-envoy-upstream-service-time"))
+}
+
 /// The address without any user name and password, then its host and port. `Authority`'s own methods would search
 /// the text five times.
 #[inline]
 fn split(authority: &Authority) -> (&str, &str, Option<u16>) {
     let text = authority.as_str();
-    let address = &text[text.bytes().rposition(|byte| byte == b'@').map_or(0, |at| at + 1)..];
+    let address = match only(text.as_bytes(), [(b'!', b'?'), (b'A', b'~')]) {
+        true => text,
+        false => text.rsplit('@').next().unwrap_or_default(),
+    };
     match address.bytes().rposition(|byte| matches!(byte, b':' | b']')).map(|at| address.split_at(at)) {
         Some((host, port)) if port.starts_with(':') => (address, host, port[1..].parse().ok()),
         _ => (address, address, None),
@@ -145,7 +169,7 @@ pin_project! {
         future: F,
         call: Call,
         exchange: Exchange,
-        dialled: Short,
+        dialled: Option<Dialled>,
         route: Option<Route<'static>>,
     }
 }
@@ -163,13 +187,16 @@ where
         let call = std::mem::take(this.call);
         let mut response = result.inspect_err(|error| this.exchange.fail(error))?;
         let headers = response.headers_mut();
-        let route =
-            this.route.unwrap_or_else(|| match headers.contains_key(VIA) || headers.contains_key(&ENVOY_TIME) {
-                true => Route::Unknown,
-                false => Route::Dialled(this.dialled.as_str()),
-            });
         let trail = headers.remove(&REPLY_TRAIL);
-        call.replied(trail.as_ref().map_or(&[][..], HeaderValue::as_bytes), route);
+        let trail = trail.as_ref().map_or(&[][..], HeaderValue::as_bytes);
+        match (*this.route, this.dialled) {
+            (None, Some(Dialled { authority, start, implied_port })) if !shows_proxy(headers) => {
+                with_port(&authority.as_str()[*start..], implied_port, |dialled| {
+                    call.replied(trail, Route::Dialled(dialled))
+                });
+            }
+            (route, _) => call.replied(trail, route.unwrap_or_default()),
+        }
         Poll::Ready(Ok(this.exchange.respond(response)))
     }
 }

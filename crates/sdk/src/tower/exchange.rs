@@ -6,8 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use arrayvec::ArrayString;
-use http::header::CONTENT_TYPE;
-use http::{HeaderMap, HeaderName, Request, Response};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response};
 use http_body::{Body, Frame, SizeHint};
 use pin_project_lite::pin_project;
 
@@ -41,11 +40,14 @@ const GRPC_CODES: [(&str, bool); 17] = [
 pub struct Short(ArrayString<256>);
 
 impl Short {
-    #[inline]
-    pub fn of(parts: &[&str]) -> Self {
+    /// Returning the text would copy all its room.
+    #[inline(always)]
+    pub fn with<T, const N: usize>(parts: [&str; N], work: impl FnOnce(&str) -> T) -> T {
         let mut text = Self::default();
-        parts.iter().for_each(|part| text.push(part));
-        text
+        for part in parts {
+            text.push(part);
+        }
+        work(text.as_str())
     }
 
     #[inline]
@@ -54,7 +56,7 @@ impl Short {
     }
 
     #[inline]
-    pub fn as_str(&self) -> &str {
+    fn as_str(&self) -> &str {
         &self.0
     }
 }
@@ -83,16 +85,21 @@ impl Exchange {
     /// `begin` makes the span, given its name. That has the `target`, a server's route or a client's peer service,
     /// and never a raw HTTP path, of which there may be millions.
     #[inline]
-    pub fn new<B>(side: Side, request: &Request<B>, target: Option<&str>, begin: impl FnOnce(&str) -> Span) -> Self {
+    pub fn new<B>(
+        side: Side,
+        request: &Request<B>,
+        content_type: Option<&HeaderValue>,
+        target: Option<&str>,
+        begin: impl FnOnce(&str) -> Span,
+    ) -> Self {
         let (method, path) = (request.method().as_str(), request.uri().path());
-        let grpc =
-            request.headers().get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
+        let grpc = content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
         let known =
             matches!(method, "GET" | "POST" | "PUT" | "DELETE" | "HEAD" | "OPTIONS" | "PATCH" | "CONNECT" | "TRACE");
         let label = if known { method } else { "HTTP" };
         let mut span = match target {
             _ if grpc => begin(path.trim_start_matches('/')),
-            Some(target) => begin(Short::of(&[label, " ", target]).as_str()),
+            Some(target) => Short::with([label, " ", target], begin),
             None => begin(label),
         };
         if grpc {

@@ -26,12 +26,15 @@ static TRACESTATE: HeaderName = HeaderName::from_static("tracestate");
 static REPLY_TRAIL: HeaderName = HeaderName::from_static(crate::REPLY_HEADER);
 
 /// As `HeaderValue::from_bytes`, whose check takes a byte at a time. A damaged ring can put any bytes in a crumb.
-#[inline(never)]
+#[inline(always)]
 #[allow(unsafe_code)]
 fn header_value(text: &[u8]) -> Option<HeaderValue> {
+    #[inline(never)]
+    fn printable(text: &[u8]) -> Option<Bytes> {
+        only(text, [(b' ', b'~')]).then(|| Bytes::copy_from_slice(text))
+    }
     // SAFETY: printable ASCII is valid in a header.
-    only(text, [(b' ', b'~')])
-        .then(|| unsafe { HeaderValue::from_maybe_shared_unchecked(Bytes::copy_from_slice(text)) })
+    printable(text).map(|text| unsafe { HeaderValue::from_maybe_shared_unchecked(text) })
 }
 
 #[test]

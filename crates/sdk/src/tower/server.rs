@@ -7,15 +7,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use http::header::USER_AGENT;
-use http::{HeaderMap, HeaderName, HeaderValue, Request, Response};
+use http::{HeaderMap, HeaderValue, Request, Response};
 use http_body::Body;
 use pin_project_lite::pin_project;
 use tower_layer::Layer;
 use tower_service::Service;
 
 use super::exchange::{Exchange, Side, TracedBody};
-use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE, header_value};
+use super::{REPLY_TRAIL, header_value};
 use crate::local::Local;
 use crate::{Inbound, Recorder};
 
@@ -107,17 +106,18 @@ where
 
     fn call(&mut self, request: Request<In>) -> Self::Future {
         Local::prefetch();
-        let headers = request.headers();
-        let (traceparent, tracestate) = (joined(headers, &TRACEPARENT), joined(headers, &TRACESTATE));
-        let inbound = Inbound::new(&traceparent, &tracestate);
+        let mut known = Known::default();
+        known.find(request.headers());
+        let [traceparent, tracestate] = [&known.traceparent, &known.tracestate].map(Option::as_deref);
+        let inbound = Inbound::new(traceparent.unwrap_or_default(), tracestate.unwrap_or_default());
         let inbound = if self.settings.edge { inbound.from_outside() } else { inbound };
         #[cfg(feature = "axum")]
         let route = request.extensions().get().map(axum::extract::MatchedPath::as_str);
         #[cfg(not(feature = "axum"))]
         let route = None;
         let begin = |name: &str| self.settings.recorder.visit(name, inbound);
-        let mut exchange = Exchange::new(Side::Server, &request, route, begin);
-        if let Some(agent) = headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok()) {
+        let mut exchange = Exchange::new(Side::Server, &request, known.content_type, route, begin);
+        if let Some(agent) = known.user_agent.and_then(|agent| str::from_utf8(agent.as_bytes()).ok()) {
             exchange.span.attribute("user_agent.original", agent);
         }
         let future = exchange.span.in_scope(|| self.inner.call(request));
@@ -125,16 +125,37 @@ where
     }
 }
 
-/// A header's lines as one list. Two lines of `traceparent` come out malformed, as they should.
-#[inline]
-fn joined<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Cow<'a, [u8]> {
-    let mut lines = headers.get_all(name).into_iter().map(HeaderValue::as_bytes);
-    let mut all = Cow::Borrowed(lines.next().unwrap_or_default());
-    for line in lines {
-        all.to_mut().push(b',');
-        all.to_mut().extend_from_slice(line);
+/// The headers that the layer reads.
+#[derive(Default)]
+struct Known<'a> {
+    traceparent: Option<Cow<'a, [u8]>>,
+    tracestate: Option<Cow<'a, [u8]>>,
+    content_type: Option<&'a HeaderValue>,
+    user_agent: Option<&'a HeaderValue>,
+}
+
+impl<'a> Known<'a> {
+    /// One pass costs less than four look-ups, each of which hashes its name a byte at a time.
+    fn find(&mut self, headers: &'a HeaderMap) {
+        for (name, value) in headers {
+            match name.as_str() {
+                "traceparent" => join(&mut self.traceparent, value),
+                "tracestate" => join(&mut self.tracestate, value),
+                "content-type" => _ = self.content_type.get_or_insert(value),
+                "user-agent" => _ = self.user_agent.get_or_insert(value),
+                _ => {}
+            }
+        }
     }
-    all
+}
+
+/// Makes a header's lines one list. Two lines of `traceparent` come out malformed, as they should.
+#[inline]
+fn join<'a>(lines: &mut Option<Cow<'a, [u8]>>, line: &'a HeaderValue) {
+    match lines {
+        None => *lines = Some(Cow::Borrowed(line.as_bytes())),
+        Some(lines) => lines.to_mut().extend(b",".iter().chain(line.as_bytes())),
+    }
 }
 
 pin_project! {
