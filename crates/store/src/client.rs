@@ -89,6 +89,7 @@ impl StoreClient {
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
         });
+        shared.view.export_metrics(&node.metrics);
         shared.spawn(shared.clone().dispatch());
         shared.spawn(shared.clone().listen(node.name.as_str().into()));
         (Self { _stop: shared.stop.clone().drop_guard().into(), shared }, receiver)

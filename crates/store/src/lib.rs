@@ -8,6 +8,7 @@
 
 pub mod admin;
 mod beat;
+mod bulk;
 mod client;
 mod config;
 mod disk;

@@ -27,7 +27,7 @@ pub enum Request {
     Notes { refusals: Vec<Refusal>, thresholds: Option<Vec<Threshold>> },
     /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
     AwaitQueries { client: u64, name: Text },
-    /// Nothing. Each is (query, whether the trace is being collected).
+    /// Nothing. Each is (query, whether the trace is being collected). An empty list probes a connection.
     Answers(Vec<(u64, bool)>),
     /// With another request and its pack: the answer of the group's leader, which the caller does not reach.
     Relay(Group),
@@ -90,7 +90,8 @@ impl From<Inner> for Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RaftRequest {
-    /// With each command's pack, which the entry itself then lacks: [`Appended`].
+    /// With each command's pack, which the entry itself then lacks: [`Appended`]. One more, empty part says that the
+    /// entries before these are still on their way. A node that ignores it reports a conflict if they come later.
     Append(AppendEntriesRequest<Types>),
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),

@@ -59,10 +59,24 @@ impl Message {
         self.0
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+
     pub fn open<T: DeserializeOwned>(mut self) -> Result<(T, Vec<Bytes>), Unavailable> {
         let value = postcard::from_bytes(&self.0.remove(0)).map_err(|_| unavailable("a message is corrupt"))?;
         Ok((value, self.0))
     }
+}
+
+/// What the node at `address` answered.
+pub fn outcome<T: DeserializeOwned>(
+    address: &str,
+    answer: io::Result<Message>,
+) -> Result<(T, Vec<Bytes>), Unavailable> {
+    let answer = answer.map_err(|error| unavailable(format!("store node {address}: {error}")))?;
+    let (result, packs) = answer.open::<Result<T, Unavailable>>()?;
+    Ok((result?, packs))
 }
 
 async fn read_frame(input: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Message)> {
@@ -190,6 +204,8 @@ impl Dialer {
 
     async fn dial(self, address: String) -> io::Result<Stream> {
         let mut stream = self.security.connect(&address, Role::Store).await?;
+        // What is unsent when the connection closes is no longer wanted.
+        stream.socket().set_zero_linger()?;
         greet(&mut stream, self.key).await?;
         stream.write_u8(self.is_for_readers.into()).await?;
         stream.flush().await?;
@@ -225,19 +241,12 @@ impl Link {
         Self { address: address.into(), dialer: dialer.clone(), dialling: <_>::default(), connection: <_>::default() }
     }
 
-    pub fn calls_open(&self) -> usize {
-        self.connection.lock().as_ref().map_or(0, |connection| connection.calls.lock().1.len())
-    }
-
     pub async fn call<T: DeserializeOwned>(
         &self,
         request: Message,
         patience: Duration,
     ) -> Result<(T, Vec<Bytes>), Unavailable> {
-        let answer = self.exchange(request, patience).await;
-        let answer = answer.map_err(|error| unavailable(format!("store node {}: {error}", self.address)))?;
-        let (result, packs) = answer.open::<Result<T, Unavailable>>()?;
-        Ok((result?, packs))
+        outcome(&self.address, self.exchange(request, patience).await)
     }
 
     pub async fn exchange(&self, request: Message, patience: Duration) -> io::Result<Message> {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
-use backtrail_node::throttled;
+use backtrail_node::{Metrics, throttled};
 use bytes::Bytes;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -18,10 +18,11 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::beat::{self, BEAT};
+use crate::bulk::Bulk;
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
 use crate::raft::Group;
-use crate::rpc::{Dialer, Link, Message};
+use crate::rpc::{Dialer, Link, Message, outcome};
 use crate::unavailable;
 
 /// The shortest time between two polls of a node, and between two tries of a call.
@@ -35,13 +36,12 @@ const POLL_PATIENCE: Duration = Duration::from_secs(2);
 /// A node that neither the settings nor the layout name is dropped after this long without an answer.
 const FORGET: Duration = Duration::from_secs(60);
 const MAX_PEERS: usize = 1024;
-const BULK_LINKS: usize = 4;
 
 pub struct Peer {
     pub address: String,
     /// For small calls, which never wait behind a pack.
     pub control: Link,
-    bulk: [Link; BULK_LINKS],
+    bulk: Bulk,
     /// For the API's questions, and for the bytes that it reads.
     pub questions: Link,
     pub extents: Link,
@@ -68,13 +68,13 @@ impl Seen {
 }
 
 impl Peer {
-    pub fn bulk(&self, group: Group) -> &Link {
-        &self.bulk[group as usize % BULK_LINKS]
+    /// For a request or an answer with packs. A node that is silent altogether is not sent a second copy.
+    pub async fn exchange_bulk(&self, request: Message, patience: Duration) -> std::io::Result<Message> {
+        Box::pin(self.bulk.exchange(request, patience, || !self.is_late())).await
     }
 
-    /// For packs that need no order. One connection can crawl for many seconds after a loss, while the others are free.
-    fn idlest_bulk(&self) -> &Link {
-        self.bulk.iter().min_by_key(|link| link.calls_open()).expect("there are several")
+    pub async fn call_bulk<T: DeserializeOwned>(&self, request: Message, patience: Duration) -> Result<T, Unavailable> {
+        Ok(outcome(&self.address, self.exchange_bulk(request, patience).await)?.0)
     }
 
     pub fn seen(&self) -> Seen {
@@ -149,10 +149,9 @@ impl View {
         if let Some(peer) = peers.get(address) {
             return peer.clone();
         }
-        let link = || Link::new(address, &self.dialer);
         let seen = Seen { status: None, asked: Instant::now(), refused: None, was_tried: false, is_down: false }.into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, &self.readers_dialer));
-        let (control, bulk) = (link(), [(); _].map(|()| link()));
+        let (control, bulk) = (Link::new(address, &self.dialer), Bulk::new(address, &self.dialer));
         let peer = Arc::new(Peer { address: address.into(), control, bulk, questions, extents, seen });
         self.dialer.runtime.spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
         peers.insert(address.into(), peer.clone());
@@ -246,7 +245,13 @@ impl View {
                 let direct = self.leader(group).map(|peer| (peer, request.clone()));
                 if let Some((peer, request)) = direct.or_else(|| Some((self.relay(group)?, relayed()))) {
                     let small = if is_question { &peer.questions } else { &peer.control };
-                    let link = if is_bulk { peer.idlest_bulk() } else { small };
+                    let call = async {
+                        if is_bulk {
+                            peer.call_bulk(request, patience).await
+                        } else {
+                            Ok(small.call(request, patience).await?.0)
+                        }
+                    };
                     let mut leaders = self.leaders.subscribe();
                     let is_replaced = |leaders: &Vec<Option<String>>| {
                         leaders
@@ -255,8 +260,8 @@ impl View {
                             .is_some_and(|leader| *leader != peer.address)
                     };
                     tokio::select! {
-                        result = link.call(request, patience) => match result {
-                            Ok((answer, _)) => return answer,
+                        result = call => match result {
+                            Ok(answer) => return answer,
                             Err(error) => problem = Some(error),
                         },
                         _ = leaders.wait_for(is_replaced) => continue,
@@ -268,6 +273,17 @@ impl View {
         };
         let answer = timeout(patience, calling).await;
         answer.map_err(|_| problem.unwrap_or_else(|| unavailable(format!("{} has no quorum", self.name(group)))))
+    }
+
+    /// Exports how often packs were sent again, for as long as the view lasts.
+    pub fn export_metrics(&self, metrics: &Metrics) {
+        let help = "Packs sent again to a store node because their connection was stuck.";
+        let (resent, view) = (metrics.counter_vec("resent_packs_total", help, &["store"]), self.this.clone());
+        metrics.on_scrape(move || {
+            for peer in view.upgrade().iter().flat_map(|view| view.peers()) {
+                Metrics::advance(&resent.with_label_values(&[&peer.address]), peer.bulk.resent());
+            }
+        });
     }
 
     pub fn name(&self, group: Group) -> String {
@@ -296,7 +312,8 @@ impl View {
                 if let (Some(error), Some(ErrorKind::InvalidData | ErrorKind::PermissionDenied)) = (&error, kind) {
                     throttled!(warn, store = peer.address, %error, "cannot talk to a store node");
                 }
-                peer.bulk.iter().chain([&peer.control, &peer.questions, &peer.extents]).for_each(Link::reset);
+                [&peer.control, &peer.questions, &peer.extents].into_iter().for_each(Link::reset);
+                peer.bulk.reset();
                 let mut seen = peer.seen.lock();
                 seen.refused = (kind == Some(ErrorKind::ConnectionRefused)).then(|| seen.refused.unwrap_or(asked));
                 seen.was_tried = true;

@@ -25,10 +25,8 @@ use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len};
 /// A written entry stays in memory until it is applied and every follower has it, within these bounds.
 const RECENT_BYTES: usize = 64 << 20;
 const RECENT_TIME: Duration = Duration::from_secs(2);
-/// One read returns about this much, or one entry.
-const READ_BYTES: u64 = 4 << 20;
-/// From memory it returns more, so that packs that were gathered stay in one round of Raft.
-const RECENT_READ_BYTES: u64 = 8 << 20;
+/// One read returns about this much, or one entry. It is also what one append carries to a follower.
+const READ_BYTES: u64 = 2 << 20;
 
 /// What stands for the entries that the log no longer has: a Raft snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -353,7 +351,7 @@ impl Log {
     pub fn read_recent(&self, range: Range<u64>) -> Option<Vec<Entry>> {
         let (state, mut bytes) = (self.shared.state.lock(), 0);
         let entries = state.recent_from(range.start)?.take_while(|entry| {
-            let fits = bytes < RECENT_READ_BYTES && entry.log_id.index < range.end;
+            let fits = bytes < READ_BYTES && entry.log_id.index < range.end;
             bytes += entry_len(entry) as u64;
             fits
         });

@@ -58,8 +58,7 @@ impl Context {
                 let may_ask = is_store || matches!(request, Request::Write(_) | Request::Prior(_) | Request::Sync(_));
                 let leader =
                     self.view.leader(group).filter(|_| may_ask).ok_or_else(|| unavailable("cannot relay that"))?;
-                let relaying = leader.bulk(group).exchange(Message::new(&request, packs), RELAY_PATIENCE);
-                Box::pin(relaying).await.map_err(unavailable)
+                leader.exchange_bulk(Message::new(&request, packs), RELAY_PATIENCE).await.map_err(unavailable)
             }
             Request::Inner(request) if is_store => self.answer_inner(request, packs).await,
             Request::Inner(_) => Err(unavailable("only a store node's certificate may ask that")),

@@ -1,6 +1,11 @@
 //! A store node's metrics.
 
+use std::sync::Weak;
+
 use backtrail_node::prometheus::{Histogram, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
+use openraft::LogIdOptionExt;
+
+use super::Context;
 
 pub struct Metrics {
     pub traces: IntCounter,
@@ -42,4 +47,25 @@ impl Metrics {
             admits: metrics.gauge_vec("disk_admits", "1 while this node's disk has room for the class.", &["class"]),
         }
     }
+}
+
+/// Where writes are waiting: in which group, and for which disk or follower.
+pub fn export_lags(metrics: &backtrail_node::Metrics, context: Weak<Context>) {
+    let unapplied = metrics.gauge_vec("unapplied_entries", "Log entries that wait for their commit.", &["group"]);
+    let unwritten = metrics.gauge_vec("unwritten_bytes", "Bytes that wait for this node's disk.", &["group"]);
+    let help = "Log entries that a follower has yet to acknowledge to this node, its leader.";
+    let lags = metrics.gauge_vec("follower_lag_entries", help, &["group", "follower"]);
+    metrics.on_scrape(move || {
+        [&unapplied, &unwritten, &lags].into_iter().for_each(IntGaugeVec::reset);
+        let replicas = context.upgrade().map(|context| context.replicas()).unwrap_or_default();
+        for replica in replicas.iter().filter(|replica| replica.is_member()) {
+            let group = replica.group.to_string();
+            let waiting = replica.log.last().next_index().saturating_sub(replica.applied().next_index());
+            unapplied.with_label_values(&[&group]).set(waiting as i64);
+            unwritten.with_label_values(&[&group]).set(replica.log.unwritten_bytes() as i64);
+            for (follower, lag) in replica.follower_lags().unwrap_or_default() {
+                lags.with_label_values(&[&group, &follower]).set(lag as i64);
+            }
+        }
+    });
 }

@@ -102,6 +102,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let readers = threads.handle();
     let context = Context::new(&config, &node, address, lock, readers);
     saved.iter().for_each(|saved| context.view.offer(&saved.layout));
+    context.view.export_metrics(&node.metrics);
+    metrics::export_lags(&node.metrics, Arc::downgrade(&context));
 
     let stop = CancellationToken::new();
     let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));

@@ -19,6 +19,7 @@ use crate::shard::{Decision, decide};
 
 /// A leader whose own disk is this far behind takes no more packs for now.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+const BUSY_DISK_BYTES: usize = 16 << 20;
 const FOLLOWER_PATIENCE: Duration = Duration::from_millis(250);
 const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 /// A larger pack pays for its own round of Raft.
@@ -66,8 +67,11 @@ impl Replica {
     pub async fn write(self: &Arc<Self>, pack: Bytes) -> Result<Vec<SealResult>, Unavailable> {
         let started = Instant::now();
         self.leadership()?;
-        // Serving a follower from the disk takes the bandwidth that it needs to catch up, so it gets a moment first.
-        while self.log.is_crowded() && started.elapsed() < FOLLOWER_PATIENCE {
+        // Serving a follower from a busy disk takes the bandwidth that it needs to catch up, so it gets a moment first.
+        while self.log.is_crowded()
+            && self.log.unwritten_bytes() > BUSY_DISK_BYTES
+            && started.elapsed() < FOLLOWER_PATIENCE
+        {
             sleep(Duration::from_millis(10)).await;
             self.release_entries();
         }

@@ -155,6 +155,15 @@ impl Replica {
         self.log.release(&followers.unwrap_or_default());
     }
 
+    /// If this replica leads, each follower's address and how many entries it has yet to acknowledge.
+    pub fn follower_lags(&self) -> Option<Vec<(String, u64)>> {
+        let metrics = self.raft.get()?.metrics();
+        let (metrics, next) = (metrics.borrow_watched(), self.log.last().next_index());
+        let others = metrics.replication.as_ref()?.iter().filter(|(id, _)| **id != self.context.id);
+        let address = |id| Some(metrics.membership_config.membership().get_node(id)?.addr.clone());
+        Some(others.filter_map(|(id, had)| Some((address(id)?, next.saturating_sub(had.next_index())))).collect())
+    }
+
     pub(super) fn sample_applied(&self) {
         let mut applied = self.leading.applied.lock();
         applied.retain(|(at, _)| at.elapsed() < LAG);

@@ -101,6 +101,7 @@ impl Replica {
             forwarded: progress.forwarded.into(),
             unsaved_bytes: <_>::default(),
             applied: <_>::default(),
+            appended: <_>::default(),
             raft: <_>::default(),
             floor: <_>::default(),
             leading: <_>::default(),

@@ -5,6 +5,7 @@ mod ingest;
 mod lead;
 mod life;
 mod network;
+mod pipeline;
 mod storage;
 
 use std::io;
@@ -22,7 +23,7 @@ pub use life::keep;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::index::Index;
@@ -49,6 +50,8 @@ pub struct Replica {
     /// The bytes of pack heads applied since the index was last saved, which a restart would read again.
     unsaved_bytes: AtomicU64,
     applied: watch::Sender<Option<LogId>>,
+    /// Wakes the appends that have overtaken an earlier one.
+    appended: Notify,
     raft: OnceLock<Raft>,
     /// This replica backs no candidate whose log ends before this.
     floor: Mutex<Option<LogId>>,
@@ -198,8 +201,7 @@ impl Replica {
         let (context, position) = (&self.context, id.index);
         let request = Message::new(&Request::from(Inner::Entry(self.group, id)), []);
         for (peer, _) in context.view.live().into_iter().filter(|(_, status)| status.address != context.address) {
-            let Ok((entry, _)) = peer.bulk(self.group).call::<Entry>(request.clone(), Duration::from_secs(3)).await
-            else {
+            let Ok(entry) = peer.call_bulk::<Entry>(request.clone(), Duration::from_secs(3)).await else {
                 continue;
             };
             let (replica, copy) = (self.clone(), entry.clone());

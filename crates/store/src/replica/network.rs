@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use backtrail_api::Unavailable;
 use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -15,16 +18,19 @@ use openraft::raft::{
 };
 use openraft::{BasicNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
+use super::pipeline::pipeline;
 use super::{Replica, storage};
 use crate::protocol::{Appended, Inner, RaftRequest, Request};
-use crate::raft::{Entry, Group, Types, Vote};
+use crate::raft::{Entry, Group, LogId, Types, Vote};
 use crate::rpc::Message;
 use crate::view::{Peer, View};
 
 const SMALL_PATIENCE: Duration = Duration::from_secs(1);
 /// A node that stops answering has its connections reset long before this.
 const BULK_PATIENCE: Duration = Duration::from_secs(30);
+const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Network {
     pub view: Arc<View>,
@@ -63,10 +69,26 @@ impl Client {
     ) -> Result<T, Unreachable<Types>> {
         let Self { peer, group, .. } = self;
         let is_bulk = !packs.is_empty() || matches!(request, RaftRequest::Snapshot(..));
-        let (link, patience) =
-            if is_bulk { (peer.bulk(*group), BULK_PATIENCE) } else { (&peer.control, SMALL_PATIENCE) };
         let message = Message::new(&Request::from(Inner::Raft(*group, request.into())), packs);
-        Ok(link.call(message, patience).await.map_err(|error| Unreachable::new(&error))?.0)
+        let answer = match is_bulk {
+            true => peer.call_bulk(message, BULK_PATIENCE).await,
+            false => peer.control.call(message, SMALL_PATIENCE).await.map(|(answer, _)| answer),
+        };
+        answer.map_err(|error| Unreachable::new(&error))
+    }
+
+    /// It `may_overtake` an earlier append that has no answer yet.
+    async fn append(
+        &self,
+        mut request: AppendEntriesRequest<Types>,
+        may_overtake: bool,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // An append that is sent again would renew the follower's lease, as a heartbeat does.
+        if self.is_deaf.load(Relaxed) {
+            return Err(Unreachable::new(&crate::unavailable("the leader hears no other replica")).into());
+        }
+        let packs = packs(&mut request.entries).map(std::mem::take).chain(may_overtake.then(Bytes::new)).collect();
+        Ok(self.call::<Appended>(RaftRequest::Append(request), packs).await?.into())
     }
 }
 
@@ -75,15 +97,25 @@ impl RaftNetworkV2<Types> for Client {
 
     async fn append_entries(
         &mut self,
-        mut request: AppendEntriesRequest<Types>,
+        request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        // An append that is sent again would renew the follower's lease, as a heartbeat does.
-        if self.is_deaf.load(Relaxed) {
-            return Err(Unreachable::new(&crate::unavailable("the leader hears no other replica")).into());
-        }
-        let packs = packs(&mut request.entries).map(std::mem::take).collect();
-        Ok(self.call::<Appended>(RaftRequest::Append(request), packs).await?.into())
+        self.append(request, false).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let client = &*self;
+        let is_empty = |request: &AppendEntriesRequest<Types>| request.entries.is_empty();
+        let answers =
+            pipeline(requests, is_empty, |request, may_overtake| client.append(request, may_overtake).boxed());
+        ready(Ok(answers.boxed())).boxed()
     }
 
     async fn vote(
@@ -134,7 +166,12 @@ impl Replica {
         let raft = self.raft()?;
         match request {
             RaftRequest::Append(mut request) => {
-                packs(&mut request.entries).zip(beside).for_each(|(place, pack)| *place = pack);
+                let mut beside = beside.into_iter();
+                packs(&mut request.entries).zip(&mut beside).for_each(|(place, pack)| *place = pack);
+                if beside.next().is_some() {
+                    let waiting = timeout(OVERTAKEN_PATIENCE, self.wait_until_appended(request.prev_log_id));
+                    waiting.await.map_err(|_| self.problem("still lacks the entries before these"))?;
+                }
                 self.reply(raft.append_entries(request).await.map(Appended::from))
             }
             RaftRequest::Vote(request) | RaftRequest::PreVote(request) if request.last_log_id < *self.floor.lock() => {
@@ -149,6 +186,16 @@ impl Replica {
                 Err(self.problem("may have acknowledged entries that it lacks"))
             }
             RaftRequest::Transfer(request) => self.reply(raft.handle_transfer_leader(request).await),
+        }
+    }
+
+    async fn wait_until_appended(&self, id: Option<LogId>) {
+        loop {
+            let appended = self.appended.notified();
+            if self.log.last() >= id {
+                return;
+            }
+            appended.await;
         }
     }
 

@@ -91,6 +91,7 @@ impl RaftLogStorage<Types> for Storage {
 
     async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()> {
         self.0.log.append(entries.into_iter().collect(), || flushed.io_completed(Ok(())));
+        self.0.appended.notify_waiters();
         Ok(())
     }
 

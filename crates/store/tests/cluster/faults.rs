@@ -1,14 +1,17 @@
 //! Crashes, cuts, old and empty disks, and flipped bits.
 
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use backtrail_model::Seal;
 use backtrail_store::admin::Action;
+use backtrail_wire::store::SealResult;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, copy, files, until};
+use crate::harness::{Cluster, copy, files, spans, until};
 
 fn flip(file: &Path, random: &mut StdRng) {
     let mut bytes = std::fs::read(file).unwrap();
@@ -32,6 +35,27 @@ async fn voters_without(cluster: &Cluster, dead: usize) {
         groups.as_array().is_some_and(|groups| groups.iter().all(is_out))
     })
     .await;
+}
+
+#[tokio::test]
+async fn packs_go_round_stuck_connections_and_every_follower_gets_them() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    // The client's first two tries stick, and so do the leader's to each follower.
+    cluster.stores.iter().for_each(|store| store.sticky_connections.store(2, Relaxed));
+    for _ in 0..6 {
+        let seal = writer.seal();
+        let name = seal.attempt.ticket.0.to_string();
+        writer.stored.insert(seal.trace, name.clone());
+        assert_eq!(writer.commit(Seal { spans: spans(&name, 300_000), ..seal }).await, SealResult::Committed);
+    }
+    let mut resent = 0;
+    for node in 0..3 {
+        until("the followers catch up", async || cluster.metric(node, "unapplied_entries").await == 0).await;
+        resent += cluster.metric(node, "resent_packs_total").await;
+    }
+    assert!(resent >= 2, "leaders sent {resent} packs again");
+    cluster.check(&cluster.up(), &writer.stored).await;
 }
 
 /// The case that plain Raft gets wrong: of the two replicas that acknowledged, one is down and one has forgotten.

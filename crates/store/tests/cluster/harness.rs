@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
@@ -13,6 +14,7 @@ use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use serde_json::Value;
+use tokio::io::AsyncReadExt;
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
@@ -22,12 +24,15 @@ use tokio_util::sync::CancellationToken;
 pub const SHARDS: u32 = 3;
 /// Only a hang reaches this.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+const STICKS_AFTER: u64 = 100_000;
 
 pub struct Store {
     pub config: Config,
     running: Option<Running>,
     /// While it is set, nothing passes on connections that others opened to this node.
     cut: watch::Sender<bool>,
+    /// Each of the next this many connections to bring it `STICKS_AFTER` bytes then passes nothing more to it.
+    pub sticky_connections: Arc<AtomicUsize>,
 }
 
 struct Running {
@@ -89,7 +94,12 @@ impl Cluster {
             api: Default::default(),
         };
         (self.settings)(&mut config);
-        self.stores.push(Store { config, running: None, cut: watch::Sender::new(false) });
+        self.stores.push(Store {
+            config,
+            running: None,
+            cut: watch::Sender::new(false),
+            sticky_connections: Arc::default(),
+        });
         node
     }
 
@@ -117,7 +127,7 @@ impl Cluster {
             .build()
             .unwrap();
         let ([listen, advertise, _], shutdown) = (ports(&store.config), CancellationToken::new());
-        runtime.spawn(relay(advertise, listen, store.cut.subscribe()));
+        runtime.spawn(relay(advertise, listen, store.cut.subscribe(), store.sticky_connections.clone()));
         let running = backtrail_store::run(store.config.clone(), shutdown.clone());
         let task =
             runtime.spawn(async move { running.await.inspect_err(|error| eprintln!("node {node} failed: {error:#}")) });
@@ -166,10 +176,13 @@ impl Cluster {
         response.error_for_status().unwrap().bytes().await.unwrap().into()
     }
 
+    /// Summed over its labels.
     pub async fn metric(&self, node: usize, name: &str) -> u64 {
         let text = self.http.get(self.url(node, "/metrics")).send().await.unwrap().text().await.unwrap();
-        let value = text.lines().find_map(|line| line.strip_prefix(&format!("backtrail_store_{name} ")));
-        value.unwrap().parse().unwrap()
+        let prefix = format!("backtrail_store_{name}");
+        let series =
+            text.lines().filter_map(|line| line.strip_prefix(&prefix)).filter(|rest| rest.starts_with([' ', '{']));
+        series.map(|rest| rest.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).reduce(|a, b| a + b).unwrap()
     }
 
     /// The names of a trace's spans, or the status and state that came instead.
@@ -228,14 +241,25 @@ fn ports(config: &Config) -> [SocketAddr; 3] {
     [config.listen, config.advertise.as_ref().unwrap().parse().unwrap(), config.node.http.unwrap()]
 }
 
-async fn relay(from: SocketAddr, to: SocketAddr, cut: watch::Receiver<bool>) {
+async fn relay(from: SocketAddr, to: SocketAddr, cut: watch::Receiver<bool>, sticky: Arc<AtomicUsize>) {
     let listener = tokio::net::TcpListener::bind(from).await.unwrap();
     loop {
-        let (mut near, mut cut) = (listener.accept().await.unwrap().0, cut.clone());
+        let (mut near, mut cut, sticky) = (listener.accept().await.unwrap().0, cut.clone(), sticky.clone());
         tokio::spawn(async move {
             let mut far = tokio::net::TcpStream::connect(to).await.ok()?;
             near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
-            let mut copying = std::pin::pin!(tokio::io::copy_bidirectional(&mut near, &mut far));
+            let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
+            let inward = async {
+                tokio::io::copy(&mut (&mut from_near).take(STICKS_AFTER), &mut to_far).await?;
+                if from_near.peek(&mut [0]).await? > 0
+                    && sticky.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
+                {
+                    std::future::pending::<()>().await;
+                }
+                tokio::io::copy(&mut from_near, &mut to_far).await
+            };
+            let outward = tokio::io::copy(&mut from_far, &mut to_near);
+            let mut copying = futures::future::select(Box::pin(inward), Box::pin(outward));
             loop {
                 cut.wait_for(|is_cut| !is_cut).await.ok()?;
                 tokio::select! {
