@@ -55,4 +55,9 @@ pub trait Load: Send + Sync {
 
     /// The most span bytes that each process is expected to record in a second, which sizes its ring.
     fn peak_bytes_per_s(&self) -> Vec<u64>;
+
+    /// The span bytes of each process's largest visit, where that estimate can miss it. It may take seconds.
+    fn largest_visits(&self) -> Vec<u64> {
+        vec![0; self.cast().processes.len()]
+    }
 }

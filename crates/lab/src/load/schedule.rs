@@ -163,6 +163,19 @@ impl Load for Schedule {
         }
         rates.into_iter().map(|rate| rate as u64).collect()
     }
+
+    fn largest_visits(&self) -> Vec<u64> {
+        let mut largest = vec![0; self.cast.processes.len()];
+        for (number, stream) in self.streams.iter().enumerate() {
+            for index in 0..stream.requests() {
+                for visit in &self.request(Key::new(number, index)).visits {
+                    let bytes = &mut largest[visit.process as usize];
+                    *bytes = (u64::from(visit.spans) * u64::from(visit.span_bytes)).max(*bytes);
+                }
+            }
+        }
+        largest
+    }
 }
 
 #[cfg(test)]

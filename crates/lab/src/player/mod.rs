@@ -19,6 +19,8 @@ use crate::load::Load;
 use crate::truth::{Clock, Facts};
 
 const MIN_RING_BYTES: u64 = 2 << 20;
+/// A smaller ring is outgrown by one visit in some tens of millions, which a run of a large fleet has.
+const ROOMY_RING_BYTES: u64 = 8 << 20;
 /// Every ring has the usual size if they then take no more than this in all.
 const RINGS_BUDGET: u64 = 2 << 30;
 /// The SDK's default.
@@ -67,7 +69,7 @@ pub struct Performance {
 }
 
 impl Player {
-    /// Makes a ring for each process, with room for at least two seconds of its spans.
+    /// Makes a ring for each process, with room for at least two seconds of its spans, and for its largest visit.
     pub fn new(setup: Setup) -> Result<Self> {
         let own = setup.load.cast().processes.iter().filter(|process| setup.data_dirs[process.host as usize].is_some());
         let least = (RINGS_BUDGET / (own.count() as u64).next_power_of_two()).clamp(MIN_RING_BYTES, USUAL_RING_BYTES);
@@ -78,7 +80,11 @@ impl Player {
             let built = builder.automatic_triggers(setup.automatic_triggers).build();
             built.with_context(|| format!("cannot make a ring in {}", data_dir.display()))
         };
-        let processes = setup.load.cast().processes.iter().zip(setup.load.peak_bytes_per_s());
+        let mut peaks = setup.load.peak_bytes_per_s();
+        if least < ROOMY_RING_BYTES {
+            peaks.iter_mut().zip(setup.load.largest_visits()).for_each(|(peak, visit)| *peak = visit.max(*peak));
+        }
+        let processes = setup.load.cast().processes.iter().zip(peaks);
         Ok(Self {
             recorders: processes.map(recorder).collect::<Result<_>>()?,
             setup,
