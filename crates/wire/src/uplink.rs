@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{Codec, FrameError, MAX_PAYLOAD};
+use crate::frame::{Codec, FrameError, MAX_PAYLOAD, SMALLEST_WORTH_COMPRESSING};
 use crate::link::{Piece, ToCoordinator};
 use crate::squeeze::{self, Encoder};
 
@@ -51,7 +51,7 @@ pub struct Sender {
 
 impl Default for Sender {
     fn default() -> Self {
-        Self { encoder: Encoder::new(DICTIONARY_BYTES), generation: 0, scratch: Vec::new() }
+        Self { encoder: Encoder::sparing(DICTIONARY_BYTES), generation: 0, scratch: Vec::new() }
     }
 }
 
@@ -89,7 +89,12 @@ impl Sender {
         let (dictionary, kept) =
             (self.encoder.dictionary(), if shared.generation == self.generation { shared.len } else { 0 });
         if has_records && (kept, self.generation) != (dictionary.len(), shared.generation) {
-            batch.insert(0, Packed::Phrases { kept: kept as u32, bytes: dictionary[kept..].to_vec() });
+            let phrases = Packed::Phrases { kept: kept as u32, bytes: dictionary[kept..].to_vec() };
+            if dictionary.len() - kept < SMALLEST_WORTH_COMPRESSING {
+                batch.insert(0, phrases);
+            } else {
+                codec.encode(&[phrases], true, out);
+            }
             *shared = Shared { generation: self.generation, len: dictionary.len() };
         }
         codec.encode(&batch, !has_records, out);

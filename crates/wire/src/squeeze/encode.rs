@@ -1,12 +1,14 @@
 //! The encoder. Its reading of records is only a guess at where repeats begin and end: every operation is checked
 //! against the bytes that it stands for, so any input comes back unchanged.
 
+use std::ops::Range;
+
 use backtrail_model::cursor::{Cursor, SLACK};
 use backtrail_model::proto::read_varint;
 use backtrail_model::record::{self, kind};
 
 use super::hex::pack_hex;
-use super::phrases::{Found, Phrases, RUN_KEY};
+use super::phrases::{BLOCKS_TO_ADMIT, Found, Phrases, RUN_KEY};
 use super::{
     COPY, END_TAG, END_TIME, HEADER_LEN, HEX, LONG, OVERHEAD, PART, PHRASE, RAW, SHORTEST_PACKED_TEXT, START_TAG,
     START_TIME, TEXT,
@@ -28,12 +30,19 @@ const KEPT_BYTES: usize = 128 << 10;
 pub struct Encoder {
     phrases: Phrases,
     text: Vec<u8>,
+    blocks_for_head: u8,
 }
 
 impl Encoder {
     /// The dictionary grows to `capacity` bytes, at most [`super::LARGEST_DICTIONARY`].
     pub fn new(capacity: usize) -> Self {
-        Self { phrases: Phrases::new(capacity), text: Vec::new() }
+        Self { phrases: Phrases::new(capacity), text: Vec::new(), blocks_for_head: BLOCKS_TO_ADMIT }
+    }
+
+    /// For a dictionary that is sent to many readers. The heads of records and attributes come in a form for each
+    /// length, and only the frequent forms are worth that.
+    pub fn sparing(capacity: usize) -> Self {
+        Self { blocks_for_head: 4 * BLOCKS_TO_ADMIT, ..Self::new(capacity) }
     }
 
     /// It only grows, so the latest serves every block since [`Encoder::load`].
@@ -78,7 +87,8 @@ impl Encoder {
         let (start, operations) = (out.len(), out.len() + HEADER_LEN);
         out.resize(start + raw.len() + OVERHEAD + SLACK, 0);
         let cursor = Cursor::new(&mut out[operations..]);
-        let pass = Pass { raw, done: 0, high: None, phrases: &mut self.phrases, out: cursor, text: &mut self.text };
+        let (phrases, text, blocks_for_head) = (&mut self.phrases, &mut self.text, self.blocks_for_head);
+        let pass = Pass { raw, done: 0, high: None, phrases, blocks_for_head, out: cursor, text };
         let squeezed = pass.run().filter(|&(operations_len, _)| {
             out.truncate(operations + operations_len);
             append_text(&self.text, out);
@@ -163,6 +173,7 @@ struct Pass<'a> {
     done: usize,
     high: Option<[u8; 4]>,
     phrases: &'a mut Phrases,
+    blocks_for_head: u8,
     out: Cursor<'a>,
     text: &'a mut Vec<u8>,
 }
@@ -207,8 +218,20 @@ impl Pass<'_> {
     /// Returns whether the bytes were a repeat.
     #[inline(always)]
     fn repeat(&mut self, at: usize, end: usize) -> Option<bool> {
-        let found = if end >= at + SHORTEST_PHRASE { self.phrases.find(self.raw, at, end) } else { None };
+        let found =
+            if end >= at + SHORTEST_PHRASE { self.phrases.find(self.raw, at, end, BLOCKS_TO_ADMIT) } else { None };
         self.refer(found, at, end)
+    }
+
+    /// Bytes with lengths among them. Where those are unusual, the part between them is still a repeat.
+    #[inline(always)]
+    fn head(&mut self, whole: Range<usize>, between: Range<usize>) -> Option<()> {
+        let (mut part, mut found) =
+            (whole.clone(), self.phrases.find(self.raw, whole.start, whole.end, self.blocks_for_head));
+        if found.is_none() && between.len() >= SHORTEST_PHRASE && between.end <= whole.end {
+            (found, part) = (self.phrases.find_any(self.raw, between.start, between.end, BLOCKS_TO_ADMIT), between);
+        }
+        self.refer(found, part.start, part.end).map(drop)
     }
 
     #[inline(always)]
@@ -245,7 +268,7 @@ impl Pass<'_> {
     fn record(&mut self, kind: u8, at: usize, end: usize) -> Option<()> {
         let body = at + record::HEADER_LEN;
         let bytes = &self.raw[body..end];
-        self.repeat(at, at + 8)?;
+        self.head(at..at + 8, at + 3..at + 8)?;
         self.id::<24>(at + 8)?;
         match kind {
             kind::SPAN => self.span(body, end)?,
@@ -277,7 +300,7 @@ impl Pass<'_> {
             let end = at + len;
             match (rest[0], &rest[start..len]) {
                 (ATTRIBUTE_TAG, &[STRING_TAG, key_len @ ..0x80, ..]) => {
-                    self.attribute(at, at + start + 2 + usize::from(key_len), end)?;
+                    self.attribute(at, at + start..at + start + 2 + usize::from(key_len), end)?;
                 }
                 (ID_TAG, _) => {}
                 (PARENT_TAG, _) if (start, len) == (2, 10) => self.id::<10>(at)?,
@@ -290,7 +313,8 @@ impl Pass<'_> {
 
     /// An attribute that is not a repeat as a whole has a head that is: its key and the lengths around it.
     #[inline(always)]
-    fn attribute(&mut self, at: usize, key_end: usize, end: usize) -> Option<()> {
+    fn attribute(&mut self, at: usize, key: Range<usize>, end: usize) -> Option<()> {
+        let key_end = key.end;
         let value = match self.raw.get(key_end..end) {
             Some([_, ..0x80, STRING_TAG, _, ..]) => key_end + 4,
             Some([_, 0x80..=0xff, _, STRING_TAG, _, _, ..]) => key_end + 6,
@@ -301,7 +325,7 @@ impl Pass<'_> {
         if first.is_none() && end - value < 2 * RUN_KEY && self.repeat(at, end)? {
             return Some(());
         }
-        self.repeat(at, value)?;
+        self.head(at..value, key.start..key_end + 1)?;
         let Some(first) = first else { return self.runs(value, end) };
         self.skip_to(value, value + 16)?;
         let (mut place, mut count) = (self.out.len(), 1);

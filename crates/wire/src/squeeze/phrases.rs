@@ -7,7 +7,7 @@ use super::warm;
 const SHORT: usize = 32;
 const RECENT: usize = 2_048;
 /// A field enters the dictionary in this many blocks' time, so that one request's IDs do not.
-const BLOCKS_TO_ADMIT: u8 = 3;
+pub const BLOCKS_TO_ADMIT: u8 = 3;
 const LONGEST_PHRASE: usize = 2_048;
 /// A *run* is a phrase from a long value. It is found by its first bytes, and serves for as far as it matches.
 pub const RUN_KEY: usize = SHORT;
@@ -155,11 +155,14 @@ impl Phrases {
         (hash >> 32) as u32 & 0xffff_0000 | 0x8000
     }
 
-    /// Looks for `block[at..end]` in the dictionary and in the block so far, and notes that it was seen.
+    /// Looks for `block[at..end]` in the dictionary and in the block so far, and notes that it was seen. Once this
+    /// many blocks have `needed` it, it enters the dictionary.
     #[inline(always)]
-    pub fn find(&mut self, block: &[u8], at: usize, end: usize) -> Option<Found> {
+    pub fn find(&mut self, block: &[u8], at: usize, end: usize, needed: u8) -> Option<Found> {
         let len = end - at;
-        let (..=SHORT, Some(ample)) = (len, block[at..].first_chunk()) else { return self.find_any(block, at, end) };
+        let (..=SHORT, Some(ample)) = (len, block[at..].first_chunk()) else {
+            return self.find_any(block, at, end, needed);
+        };
         let mask = Short::mask(len);
         let short = Short::whole(ample).and(mask);
         let hash = short.hash();
@@ -173,22 +176,22 @@ impl Phrases {
         {
             return Some(Found::Phrase(place));
         }
-        self.find_hashed(hash, block, at, end)
+        self.find_hashed(hash, block, at, end, needed)
     }
 
     #[inline(never)]
-    fn find_any(&mut self, block: &[u8], at: usize, end: usize) -> Option<Found> {
-        (end - at <= LONGEST_PHRASE).then(|| self.find_hashed(hash_of(&block[at..end]), block, at, end))?
+    pub fn find_any(&mut self, block: &[u8], at: usize, end: usize, needed: u8) -> Option<Found> {
+        (end - at <= LONGEST_PHRASE).then(|| self.find_hashed(hash_of(&block[at..end]), block, at, end, needed))?
     }
 
     #[inline(never)]
-    fn find_hashed(&mut self, hash: u64, block: &[u8], at: usize, end: usize) -> Option<Found> {
+    fn find_hashed(&mut self, hash: u64, block: &[u8], at: usize, end: usize, needed: u8) -> Option<Found> {
         let bytes = &block[at..end];
         if let Some((place, _)) = self.look_up(hash, |phrase| phrase == bytes) {
             return Some(Found::Phrase(place));
         }
         let (earlier, blocks) = self.sight(hash, block, at, bytes);
-        if blocks >= BLOCKS_TO_ADMIT { self.admit(hash, bytes, 0).map(Found::Phrase).or(earlier) } else { earlier }
+        if blocks >= needed { self.admit(hash, bytes, 0).map(Found::Phrase).or(earlier) } else { earlier }
     }
 
     /// Looks for a phrase that starts as `block[at..end]` does. Returns it with the length that they share.
