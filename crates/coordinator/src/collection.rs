@@ -400,7 +400,7 @@ impl Collection {
             self.is_held_back = true;
         } else if asked.is_subscribed(&shared.fleet[index]) && !self.is_over_limit {
             asked.allowed = asked.received + window;
-            shared.defer(Effect::Allowed(index));
+            shared.defer(Effect::Allowed { host: index, sent: asked.received, ahead: window });
             shared.send(index, ToAgent::Allow { trace: self.trace, ticket: self.attempt.ticket, bytes: asked.allowed });
         }
     }

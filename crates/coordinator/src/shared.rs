@@ -86,8 +86,8 @@ fn load(settings: &Settings, total: impl Fn(Reading) -> u64) -> Load {
 #[derive(Debug)]
 pub(crate) enum Effect {
     Send(HostIndex, ToAgent),
-    /// A trace on the host's link has been allowed more.
-    Allowed(HostIndex),
+    /// A piece on the host's link, which has sent so much, has been allowed more.
+    Allowed { host: HostIndex, sent: u64, ahead: u64 },
     Roll {
         ticket: Ticket,
         trace: TraceId,
