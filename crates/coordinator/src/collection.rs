@@ -17,7 +17,7 @@ use crate::skeleton::Skeleton;
 use crate::spool::{CHUNK_BYTES, Spool};
 use crate::time::{LAST_CALL, NEVER, Time, WALK_LIMIT, millis};
 use crate::verdict::Signature;
-use crate::walk::Walk;
+use crate::walk::{Asked, Walk};
 use backtrail_model::fetch::{fetch, fetch_end};
 
 /// A revision lists this many triggers, and beyond them only the first of a higher class.
@@ -387,13 +387,16 @@ impl Collection {
 
     /// Lets a host send more, unless this one trace is far ahead of the store.
     fn allow(&mut self, index: HostIndex, shared: &mut Shared) {
-        if self.walk.entry(index).received < INITIAL_ALLOWANCE / 2 {
+        let is_large = |asked: &Asked| asked.received >= INITIAL_ALLOWANCE / 2;
+        if !is_large(self.walk.entry(index)) {
             return;
         }
         let whole_window = bulk_window(shared.fleet);
-        let window = INITIAL_ALLOWANCE.max(whole_window / self.walk.len() as u64);
+        let streams = self.walk.iter().filter(|asked| is_large(asked) || asked.has_more || asked.is_unanswered());
+        let window = INITIAL_ALLOWANCE.max(whole_window / streams.count() as u64);
         let asked = self.walk.entry(index);
-        if asked.received + window / 2 <= asked.allowed {
+        // A stream arrives in bursts. With steps of half a window, only one step would be under way in a round trip.
+        if asked.received + window - window / 8 <= asked.allowed {
             return;
         }
         if self.spool.held() > whole_window {

@@ -87,7 +87,11 @@ fn load(settings: &Settings, total: impl Fn(Reading) -> u64) -> Load {
 pub(crate) enum Effect {
     Send(HostIndex, ToAgent),
     /// A piece on the host's link, which has sent so much, has been allowed more.
-    Allowed { host: HostIndex, sent: u64, ahead: u64 },
+    Allowed {
+        host: HostIndex,
+        sent: u64,
+        ahead: u64,
+    },
     Roll {
         ticket: Ticket,
         trace: TraceId,

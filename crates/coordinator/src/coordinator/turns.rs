@@ -41,7 +41,7 @@ impl Coordinator {
             for effect in output.effects.drain(..) {
                 match effect {
                     Effect::Send(host, message) => fleet.send(host, message),
-                    Effect::Allowed { host, sent, ahead } => credit.allowed(fleet, host, sent, ahead, now),
+                    Effect::Allowed { host, sent, ahead } => credit.allowed(fleet, host, sent, ahead, *now),
                     Effect::Roll { ticket, trace, audience, watch } => {
                         rolls.call((ticket, trace), settings.cluster_key.fingerprint(trace), &audience, watch);
                     }

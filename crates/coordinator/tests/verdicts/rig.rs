@@ -41,6 +41,8 @@ pub struct Host {
     pub has_evicted: bool,
     pub rolls_heard: usize,
     pub released: Vec<Outcome>,
+    /// The record bytes that it was last allowed in all.
+    pub allowed: u64,
 }
 
 /// How a visit was called.
@@ -336,6 +338,7 @@ impl Rig {
                 host.stream = None;
                 host.released.push(outcome);
             }
+            ToAgent::Allow { bytes, .. } => host.allowed = bytes,
             ToAgent::Ping => self.send(index, ToCoordinator::Pong),
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
@@ -366,6 +369,9 @@ impl Rig {
                 StoreReply::Seal { attempt, result: SealResult::Committed }
             }
             StoreRequest::Seal(seal) => StoreReply::Seal { attempt: seal.attempt, result: SealResult::Conflict },
+            StoreRequest::Chunk(chunk) => {
+                StoreReply::Chunk { attempt: chunk.attempt, index: chunk.index, result: Ok(()) }
+            }
             StoreRequest::Prior { ticket, .. } => {
                 let prior =
                     self.revisions.last().cloned().map(|(at, Seal { triggers, gaps, headline, skeleton, .. })| Prior {
