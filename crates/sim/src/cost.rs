@@ -109,6 +109,7 @@ impl Load {
             period: Time::from(self.seconds) * SECOND,
             services: (self.hosts as usize).div_ceil(5),
             visits: (12, 12),
+            work: 20 * MS,
             spans_per_visit: (1, 1),
             hops: match self.routes {
                 Routes::Direct => vec![Hop::Direct],

@@ -45,11 +45,18 @@ struct Mix {
     /// Adds lost pools, full rings, late triggers and open calls to each seed.
     #[arg(long)]
     harsh: bool,
+    /// Gives each seed more hosts, requests that run for seconds, and links that stall.
+    #[arg(long, conflicts_with = "harsh")]
+    stalling: bool,
 }
 
 impl Mix {
     fn scenario(self, seed: u64) -> Scenario {
-        if self.harsh { Scenario::harsh(seed) } else { Scenario::of_seed(seed) }
+        match self {
+            Self { harsh: true, .. } => Scenario::harsh(seed),
+            Self { stalling: true, .. } => Scenario::stalling(seed),
+            _ => Scenario::of_seed(seed),
+        }
     }
 }
 

@@ -130,6 +130,32 @@ impl Scenario {
         scenario
     }
 
+    /// The seed's scenario on more hosts, with requests that keep calling new ones while links stall for up to 2 s.
+    pub fn stalling(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::of_seed(seed), &mut SmallRng::seed_from_u64(!seed));
+        scenario.hosts += rng.random_range(0..30);
+        scenario.link_delay = *[2 * MS, 50 * MS].choose(rng).expect("not empty");
+        let workload = &mut scenario.workload;
+        (workload.requests, workload.visits) = (workload.requests.min(8), (5, 40));
+        workload.work = rng.random_range(200 * MS..2 * SECOND);
+        // A copy of a call repeats all that lies behind it.
+        workload.hops.retain(|hop| !matches!(hop, Hop::Hedge | Hop::Redelivered));
+        if rng.random() {
+            scenario.faults.clear();
+        }
+        let kinds = [FaultKind::CutOffHost, FaultKind::PauseAgent, FaultKind::BlockUp, FaultKind::BlockDown];
+        for _ in 0..rng.random_range(1..20) {
+            scenario.faults.push(Fault {
+                at: START + rng.random_range(0..workload.period + 12 * SECOND),
+                lasts: rng.random_range(200 * MS..2 * SECOND),
+                kind: *kinds.choose(rng).expect("not empty"),
+                host: rng.random_range(0..scenario.hosts),
+                coordinator: rng.random_range(0..scenario.coordinators),
+            });
+        }
+        scenario
+    }
+
     pub fn of_seed(seed: u64) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (hosts, coordinators) = (rng.random_range(2..=12), rng.random_range(1..=3));
@@ -147,6 +173,7 @@ impl Scenario {
             is_threaded: false,
             is_warm: rng.random_bool(0.7),
             visits: (1, rng.random_range(2..14)),
+            work: 20 * MS,
             spans_per_visit: (1, if rng.random_bool(0.03) { 200 } else { 4 }),
             span_noise: if evicts || overloaded { 400 } else { 8 },
             hops: [Hop::Direct].into_iter().chain(Hop::ALL.into_iter().filter(|_| rng.random_bool(0.25))).collect(),

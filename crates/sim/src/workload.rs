@@ -68,6 +68,8 @@ pub struct Workload {
     pub is_warm: bool,
     /// A request has this many visits, before hops that double some.
     pub visits: (usize, usize),
+    /// The longest that an ordinary visit works before its calls.
+    pub work: Time,
     pub spans_per_visit: (usize, usize),
     /// Bytes in each span that do not compress.
     pub span_noise: usize,
@@ -119,7 +121,7 @@ impl Workload {
             let work = match rng.random::<f64>() {
                 draw if draw < self.endless => NEVER,
                 draw if draw < self.endless + self.long => rng.random_range(SECOND / 2..20 * SECOND),
-                _ => rng.random_range(100..20 * MS),
+                _ => rng.random_range(100..self.work),
             };
             if place > 0 {
                 let caller = if rng.random_bool(0.3) { place - 1 } else { rng.random_range(0..place) };

@@ -5,11 +5,15 @@ use std::collections::BTreeSet;
 use backtrail_model::{Gap, GapReason};
 
 use super::{Check, Revision, Violation};
-use crate::agenda::{SECOND, Time};
+use crate::agenda::{MS, SECOND, Time};
 use crate::scenario::HORIZON;
 use crate::truth::{Trace, Truth, Visit};
 use crate::workload::Hop;
 use crate::{host_name, service_name};
+
+/// A live link can stall for this long, and a seal waits for it until the last moment.
+const STALL: Time = 2 * SECOND;
+const LAST_MOMENT: Time = 9200 * MS;
 
 pub struct Case<'a> {
     pub truth: &'a Truth,
@@ -44,6 +48,16 @@ impl Case<'_> {
             (self.trace.visits.first().map_or(self.trace.flagged, |entry| entry.begun), self.revision().sealed);
         self.truth.hosts[host].troubled.touch(from, to)
             || self.revisions.iter().any(|revision| self.truth.coordinators[revision.sealer].touch(from, to))
+    }
+
+    /// Whether the host may be named for its silence. Another node's trouble is no reason, nor is a stall that a
+    /// first revision had time to sit out.
+    fn was_silent(&self, host: usize) -> bool {
+        let (troubled, sealed) = (&self.truth.hosts[host].troubled, self.revision().sealed);
+        let begun = self.trace.visits.first().map_or(self.trace.flagged, |entry| entry.begun);
+        let had_time = self.revisions.len() == 1 && sealed < self.trace.flagged + LAST_MOMENT;
+        let is_lasting = troubled.touch(0, sealed.saturating_sub(STALL)) && troubled.touch(sealed, sealed);
+        troubled.touch(begun, sealed) && (is_lasting || !had_time)
     }
 
     /// Whether the fleet had never heard of the visit's SDK, so that nothing could know to wait for it.
@@ -190,17 +204,14 @@ impl Case<'_> {
         let is_true = match gap.reason {
             GapReason::Crashed => history.lost_pool(0, sealed) || visits.any(|visit| visit.died <= sealed),
             GapReason::Evicted => lost_records,
-            GapReason::Unreachable => self.was_troubled(host),
+            GapReason::Unreachable => self.was_silent(host),
             GapReason::Running => visits.any(|visit| {
                 visit.handed_over() >= trace.flagged
                     || visit.dropped <= sealed && (visit.exported || history.lost_pool(0, sealed))
             }),
             GapReason::Unanswered => true,
             GapReason::Unverified => {
-                lost_records
-                    || history.first_export.is_some()
-                    || self.was_troubled(host)
-                    || history.lost_pool(0, sealed)
+                lost_records || history.first_export.is_some() || self.was_silent(host) || history.lost_pool(0, sealed)
             }
         };
         if is_true {
