@@ -243,6 +243,9 @@ impl Collection {
     pub(crate) fn ask_for(&mut self, index: HostIndex, is_late_work: bool, shared: &mut Shared) {
         let host = &shared.fleet[index];
         let is_stored = self.base.as_ref().is_some_and(|base| base.hosts.binary_search(&host.id).is_ok());
+        // A host that still owes an earlier answer, or has a new link, may have older records too.
+        let is_late_work =
+            is_late_work && self.walk.get(index).is_none_or(|asked| asked.is_current(host) || asked.is_trailing(host));
         let asked = self.walk.entry(index);
         asked.is_stored |= is_stored;
         let Some(first) = self.first.filter(|_| host.link.is_some() && self.phase != Phase::Reading) else { return };

@@ -30,6 +30,8 @@ pub(crate) struct Asked {
     pub evicted: bool,
     /// It offered the trace, or said at a roll call that it holds it.
     pub has_claimed: bool,
+    /// It offered records that no revision has.
+    pub has_late_work: bool,
     /// It has claimed the trace since it last sent all that it held.
     has_news: bool,
     /// An earlier revision has this host's piece, so its eviction since then loses nothing.
@@ -102,9 +104,7 @@ impl Asked {
 
     /// Counts an ask on the host's present link, which starts a new stream if the link is new.
     pub(crate) fn count_ask(&mut self, host: &Host, is_for_late_work: bool, now: Time) {
-        // A host that was named earlier, or has a new link, may owe older records too.
-        let is_new = self.generation == 0 && !self.is_named();
-        self.is_for_late_work = is_for_late_work && (is_new || self.is_current(host) || self.is_trailing(host));
+        self.is_for_late_work = is_for_late_work;
         if self.generation != host.generation {
             (self.generation, self.first_asked_at) = (host.generation, now);
             (self.asks, self.answered, self.drained, self.received, self.taken) = (0, 0, 0, 0, 0);

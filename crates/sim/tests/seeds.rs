@@ -14,9 +14,10 @@ const PAST_FAILURES: &[u64] = &[
 ];
 const PAST_HARSH_FAILURES: &[u64] = &[
     2159, 7847, 23516, 25825, 27339, 34989, 41316, 120101, 145941, 148984, 154284, 37234, 114793, 139127, 200545,
-    304592,
+    304592, 341173,
 ];
 const HARSH_SEEDS: u64 = 100;
+const STALLING_SEEDS: u64 = 60;
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
     run(&Scenario::of_seed(seed), bug, None)
@@ -44,6 +45,15 @@ fn every_promise_holds_where_many_records_are_lost() {
     (0..HARSH_SEEDS).into_par_iter().chain(PAST_HARSH_FAILURES.par_iter().copied()).for_each(|seed| {
         if let Some(violation) = run(&Scenario::harsh(seed), None, None).violations.first() {
             panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed} --harsh");
+        }
+    });
+}
+
+#[test]
+fn every_promise_holds_while_links_stall() {
+    (0..STALLING_SEEDS).into_par_iter().for_each(|seed| {
+        if let Some(violation) = run(&Scenario::stalling(seed), None, None).violations.first() {
+            panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed} --stalling");
         }
     });
 }

@@ -100,18 +100,12 @@ impl Turn<'_, '_> {
             (None, Some(rolled)) => rolled.is_outdated = true,
             (None, None) => {}
         }
-        // Late work that has no part in the walk yet is left to the next revision, which looks for its company.
-        if trigger.is_none()
-            && collection.rolled.as_ref().is_some_and(|rolled| rolled.is_last)
-            && collection.walk.get(host).is_none()
-        {
-            return shared.send(host, ToAgent::Release { trace, ticket: None, outcome: Outcome::Later });
-        }
         let is_late_work = collection.is_late_trigger(shared.now - millis(waited_ms.into()));
         // An ask that is still on its way answers this offer. Another would keep a slow host owing for ever.
         if !collection.walk.get(host).is_some_and(|asked| asked.is_ask_on_its_way(&shared.fleet[host])) {
             collection.ask_for(host, is_late_work, shared);
         }
+        collection.walk.entry(host).has_late_work |= trigger.is_none();
         if holds_records {
             collection.walk.entry(host).claim();
         }

@@ -339,7 +339,7 @@ impl Case<'_> {
                 verdict.add(Some(asked.host), GapReason::Running, "recorded more after it was last asked");
             } else if asked.is_trailing(host) && !self.is_unreachable(asked.host) {
                 // A stream that has begun brings new records unasked, and a late trigger alone shows no late visit.
-                if !asked.epoch_tags.is_empty() && asked.received == 0 {
+                if (asked.has_late_work || !asked.epoch_tags.is_empty()) && asked.received == 0 {
                     verdict.add(Some(asked.host), GapReason::Running, NOT_PULLED).hope_until = NEVER;
                 }
             } else if asked.is_named() && asked.lacks_piece(host) {

@@ -13,6 +13,7 @@ use crate::{host_name, service_name};
 
 /// A live link can stall for this long, and a seal waits for it until the last moment.
 const STALL: Time = 2 * SECOND;
+const LAST_CALL: Time = 6400 * MS;
 const LAST_MOMENT: Time = 9200 * MS;
 
 pub struct Case<'a> {
@@ -58,6 +59,14 @@ impl Case<'_> {
         let had_time = self.revisions.len() == 1 && sealed < self.trace.flagged + LAST_MOMENT;
         let is_lasting = troubled.touch(0, sealed.saturating_sub(STALL)) && troubled.touch(sealed, sealed);
         troubled.touch(begun, sealed) && (is_lasting || !had_time)
+    }
+
+    /// Whether the visit began as a running request was being sealed, when only a trail can still lead to it.
+    fn is_past_last_roll(&self, visit: &Visit) -> bool {
+        let Revision { sealed, gaps, .. } = self.revision();
+        visit.begun > self.trace.flagged + LAST_CALL
+            && visit.begun + LAST_MOMENT - LAST_CALL > *sealed
+            && gaps.iter().any(|gap| gap.reason == GapReason::Running)
     }
 
     /// Whether the fleet had never heard of the visit's SDK, so that nothing could know to wait for it.
@@ -131,7 +140,11 @@ impl Case<'_> {
         for (place, visit) in trace.visits.iter().enumerate() {
             // A verdict covers the visits begun before the trigger, those that it shows, and their callers.
             let caused = |callee: &Visit| callee.call.is_some_and(|call| trace.calls[call].visit == place);
-            let has_shown_callee = trace.visits.iter().any(|callee| caused(callee) && self.held(callee) > 0);
+            let shows_it = |callee: &Visit| {
+                let is_signed = callee.call.is_some_and(|call| trace.calls[call].is_signed);
+                caused(callee) && self.held(callee) > 0 && (is_signed || !self.is_past_last_roll(visit))
+            };
+            let has_shown_callee = trace.visits.iter().any(shows_it);
             // A plug-in's visit that is lost whole can be missed only through its neighbours' records.
             let has_vanished =
                 visit.exported && !visit.loose && visit.dropped <= revision.sealed && !self.is_in_evidence(place);
