@@ -96,7 +96,7 @@ impl Credit {
 
     /// Notes that a piece on the link, which has `sent` so much, has been allowed `ahead` more.
     pub(crate) fn allowed(&mut self, fleet: &mut Fleet, host: HostIndex, sent: u64, ahead: u64, now: Time) {
-        let Some(Link { window, .. }) = &mut fleet[host].link else { return };
+        let Some(Link { window, .. }) = fleet[host].link.as_deref_mut() else { return };
         let wanted = (BULK_GROWTH * sent).min(ahead) as u32;
         if wanted >= window.wanted(now) {
             window.wanted = (wanted, now);

@@ -15,6 +15,9 @@ use backtrail_model::fetch::fetch_end;
 /// A host's place in the fleet's table.
 pub(crate) type HostIndex = u32;
 
+/// Hosts get their frames at this many moments of the flush interval, chosen by their ID. So an agent wakes once for all
+/// its coordinators, and no queue in the network gets a whole fleet's frames at once.
+pub(crate) const PHASES: usize = 32;
 /// Further hosts are rejected.
 const MAX_HOSTS: usize = 200_000;
 const LOST_EPOCHS_KEPT: usize = 8;
@@ -56,7 +59,8 @@ pub(crate) struct Host {
     pub departed: bool,
     /// The store's roster has `info`.
     pub registered: bool,
-    pub link: Option<Link>,
+    /// Apart, since it changes with every frame, and other cores read the rest.
+    pub link: Option<Box<Link>>,
     /// Counts the host's links from one, and so names each one's streams.
     pub generation: u32,
     down_since: Time,
@@ -83,7 +87,7 @@ impl Host {
     /// Whether it has been quiet for a while, and owes nothing that would show it to be silent.
     pub(crate) fn is_idle(&self, now: Time) -> bool {
         let is_idle = |link: &Link| link.pings.is_empty() && link.outbox.is_empty() && now - link.heard_at > SILENCE;
-        self.link.as_ref().is_some_and(is_idle)
+        self.link.as_deref().is_some_and(is_idle)
     }
 
     pub(crate) fn has_lost(&self, epoch_tag: u32) -> bool {
@@ -150,8 +154,8 @@ pub(crate) struct Fleet {
     pub roster_version: u64,
     /// Until then, the roster's live hosts may still be dialling this coordinator, which has just started.
     pub gathering_until: Time,
-    /// The hosts whose outbox may hold something.
-    pub to_flush: Vec<HostIndex>,
+    /// By phase, the hosts whose outbox may hold something.
+    pub to_flush: [Vec<HostIndex>; PHASES],
 }
 
 impl std::ops::Index<HostIndex> for Fleet {
@@ -216,9 +220,9 @@ impl Fleet {
 
     /// Queues a message, unless the host has no link.
     pub(crate) fn send(&mut self, index: HostIndex, message: ToAgent) {
-        let Some(link) = &mut self.hosts[index as usize].link else { return };
+        let Host { id, link: Some(link), .. } = &mut self.hosts[index as usize] else { return };
         if link.outbox.is_empty() {
-            self.to_flush.push(index);
+            self.to_flush[id.0 as usize % PHASES].push(index);
         }
         link.urgent |= !matches!(message, ToAgent::Release { ticket: Some(_), .. } | ToAgent::Credit(_));
         link.outbox.push(message);
@@ -260,10 +264,10 @@ impl Fleet {
         let host = &mut self[index];
         host.generation += 1;
         let (outbox, pings, window) = (Vec::new(), VecDeque::new(), Window::default());
-        host.link = Some(Link { id, outbox, urgent: false, pings, heard_at: now, window, next_round: 0 });
+        host.link = Some(Box::new(Link { id, outbox, urgent: false, pings, heard_at: now, window, next_round: 0 }));
     }
 
-    pub(crate) fn disconnect(&mut self, index: HostIndex, now: Time) -> Option<Link> {
+    pub(crate) fn disconnect(&mut self, index: HostIndex, now: Time) -> Option<Box<Link>> {
         let host = &mut self[index];
         host.down_since = host.quiet_since().unwrap_or(now);
         host.link.take()

@@ -4,16 +4,18 @@ use backtrail_model::{HostInfo, Text};
 use backtrail_wire::link::ToAgent;
 use foldhash::HashMap;
 
-use crate::fleet::{HostIndex, Link, LinkId};
+use crate::fleet::{HostIndex, Link, LinkId, PHASES};
 use crate::roll::Rolls;
 use crate::shared::Common;
 use crate::time::{Time, halved_to, millis, next_beat};
 
-/// A frame costs both ends a system call, so the flush interval grows to keep to about this many a second.
+/// A frame costs both ends a system call, so the flush interval grows with the links, to keep to about this many a
+/// second.
 const FRAMES_PER_S: Time = 8000;
 /// Or to this, when the coordinator is short of time.
 const FRAMES_PER_S_STRAINED: Time = 1000;
 const MAX_FLUSH_INTERVAL: Time = millis(100);
+pub(crate) const PHASE_STEP: Time = MAX_FLUSH_INTERVAL / PHASES as Time;
 /// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
 const AWAIT_ANSWER: Time = millis(150);
 /// Releases and credit, which no walk waits for, go with the next urgent frame or after this long, or at the
@@ -41,8 +43,7 @@ pub(crate) struct Links {
     pub has_news: bool,
     /// The hosts that the last flush pinged.
     pinged: Vec<HostIndex>,
-    next_flush: Time,
-    next_lazy_flush: Time,
+    flushed_at: Time,
     next_bulk_flush: Time,
 }
 
@@ -135,45 +136,43 @@ impl Links {
     }
 
     pub(crate) fn flush(&mut self, common: &mut Common, is_strained: bool) {
-        let now = common.now;
-        if now < self.next_flush {
-            if now >= self.next_bulk_flush && !common.credit.bulk.is_empty() {
-                self.next_bulk_flush = now + BULK_FLUSH_INTERVAL;
-                for host in std::iter::from_fn(|| common.credit.bulk.pop_first()).take(BULK_LINKS) {
-                    let link = common.fleet[host].link.as_mut().filter(|link| !link.outbox.is_empty());
-                    link.into_iter().for_each(|link| self.send(host, link, now));
-                }
+        let (now, before) = (common.now, std::mem::replace(&mut self.flushed_at, common.now));
+        let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
+        let interval = halved_to(MAX_FLUSH_INTERVAL, self.len() as Time * millis(1000) / per_s);
+        let lazy_interval = LAZY_FLUSH_INTERVAL.max(Rolls::interval(&common.fleet));
+        for phase in 0..PHASES {
+            let offset = phase as Time * PHASE_STEP % interval.max(PHASE_STEP);
+            let is_due = |period| next_beat(before - offset, period) <= now - offset;
+            if is_due(interval) {
+                self.flush_phase(phase, is_due(lazy_interval), common);
             }
-            return;
         }
-        common.credit.bulk.clear();
-        let is_lazy_due = now >= self.next_lazy_flush;
-        if is_lazy_due {
-            self.next_lazy_flush = next_beat(now, LAZY_FLUSH_INTERVAL.max(Rolls::interval(&common.fleet)));
+        if now >= self.next_bulk_flush && !common.credit.bulk.is_empty() {
+            self.next_bulk_flush = now + BULK_FLUSH_INTERVAL;
+            for host in std::iter::from_fn(|| common.credit.bulk.pop_first()).take(BULK_LINKS) {
+                let link = common.fleet[host].link.as_mut().filter(|link| !link.outbox.is_empty());
+                link.into_iter().for_each(|link| self.send(host, link, now));
+            }
         }
-        let (mut frames, mut dead) = (0, Vec::new());
-        let fleet = &mut common.fleet;
-        fleet.to_flush.retain(|&index| {
+    }
+
+    fn flush_phase(&mut self, phase: usize, is_lazy_due: bool, common: &mut Common) {
+        let (now, fleet, mut dead) = (common.now, &mut common.fleet, Vec::new());
+        fleet.to_flush[phase].retain(|&index| {
             let host = &mut fleet.hosts[index as usize];
             let is_dead = host.quiet_since().is_some_and(|since| now - since > CLOSE_AFTER && now > common.grace_until);
             let Some(link) = host.link.as_mut().filter(|link| !link.outbox.is_empty()) else { return false };
+            let is_awaited =
+                link.pings.back().is_some_and(|&sent| now - sent < AWAIT_ANSWER) && !link.window.has_backlog(now);
             if is_dead {
                 dead.push(link.id);
-            } else if link.pings.back().is_some_and(|&sent| now - sent < AWAIT_ANSWER) && !link.window.has_backlog(now)
-            {
-                return true;
-            } else if link.urgent || is_lazy_due {
+            } else if !is_awaited && (link.urgent || is_lazy_due) {
                 self.send(index, link, now);
-                frames += 1;
             } else {
                 return true;
             }
             false
         });
-        if frames > 0 {
-            let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
-            self.next_flush = next_beat(now, halved_to(MAX_FLUSH_INTERVAL, frames * millis(1000) / per_s));
-        }
         dead.into_iter().for_each(|id| self.close(id, common));
     }
 }

@@ -84,7 +84,7 @@ impl Coordinator {
         self.common.stats.traces == 0
             && self.waiting() == 0
             && self.report.is_idle()
-            && self.common.fleet.to_flush.is_empty()
+            && self.common.fleet.to_flush.iter().all(Vec::is_empty)
     }
 
     /// The share of its time that the busiest thread between the links and this has lately been at work.

@@ -10,8 +10,8 @@ use crate::part::{Gate, Part};
 use crate::shared::{Common, Effect};
 use crate::table::PARTS;
 
-/// Less work than this, about a millisecond's, does not pay for waking other threads.
-const WORTH_SHARING: usize = 300;
+/// Less work than this, about two milliseconds', does not pay for waking other threads.
+const WORTH_SHARING: usize = 600;
 
 impl Coordinator {
     /// Lets up to so many threads decide at once, when there is much to do.

@@ -13,12 +13,10 @@ use super::lanes::Lanes;
 use super::metrics::CoreMetrics;
 use super::strain::Strain;
 use crate::inbound::Inbound;
+use crate::links::PHASE_STEP;
 use crate::time::{Time, next_beat};
 use crate::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL};
 
-/// While there is work, input gathers for this long between ticks, so that no message costs a thread's wake-up. Every
-/// beat on which frames leave is a multiple of it.
-const BUSY_TICK: Duration = Duration::from_micros(3125);
 /// A core that has not taken its input for this long is stuck, and its agents should turn to another coordinator.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// A stopping coordinator abandons what is left after this long. Agents offer it to another.
@@ -119,7 +117,8 @@ impl Driver {
                 _ => {}
             }
             rests.begin();
-            let next_tick = next_beat((woke - began).as_micros() as Time, BUSY_TICK.as_micros() as Time);
+            // Input gathers until the next frames are due, so that no message costs a thread's wake-up.
+            let next_tick = next_beat((woke - began).as_micros() as Time, PHASE_STEP);
             std::thread::sleep(Duration::from_micros(next_tick as u64).saturating_sub(began.elapsed()));
         }
         // Lets the lanes write the last releases.
