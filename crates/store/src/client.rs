@@ -38,6 +38,8 @@ const MOST_HALVINGS: f64 = 6.0;
 const BUSY_RATE: f64 = 800.0;
 /// Where the longest period would gather more than this, half of it does as well, and a storm holds less memory.
 const AMPLE_BYTES: f64 = 1e6;
+/// An item that has waited this long is unlikely to be readable within 10 s of its trigger.
+const OVERDUE: Duration = Duration::from_secs(8);
 const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
 /// While seals wait, new requests are looked at this often.
 const LONGEST_SLEEP: Duration = Duration::from_millis(25);
@@ -157,15 +159,24 @@ impl Lane {
     }
 
     /// The next pack's items, if they may leave and are many or have waited since before `departure`.
+    ///
+    /// After an outage, those that can still be in time go first. The overdue keep a third of each pack.
     fn take(&mut self, departure: Instant, period: Duration) -> Option<(Vec<Write>, OwnedSemaphorePermit)> {
         let (oldest, is_full) = (self.writes.front()?.2, self.bytes >= PACK_BYTES);
         let is_due = is_full || if self.fills { oldest.elapsed() >= period } else { oldest <= departure };
         let flight = is_due.then(|| self.flights.clone().try_acquire_owned().ok())??;
+        let overdue = self.writes.partition_point(|(.., since)| since.elapsed() > OVERDUE);
         let (mut writes, mut bytes) = (Vec::new(), 0);
-        while let Some((write, size, _)) = self.writes.pop_front() {
-            writes.push(write);
-            bytes += size;
-            if bytes >= PACK_BYTES * 3 / 2 || writes.len() == PACK_ITEMS {
+        for (start, thirds) in [(overdue, 2), (0, 3)] {
+            let mut count = 0;
+            for (_, size, _) in self.writes.range(start..).take(PACK_ITEMS * thirds / 3 - writes.len()) {
+                (count, bytes) = (count + 1, bytes + size);
+                if bytes >= PACK_BYTES * thirds / 2 {
+                    break;
+                }
+            }
+            writes.extend(self.writes.drain(start..start + count).map(|(write, ..)| write));
+            if bytes >= PACK_BYTES * 3 / 2 {
                 break;
             }
         }
@@ -251,8 +262,11 @@ impl Shared {
 
             // Traces are spread evenly over the coordinators.
             let coordinators = self.coordinators(shards);
-            let effort =
-                Effort::for_rate((rate.items * coordinators as f64) as u64, rate.bytes as u64 * coordinators as u64);
+            // A backlog calls for speed as a storm does, however little is arriving.
+            let queued = |of: fn(&Lane) -> usize| lanes.iter().flatten().map(of).sum::<usize>() as f64;
+            let load = [rate.items.max(queued(|lane| lane.writes.len())), rate.bytes.max(queued(|lane| lane.bytes))];
+            let [items, bytes] = load.map(|own| (own * coordinators as f64) as u64);
+            let effort = Effort::for_rate(items, bytes);
             let (period, mut until_next) = (rate.period(shards, coordinators), LONGEST_SLEEP);
             for ([seals, chunks], shard) in lanes.iter_mut().zip(0..) {
                 // Every coordinator's pack reaches the leader together, and they share one round of Raft.
@@ -371,4 +385,19 @@ impl Shared {
             self.replies.send(queries.collect()).ok();
         }
     }
+}
+
+#[test]
+fn after_an_outage_timely_items_go_first_and_overdue_ones_still_move() {
+    let (mut lane, now, size) = (Lane::new(), Instant::now(), PACK_BYTES / 2);
+    for index in 0..9 {
+        let attempt = Attempt { sealer: 1, ticket: backtrail_model::Ticket(1) };
+        let chunk = Chunk { trace: 1.into(), attempt, class: Class::Error, index, spans: Vec::new() };
+        let since = if index < 4 { now - OVERDUE * 2 } else { now + OVERDUE * 100 };
+        lane.writes.push_back((Write::Chunk(chunk), size, since));
+        lane.bytes += size;
+    }
+    let packs = std::iter::from_fn(|| lane.take(now, BEAT));
+    let packs: Vec<Vec<_>> = packs.map(|(pack, _)| pack.iter().flat_map(|write| write.receipt().1).collect()).collect();
+    assert_eq!((packs, lane.bytes), (vec![vec![4, 5, 0], vec![6, 7, 1], vec![8, 2, 3]], 0));
 }
