@@ -2,20 +2,16 @@
 
 use std::fs::{File, OpenOptions};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, fcntl_setfl};
 
 /// Their reads and writes are of whole pages, from memory that is aligned to one.
 pub const PAGE: usize = 4096;
 
-/// A file system that cannot bypass the cache, such as tmpfs, gives an ordinary file.
+/// Bypassing the cache is advice. A file system that declines it takes the same reads and writes.
 pub fn open(options: &OpenOptions, path: &Path) -> io::Result<File> {
-    match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => options.open(path),
-        file => file,
-    }
+    options.open(path).inspect(|file| _ = fcntl_setfl(file, OFlags::DIRECT))
 }
 
 /// A buffer with room for `len` more bytes, whose next byte will lie `offset` into a page.
