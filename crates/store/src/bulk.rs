@@ -88,13 +88,14 @@ impl Bulk {
 
     async fn send(&self, request: &Message, patience: Duration, is_stuck: &Notify) -> io::Result<Message> {
         let link = self.state.lock().idle.pop().unwrap_or_else(|| Link::new(&self.address, &self.dialer));
-        let mut probe = Probe { bulk: self, sent: None, answered: None };
+        let (mut probe, mut was_stuck) = (Probe { bulk: self, sent: None, answered: None }, false);
         let watching = async {
             sleep(PATIENCE + Duration::from_secs_f64(request.bytes() as f64 / SLOWEST_BYTES_PER_S)).await;
             let probe_patience = PATIENCE + 2 * self.state.lock().probe_time;
             let mut probing = std::pin::pin!(link.exchange(Message::new(&Request::Answers(Vec::new()), []), patience));
             probe.sent = Some(Instant::now());
             if timeout(probe_patience, &mut probing).await.is_err() {
+                was_stuck = true;
                 is_stuck.notify_one();
                 probing.await.ok();
             }
@@ -107,7 +108,7 @@ impl Bulk {
             never = watching => never,
         };
         let idle = &mut self.state.lock().idle;
-        if idle.len() < MOST_IDLE {
+        if !was_stuck && idle.len() < MOST_IDLE {
             idle.push(link);
         }
         Ok(answer)
