@@ -24,6 +24,9 @@ const LONGEST_REST: Duration = Duration::from_secs(30);
 const SCRUB_BYTES_PER_S: f64 = 16e6;
 const FIRST_SCRUB: Duration = Duration::from_secs(60);
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(6 * 3600);
+/// After an outage every node has long been silent, and they come back one by one. So the fleet's leader gives none up
+/// until it has led for this long without a break.
+const RECOVERY: Duration = Duration::from_secs(5);
 
 pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken) {
     let chores = async {
@@ -65,7 +68,7 @@ impl Context {
     }
 
     async fn tend_layout(&self) {
-        let mut saved = 0;
+        let (mut saved, mut leading_since, mut looked) = (0, Instant::now(), Instant::now());
         loop {
             let layout = self.view.wait_for_layout().await;
             if layout.version != saved {
@@ -77,7 +80,12 @@ impl Context {
                 }
             }
             self.share_abandoned();
-            tokio::time::timeout(Duration::from_secs(2), self.follow_members()).await.ok();
+            let was_stalled = std::mem::replace(&mut looked, Instant::now()).elapsed() > RECOVERY;
+            if was_stalled || self.fleet_replica().and_then(|replica| replica.leadership()).is_err() {
+                leading_since = looked;
+            }
+            let following = self.follow_members(leading_since.elapsed() > RECOVERY);
+            tokio::time::timeout(Duration::from_secs(2), following).await.ok();
             self.set_gauges(&layout);
             beat::next(BEAT).await;
         }
@@ -91,7 +99,7 @@ impl Context {
     }
 
     /// As the leader of the fleet's group: takes in new nodes, and moves the replicas of lost ones.
-    async fn follow_members(&self) -> Result<(), backtrail_api::Unavailable> {
+    async fn follow_members(&self, may_give_up: bool) -> Result<(), backtrail_api::Unavailable> {
         let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
         replica.leadership()?;
         let layout = self.layout()?;
@@ -101,7 +109,7 @@ impl Context {
         }
         members.retain(|address, standing| {
             let seen = self.view.peer(address).seen();
-            let is_lost = seen.fresh().is_none() && seen.asked.elapsed() > self.rebuild_after;
+            let is_lost = may_give_up && seen.fresh().is_none() && seen.asked.elapsed() > self.rebuild_after;
             match standing {
                 Standing::Active if is_lost => *standing = Standing::Lost,
                 Standing::Lost if seen.fresh().is_some() => *standing = Standing::Active,

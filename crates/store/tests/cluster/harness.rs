@@ -154,7 +154,10 @@ impl Cluster {
     }
 
     pub async fn admin(&self, action: admin::Action) -> anyhow::Result<()> {
-        let stores = self.up().into_iter().map(|node| self.address(node)).collect();
+        Self::admin_at(self.up().into_iter().map(|node| self.address(node)).collect(), action).await
+    }
+
+    pub async fn admin_at(stores: Vec<String>, action: admin::Action) -> anyhow::Result<()> {
         let command = admin::Command { stores, cluster_key: Default::default(), tls_dir: None, action };
         timeout(PATIENCE, admin::run(command)).await.expect("the command ends")
     }

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use backtrail_store::admin::Action;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
 
 use crate::harness::{Cluster, SHARDS, files, until};
 
@@ -29,6 +32,66 @@ async fn empty_nodes_wait_to_be_bootstrapped_and_only_once() {
     }
     cluster.settle().await;
     cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+/// Another way to the node, on which a request that names it, as only a bootstrap does, is held for a few status polls.
+async fn slow_way_to(address: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let way = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (mut from_near, mut to_near) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_far, mut to_far) = TcpStream::connect(&address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_far, &mut to_near).await });
+        let mut bytes = Vec::with_capacity(4096);
+        while from_near.read_buf(&mut bytes).await.is_ok_and(|len| len > 0) {
+            if String::from_utf8_lossy(&bytes).contains(&address) {
+                sleep(Duration::from_millis(700)).await;
+            }
+            to_far.write_all(&bytes).await.ok();
+            bytes.clear();
+        }
+    });
+    way
+}
+
+/// One shard lies wholly on the three nodes whose requests are late.
+#[tokio::test]
+async fn founders_whose_bootstrap_requests_are_late_still_found_their_shards() {
+    let mut cluster = Cluster::plan(4, |_| {});
+    (0..4).for_each(|node| cluster.run(node));
+    let mut ways = cluster.addresses();
+    for (node, way) in ways.iter_mut().enumerate() {
+        until("it listens", async || cluster.get(node, "/ready").await.0 == 503).await;
+        if node > 0 {
+            *way = slow_way_to(way.clone()).await;
+        }
+    }
+    Cluster::admin_at(ways, Action::Bootstrap { shards: 4 }).await.unwrap();
+    cluster.settle().await;
+    let mut writer = cluster.writer();
+    writer.store(20).await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn no_replica_moves_when_nodes_come_back_one_by_one_from_an_outage_of_all() {
+    let cluster = Cluster::start(4, |config| config.rebuild_after = Duration::from_secs(3)).await;
+    let places = async || {
+        let groups = cluster.get(0, "/api/v1/cluster").await.1["groups"].clone();
+        groups.as_array().unwrap().iter().map(|group| group["nodes"].clone()).collect::<Vec<_>>()
+    };
+    let before = places().await;
+    let keeps_layout =
+        |node: &usize| before[SHARDS as usize].as_array().unwrap().contains(&cluster.address(*node).into());
+    let (first, last): (Vec<_>, Vec<_>) = (0..4).partition(keeps_layout);
+    (0..4).for_each(|node| cluster.cut(node, true));
+    sleep(Duration::from_secs(4)).await;
+    first.iter().for_each(|&node| cluster.cut(node, false));
+    until("the fleet's group has a leader", async || cluster.get(first[0], "/api/v1/fleet").await.0 == 200).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(places().await, before);
+    cluster.cut(last[0], false);
+    cluster.settle().await;
 }
 
 #[tokio::test]
