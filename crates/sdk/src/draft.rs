@@ -74,7 +74,7 @@ impl Spare for Draft {
 }
 
 impl Draft {
-    /// The tags of the fixed fields are written here, for every span that the draft will hold.
+    /// The tag of the ID is written here, for every span that the draft will hold.
     pub fn new() -> Box<Self> {
         let mut draft = Box::new(Self {
             keys: [0; _],
@@ -89,7 +89,6 @@ impl Draft {
             buffer: Buffer::default(),
         });
         let fixed = draft.buffer.start::<FIXED_LEN>();
-        fixed[KIND_AT - 1..FLAGS_AT].copy_from_slice(&[field::KIND << 3, 0, 0x85, 1]);
         fixed[ID_AT - 2..ID_AT].copy_from_slice(&[field::SPAN_ID << 3 | 2, 8]);
         draft
     }
@@ -102,8 +101,8 @@ impl Draft {
         // In OTLP's span flags, bit 8 says that bit 9 is known, and bit 9 that the parent is remote.
         let remote = if kind != Kind::Internal && parent != 0 { 3 } else { 1 };
         let fixed = self.buffer.start::<FIXED_LEN>();
-        fixed[KIND_AT] = kind as u8;
-        fixed[FLAGS_AT..][..2].copy_from_slice(&[visit.trace_flags, remote]);
+        let tags = u64::from_le_bytes([field::KIND << 3, kind as u8, 0x85, 1, 0, remote, 0, 0]);
+        fixed[..8].copy_from_slice(&(tags | u64::from(visit.trace_flags) << (8 * FLAGS_AT)).to_le_bytes());
         fixed[ID_AT..][..8].copy_from_slice(&id.to_be_bytes());
         fixed[PARENT_AT - 2..PARENT_AT].copy_from_slice(&[field::PARENT << 3 | 2, 8]);
         fixed[PARENT_AT..].copy_from_slice(&parent.to_be_bytes());

@@ -2,7 +2,7 @@
 //! that for a literal key the compiler works out all that does not depend on the value.
 
 use bytemuck::{Pod, cast};
-use wide::{u8x16, u16x8};
+use wide::{u8x16, u16x8, u32x4};
 
 use crate::value::Value;
 
@@ -29,7 +29,7 @@ const DOUBLE: u8 = 4 << 3 | 1;
 pub fn name(room: &mut [u8], name: &str) -> Option<usize> {
     (name.len() <= SHORT_TEXT).then(|| {
         put(room, 0, [NAME, name.len() as u8]);
-        put_literal(&mut room[2..], name.as_bytes());
+        copy(&mut room[2..][..name.len()], name.as_bytes());
         2 + name.len()
     })
 }
@@ -72,8 +72,7 @@ pub fn attribute(room: &mut [u8], key: &str, value: Value<'_>) -> Option<usize> 
 fn open(room: &mut [u8], key: &[u8], tag: u8, len: usize, text_len: Option<usize>) -> usize {
     // As words, because the compiler would store arrays a byte at a time.
     let start = u32::from_le_bytes([ATTRIBUTE, key.len() as u8 + 5, KEY, key.len() as u8]);
-    put(room, 0, (start + ((len as u32) << 8)).to_le());
-    put_literal(&mut room[4..], key);
+    put_key(room, start + ((len as u32) << 8), key);
     let value = match text_len {
         Some(text_len) => u32::from_le_bytes([VALUE, 2, tag, 0]) + text_len as u32 * (1 << 8 | 1 << 24),
         None => u32::from_le_bytes([VALUE, 1, tag, 0]) + ((len as u32) << 8),
@@ -93,9 +92,8 @@ fn long_text(room: &mut [u8], key: &[u8], text: &[u8]) -> Option<usize> {
     const EACH: u64 = 1 << 8 | 1 << 32 | 1 << 48;
     let lengths = text.len() as u64 * EACH + (3 << 8 | (8 + key.len() as u64) << 48);
     let word = (lengths + (lengths & (0x3f80 * EACH))) | u64::from_le_bytes([VALUE, 0x80, 0, TEXT, 0x80, 0, 0x80, 0]);
-    put(room, 0, ((word >> 48 << 8) as u32 | u32::from_le_bytes([ATTRIBUTE, 0, 0, KEY])).to_le());
-    room[4] = key.len() as u8;
-    put_literal(&mut room[5..], key);
+    room[0] = ATTRIBUTE;
+    put_key(&mut room[1..], u32::from_le_bytes([0, 0, KEY, key.len() as u8]) | (word >> 48) as u32, key);
     put(room, 5 + key.len(), word.to_le());
     room[11 + key.len()..end].copy_from_slice(text);
     Some(end)
@@ -130,15 +128,24 @@ fn put<Word: Pod>(room: &mut [u8], at: usize, word: Word) {
     room[at..][..size_of::<Word>()].copy_from_slice(bytemuck::bytes_of(&word));
 }
 
-/// Writes text that is usually a literal, and up to 8 bytes of anything after it.
+/// Writes the four bytes of `start`, the key, and up to four bytes of anything. Stores are what a span waits for when
+/// it ends, and the usual key takes one.
 #[inline(always)]
-fn put_literal(room: &mut [u8], text: &[u8]) {
-    match (text.first_chunk(), text.last_chunk()) {
-        (Some(&first), Some(&last)) if (9..=16).contains(&text.len()) => {
-            let rest = u64::from_le_bytes(last) >> (8 * (16 - text.len()));
-            put::<u8x16>(room, 0, cast([first, rest.to_le_bytes()]));
-        }
-        _ => copy(&mut room[..text.len()], text),
+fn put_key(room: &mut [u8], start: u32, key: &[u8]) {
+    let (Some(&first), Some(&last)) = (key.first_chunk::<4>(), key.last_chunk::<8>()) else {
+        put(room, 0, start.to_le());
+        return copy(&mut room[4..][..key.len()], key);
+    };
+    let next = match key[4..].first_chunk() {
+        Some(&next) => next,
+        None => (u64::from_le_bytes(last) >> (8 * (12 - key.len()))).to_le_bytes(),
+    };
+    let [second, third] = cast(next);
+    put(room, 0, u32x4::new([0, cast(first), second, third]) | u32x4::new([start.to_le(), 0, 0, 0]));
+    match key.len() {
+        ..=12 => {}
+        13..=20 => put(room, key.len() - 4, last),
+        _ => copy(&mut room[12..4 + key.len()], &key[8..]),
     }
 }
 
