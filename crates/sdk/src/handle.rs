@@ -6,7 +6,6 @@ use std::ops::Deref;
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering;
 
-use crate::local::Local;
 use crate::visit::Visit;
 
 /// `Visit::counts` has the handles in its low half, and in its high half the records written or promised.
@@ -27,7 +26,7 @@ impl Handle {
     /// The first handle, which has promised one record.
     #[inline]
     pub fn new(mut visit: Box<Visit>) -> Self {
-        (*visit.counts.get_mut(), *visit.home_spans.get_mut(), visit.home) = (HANDLE + RECORD, 0, Local::token());
+        *visit.counts.get_mut() = HANDLE + RECORD;
         Self(NonNull::from(Box::leak(visit)))
     }
 
@@ -35,51 +34,31 @@ impl Handle {
     #[inline]
     pub fn share(&self, records: u32) -> Option<(Self, u32)> {
         let before = self.counts.fetch_add(HANDLE + u64::from(records) * RECORD, Ordering::Relaxed);
-        if self.total(before) as u32 >= MAX_HANDLES {
+        if before as u32 >= MAX_HANDLES {
             self.counts.fetch_sub(HANDLE, Ordering::Relaxed);
             return None;
         }
-        Some((Self(self.0), (before.wrapping_add(RECORD / 2) / RECORD) as u32))
-    }
-
-    /// As [`Handle::share`] for one span, but with no atomic operation on the thread that began the visit. The numbers
-    /// that it returns there count down.
-    #[inline(always)]
-    pub fn share_for_span(&self) -> Option<(Self, u32)> {
-        let before = self.home_spans.load(Ordering::Relaxed);
-        if self.home != Local::token() || before >= MAX_HANDLES / 2 {
-            return self.share(1);
-        }
-        self.home_spans.store(before + 1, Ordering::Relaxed);
-        Some((Self(self.0), !before))
-    }
-
-    /// The handles and the records. A span is seen in `home_spans` if its release or its parent's is seen in `counts`.
-    #[inline(always)]
-    fn total(&self, counts: u64) -> u64 {
-        counts.wrapping_add(u64::from(self.home_spans.load(Ordering::Relaxed)) * (HANDLE + RECORD))
+        Some((Self(self.0), (before / RECORD) as u32))
     }
 
     /// The visit and its count of records, if this is the only handle.
     #[inline]
     pub fn into_only(self) -> Result<(Box<Visit>, u32), Self> {
-        let total = self.total(self.counts.load(Ordering::Acquire));
-        if total as u32 != 1 {
+        let counts = self.counts.load(Ordering::Acquire);
+        if counts as u32 != 1 {
             return Err(self);
         }
         // SAFETY: the pointer came from a box, and the Acquire load follows the release of every other handle.
-        Ok((unsafe { Box::from_raw(self.0.as_ptr()) }, (total / RECORD) as u32))
+        Ok((unsafe { Box::from_raw(self.0.as_ptr()) }, (counts / RECORD) as u32))
     }
 
     /// Counts `records` that were not promised. The last handle gets the visit and its count of records.
     #[inline]
     pub fn release(self, records: u32) -> Option<(Box<Visit>, u32)> {
         let change = (u64::from(records) * RECORD).wrapping_sub(HANDLE);
-        let others = |counts: u64| (self.total(counts) as u32 != 1).then_some(counts.wrapping_add(change));
-        let counts = self.counts.fetch_update(Ordering::Release, Ordering::Acquire, others).err()?;
-        let records = records.wrapping_add((self.total(counts) / RECORD) as u32);
+        let counts = self.counts.fetch_add(change, Ordering::AcqRel).wrapping_add(change);
         // SAFETY: the pointer came from a box, and every other handle has been released.
-        Some((unsafe { Box::from_raw(self.0.as_ptr()) }, records))
+        (counts as u32 == 0).then(|| (unsafe { Box::from_raw(self.0.as_ptr()) }, (counts / RECORD) as u32))
     }
 }
 

@@ -70,12 +70,6 @@ impl Local {
         Self::with(|local| (local.visits.prefetch(), local.drafts.prefetch()));
     }
 
-    /// No two threads that are alive have the same.
-    #[inline(always)]
-    pub fn token() -> usize {
-        Self::with(|local| std::ptr::from_ref(local).addr())
-    }
-
     /// Never zero.
     #[inline(always)]
     pub fn random_id(&self) -> u64 {

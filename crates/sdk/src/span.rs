@@ -48,7 +48,7 @@ impl Context {
     /// Begins a child span, which ends when it is dropped.
     #[inline(always)]
     pub fn span(&self, name: &str) -> Span {
-        let Some((visit, number)) = self.visit.as_ref().and_then(Handle::share_for_span) else {
+        let Some((visit, number)) = self.visit.as_ref().and_then(|visit| visit.share(1)) else {
             return Span::default();
         };
         let (id, mut draft) = (visit.span_id(number), Local::with(|local| local.drafts.take(Draft::new)));

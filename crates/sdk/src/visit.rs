@@ -1,6 +1,6 @@
 //! One stay of a request in this process: how it begins and ends.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use backtrail_model::TraceId;
@@ -70,8 +70,6 @@ pub struct Visit {
     pub was_served: AtomicBool,
     /// Other vendors' `tracestate` members, each after a comma.
     pub others: Vec<u8>,
-    pub home: usize,
-    pub home_spans: AtomicU32,
     next: Option<Box<Self>>,
     pub passed: Passed,
     /// The hosts that replies have named. It is only ever tried: a crumb left out costs a walk one more round.
@@ -100,8 +98,6 @@ impl Visit {
             has_trail: false,
             was_served: AtomicBool::new(false),
             others: Vec::new(),
-            home: 0,
-            home_spans: AtomicU32::new(0),
             next: None,
             passed: Passed::default(),
             served: Mutex::default(),
