@@ -5,13 +5,13 @@
 //! and never gives back, and one for the rest, whose free pages return to the system.
 
 use std::ffi::c_long;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use backtrail_node::parse;
 use libmimalloc_sys as mi;
 use memmap2::{Advice, MmapMut, MmapRaw};
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Options that the bindings do not name.
 const PURGE_DELAY_MS: mi::mi_option_t = 15;
@@ -41,21 +41,18 @@ pub struct Warmed<C: clap::Args> {
 }
 
 impl<C: clap::Args> Warmed<C> {
-    pub fn bytes(&self, default: u64) -> u64 {
-        self.warm_memory.unwrap_or_else(|| default.min(memory_limit() / 2))
+    pub fn bytes(&self, default: u64) -> anyhow::Result<u64> {
+        Ok(self.warm_memory.unwrap_or(default.min(memory_limit()? / 2)))
     }
 }
 
-/// The machine's memory, or the least that this process's control group and those above it allow.
-fn memory_limit() -> u64 {
-    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let own = groups.lines().filter_map(|line| line.strip_prefix("0::/")).map(Path::new);
-    let files = own.flat_map(Path::ancestors).map(|group| group.join("memory.max"));
-    let files = files.chain(["memory/memory.limit_in_bytes".into()]);
-    let read = |file| std::fs::read_to_string(Path::new("/sys/fs/cgroup").join(file)).ok();
-    let machine = rustix::system::sysinfo();
-    let limits = files.filter_map(read).filter_map(|limit| limit.trim().parse().ok());
-    limits.fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+/// The machine's memory, or what this process's control group allows if that is less.
+fn memory_limit() -> anyhow::Result<u64> {
+    let (mut system, own) = (System::new()?, Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
+    let limits = system.process(own).and_then(Process::cgroup_limits);
+    Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
 }
 
 /// The warm arena has to be the allocator's first, and Rust allocates before `main`. So until [`start`] the allocator
@@ -92,7 +89,7 @@ fn set_option(option: mi::mi_option_t, value: c_long) {
 
 #[allow(unsafe_code)]
 fn add_arena(bytes: u64) -> anyhow::Result<&'static MmapRaw> {
-    ensure!(bytes <= memory_limit(), "it is more than this process may use");
+    ensure!(bytes <= memory_limit()?, "it is more than this process may use");
     let bytes = bytes.next_multiple_of(ARENA_STEP) as usize;
     // The allocator aligns the start, and ignores what is left of a step at the end.
     let arena = &*Box::leak(Box::new(MmapRaw::from(MmapMut::map_anon(bytes + TOUCH_STEP)?)));

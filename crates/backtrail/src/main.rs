@@ -102,8 +102,8 @@ fn act_as_store(command: &mut admin::Command, file: PathBuf) {
 
 fn run(command: Command) -> anyhow::Result<()> {
     heap::start(match &command {
-        Command::Coordinator(args) => args.role.bytes(heap::COORDINATOR_BYTES),
-        Command::Store(args) => args.role.bytes(heap::STORE_BYTES),
+        Command::Coordinator(args) => args.role.bytes(heap::COORDINATOR_BYTES)?,
+        Command::Store(args) => args.role.bytes(heap::STORE_BYTES)?,
         _ => 0,
     })?;
     let (one_thread, all_cores) = (Builder::new_current_thread, Builder::new_multi_thread);
