@@ -89,7 +89,11 @@ impl Case<'_> {
         // A loss that one revision has counted against the trace stands, however another coordinator dates the two.
         let stored = self.stored_gaps.iter().filter(|gap| gap.detail == LOST_RECORDS);
         let stored: BTreeSet<_> = stored.filter_map(|gap| self.fleet.find(HostId::of(gap.host.as_ref()?))).collect();
-        for host in lossy.chain(stored.iter().copied()).filter(|&host| is_suspect(host)) {
+        // A receiver that its exporter dropped shows only through its callees, which may be on any host.
+        let may_hide_receiver = suspects.export_delay(self.fleet) > 0;
+        let may_have_lost =
+            |&host: &HostIndex| is_suspect(host) || (may_hide_receiver && named.binary_search(&host).is_err());
+        for host in lossy.chain(stored.iter().copied()).filter(may_have_lost) {
             let is_earlier = (since..self.born).contains(&self.fleet[host].lost_at) && !stored.contains(&host);
             verdict.add(Some(host), GapReason::Unverified, if is_earlier { LOST_EARLIER } else { LOST_RECORDS });
         }

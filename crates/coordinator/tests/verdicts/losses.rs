@@ -253,3 +253,14 @@ fn a_copy_taken_by_a_service_that_began_on_a_silent_host_is_collected_when_the_h
         assert_eq!(rig.verdicts()[1..], *last);
     }
 }
+
+#[test]
+fn a_loss_on_any_host_counts_where_an_exporter_may_have_dropped_a_copy_of_the_call() {
+    for (export_delay_ms, verdict) in [(0, "2 spans"), (1000, "2 spans, host-2 unverified")] {
+        let mut rig = Rig::new(8);
+        rig.describe(5, |info| info.export_delay_ms = export_delay_ms);
+        rig.pair(Via::Proxy);
+        rig.hosts[2].lost_ms = Some(rig.now_ms);
+        assert_eq!(rig.collect(0, 7100), [verdict]);
+    }
+}
