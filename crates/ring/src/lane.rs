@@ -55,7 +55,7 @@ impl Lane {
         if self.home.get() == Self::UNUSED {
             self.home.set(LANES + THREADS.fetch_add(STRIDE, Ordering::Relaxed) % SMALL_CHUNKS);
         }
-        if self.position.get() + len > self.window.get().end { self.home.get() } else { self.chunk.get() }
+        if self.position.get() + len >= self.window.get().end { self.home.get() } else { self.chunk.get() }
     }
 
     /// Goes on from `position` of `chunk`, where an append has just ended.
@@ -67,6 +67,15 @@ impl Lane {
         self.window.set(Window { ring: ring.id(), end, cursor, origin });
         self.position.set(position);
         self.chunk.set(chunk);
+    }
+
+    /// As [`Lane::append`], for a lane whose window is in another ring.
+    pub(crate) fn append_in_new_ring(&self, ring: &Mapping, parts: [&[u8]; 3]) -> bool {
+        let Some(cursor) = ring.header().cursors.get(self.chunk.get()) else { return false };
+        self.window.get().ring != ring.id() && {
+            self.move_to(ring, self.chunk.get(), cursor.committed());
+            self.append::<6, _, _>(ring, || [], parts)
+        }
     }
 
     /// Appends if the window is in this ring and has room, and nothing else has touched its chunk. It prefetches

@@ -114,8 +114,15 @@ impl Writer {
         lane.append::<LINES, _, _>(self.ring(), head, parts) || {
             std::hint::cold_path();
             let [first, second] = [0, 1].map(|place| parts.get(place).copied().unwrap_or_default());
-            append_anywhere(self.ring(), lane, &[&head(), first, second], DROPPED_RECORDS, count)
+            self.append_slowly(lane, [&head(), first, second], count)
         }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn append_slowly(&self, lane: &Lane, parts: [&[u8]; 3], count: u64) -> bool {
+        lane.append_in_new_ring(self.ring(), parts)
+            || append_anywhere(self.ring(), lane, &parts, DROPPED_RECORDS, count)
     }
 
     /// Appends a trigger to its class's lane or failing that to any chunk, or drops and counts it.
@@ -297,7 +304,6 @@ impl Upkeep {
 
 /// Tries the lane's chunk, the other small ones and then the large ones, and moves the lane to the first that has room.
 #[cold]
-#[inline(never)]
 fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], counter: usize, count: u64) -> bool {
     let (from, large) = (lane.first_choice(parts.iter().map(|part| part.len() as u64).sum()), LANES + SMALL_CHUNKS);
     // Its own chunk comes twice, since the reader may have freed it meanwhile.

@@ -47,7 +47,7 @@ pub fn attribute(room: &mut [u8], key: &str, value: Value<'_>) -> Option<usize> 
         }
         Value::Text(text) => long_text(room, key, text.as_bytes()),
         Value::Int(number) => {
-            let (varint, len) = varint(number as u64)?;
+            let Some((varint, len)) = varint(number as u64) else { return Some(long_int(room, key, number as u64)) };
             let end = open(room, key, INT, len, None);
             put(room, content, varint);
             Some(end)
@@ -97,6 +97,18 @@ fn long_text(room: &mut [u8], key: &[u8], text: &[u8]) -> Option<usize> {
     put(room, 5 + key.len(), word.to_le());
     room[11 + key.len()..end].copy_from_slice(text);
     Some(end)
+}
+
+/// A number of 57 bits or more, as every negative one is.
+#[cold]
+#[inline(never)]
+fn long_int(room: &mut [u8], key: &[u8], number: u64) -> usize {
+    let (low, _) = varint(number & !0 >> 8).expect("it has 56 bits");
+    let (end, content) = (open(room, key, INT, 9 + (number >> 63) as usize, None), 7 + key.len());
+    put(room, content, low | 0x8080_8080_8080_8080);
+    // The ninth byte's top bit says that a tenth follows, and is also the number's.
+    put(room, content + 8, [(number >> 56) as u8, 1]);
+    end
 }
 
 /// A varint of up to eight bytes, and its length. It has no branch on the length, which real numbers make
