@@ -282,10 +282,10 @@ impl Collection {
         let confirmed_at = self.confirmed_at.unwrap_or(now);
         // A trace that the backlog has already made late gains nothing by giving up on a host that just fell silent.
         let limit = if confirmed_at > self.start + PROMISE { NEVER } else { self.start + DEADLINE };
-        let limit = limit.max(self.rolled.as_ref().map_or(LONG_AGO, |rolled| rolled.at + ROUND_LIMIT));
         let limit = limit.max(shared.fleet.gathering_until);
-        let patience =
-            |finding: &Finding| finding.hope_until.min(limit.max(finding.stalled_until.min(self.start + LAST_MOMENT)));
+        let round_limit = self.rolled.as_ref().map_or(LONG_AGO, |rolled| rolled.at + ROUND_LIMIT);
+        let last_moment = round_limit.max(self.start + LAST_MOMENT);
+        let patience = |finding: &Finding| finding.hope_until.min(limit.max(finding.stalled_until.min(last_moment)));
         let silent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
         let mut until = silent.map(patience).max().unwrap_or(LONG_AGO);
         if self.walk.iter().any(|asked| asked.is_trailing(&shared.fleet[asked.host])) {
@@ -319,8 +319,10 @@ impl Collection {
         hosts.iter().for_each(|&host| self.refresh(host, shared));
         let is_stale = |rolled: &Rolled| rolled.audience != Audience::Fleet || shared.now - rolled.at > ROLL_AGAIN;
         let rolls_again = verdict.has(GapReason::Unanswered) && self.rolled.as_ref().is_some_and(is_stale);
-        if rolls_again {
-            self.call_roll(Audience::Fleet, verdict.openings.expects_more, Some(verdict), shared);
+        // A request that runs on may call any host, and its own may be lost before it has said which.
+        let runs_on = verdict.running.is_some() && self.base.is_none() && shared.has_spare_roll_room();
+        if rolls_again || runs_on {
+            self.call_roll(Audience::Fleet, verdict.openings.expects_more || runs_on, Some(verdict), shared);
         }
         rolls_again || !hosts.is_empty()
     }

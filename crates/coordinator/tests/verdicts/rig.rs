@@ -40,6 +40,7 @@ pub struct Host {
     pub is_rejected: bool,
     pub has_evicted: bool,
     pub rolls_heard: usize,
+    pub is_watching: bool,
     pub released: Vec<Outcome>,
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
@@ -325,10 +326,11 @@ impl Rig {
                 host.stream = Some((ticket, asks + 1, sent));
                 self.send_piece(index);
             }
-            ToAgent::RollCall { round, fingerprints, .. } => {
+            ToAgent::RollCall { round, fingerprints, watched } => {
                 let ours = Fingerprint::read_all(&fingerprints)
                     .position(|one| one == ClusterKey::default().fingerprint(TRACE));
                 host.rolls_heard += usize::from(ours.is_some());
+                host.is_watching |= ours.is_some_and(|place| place < watched as usize);
                 let is_hit = host.stream.is_none() && (host.has_evicted || !host.records.is_empty());
                 let hits = ours.filter(|_| is_hit).map(|place| place as u32).into_iter().collect();
                 let loss_ms_ago = host.lost_ms.map(|lost_ms| self.now_ms - lost_ms);

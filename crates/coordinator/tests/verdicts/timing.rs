@@ -151,3 +151,15 @@ fn a_long_request_is_rolled_once_a_second_and_sealed_as_soon_as_it_ends() {
     rig.run(50);
     assert_eq!(rig.verdicts(), ["111 spans"]);
 }
+
+#[test]
+fn the_callees_of_a_request_that_outlives_its_seal_are_found_without_their_caller() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 running"]);
+    let callee = rig.call(entry, 2, Via::Direct);
+    rig.end(&[callee], 0);
+    rig.lose_pool(0);
+    assert!(rig.hosts[2].is_watching);
+    assert_eq!(rig.revise(2, 7100), "2 spans, host-0 crashed");
+}
