@@ -9,7 +9,7 @@ use crate::fleet::HostIndex;
 use crate::inbound::{Digest, Facts, Item, Share};
 use crate::late;
 use crate::shared::Effect;
-use crate::time::{Time, millis};
+use crate::time::{LAST_CALL, Time, millis};
 
 impl Turn<'_, '_> {
     pub(super) fn handle_share(&mut self, Share { mut items, mut facts }: Share, senders: &Senders) {
@@ -103,7 +103,9 @@ impl Turn<'_, '_> {
         let is_late_work = collection.is_late_trigger(shared.now - millis(waited_ms.into()));
         // An ask that is still on its way answers this offer. Another would keep a slow host owing for ever.
         if !collection.walk.get(host).is_some_and(|asked| asked.is_ask_on_its_way(&shared.fleet[host])) {
-            collection.ask_for(host, is_late_work, shared);
+            // A stream that is open brings new records unasked, however often a stalling link repeats its offer.
+            let is_repeat = shared.now >= collection.start + LAST_CALL && collection.walk.get(host).is_some();
+            collection.ask_for(host, is_late_work || is_repeat, shared);
         }
         collection.walk.entry(host).has_late_work |= trigger.is_none();
         if holds_records {

@@ -101,3 +101,20 @@ fn a_request_that_ends_at_the_last_call_waits_for_its_last_callee() {
     rig.run(1600);
     assert_eq!(rig.verdicts(), ["2 spans"]);
 }
+
+#[test]
+fn offers_that_a_slow_host_keeps_repeating_neither_hold_the_seal_nor_count_against_it() {
+    let mut rig = Rig::new(4);
+    let (entry, fired_ms) = (rig.begin(0, 0, ""), rig.now_ms);
+    for host in 1..4 {
+        rig.call(entry, host, Via::Direct);
+        rig.hosts[host].delay_ms = 700;
+    }
+    rig.fire(0, Class::Error);
+    for waited_ms in (0..12_000).step_by(100) {
+        rig.fire_late(1 + waited_ms as usize / 100 % 3, Class::Error, waited_ms);
+        rig.run(100);
+    }
+    let (wait_ms, reasons) = first_revision(&rig, fired_ms);
+    assert!(wait_ms < 8500 && reasons == [GapReason::Running], "{wait_ms} ms: {:?}", rig.verdicts());
+}
