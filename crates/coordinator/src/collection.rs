@@ -192,6 +192,9 @@ impl Collection {
         ] {
             *count = *count + u64::from(standing == counted) - u64::from(former == counted);
         }
+        if (former == Standing::Backlog) != (standing == Standing::Backlog) {
+            shared.defer(Effect::Backlog { trace: self.trace, has_joined: standing == Standing::Backlog });
+        }
     }
 
     pub(crate) fn read_store(&mut self, shared: &mut Shared) {

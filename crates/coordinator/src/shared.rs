@@ -98,6 +98,11 @@ pub(crate) enum Effect {
         audience: Audience,
         watch: bool,
     },
+    /// The trace has joined the backlog, or left it.
+    Backlog {
+        trace: TraceId,
+        has_joined: bool,
+    },
     Finished {
         had_queued: bool,
     },

@@ -3,6 +3,7 @@
 //! A budget of traces a second is shared out: by class, then equally between kinds, then by the trace's rank.
 
 mod pressure;
+mod slices;
 #[cfg(test)]
 mod tests;
 
@@ -14,7 +15,7 @@ pub(crate) use self::pressure::Load;
 use self::pressure::Pressure;
 use crate::time::{Time, millis};
 
-const WINDOW: Time = millis(250);
+const PERIOD: Time = millis(250);
 /// Errors get a budget only once slow traces have been shut out for this long. By then the work in hand has shown the
 /// tier's rate.
 const SHUT_FIRST: Time = millis(1000);
@@ -36,7 +37,7 @@ const PROBE_RANK: u16 = u16::MAX / 256;
 #[derive(Clone, Copy, Debug, Default)]
 struct Demand {
     rate: f64,
-    in_window: f64,
+    in_period: f64,
 }
 
 #[derive(Debug, Default)]
@@ -45,11 +46,11 @@ pub(crate) struct Admission {
     /// Admits at least all that `exact` does.
     pub advertised: Shedding,
     demand: [BTreeMap<u32, Demand>; Class::ALL.len()],
-    window_start: Time,
+    period_start: Time,
     pub pressure: Pressure,
     errors_shed_at: Option<Time>,
     slow_shut_at: Option<Time>,
-    /// Errors admitted in this window and in the last.
+    /// Errors admitted in this period and in the last.
     errors_admitted: (u64, u64),
     rare_below: f64,
 }
@@ -66,15 +67,16 @@ impl Admission {
             let kinds = &mut self.demand[class as usize];
             let kind = if kinds.len() < MAX_KINDS || kinds.contains_key(&kind) { kind } else { 0 };
             let demand = kinds.entry(kind).or_default();
-            demand.in_window += 65_536.0 / (f64::from(highest) + 1.0);
-            is_rare = class == Class::Error && demand.in_window.max(demand.rate) < self.rare_below.max(RARE.0);
+            demand.in_period += 65_536.0 / (f64::from(highest) + 1.0);
+            is_rare = class == Class::Error && demand.in_period.max(demand.rate) < self.rare_below.max(RARE.0);
         }
         let room = [0.7, 0.95, 1.0][class as usize];
         let has_room = load.fullness < room && (is_rare || !self.is_flooded(class, load));
         if !has_room && class == Class::Error {
             self.errors_shed_at = Some(now);
         }
-        let is_shut = class == Class::Slow && self.holds_slow_shut(now);
+        let is_shut = class == Class::Slow
+            && (self.holds_slow_shut(now) || self.pressure.is_shard_full(trace, self.is_shedding()));
         let is_admitted = has_room && !is_shut && (is_rare || self.exact.admits(trace, class, kind));
         self.errors_admitted.0 += u64::from(is_admitted && class == Class::Error);
         is_admitted
@@ -84,7 +86,7 @@ impl Admission {
     fn is_busy_with_errors(&self) -> bool {
         let (now, before) = self.errors_admitted;
         let is_shedding_errors = self.exact.class == Some(Class::Error) && !self.exact.kinds.is_empty();
-        is_shedding_errors || now.max(before) as f64 * 1e6 / WINDOW as f64 > self.pressure.peak_rate() * ERRORS_SHARE
+        is_shedding_errors || now.max(before) as f64 * 1e6 / PERIOD as f64 > self.pressure.peak_rate() * ERRORS_SHARE
     }
 
     fn holds_slow_shut(&self, now: Time) -> bool {
@@ -92,34 +94,32 @@ impl Admission {
     }
 
     fn is_flooded(&self, class: Class, load: Load) -> bool {
-        (class != Class::Error || self.is_busy_with_errors())
-            && self.pressure.is_flooded(class, load, self.is_shedding())
+        (class != Class::Error || self.is_busy_with_errors()) && self.pressure.is_flooded(class, load)
     }
 
     /// Returns whether the advertised policy has changed.
     pub(crate) fn tick(&mut self, now: Time, load: Load) -> bool {
-        if now - self.window_start < WINDOW {
+        if now - self.period_start < PERIOD {
             return false;
         }
-        let seconds = (now - std::mem::replace(&mut self.window_start, now)) as f64 / 1e6;
+        let seconds = (now - std::mem::replace(&mut self.period_start, now)) as f64 / 1e6;
         self.errors_admitted = (0, self.errors_admitted.0);
-        let is_behind = self.pressure.end_window(seconds, now, load);
+        let budget = self.pressure.end_period(seconds, now, load, self.is_shedding());
         for (class, kinds) in Class::ALL.into_iter().zip(&mut self.demand) {
             if Some(class) >= self.advertised.class {
                 kinds.retain(|_, demand| {
-                    let seen = std::mem::take(&mut demand.in_window) / seconds;
+                    let seen = std::mem::take(&mut demand.in_period) / seconds;
                     demand.rate = if demand.rate == 0.0 { seen } else { demand.rate + (seen - demand.rate) * 0.4 };
                     demand.rate > 0.05
                 });
             }
         }
-        self.rare_below = fair_level(&self.demand[Class::Error as usize], self.pressure.peak_rate() / 2.0).min(RARE.1);
-        if !self.is_shedding() && !is_behind && !self.is_flooded(Class::Slow, load) {
-            return false;
-        }
+        self.rare_below =
+            fair_level(&self.demand[Class::Error as usize], self.pressure.peak_rate() / 2.0).clamp(RARE.0, RARE.1);
+        let Some(budget) = budget else { return false };
         let has_shut_out_slow = self.slow_shut_at.is_some_and(|at| now - at >= SHUT_FIRST);
         let may_shed_errors = self.is_flooded(Class::Error, load) || (has_shut_out_slow && self.is_busy_with_errors());
-        self.share_out(self.pressure.budget(load), may_shed_errors, now)
+        self.share_out(budget, may_shed_errors, now)
     }
 
     fn share_out(&mut self, mut budget: f64, may_shed_errors: bool, now: Time) -> bool {
@@ -134,7 +134,9 @@ impl Admission {
             } else if Some(class) < self.advertised.class && kinds.is_empty() {
                 exact = Shedding { class: Some(class), kinds: Vec::new(), other_kinds: PROBE_RANK };
             } else if demand > budget && may_shed {
-                exact = Shedding { class: Some(class), kinds: fair_ranks(kinds, budget), other_kinds: u16::MAX };
+                let least = if class == Class::Error { self.rare_below } else { 0.0 };
+                let kinds = fair_ranks(kinds, fair_level(kinds, budget).max(least));
+                exact = Shedding { class: Some(class), kinds, other_kinds: u16::MAX };
                 if class == Class::Error {
                     self.errors_shed_at = Some(now);
                 }
@@ -171,9 +173,8 @@ fn fair_level(kinds: &BTreeMap<u32, Demand>, mut budget: f64) -> f64 {
     f64::INFINITY
 }
 
-/// The highest rank for each kind that cannot have all that it asks.
-fn fair_ranks(kinds: &BTreeMap<u32, Demand>, budget: f64) -> Vec<(u32, u16)> {
-    let level = fair_level(kinds, budget);
+/// The highest rank for each kind that asks for more than `level`.
+fn fair_ranks(kinds: &BTreeMap<u32, Demand>, level: f64) -> Vec<(u32, u16)> {
     let over = kinds.iter().filter(|(_, demand)| demand.rate > level);
     over.map(|(&kind, demand)| (kind, (level / demand.rate * f64::from(u16::MAX)) as u16)).collect()
 }

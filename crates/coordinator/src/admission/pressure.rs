@@ -1,43 +1,51 @@
 //! How far behind the tier is, and so how many new traces it can take.
 //!
-//! The limits are on waiting time, not on a configured rate. Work queues in two places: before the store, where it
-//! may wait for seconds, and before this coordinator, where each round of a walk waits again and pins come late.
+//! Work queues in two places: before the store, where it may wait for seconds, and before this coordinator, where each
+//! round of a walk waits again and pins come late. Once either queue is too long, the traces in hand are held to a
+//! window. Their number is known at once, so it can be held steady; the delays are known late, and only size the window.
 
-use backtrail_model::Class;
+use backtrail_model::{Class, TraceId};
 
+use super::slices::Slices;
 use crate::time::{Time, millis};
 
-/// Shedding starts when the backlog has been over this many seconds of work for [`PERSISTENCE`].
+/// A window is set when the backlog has been over this many seconds of work for [`PERSISTENCE`].
 const START_AT_SECONDS: f64 = 2.5;
 const PERSISTENCE: Time = millis(1000);
-/// It then steers the backlog to this many seconds, correcting the difference over [`STEER_SECONDS`].
+/// It leaves room for this many seconds of backlog, and for as many walks as give this round trip.
 const TARGET_SECONDS: f64 = 1.2;
-const STEER_SECONDS: f64 = 4.0;
+const TARGET_ROUND_TRIP: Time = millis(260);
+/// The window is at most this many times what has lately been in hand.
+const WINDOW_GROWTH: f64 = 1.5;
+/// The budget closes the gap to the window in this many seconds.
+const STEER_SECONDS: f64 = 0.75;
+/// The window is dropped when nothing has been shed for this long.
+const CALM: Time = millis(2000);
+/// The weight of the latest measurement in each running mean.
+const WEIGHT: f64 = 0.3;
 /// A smaller backlog is never a reason to shed.
 const SMALL_BACKLOG: f64 = 500.0;
 /// Nor is a slow round trip with fewer traces in hand, or while every thread here has time to spare. Shedding cannot
 /// shorten a delay in the hosts or the network, and would go on until nothing was admitted.
-const ENOUGH_TO_CONGEST: u64 = 2000;
+const ENOUGH_TO_CONGEST: f64 = 2000.0;
 const STRAINED: f64 = 0.88;
-/// Shedding steers the round trip to this. The budget changes by this share of the difference, within these bounds.
-const TARGET_ROUND_TRIP: Time = millis(260);
-const ROUND_TRIP_GAIN: f64 = 0.2;
-const BUDGET_BOUNDS: (f64, f64) = (0.7, 1.5);
 /// The answers of one slow host, a few hundred in a row, move the median little.
 const MEDIAN_STEP: Time = 100;
 
 /// Past any of these, a new trace is refused at once. Steering alone would let a flood in for its first second.
 struct Limits {
-    /// A walk takes three or four, and must end within 2 s.
+    /// Without a window. A walk takes three or four, and must end within 2 s.
     round_trip: Time,
-    /// Walks under way, in seconds of the tier's rate, once that is known.
+    /// Without a window: walks under way, in seconds of the tier's rate, once that is known.
     walking_seconds: f64,
+    /// With one: all work in hand, in windows.
+    windows: f64,
     /// All work in hand: so many traces, or so many seconds of the rate achieved if that is more.
     in_hand: (f64, f64),
 }
 
-const SLOW: Limits = Limits { round_trip: millis(400), walking_seconds: 0.9, in_hand: (30_000.0, 3.0) };
-const ERROR: Limits = Limits { round_trip: millis(500), walking_seconds: 1.1, in_hand: (45_000.0, 4.0) };
+const SLOW: Limits = Limits { round_trip: millis(400), walking_seconds: 0.9, windows: 1.3, in_hand: (30_000.0, 3.0) };
+const ERROR: Limits = Limits { round_trip: millis(500), walking_seconds: 1.1, windows: 1.6, in_hand: (45_000.0, 4.0) };
 
 /// How full the coordinator is.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,15 +61,22 @@ pub(crate) struct Pressure {
     /// A running median of the time from asking a host to reading its first answer.
     round_trip: Time,
     pub strain: f64,
-    finished_in_window: u64,
-    queued_in_window: u64,
-    /// Traces finished a second: smoothed, and the fading peak of that.
-    rate: f64,
+    pub slices: Slices,
+    /// The part of the backlog that waits for the few shards that are behind. Refusing other traces is no help to it.
+    stranded: u64,
+    finished_in_period: u64,
+    queued_in_period: u64,
+    /// Running means: of the traces finished a second, of those in hand, of those being pulled, and of the own delay.
+    means: [f64; 4],
+    /// The fading peak of that rate.
     peak_rate: f64,
     was_queueing: bool,
     /// The rate held steady while answers queued, so it is all that the tier can do.
     is_saturated: bool,
     over_since: Option<Time>,
+    /// The traces to keep in hand, while the tier is overloaded.
+    window: Option<f64>,
+    overloaded_at: Time,
 }
 
 impl Pressure {
@@ -79,64 +94,84 @@ impl Pressure {
 
     /// The round trip, as far as it can be this coordinator's doing.
     fn own_delay(&self) -> Time {
-        if self.is_strained() { self.round_trip } else { self.round_trip.min(TARGET_ROUND_TRIP / 2) }
+        if self.is_strained() { self.round_trip } else { self.round_trip.min(TARGET_ROUND_TRIP * 2 / 3) }
     }
 
     pub(crate) fn note_finished(&mut self, had_queued: bool) {
-        self.queued_in_window += u64::from(had_queued);
-        self.finished_in_window += 1;
+        self.queued_in_period += u64::from(had_queued);
+        self.finished_in_period += 1;
     }
 
     pub(super) fn peak_rate(&self) -> f64 {
         self.peak_rate
     }
 
-    /// Ends a window of so many seconds. Returns whether the backlog calls for shedding.
-    pub(super) fn end_window(&mut self, seconds: f64, now: Time, load: Load) -> bool {
-        let finished = std::mem::take(&mut self.finished_in_window);
-        // Where most traces pass at once, the backlog waits for shards that are away, and refusing others is no help.
-        let is_one_queue = 2 * std::mem::take(&mut self.queued_in_window) > finished;
-        let rate = finished as f64 / seconds;
-        let is_queueing = self.own_delay() > TARGET_ROUND_TRIP * 3 / 4;
-        let was_queueing = std::mem::replace(&mut self.was_queueing, is_queueing);
-        self.is_saturated = was_queueing && (0.6..1.25).contains(&(rate / self.peak_rate));
-        self.rate += (rate - self.rate) * 0.3;
-        // A store that is away says nothing about capacity.
-        if rate > 0.0 {
-            self.peak_rate = self.rate.max(self.peak_rate * 0.97);
-        }
-        let is_over = is_one_queue && load.backlog as f64 > SMALL_BACKLOG.max(self.peak_rate * START_AT_SECONDS);
-        self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
-        self.over_since.is_some_and(|since| now - since >= PERSISTENCE)
+    fn in_hand(&self, load: Load) -> f64 {
+        (load.backlog.saturating_sub(self.stranded) + load.pulling) as f64
     }
 
-    pub(super) fn is_flooded(&self, class: Class, load: Load, is_shedding: bool) -> bool {
+    /// Ends a period of so many seconds. Returns the traces a second to admit in the next, if there is a limit.
+    pub(super) fn end_period(&mut self, seconds: f64, now: Time, load: Load, is_shedding: bool) -> Option<f64> {
+        let finished = std::mem::take(&mut self.finished_in_period);
+        // Where most traces pass at once, the backlog waits for shards that are away, and refusing others is no help.
+        let is_one_queue = 2 * std::mem::take(&mut self.queued_in_period) > finished;
+        self.stranded = self.slices.stranded();
+        let latest = [finished as f64 / seconds, self.in_hand(load), load.pulling as f64, self.own_delay() as f64];
+        let is_queueing = self.own_delay() > TARGET_ROUND_TRIP * 3 / 4;
+        let was_queueing = std::mem::replace(&mut self.was_queueing, is_queueing);
+        self.is_saturated = was_queueing && (0.6..1.25).contains(&(latest[0] / self.peak_rate));
+        self.means.iter_mut().zip(latest).for_each(|(mean, latest)| *mean += (latest - *mean) * WEIGHT);
+        let [rate, in_hand, pulling, delay] = self.means;
+        // A store that is away says nothing about capacity.
+        if finished > 0 {
+            self.peak_rate = rate.max(self.peak_rate * 0.97);
+        }
+
+        let is_over =
+            is_one_queue && self.in_hand(load) - latest[2] > SMALL_BACKLOG.max(self.peak_rate * START_AT_SECONDS);
+        self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
+        let is_behind = self.over_since.is_some_and(|since| now - since >= PERSISTENCE);
+        if is_shedding || is_behind || self.is_flooded(Class::Slow, load) {
+            self.overloaded_at = now;
+        } else if self.window.is_none() || now - self.overloaded_at > CALM {
+            self.window = None;
+            return None;
+        }
+        // The delay follows late and more than in proportion, so a full correction would overshoot.
+        let for_walks = in_hand * (TARGET_ROUND_TRIP as f64 / delay).sqrt().min(WINDOW_GROWTH);
+        let for_store = pulling + SMALL_BACKLOG.max(self.peak_rate * TARGET_SECONDS);
+        let window = *self.window.insert(for_walks.max(ENOUGH_TO_CONGEST).min(for_store));
+        Some((rate + (window - self.in_hand(load)) / STEER_SECONDS).max(0.0))
+    }
+
+    /// Whether a new trace of this class is to be refused, whatever the budget.
+    pub(super) fn is_flooded(&self, class: Class, load: Load) -> bool {
         let limits = match class {
             Class::Slow => SLOW,
             Class::Error => ERROR,
             Class::Manual => return false,
         };
-        let (in_hand, (traces, seconds)) = (load.backlog + load.pulling, limits.in_hand);
-        // Requests that run long keep walks under way too, so their number alone shows nothing.
-        let knows_rate = (is_shedding || self.is_saturated) && self.own_delay() > TARGET_ROUND_TRIP;
-        let is_congested = self.own_delay() > limits.round_trip
-            || (knows_rate && load.pulling as f64 > self.peak_rate * limits.walking_seconds);
-        in_hand as f64 > traces.max(self.peak_rate * seconds) || (is_congested && in_hand > ENOUGH_TO_CONGEST)
+        let in_hand = self.in_hand(load);
+        let is_congested = match self.window {
+            Some(window) => in_hand > window * limits.windows,
+            // Requests that run long keep walks under way too, so their number alone shows nothing.
+            None if self.is_saturated && load.pulling as f64 > self.peak_rate * limits.walking_seconds => {
+                self.own_delay() > TARGET_ROUND_TRIP
+            }
+            None => self.own_delay() > limits.round_trip,
+        };
+        in_hand > self.most_in_hand(limits) || (is_congested && in_hand > ENOUGH_TO_CONGEST)
     }
 
-    /// The traces a second to admit while shedding.
-    pub(super) fn budget(&self, load: Load) -> f64 {
-        let (backlog, target) = (load.backlog as f64, SMALL_BACKLOG.max(self.peak_rate * TARGET_SECONDS));
-        let mut budget = (self.peak_rate + (target - backlog) / STEER_SECONDS).max(self.peak_rate / 4.0);
-        // A tier with next to no backlog has room that its rate does not show.
-        if backlog < target / 3.0 {
-            budget *= 1.5;
-        }
-        if load.backlog + load.pulling <= ENOUGH_TO_CONGEST {
-            return budget;
-        }
-        let slack = (TARGET_ROUND_TRIP - self.own_delay()) as f64 / TARGET_ROUND_TRIP as f64;
-        let share = (1.0 + ROUND_TRIP_GAIN * slack).clamp(BUDGET_BOUNDS.0, BUDGET_BOUNDS.1);
-        budget.min(self.rate.max(self.peak_rate * 0.75) * share)
+    /// Whether to refuse a slow trace for the queue at its shard. That is done once some trace must be refused, or
+    /// the shard has the most work that the whole tier may. It would otherwise get all of the backlog, and its
+    /// traces would wait as many times longer as there are shards.
+    pub(super) fn is_shard_full(&self, trace: TraceId, is_shedding: bool) -> bool {
+        (is_shedding || self.stranded as f64 > self.most_in_hand(SLOW))
+            && self.slices.is_over_share(trace, self.peak_rate * START_AT_SECONDS)
+    }
+
+    fn most_in_hand(&self, Limits { in_hand: (traces, seconds), .. }: Limits) -> f64 {
+        traces.max(self.peak_rate * seconds)
     }
 }

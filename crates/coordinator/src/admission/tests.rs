@@ -1,3 +1,5 @@
+use std::collections::{BTreeSet, VecDeque};
+
 use super::*;
 
 /// Where the tier's work waits.
@@ -141,4 +143,49 @@ fn shedding_ends_on_a_busy_tier_whose_requests_run_long() {
     let mut tier = Tier { latency: millis(180), travelling: 12_000, ..Tier::new(Queue::InWalks) };
     tier.run(10, &[(Class::Slow, 2, 30_000)]);
     assert_eq!(tier.run(20, &[(Class::Slow, 2, 9500)]).shares, [1.0]);
+}
+
+/// Twelve shards that each store 1,000 traces a second, but for the first. Returns the slow traces stored a second in
+/// the last ten, the longest wait in them, and the shards for which any was refused.
+fn sharded(first_per_s: u64, offered_per_s: u64) -> (u64, Time, BTreeSet<usize>) {
+    let mut admission = Admission::default();
+    let mut queues = vec![VecDeque::<(TraceId, Time)>::new(); 12];
+    let (mut stored, mut longest, mut refused) = (0, 0, BTreeSet::new());
+    for step in 1..=9000 {
+        let (now, is_measured) = (millis(step * 10), step > 8000);
+        let backlog = queues.iter().map(|queue| queue.len() as u64).sum();
+        let load = Load { backlog, ..Load::default() };
+        for trace in (0..offered_per_s / 100).map(|number| TraceId::from(u128::from(step << 32 | number))) {
+            let shard = trace.shard(12) as usize;
+            if admission.advertised.admits(trace, Class::Slow, 1) && admission.admit(trace, Class::Slow, 1, load, now) {
+                admission.pressure.slices.note(trace, true);
+                queues[shard].push_back((trace, now));
+            } else {
+                refused.insert(shard);
+            }
+        }
+        for (shard, queue) in queues.iter_mut().enumerate() {
+            let count = if shard == 0 { first_per_s as usize / 100 } else { 10 };
+            for (trace, since) in queue.drain(..count.min(queue.len())) {
+                admission.pressure.slices.note(trace, false);
+                admission.pressure.note_finished(now - since > millis(1000));
+                stored += u64::from(is_measured);
+                longest = longest.max(if is_measured { now - since } else { 0 });
+            }
+        }
+        admission.tick(now, load);
+    }
+    (stored / 10, longest, refused)
+}
+
+#[test]
+fn a_slow_shard_in_an_overload_neither_takes_the_whole_backlog_nor_slows_the_others() {
+    let (rate, longest, _) = sharded(500, 24_000);
+    assert!(rate >= 11_400 && longest < millis(7000), "{rate} a second, after up to {longest} us");
+}
+
+#[test]
+fn a_shard_that_stays_away_costs_only_its_own_traces() {
+    assert_eq!(sharded(0, 1200).2, BTreeSet::new());
+    assert_eq!(sharded(0, 9000).2, BTreeSet::from([0]));
 }

@@ -45,6 +45,7 @@ impl Coordinator {
                     Effect::Roll { ticket, trace, audience, watch } => {
                         rolls.call((ticket, trace), settings.cluster_key.fingerprint(trace), &audience, watch);
                     }
+                    Effect::Backlog { trace, has_joined } => self.admission.pressure.slices.note(trace, has_joined),
                     Effect::Finished { had_queued } => self.admission.pressure.note_finished(had_queued),
                     Effect::Absent { host, trace, is_named } => self.returns.remember(host, trace, is_named),
                     Effect::PassedOver(trace, service) => self.newcomers.note(trace, &[service], *now),
