@@ -27,7 +27,7 @@ use crate::random::Random;
 use crate::report::Setting;
 use crate::scenario::{self, Expect, Scenario, Size, Who};
 use crate::truth::Clock;
-use crate::usage::Meter;
+use crate::usage::{Meter, await_warmth};
 use crate::verdict::{Checking, Trial};
 use crate::watch::{Stores, Subject, Watcher};
 
@@ -243,6 +243,10 @@ impl Run<'_> {
 
     async fn on(self, site: &mut Site) -> Result<bool> {
         let mut saboteur = self.saboteur(site).await?;
+        if self.setting.timed {
+            let tier = [Role::Coordinator, Role::Store].map(|role| &saboteur.nodes[role as usize]);
+            await_warmth(&Vec::from_iter(tier.into_iter().flatten().map(|node| node.pid))).await;
+        }
         self.set_cores_apart(&saboteur.nodes)?;
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let part = self.part(&saboteur.nodes[Role::Agent as usize], listener.local_addr()?.to_string())?;

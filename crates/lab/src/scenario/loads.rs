@@ -8,7 +8,14 @@ use crate::load::{Mix, Shape, Stream};
 
 const WHOLE: (f64, f64) = (0.0, 1.0);
 const MIB: u64 = 1 << 20;
-const OVERLOAD: Scenario = Scenario { seconds: 45.0, refuses: true, delays: true, ..STORM };
+const OVERLOAD: Scenario = Scenario {
+    seconds: 45.0,
+    refuses: true,
+    delays: true,
+    // `backtrail up` gives a small fleet less than a coordinator's default, which is too little for thousands a second.
+    flags: |size| Vec::from_iter((size.rps >= 1000.0).then(|| (Role::Coordinator, "--warm-memory 2GiB".into()))),
+    ..STORM
+};
 /// A normal peak, with its unflagged requests thinned away.
 const PEAK: Scenario = Scenario { rps_per_host: 8.25, seconds: 20.0, ..STORM };
 

@@ -78,6 +78,18 @@ fn process_counts(pid: u32) -> Option<(u64, u64)> {
     Some((number(14)? + number(15)?, (kib("RssAnon:")? + kib("RssShmem:")?) << 10))
 }
 
+/// Waits, for a minute at most, until these processes have touched their warm memory. That can take a core for seconds.
+pub async fn await_warmth(pids: &[u32]) {
+    let (resident, mut before) = (|| pids.iter().filter_map(|&pid| Some(process_counts(pid)?.1)).sum::<u64>(), 0);
+    for _ in 0..120 {
+        let now = resident();
+        if now < std::mem::replace(&mut before, now) + (2 << 20) {
+            return;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+}
+
 impl Meter {
     fn counters(&self) -> MutexGuard<'_, Counters> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
