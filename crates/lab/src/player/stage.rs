@@ -2,13 +2,9 @@
 //!
 //! Each event is timed from the planned time of its cause, and events run in that order. So a thread that falls
 //! behind plays the same requests with the same timeouts, only later.
-//!
-//! Untracked requests are most of a full load, and their cost is in cache misses. So each is played some
-//! milliseconds ahead before the next is touched. It records all the same, and its short visits take less time.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
@@ -35,8 +31,6 @@ const BATCH_BYTES: u64 = 32 << 10;
 const BATCH_US: u64 = 200;
 /// A call to another machine is given up this long after its reply was due, and is not served if it is older.
 const REMOTE_PATIENCE_US: u64 = 2_000_000;
-/// An untracked request is played this far ahead, which takes most of them to their end.
-const STRETCH_US: u64 = 16_000;
 const LARGE_PLANS: usize = 1024;
 const LARGE_PLAN_VISITS: usize = 64;
 
@@ -48,24 +42,6 @@ enum Event {
     Advance(usize),
     Fire(usize),
     GiveUp { slot: usize, serial: u64 },
-}
-
-/// In order of planned time.
-#[derive(Default)]
-struct Agenda(BinaryHeap<Reverse<(u64, Event)>>);
-
-impl Agenda {
-    fn add(&mut self, due_us: u64, event: Event) {
-        self.0.push(Reverse((due_us, event)));
-    }
-
-    fn next_us(&self) -> Option<u64> {
-        self.0.peek().map(|&Reverse((due_us, _))| due_us)
-    }
-
-    fn take(&mut self, until_us: u64) -> Option<(u64, Event)> {
-        self.0.peek_mut().filter(|first| first.0.0 <= until_us).map(|first| PeekMut::pop(first).0)
-    }
 }
 
 /// A visit in progress.
@@ -94,12 +70,7 @@ pub struct Stage<'a> {
     /// The planned time of the event in hand, and the real time.
     planned_us: u64,
     now_us: u64,
-    tracked: Agenda,
-    untracked: Agenda,
-    /// While an untracked request is in hand: how far it is played now, and its events until then.
-    stretch_us: Option<u64>,
-    stretch: Agenda,
-    handled: u32,
+    events: BinaryHeap<Reverse<(u64, Event)>>,
     deliveries: Slab<(Arc<Request>, Delivery)>,
     stays: Slab<Stay>,
     awaited: Slab<Awaited>,
@@ -124,8 +95,7 @@ fn describe(span: &mut Span, content: &mut Content, request: &Request, visit: u3
 
 impl<'a> Stage<'a> {
     pub fn new(player: &'a Player, performance: &'a Performance, thread: usize) -> Self {
-        let (tracked, untracked, stretch, deliveries, stays, awaited, delayed_triggers, content, facts) =
-            Default::default();
+        let (events, deliveries, stays, awaited, delayed_triggers, content, facts) = Default::default();
         Self {
             player,
             performance,
@@ -133,11 +103,7 @@ impl<'a> Stage<'a> {
             thread,
             planned_us: 0,
             now_us: 0,
-            tracked,
-            untracked,
-            stretch_us: None,
-            stretch,
-            handled: 0,
+            events,
             deliveries,
             stays,
             awaited,
@@ -159,7 +125,7 @@ impl<'a> Stage<'a> {
             while let Some((key, _)) = next.filter(|&(_, due_us)| due_us < missed_us) {
                 next = self.following(key);
             }
-            self.plan_start(next);
+            self.events.extend(next.map(|(key, due_us)| Reverse((due_us, Event::Start(key)))));
         }
         while !self.is_stopping() && clock.signed_us() < 0 {
             std::thread::sleep(clock.until(0).min(LONGEST_SLEEP));
@@ -167,8 +133,7 @@ impl<'a> Stage<'a> {
         while !self.is_stopping() {
             self.now_us = clock.us();
             self.catch_up(self.now_us.min(stop_us));
-            let next_us = self.tracked.next_us().into_iter().chain(self.untracked.next_us()).min();
-            let next_us = next_us.filter(|&due_us| due_us <= stop_us);
+            let next_us = self.events.peek().map(|&Reverse((due_us, _))| due_us).filter(|&due_us| due_us <= stop_us);
             if next_us.is_none() && (remote.is_none() || self.now_us > stop_us) {
                 break;
             }
@@ -186,43 +151,33 @@ impl<'a> Stage<'a> {
     }
 
     fn catch_up(&mut self, until_us: u64) {
-        while !self.is_stopping() {
-            // Whichever is earlier, so that both kinds fall behind alike.
-            let untracked_us = self.untracked.next_us().filter(|&due_us| due_us <= until_us);
-            if let Some(event) = self.tracked.take(untracked_us.unwrap_or(until_us)) {
-                self.handle(event);
-            } else if let Some(first) = self.untracked.take(until_us) {
-                self.stretch_us = Some(first.0 + STRETCH_US);
-                self.handle(first);
-                while let Some(event) = self.stretch.take(u64::MAX) {
-                    self.handle(event);
+        let mut handled = 0u32;
+        while let Some(&Reverse((due_us, event))) =
+            self.events.peek().filter(|Reverse((due_us, _))| *due_us <= until_us)
+        {
+            self.events.pop();
+            self.planned_us = due_us;
+            match event {
+                Event::Start(key) => self.start(key),
+                Event::Arrive(slot) => {
+                    let (request, delivery) = self.deliveries.remove(slot);
+                    self.begin(request, &delivery);
                 }
-                self.stretch_us = None;
-            } else {
-                return;
+                Event::Record(stay) => self.record(stay),
+                Event::Advance(stay) => self.advance(stay),
+                Event::Fire(slot) => {
+                    let (request, key, visit) = self.delayed_triggers.remove(slot);
+                    self.fire(&request, key, visit);
+                }
+                Event::GiveUp { slot, serial } => self.conclude(slot, serial, None),
             }
-        }
-    }
-
-    fn handle(&mut self, (due_us, event): (u64, Event)) {
-        self.planned_us = due_us;
-        match event {
-            Event::Start(key) => self.start(key),
-            Event::Arrive(slot) => {
-                let (request, delivery) = self.deliveries.remove(slot);
-                self.begin(request, &delivery);
+            handled += 1;
+            if handled.is_multiple_of(1024) {
+                self.report();
+                if self.is_stopping() {
+                    return;
+                }
             }
-            Event::Record(stay) => self.record(stay),
-            Event::Advance(stay) => self.advance(stay),
-            Event::Fire(slot) => {
-                let (request, key, visit) = self.delayed_triggers.remove(slot);
-                self.fire(&request, key, visit);
-            }
-            Event::GiveUp { slot, serial } => self.conclude(slot, serial, None),
-        }
-        self.handled = self.handled.wrapping_add(1);
-        if self.handled.is_multiple_of(1024) {
-            self.report();
         }
     }
 
@@ -248,19 +203,7 @@ impl<'a> Stage<'a> {
     }
 
     fn after(&mut self, delay_us: u64, event: Event) {
-        let due_us = self.planned_us + delay_us;
-        let agenda = match self.stretch_us {
-            None => &mut self.tracked,
-            Some(until_us) if due_us <= until_us => &mut self.stretch,
-            Some(_) => &mut self.untracked,
-        };
-        agenda.add(due_us, event);
-    }
-
-    fn plan_start(&mut self, next: Option<(Key, u64)>) {
-        let Some((key, due_us)) = next else { return };
-        let is_tracked = self.player.setup.load.is_tracked(key.stream());
-        if is_tracked { &mut self.tracked } else { &mut self.untracked }.add(due_us, Event::Start(key));
+        self.events.push(Reverse((self.planned_us + delay_us, event)));
     }
 
     fn read_clock(&mut self) -> u32 {
@@ -279,7 +222,7 @@ impl<'a> Stage<'a> {
     }
 
     fn start(&mut self, key: Key) {
-        self.plan_start(self.following(key));
+        self.events.extend(self.following(key).map(|(key, due_us)| Reverse((due_us, Event::Start(key)))));
         if self.performance.may_skip && self.now_us > self.planned_us + MAX_LAG_US {
             self.read_clock();
             return;
