@@ -33,6 +33,7 @@ pub struct Coordinator {
     parts: [Part; PARTS],
     /// Without them the parts take their turns one after another, and the same input gives the same output.
     threads: Option<rayon::ThreadPool>,
+    is_sharing: bool,
     links: Links,
     admission: Admission,
     late_window: LateWindow,
@@ -53,6 +54,7 @@ impl Coordinator {
             common: Common::new(settings),
             parts: std::array::from_fn(Part::new),
             threads: None,
+            is_sharing: false,
             links: Links::default(),
             admission: Admission::default(),
             late_window: LateWindow::default(),
@@ -89,7 +91,12 @@ impl Coordinator {
 
     /// The share of its time that the busiest thread between the links and this has lately been at work.
     pub fn set_strain(&mut self, share: f64) {
-        self.admission.pressure.strain = share;
+        // What one thread could not keep up with is no reason to refuse, while others stand by.
+        let has_more_threads = self.threads.is_some() && !self.is_sharing;
+        self.choose_sharing(share);
+        if !(has_more_threads && self.is_sharing) {
+            self.admission.pressure.strain = share;
+        }
     }
 
     /// Sends new offers to other coordinators, before a clean stop.

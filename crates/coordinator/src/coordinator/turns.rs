@@ -12,6 +12,12 @@ use crate::table::PARTS;
 
 /// Less work than this, about two milliseconds', does not pay for waking other threads.
 const WORTH_SHARING: usize = 600;
+/// Traces that move between cores cost more. So one thread takes every turn until it is this busy, which is before
+/// admission would refuse for it, and again once the others leave it this idle.
+const SHARE_FROM: f64 = 0.85;
+const SHARE_DOWN_TO: f64 = 0.45;
+/// A burst of this much is shared before its strain has been measured.
+const BURST: usize = 8000;
 
 impl Coordinator {
     /// Lets up to so many threads decide at once, when there is much to do.
@@ -21,12 +27,16 @@ impl Coordinator {
         Ok(())
     }
 
+    pub(super) fn choose_sharing(&mut self, strain: f64) {
+        self.is_sharing = strain >= if self.is_sharing { SHARE_DOWN_TO } else { SHARE_FROM };
+    }
+
     pub(super) fn waiting(&self) -> usize {
         self.parts.iter().map(Part::waiting).sum()
     }
 
     pub(super) fn take_turns(&mut self, decides: bool) {
-        let is_much = self.waiting() >= WORTH_SHARING;
+        let is_much = self.waiting() >= if self.is_sharing { WORTH_SHARING } else { BURST };
         let gate = Gate { admission: Mutex::new(&mut self.admission), late_window: &self.late_window };
         let turn = |part: &mut Part| part.take_turn(&self.common, &gate, decides);
         match self.threads.as_ref().filter(|_| is_much) {
