@@ -310,8 +310,9 @@ impl Collection {
         self.was_pulling && self.asks_open > 0 && !self.is_over_limit
     }
 
-    pub(crate) fn fetch_for_piece(&self) {
-        fetch(self.walk.iter().as_slice());
+    pub(crate) fn fetch_for_piece(&self, host: HostIndex) {
+        self.walk.get(host).inspect(|&asked| fetch(asked));
+        fetch_end(self.walk.iter().as_slice());
         fetch_end(&self.evidence.visits);
         fetch_end(&self.evidence.calls);
         self.spool.fetch_ends();
@@ -340,44 +341,44 @@ impl Collection {
         // A revision's own account of its doubt leaves out the time that its seal took to commit.
         let is_in_doubt = |base: &Base| base.gaps.iter().any(|gap| gap.reason != GapReason::Running);
         let is_settled = asked.is_stored && !self.base.as_deref().is_some_and(is_in_doubt);
-        if digest.piece.age_ms > 0 && !is_settled {
+        if digest.age_ms > 0 && !is_settled {
             // An exporter can bring the oldest records after the first answer.
             let measured_at = if asked.is_unanswered() { asked.first_asked_at } else { shared.now };
-            self.born = self.born.min(measured_at - millis(digest.piece.age_ms) - AGE_MARGIN);
+            self.born = self.born.min(measured_at - millis(digest.age_ms) - AGE_MARGIN);
         }
         // A loose span reaches its host only once it has ended.
         if digest.longest_loose_ms > 0 {
-            self.born = self.born.min(shared.now - millis(digest.piece.age_ms) - millis(digest.longest_loose_ms));
+            self.born = self.born.min(shared.now - millis(digest.age_ms) - millis(digest.longest_loose_ms));
         }
-        if !digest.piece.evicted {
-            self.begun_by = self.begun_by.min(shared.now - millis(digest.piece.age_ms));
+        if !digest.evicted {
+            self.begun_by = self.begun_by.min(shared.now - millis(digest.age_ms));
         }
         // Past the last call, the hosts that are named by records written during the collection do not hold the seal.
         let is_late_work = shared.now >= self.start + LAST_CALL
-            && (asked.has_streamed() || shared.now - millis(digest.piece.age_ms) > self.asked_at);
+            && (asked.has_streamed() || shared.now - millis(digest.age_ms) > self.asked_at);
         if !is_late_work {
             asked.stop_trailing();
         }
         self.asks_open -= asked.asks_open();
-        asked.count_piece(&digest.piece, digest.record_bytes);
+        asked.count_piece(&digest);
         self.asks_open += asked.asks_open();
         let (stream, epoch_tag) = (host.generation, host.info.epoch.tag());
         if let Some(first) = self.first.filter(|first| first.id.host == host.id && digest.loose_end_unix_ns > 0) {
             let lag = first.unix_us.saturating_sub(digest.loose_end_unix_ns / 1000).min(NEVER as u64) as Time;
             self.export_lag = Some(self.export_lag.map_or(lag, |known| known.min(lag)));
         }
-        let visits = &facts.visits[digest.visits];
+        let visits = &facts.visits[digest.visits.range()];
         self.awaited.take_if(|(id, _)| visits.iter().any(|visit| visit.id == *id && visit.end != End::Open));
         self.evidence.visits.extend(visits.iter().map(|visit| Visit { stream, epoch_tag, ..*visit }));
-        self.evidence.marks.extend_from_slice(&facts.marks[digest.marks]);
+        self.evidence.marks.extend_from_slice(&facts.marks[digest.marks.range()]);
         Title::keep_better(&mut self.title, digest.title);
-        for (visit, group) in facts.spans[digest.spans].iter_mut().filter_map(Option::take) {
+        for (visit, group) in facts.spans[digest.spans.range()].iter_mut().filter_map(Option::take) {
             if self.whole.binary_search(&visit).is_err() {
                 self.spool.push(visit, group, shared);
             }
         }
-        self.follow(&facts.crumbs[digest.crumbs], is_late_work, shared);
-        for call in &mut facts.calls[digest.calls] {
+        self.follow(&facts.crumbs[digest.crumbs.range()], is_late_work, shared);
+        for call in &mut facts.calls[digest.calls.range()] {
             let unanswered = call.sent.as_ref().filter(|_| call.reply.is_none_or(|reply| reply.replier.is_none()));
             if let Some(host) = unanswered.and_then(|sent| shared.fleet.dialled_by(sent)) {
                 self.visit_host(host, is_late_work, shared);

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use backtrail_model::fetch::fetch;
 use backtrail_model::{Crumb, SpanGroup, Ticket};
-use backtrail_wire::link::{Offer, Piece, ToCoordinator};
+use backtrail_wire::link::{Offer, ToCoordinator};
 
 use crate::evidence::{Call, Mark, Visit, VisitId};
 use crate::fleet::LinkId;
@@ -55,15 +55,15 @@ pub(crate) struct Share {
 }
 
 impl Share {
-    /// Makes room for a usual batch at once.
-    pub(crate) fn open(&mut self) -> &mut Self {
-        const PIECES: usize = 32;
-        if self.items.capacity() == 0 {
-            self.items.reserve(PIECES);
-            self.facts.visits.reserve(PIECES);
-            self.facts.spans.reserve(PIECES);
-            self.facts.calls.reserve(2 * PIECES);
-            self.facts.crumbs.reserve(6 * PIECES);
+    /// Makes room at once for a usual batch, or for its share of a read of so many messages.
+    pub(crate) fn open(&mut self, messages: usize) -> &mut Self {
+        if self.items.len() == self.items.capacity() {
+            let pieces = 32 + messages / PARTS;
+            self.items.reserve(pieces);
+            self.facts.visits.reserve(pieces);
+            self.facts.spans.reserve(pieces);
+            self.facts.calls.reserve(2 * pieces);
+            self.facts.crumbs.reserve(8 * pieces);
         }
         self
     }
@@ -99,17 +99,40 @@ pub(crate) struct Facts {
 /// One piece, with its places in the [`Facts`].
 #[derive(Debug, Default)]
 pub(crate) struct Digest {
-    /// Its records and crumbs have been taken out.
-    pub piece: Piece,
+    /// These five are as in its [`backtrail_wire::link::Piece`].
+    pub ticket: Ticket,
+    pub asks: u32,
+    pub more: bool,
+    pub age_ms: u64,
+    pub evicted: bool,
     pub record_bytes: u32,
-    pub visits: Range<usize>,
-    pub calls: Range<usize>,
-    pub marks: Range<usize>,
-    pub crumbs: Range<usize>,
-    pub spans: Range<usize>,
+    pub visits: Places,
+    pub calls: Places,
+    pub marks: Places,
+    pub crumbs: Places,
+    pub spans: Places,
     /// The piece's best claim to name the trace.
     pub title: Option<Box<Title>>,
     /// The latest end among its loose spans, on its host's clock.
     pub loose_end_unix_ns: u64,
     pub longest_loose_ms: u64,
+}
+
+/// A range in half the bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Places(u32, u32);
+
+impl Places {
+    /// Where the next of `facts` will go.
+    pub(crate) fn after<T>(facts: &[T]) -> Self {
+        Self(facts.len() as u32, facts.len() as u32)
+    }
+
+    pub(crate) fn end_with<T>(&mut self, facts: &[T]) {
+        self.1 = facts.len() as u32;
+    }
+
+    pub(crate) fn range(self) -> Range<usize> {
+        self.0 as usize..self.1 as usize
+    }
 }

@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use backtrail_model::fetch::{fetch, fetch_count};
 use backtrail_model::proto::{self, SpanHead, Value};
 use backtrail_model::record::{self, Body, LOOSE_VISIT, Record, flag};
 use backtrail_model::trail::{Crumbs, Trail};
@@ -18,13 +19,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::evidence::{Begin, Call, CallId, End, Mark, Reply, Sent, ServiceId, Target, Visit, VisitId};
 use crate::fleet::LinkId;
 use crate::headline::Title;
-use crate::inbound::{Digest, Facts, Inbound, Item, Read};
+use crate::inbound::{Digest, Facts, Inbound, Item, Places, Read};
 use crate::table::{part_of_ticket, part_of_trace};
 
 /// A link that defines more sources than this is closed, and starts afresh.
 const MAX_SOURCES: usize = 1 << 16;
 /// A record is joined to a fact only among the last few; the rest are joined when the evidence is tidied.
 const LOOK_BACK: usize = 8;
+/// A fresh buffer is not in the cache, so this much of it is asked for before it is written.
+const FETCHED_AHEAD: usize = 2048;
 const MAX_NAME_BYTES: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
@@ -44,12 +47,13 @@ struct Run {
     /// Its part, and its place among that share's spans.
     place: (usize, usize),
     visit: VisitId,
-    source: Arc<Source>,
+    source: u32,
     count: u32,
     bytes: Range<usize>,
 }
 
 /// The spans of one read, which share a buffer.
+#[derive(Default)]
 struct Spans {
     bytes: Vec<u8>,
     runs: SmallVec<[Run; 16]>,
@@ -82,6 +86,8 @@ impl Intake {
 
     fn sort(&mut self, received: &mut Received, read: &mut Read, inbound: &mut Inbound) -> Result<(), IntakeError> {
         let mut spans = Spans { bytes: Vec::with_capacity(received.records.len()), runs: SmallVec::new() };
+        let count = received.messages.len();
+        fetch(&spans.bytes.spare_capacity_mut()[..received.records.len().min(FETCHED_AHEAD)]);
         // A host that can send but not receive goes on offering, reporting and streaming, which is no sign that it will
         // answer. An answer may be queued behind bulk, though, and credit bounds that.
         read.is_answering =
@@ -94,12 +100,15 @@ impl Intake {
                     read.has_more |= piece.more;
                     read.loss_ms_ago = note_loss(read.loss_ms_ago, piece.loss_ms_ago);
                     let part = part_of_ticket(piece.ticket);
-                    let facts = &mut inbound.shares[part].open().facts;
+                    let facts = &mut inbound.shares[part].open(count).facts;
                     (part, Item::Piece(self.split(piece, &received.records[place], facts, &mut spans)?))
                 }
                 ToCoordinator::Offer(offer) => (part_of_trace(offer.trace), Item::Offer(offer)),
                 ToCoordinator::GaveUp { ticket } => (part_of_ticket(ticket), Item::GaveUp(ticket)),
                 ToCoordinator::Source { number, source } => {
+                    if self.sources.contains_key(&number) {
+                        self.hand_over(std::mem::take(&mut spans), inbound)?;
+                    }
                     let service = ServiceId::of(source.service.as_bytes());
                     self.sources.insert(number, (Arc::from(source), service));
                     if self.sources.len() > MAX_SOURCES {
@@ -123,13 +132,18 @@ impl Intake {
                     continue;
                 }
             };
-            inbound.shares[part].open().items.push((inbound.reads.len() as u32, item));
+            inbound.shares[part].open(count).items.push((inbound.reads.len() as u32, item));
         }
         read.is_answering |= read.has_more;
+        self.hand_over(spans, inbound)
+    }
+
+    /// Counting a reference waits for every earlier write, most of which miss the cache. So a read's are counted together.
+    fn hand_over(&self, spans: Spans, inbound: &mut Inbound) -> Result<(), IntakeError> {
         let all = Bytes::from(spans.bytes);
         for Run { place: (part, place), visit, source, count, bytes } in spans.runs {
-            inbound.shares[part].facts.spans[place] =
-                Some((visit, SpanGroup { source, count, bytes: all.slice(bytes) }));
+            let group = SpanGroup { source: Arc::clone(&self.source(source)?.0), count, bytes: all.slice(bytes) };
+            inbound.shares[part].facts.spans[place] = Some((visit, group));
         }
         Ok(())
     }
@@ -138,25 +152,22 @@ impl Intake {
         self.sources.get(&number).ok_or(IntakeError::UnknownSource(number))
     }
 
-    fn split(
-        &self,
-        mut piece: Piece,
-        records: &[u8],
-        facts: &mut Facts,
-        spans: &mut Spans,
-    ) -> Result<Digest, IntakeError> {
+    fn split(&self, piece: Piece, records: &[u8], facts: &mut Facts, spans: &mut Spans) -> Result<Digest, IntakeError> {
         let host = self.host.ok_or(IntakeError::NoHello)?;
-        let crumbs = std::mem::take(&mut piece.crumbs);
-        let (Spans { bytes: span_bytes, runs }, part) = (spans, part_of_ticket(piece.ticket));
-        let from = |start: usize| start..start;
+        let Piece { ticket, asks, more, crumbs, age_ms, evicted, .. } = piece;
+        let (Spans { bytes: span_bytes, runs }, part) = (spans, part_of_ticket(ticket));
         let digest = Digest {
-            piece,
+            ticket,
+            asks,
+            more,
+            age_ms,
+            evicted,
             record_bytes: records.len() as u32,
-            visits: from(facts.visits.len()),
-            calls: from(facts.calls.len()),
-            marks: from(facts.marks.len()),
-            crumbs: from(facts.crumbs.len()),
-            spans: from(facts.spans.len()),
+            visits: Places::after(&facts.visits),
+            calls: Places::after(&facts.calls),
+            marks: Places::after(&facts.marks),
+            crumbs: Places::after(&facts.crumbs),
+            spans: Places::after(&facts.spans),
             ..Digest::default()
         };
         facts.crumbs.extend(crumbs);
@@ -168,16 +179,16 @@ impl Intake {
             reader.note(visit, &record, bytes)?;
             let Body::Span(span) = record.body else { continue };
             if open_run.replace((visit, record.header.source)) != open_run {
-                let source = Arc::clone(&self.source(record.header.source)?.0);
-                let place = (part, reader.facts.spans.len());
+                let (source, place) = (record.header.source, (part, reader.facts.spans.len()));
+                fetch_count(&self.source(source)?.0);
                 reader.facts.spans.push(None);
-                runs.push(Run { place, visit, source, count: 0, bytes: from(span_bytes.len()) });
+                runs.push(Run { place, visit, source, count: 0, bytes: span_bytes.len()..span_bytes.len() });
             }
             proto::write_field(span_bytes, 2, Value::Bytes(span));
+            span_bytes.spare_capacity_mut().get(FETCHED_AHEAD..FETCHED_AHEAD + span.len()).inspect(|&room| fetch(room));
             let run = runs.last_mut().expect("one is open");
             (run.count, run.bytes.end) = (run.count + 1, span_bytes.len());
         }
-        reader.digest.spans.end = reader.facts.spans.len();
         Ok(reader.finish())
     }
 }
@@ -266,7 +277,7 @@ impl<'a> PieceReader<'a> {
     /// Returns the nearest.
     fn add_crumbs(&mut self, crumbs: Crumbs<'_>) -> Option<Crumb> {
         for crumb in crumbs.iter() {
-            if !self.facts.crumbs[self.digest.crumbs.start..]
+            if !self.facts.crumbs[self.digest.crumbs.range().start..]
                 .iter()
                 .rev()
                 .take(4 * LOOK_BACK)
@@ -279,14 +290,18 @@ impl<'a> PieceReader<'a> {
     }
 
     fn visit(&mut self, id: VisitId) -> &mut Visit {
-        let place =
-            find_or_add(&mut self.facts.visits, self.digest.visits.start, |visit| visit.id == id, || Visit::new(id));
+        let place = find_or_add(
+            &mut self.facts.visits,
+            self.digest.visits.range().start,
+            |visit| visit.id == id,
+            || Visit::new(id),
+        );
         &mut self.facts.visits[place]
     }
 
     fn call(&mut self, visit: VisitId, number: u32) -> usize {
         let is_it = |call: &Call| (call.visit, call.number) == (visit, number);
-        find_or_add(&mut self.facts.calls, self.digest.calls.start, is_it, || Call {
+        find_or_add(&mut self.facts.calls, self.digest.calls.range().start, is_it, || Call {
             visit,
             number,
             sent: None,
@@ -304,8 +319,11 @@ impl<'a> PieceReader<'a> {
             }
         }
         let (digest, facts) = (&mut self.digest, &self.facts);
-        (digest.visits.end, digest.calls.end) = (facts.visits.len(), facts.calls.len());
-        (digest.marks.end, digest.crumbs.end) = (facts.marks.len(), facts.crumbs.len());
+        digest.visits.end_with(&facts.visits);
+        digest.calls.end_with(&facts.calls);
+        digest.marks.end_with(&facts.marks);
+        digest.crumbs.end_with(&facts.crumbs);
+        digest.spans.end_with(&facts.spans);
         self.digest
     }
 }

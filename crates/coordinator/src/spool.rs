@@ -8,7 +8,7 @@ use bytes::BytesMut;
 
 use crate::evidence::VisitId;
 use crate::shared::Shared;
-use backtrail_model::fetch::fetch_end;
+use backtrail_model::fetch::{fetch, fetch_count, fetch_end};
 
 /// Spans go to the store ahead of the seal once there are this many bytes of them.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
@@ -110,5 +110,10 @@ impl Spool {
 
     pub(crate) fn close(&mut self, shared: &mut Shared) {
         shared.stats.held_bytes -= self.held();
+        // Dropping them would take these misses one at a time.
+        if let Some(seal) = &self.lent_to {
+            fetch(&seal.spans[..]);
+            seal.spans.iter().for_each(|group| fetch_count(&group.source));
+        }
     }
 }

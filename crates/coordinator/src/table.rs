@@ -69,13 +69,13 @@ impl Table {
         self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.as_deref_mut()
     }
 
-    /// Fetches the tickets' collections, and then through `parts` what they point to.
-    pub(crate) fn fetch(&self, tickets: impl Iterator<Item = Ticket> + Clone, parts: impl Fn(&Collection)) {
-        let slots = tickets.filter_map(|ticket| self.slots.get(slot(ticket)));
-        slots.clone().for_each(fetch);
-        let collections = slots.filter_map(|(_, collection)| collection.as_deref());
-        collections.clone().for_each(fetch);
-        collections.for_each(parts);
+    /// Fetches the collections of the items' tickets, and then through `parts` what they point to.
+    pub(crate) fn fetch<T>(&self, items: &[T], ticket: impl Fn(&T) -> Option<Ticket>, parts: impl Fn(&Collection, &T)) {
+        let slot_of = |item| self.slots.get(slot(ticket(item)?));
+        items.iter().filter_map(slot_of).for_each(fetch);
+        let collections = || items.iter().filter_map(|item| Some((slot_of(item)?.1.as_deref()?, item)));
+        collections().for_each(|(collection, _)| fetch(collection));
+        collections().for_each(|(collection, item)| parts(collection, item));
     }
 
     /// As [`Self::get`], and has the collection looked at in the next tick.

@@ -1,10 +1,11 @@
 //! The hosts that one collection has asked, and how far each has answered.
 
 use backtrail_model::Crumb;
-use backtrail_wire::link::{INITIAL_ALLOWANCE, Piece};
+use backtrail_wire::link::INITIAL_ALLOWANCE;
 use smallvec::SmallVec;
 
 use crate::fleet::{Host, HostIndex};
+use crate::inbound::Digest;
 use crate::time::Time;
 
 /// A host is remembered under at most this many epochs, however many a forger names.
@@ -113,7 +114,7 @@ impl Asked {
         self.asks += 1;
     }
 
-    pub(crate) fn count_piece(&mut self, piece: &Piece, bytes: u32) {
+    pub(crate) fn count_piece(&mut self, piece: &Digest) {
         self.answered = piece.asks;
         self.has_more = piece.more;
         if !piece.more {
@@ -122,7 +123,7 @@ impl Asked {
         }
         self.evicted |= piece.evicted && !self.is_stored;
         self.evicted_stored |= piece.evicted && self.is_stored;
-        self.received += u64::from(bytes);
+        self.received += u64::from(piece.record_bytes);
     }
 }
 

@@ -1,6 +1,8 @@
 //! Asking for memory before it is needed. A storm's traces do not fit in the cache, and a miss costs more than the work
 //! on a piece; misses that are asked for together overlap.
 
+use std::sync::Arc;
+
 const LINE: usize = 64;
 /// A giant trace's arrays are walked in order, which the processor foresees by itself.
 const MOST_BYTES: usize = 8 << 10;
@@ -26,4 +28,10 @@ pub fn fetch_end<T>(items: &[T]) {
     if !items.is_empty() {
         bytes(items.as_ptr_range().end.cast(), size_of::<T>());
     }
+}
+
+/// The count of its references, which lies just before the value.
+#[inline]
+pub fn fetch_count<T>(value: &Arc<T>) {
+    bytes(Arc::as_ptr(value).cast::<u8>().wrapping_sub(2 * size_of::<usize>()), 1);
 }

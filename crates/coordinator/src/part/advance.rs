@@ -21,7 +21,12 @@ const DECISIONS_PER_TURN: usize = 1500;
 impl Turn<'_, '_> {
     pub(super) fn advance_due(&mut self) {
         let mut due = self.table.take_due(self.shared.now, DECISIONS_PER_TURN);
-        self.each_fetched(due.drain(..), |&ticket| Some(ticket), Collection::fetch_for_decision, Self::advance);
+        self.each_fetched(
+            due.drain(..),
+            |&ticket| Some(ticket),
+            |collection, _| collection.fetch_for_decision(),
+            Self::advance,
+        );
     }
 
     fn advance(&mut self, ticket: Ticket) {

@@ -14,10 +14,13 @@ use crate::time::{LAST_CALL, Time, millis};
 impl Turn<'_, '_> {
     pub(super) fn handle_share(&mut self, Share { mut items, mut facts }: Share, senders: &Senders) {
         let ticket = |(_, item): &(u32, Item)| match item {
-            Item::Piece(digest) => Some(digest.piece.ticket),
+            Item::Piece(digest) => Some(digest.ticket),
             _ => None,
         };
-        self.each_fetched(items.drain(..), ticket, Collection::fetch_for_piece, |turn, (read, item)| {
+        let fetch = |collection: &Collection, &(read, _): &(u32, Item)| {
+            senders[read as usize].inspect(|&(host, _)| collection.fetch_for_piece(host));
+        };
+        self.each_fetched(items.drain(..), ticket, fetch, |turn, (read, item)| {
             let fleet = turn.shared.fleet;
             // A link that has been replaced or closed since loses its last messages, as any link may.
             let stands = |&(host, generation): &(HostIndex, u32)| {
@@ -43,7 +46,7 @@ impl Turn<'_, '_> {
     }
 
     fn handle_piece(&mut self, host: HostIndex, digest: Digest, facts: &mut Facts) {
-        let (shared, ticket) = (&mut self.shared, digest.piece.ticket);
+        let (shared, ticket) = (&mut self.shared, digest.ticket);
         let Some(collection) = self.table.get(ticket) else { return };
         if let Some(asked) = collection.walk.get(host).filter(|asked| asked.is_unanswered())
             && shared.now >= shared.grace_until

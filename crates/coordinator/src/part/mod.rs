@@ -128,7 +128,12 @@ impl Part {
             StoreReply::Seal { attempt, .. } => Some(attempt.ticket),
             _ => None,
         };
-        turn.each_fetched(input.replies.drain(..), sealed, Collection::fetch_for_end, Turn::handle_store);
+        turn.each_fetched(
+            input.replies.drain(..),
+            sealed,
+            |collection, _| collection.fetch_for_end(),
+            Turn::handle_store,
+        );
         input.errands.drain(..).for_each(|errand| turn.run_errand(errand));
         if decides {
             turn.advance_due();
@@ -142,11 +147,11 @@ impl Turn<'_, '_> {
         &mut self,
         mut items: std::vec::Drain<'_, T>,
         ticket: impl Fn(&T) -> Option<Ticket>,
-        fetch: impl Fn(&Collection),
+        fetch: impl Fn(&Collection, &T),
         mut handle: impl FnMut(&mut Self, T),
     ) {
         while items.len() > 0 {
-            self.table.fetch(items.as_slice().iter().take(FETCHED_AT_ONCE).filter_map(&ticket), &fetch);
+            self.table.fetch(&items.as_slice()[..items.len().min(FETCHED_AT_ONCE)], &ticket, &fetch);
             items.by_ref().take(FETCHED_AT_ONCE).for_each(|item| handle(self, item));
         }
     }
