@@ -340,3 +340,19 @@ fn find_or_add<T>(facts: &mut Vec<T>, first: usize, is_it: impl Fn(&T) -> bool, 
 pub(crate) fn name(bytes: &[u8]) -> Text {
     Text::from(String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_NAME_BYTES)]))
 }
+
+#[test]
+fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
+    let (mut received, mut inbound) = (Received::default(), Inbound::default());
+    for service in ["first", "second"] {
+        let source = Box::new(Source { service: service.into(), ..Source::default() });
+        received.push(ToCoordinator::Source { number: 7, source });
+        let (mut records, header) = (Vec::new(), record::Header { trace: 1.into(), visit: 1, source: 7, flags: 0 });
+        Record { header, body: Body::Span(service.as_bytes()) }.append_to(&mut records);
+        received.push(ToCoordinator::Piece(Piece { records, ..Piece::default() }));
+    }
+    Intake { host: Some(HostId(1)), ..Intake::default() }.digest(LinkId(1), &mut received, &mut inbound).unwrap();
+    let groups = inbound.shares[0].facts.spans.iter().flatten();
+    let groups: Vec<_> = groups.map(|(_, group)| (group.source.service.as_str(), &group.bytes[2..])).collect();
+    assert_eq!(groups, [("first", &b"first"[..]), ("second", b"second")]);
+}
