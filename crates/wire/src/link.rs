@@ -58,8 +58,8 @@ pub enum ToCoordinator {
     },
     /// To every coordinator, every few seconds. Each answers with [`ToAgent::Thresholds`].
     Sketches(Vec<Sketch>),
-    /// Sent after 300 ms of silence while an offer or a subscription is outstanding. After 400 ms more, the
-    /// coordinator counts as silent until it is heard again, and its traces are offered to the next one.
+    /// Sent after 300 ms of silence while an offer awaits its outcome, or after a second with only subscriptions. After
+    /// 400 ms more, the coordinator counts as silent until it is heard again, and its traces are offered to the next one.
     Ping,
     Pong,
     /// The host is leaving the fleet for good. An agent that will restart does not send it.

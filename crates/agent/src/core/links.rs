@@ -11,6 +11,8 @@ use super::pin::{Offered, Pin};
 use super::{Agent, Now};
 
 const PING_AFTER_MS: u64 = 300;
+/// A host that was only asked leaves failing over to the trace's origin, and most traces are released by then.
+const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 const SILENT_AFTER_MS: u64 = 400;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
@@ -45,6 +47,8 @@ pub struct Link {
     pub streaming_until_ms: u64,
     /// Subscriptions and unanswered offers.
     pub outstanding: usize,
+    /// The pins whose last offer was to it, answered or not.
+    offers: usize,
     /// A status report has gone out since the coordinator was last heard.
     pub unconfirmed: bool,
     /// When it was last heard, or had nothing to say.
@@ -68,7 +72,7 @@ impl Link {
     }
 
     fn is_expected(&self) -> bool {
-        self.outstanding > 0 || self.unconfirmed
+        self.offers > 0 || self.unconfirmed
     }
 
     /// Starts the silence afresh if nothing was expected of the coordinator until now.
@@ -79,7 +83,8 @@ impl Link {
     }
 
     fn silence_due_ms(&self) -> Option<u64> {
-        let ping_ms = self.is_expected().then_some(self.quiet_ms + PING_AFTER_MS);
+        let wait_ms = if self.is_expected() { PING_AFTER_MS } else { PING_SUBSCRIBER_AFTER_MS };
+        let ping_ms = (self.outstanding > 0 || self.unconfirmed).then_some(self.quiet_ms + wait_ms);
         self.pinged_ms.map(|pinged_ms| pinged_ms + SILENT_AFTER_MS).or(ping_ms).filter(|_| self.is_live())
     }
 
@@ -140,12 +145,14 @@ impl Links {
 
     /// The one way to change a pin's offer, which keeps the links' counts right.
     pub fn set_offered(&mut self, pin: &mut Pin, offered: Option<Offered>, now_ms: u64) {
-        if let Some(Offered { link, answered: false, .. }) = offered {
-            self[usize::from(link)].begin_expecting(now_ms);
-            self[usize::from(link)].outstanding += 1;
+        if let Some(Offered { link, answered, .. }) = offered {
+            let link = &mut self[usize::from(link)];
+            link.begin_expecting(now_ms);
+            (link.offers, link.outstanding) = (link.offers + 1, link.outstanding + usize::from(!answered));
         }
-        if let Some(Offered { link, answered: false, .. }) = std::mem::replace(&mut pin.offered, offered) {
-            self[usize::from(link)].outstanding -= 1;
+        if let Some(Offered { link, answered, .. }) = std::mem::replace(&mut pin.offered, offered) {
+            let link = &mut self[usize::from(link)];
+            (link.offers, link.outstanding) = (link.offers - 1, link.outstanding - usize::from(!answered));
         }
     }
 

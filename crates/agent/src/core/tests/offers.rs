@@ -78,6 +78,27 @@ fn a_deaf_owner_is_replaced_though_it_goes_on_pinging() {
 }
 
 #[test]
+fn a_host_that_was_only_asked_pings_after_a_second_and_an_origin_sooner() {
+    let ([first, second, _], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
+    let pings = |rig: &mut Rig| rig.take(|link, message| (*message == ToCoordinator::Ping).then_some(link));
+    rig.wait(2_000);
+    rig.ask(first, 1, Class::Slow);
+    rig.paused[first] = true;
+    rig.wait(999);
+    assert!(!pings(&mut rig).contains(&first));
+    rig.wait(1);
+    assert!(pings(&mut rig).contains(&first));
+    rig.wait(2_450);
+    assert_eq!(rig.offered_to(), [second]);
+
+    let mut rig = flagged(1, Class::Error);
+    rig.ask(first, 1, Class::Error);
+    rig.paused[first] = true;
+    rig.wait(700);
+    assert_eq!(rig.offered_to(), [first, second]);
+}
+
+#[test]
 fn with_no_coordinator_a_trigger_waits_for_one() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     (0..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
