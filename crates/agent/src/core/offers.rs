@@ -83,7 +83,7 @@ impl Agent {
         pin.read_up(&mut self.pool, dating);
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
-            let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.crumbs.clone() };
+            let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.crumbs[..].into() };
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
         };
         for pending in pin.pending.iter_mut().filter(|pending| !(has_earlier && pending.offered)) {

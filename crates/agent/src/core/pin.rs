@@ -90,12 +90,12 @@ pub struct Pin {
     /// The sum of its parts' weights.
     pub carried: usize,
     pub evicted: bool,
-    pub crumbs: SmallVec<[Crumb; 8]>,
+    pub crumbs: Vec<Crumb>,
     /// `crumbs` and the age may lack what the records from before the pin say. See [`Pin::read_up`].
     pub unread: bool,
     /// The piece's age at some moment, and that moment.
     age: Option<(u64, u64)>,
-    pub pending: SmallVec<[Pending; 1]>,
+    pub pending: Vec<Pending>,
     /// From the last `Ask`, until a release.
     pub asked: Option<Trigger>,
     pub subscriptions: SmallVec<[Subscription; 1]>,
@@ -134,10 +134,10 @@ impl Pin {
             bytes: 0,
             carried: 0,
             evicted: false,
-            crumbs: SmallVec::new(),
+            crumbs: Vec::new(),
             unread: false,
             age: None,
-            pending: SmallVec::new(),
+            pending: Vec::new(),
             asked: None,
             subscriptions: SmallVec::new(),
             offered: None,

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use backtrail_model::plain::append;
 use backtrail_model::record::kind;
 use backtrail_model::{Ledger, Source, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
@@ -59,10 +60,6 @@ enum Entry<'a> {
     },
 }
 
-fn encode(entry: &Entry<'_>, out: &mut Vec<u8>) {
-    postcard::to_io(entry, out).expect("entries are plain data and a Vec never fills");
-}
-
 impl Agent {
     /// Makes everything that was passed in so far survive a kill.
     pub fn commit(&mut self) {
@@ -72,26 +69,26 @@ impl Agent {
         let mut out = std::mem::take(&mut self.changes.encoded);
         let transaction = self.pool.log.end_transaction(&mut self.pool.memory);
         let totals = Entry::Totals { transaction, totals: Cow::Borrowed(&self.totals) };
-        self.sources.unsaved.iter().for_each(|&number| encode(&self.source_entry(number), &mut out));
+        self.sources.unsaved.iter().for_each(|&number| append(&self.source_entry(number), &mut out));
         self.sources.unsaved.clear();
         for hash in self.pins.unsaved.drain(..) {
             match self.pins.all.get_mut(&hash) {
                 Some(pin) if pin.unsaved => {
                     pin.unsaved = false;
-                    encode(&pin_entry(pin), &mut out);
+                    append(&pin_entry(pin), &mut out);
                 }
                 Some(_) => {}
-                None => encode(&Entry::PinGone { hash }, &mut out),
+                None => append(&Entry::PinGone { hash }, &mut out),
             }
         }
-        encode(&totals, &mut out);
+        append(&totals, &mut out);
         if self.pool.journal.takes(out.len()) {
             self.pool.journal.append(&mut self.pool.memory, &out);
         } else {
             out.clear();
-            self.sources.numbers().for_each(|number| encode(&self.source_entry(number), &mut out));
-            self.pins.all.values().for_each(|pin| encode(&pin_entry(pin), &mut out));
-            encode(&totals, &mut out);
+            self.sources.numbers().for_each(|number| append(&self.source_entry(number), &mut out));
+            self.pins.all.values().for_each(|pin| append(&pin_entry(pin), &mut out));
+            append(&totals, &mut out);
             self.pool.journal.replace(&mut self.pool.memory, &out);
         }
         out.clear();
@@ -151,7 +148,7 @@ impl Agent {
         });
         for (hash, (trace, asked, pending)) in pins {
             let mut pin = self.gather(trace, hash);
-            (pin.asked, pin.pending) = (asked, pending.into());
+            (pin.asked, pin.pending) = (asked, pending);
             pin.raise_class();
             if !self.pins.restore(hash, pin) {
                 return Err(Unusable::Corrupt);

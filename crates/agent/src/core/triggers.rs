@@ -45,6 +45,7 @@ impl Agent {
         }
         let pending = Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false };
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
+        pin.pending.reserve_exact(1);
         pin.pending.push(pending);
         pin.ending = false;
         self.pins.changed(hash);
@@ -130,7 +131,7 @@ impl Agent {
             Outcome::Refused { class, reason } => {
                 let (refused, rest): (Vec<_>, Vec<_>) =
                     pin.pending.drain(..).partition(|pending| pending.class <= class);
-                pin.pending = rest.into();
+                pin.pending = rest;
                 let is_over = pin.pending.is_empty();
                 // The trigger is refused, but the stored trace is still owed its late work. A refusal of that
                 // work itself is final.

@@ -13,8 +13,9 @@ use crate::pool::Memory;
 use crate::pool::chains::fingerprint;
 use crate::pool::index::Extent;
 
-/// A turn reads a piece for its pin and again to send it, so it keeps about this much of what it has decompressed.
-const CACHED_BYTES: usize = 512 << 10;
+/// Neighbouring pieces share segments, so a turn keeps about this much of what it has decompressed. More would be
+/// written to memory that is not in the processor's cache.
+const CACHED_BYTES: usize = 32 << 10;
 
 /// Decompressed runs of segments, end to end.
 #[derive(Debug, Default)]
@@ -52,7 +53,7 @@ impl Cache {
     pub fn clear(&mut self) {
         self.runs.clear();
         self.bytes.clear();
-        self.bytes.shrink_to(2 * CACHED_BYTES);
+        self.bytes.shrink_to(8 * CACHED_BYTES);
     }
 
     fn get(&mut self, position: u64, wanted: Range<usize>, unpack: impl FnOnce(&mut Vec<u8>) -> Range<usize>) -> &[u8] {
