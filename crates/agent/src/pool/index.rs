@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use backtrail_model::Fingerprint;
-use backtrail_model::fetch::fetch;
 
 use super::chains::{Chains, fingerprint};
 use super::queue::Queue;
@@ -123,12 +122,6 @@ impl Index {
     /// Fetches the buckets of these.
     pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
         fingerprints.for_each(|fingerprint| self.chains.fetch(fingerprint));
-    }
-
-    /// Fetches the newest extent in the fingerprint's bucket, and returns its number.
-    #[inline]
-    pub fn fetch_newest(&self, fingerprint: Fingerprint) -> Option<u64> {
-        self.chains.fetch_newest(fingerprint).inspect(|&number| fetch(self.extents.get(number)))
     }
 
     /// The extents with this fingerprint and their numbers, newest first.

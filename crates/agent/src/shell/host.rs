@@ -15,7 +15,6 @@ use crate::{Agent, Batch, Feed, Now};
 
 /// A coordinator that is silent this long is hung up on, which frees the pins that only it subscribes to.
 const LONGEST_SILENCE_MS: u64 = 15_000;
-const FORESEEN: usize = 64;
 const CHORES_MS: u64 = 1_000;
 const WARNING_MS: u64 = 5_000;
 /// Fewer record bytes than this touch little of the links' dictionary.
@@ -73,17 +72,12 @@ impl Host {
     /// Returns the time of the next turn.
     pub fn turn(&mut self, now: Now) -> u64 {
         let asks = |(_, event): &(usize, Event)| {
-            matches!(event.message(), Some(ToAgent::Ask { .. } | ToAgent::RollCall { .. }))
+            matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall { .. }))
         };
         if now.ms >= self.drain.due_ms() || self.events.iter().any(asks) {
             self.drain.run(&mut self.agent, now);
         }
-        let mut events = self.events.drain(..);
-        for count in 0.. {
-            if count % FORESEEN == 0 {
-                self.agent.foresee(events.as_slice().iter().take(FORESEEN).filter_map(|(_, event)| event.message()));
-            }
-            let Some((place, event)) = events.next() else { break };
+        for (place, event) in self.events.drain(..) {
             let coordinator = &self.links[place].address;
             match event {
                 Event::Up => {
@@ -102,7 +96,6 @@ impl Host {
                 Event::Message(message) => self.agent.receive(now, place, message),
             }
         }
-        drop(events);
         if now.ms >= self.chores_ms {
             self.chores(now);
         }

@@ -29,12 +29,6 @@ pub enum Event {
     Down(io::Error),
 }
 
-impl Event {
-    pub fn message(&self) -> Option<&ToAgent> {
-        if let Self::Message(message) = self { Some(message) } else { None }
-    }
-}
-
 enum State {
     Dialling(BoxFuture<'static, io::Result<Stream>>),
     Open(Connection),

@@ -96,14 +96,9 @@ impl Cold {
         memory.write(self.0.at, rest);
     }
 
-    /// The bytes before the ring wraps around.
-    pub fn start(self, memory: &Memory, position: u64, len: usize) -> &[u8] {
-        memory.read(self.place(position), self.until_wrap(position, len))
-    }
-
     /// `joined` is used only for bytes that wrap around.
     pub fn read<'a>(self, memory: &'a Memory, position: u64, len: usize, joined: &'a mut Vec<u8>) -> &'a [u8] {
-        let first = self.start(memory, position, len);
+        let first = memory.read(self.place(position), self.until_wrap(position, len));
         if first.len() == len {
             return first;
         }

@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use backtrail_model::fetch::fetch;
 use backtrail_model::record::{Record, records};
 use backtrail_model::{Fingerprint, TraceId};
 use backtrail_wire::squeeze;
-use smallvec::SmallVec;
 
 use super::block::{Cold, HEADER_LEN, Head};
 use super::packer::Dictionaries;
@@ -89,20 +87,6 @@ impl Log {
     /// The numbers of a trace's extents, newest first.
     pub fn extents(&self, hash: u64) -> impl Iterator<Item = u64> {
         self.matches(fingerprint(hash)).filter(move |(_, extent)| extent.hash == hash).map(|(number, _)| number)
-    }
-
-    /// Fetches the newest extent that may be each of these traces', and the start of what reading it needs.
-    pub fn warm_newest(&self, memory: &Memory, wanted: &[Fingerprint]) {
-        let newest: SmallVec<[u64; 64]> = wanted.iter().filter_map(|&wanted| self.index.fetch_newest(wanted)).collect();
-        for extent in newest.into_iter().map(|number| self.index.get(number)) {
-            match self.block_of(extent).place {
-                Place::Hot(slot) => fetch(memory.read(slot + HEADER_LEN + extent.range(0).start, 1)),
-                Place::Cold(position) => {
-                    fetch(self.cold.start(memory, position + HEADER_LEN as u64, segments::TABLE_LEN))
-                }
-                Place::Gone => {}
-            }
-        }
     }
 
     pub fn is_structural(&self, extent: u64) -> bool {

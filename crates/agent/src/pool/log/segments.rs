@@ -7,18 +7,15 @@
 
 use std::ops::Range;
 
-use backtrail_model::fetch::fetch;
 use backtrail_wire::squeeze::{self, Encoder};
 
 /// A segment ends with the record that brings it to this length.
 const SEGMENT_BYTES: usize = 4 << 10;
 const MOST_SEGMENTS: usize = (64 << 10) / SEGMENT_BYTES;
 const ENTRY_LEN: usize = 8;
-/// The most bytes before the first segment.
-pub const TABLE_LEN: usize = 1 + MOST_SEGMENTS * ENTRY_LEN;
 
 /// The most that a block grows by.
-pub const OVERHEAD: usize = TABLE_LEN + MOST_SEGMENTS * squeeze::OVERHEAD;
+pub const OVERHEAD: usize = 1 + MOST_SEGMENTS * (ENTRY_LEN + squeeze::OVERHEAD);
 
 /// Replaces `packed`.
 pub fn pack(encoder: &mut Encoder, raw: &[u8], packed: &mut Vec<u8>) {
@@ -60,9 +57,7 @@ pub fn unpack(
         let [end, packed_end] = [[a, b, c, d], [e, f, g, h]].map(|end| u32::from_le_bytes(end) as usize);
         let segment_len = end.checked_sub(start).filter(|_| end <= len)?;
         if end > wanted.start {
-            let segment = packed.get(packed_start..packed_end)?;
-            fetch(segment);
-            squeeze::decode(segment, dictionary, segment_len, raw)?;
+            squeeze::decode(packed.get(packed_start..packed_end)?, dictionary, segment_len, raw)?;
         } else {
             first = end;
         }
