@@ -19,54 +19,50 @@ pub static CLOCK: LazyLock<Clock> = LazyLock::new(|| {
     clock
 });
 
+impl Clock {
+    #[inline(always)]
+    pub fn watch(&self) -> Watch {
+        let tick = if self.scale < 1 << 32 { self.scale << 32 } else { 0 };
+        Watch { tick, origin: self.origin.load(Ordering::Relaxed) }
+    }
+
+    fn since_zero_ns(&self) -> u64 {
+        ((u128::from(self.counter.raw()) * u128::from(self.scale)) >> 32) as u64
+    }
+
+    /// Takes the tightest of a few readings, since the thread may be preempted within one.
+    pub fn follow_system_time(&self) {
+        let readings = [(); 3].map(|()| {
+            let (before, system, after) = (self.since_zero_ns(), unix_ns(SystemTime::now()), self.since_zero_ns());
+            (after.wrapping_sub(before), system.wrapping_sub(after))
+        });
+        self.origin.store(readings.into_iter().fold(readings[0], Ord::min).1, Ordering::Relaxed);
+    }
+}
+
 /// The clock as it was set at one moment. A visit keeps one, so its durations are right even if the system time is
 /// stepped.
 #[derive(Clone, Copy, Default)]
 pub struct Watch {
-    scale: u64,
+    /// A tick in nanoseconds, times 2^64, or zero if it is not below one. Only the processor's counter is that quick.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    tick: u64,
     origin: u64,
 }
 
 impl Watch {
     #[inline(always)]
-    pub fn unix_ns(self) -> u64 {
-        self.at(self.ticks())
-    }
-
-    #[inline(always)]
-    fn at(self, ticks: u64) -> u64 {
-        self.origin.wrapping_add(((u128::from(ticks) * u128::from(self.scale)) >> 32) as u64)
-    }
-
-    /// `quanta` counts whole nanoseconds unless it uses the processor's counter, which is then read directly.
-    #[inline(always)]
     #[allow(unsafe_code)]
-    fn ticks(self) -> u64 {
+    pub fn unix_ns(self) -> u64 {
         #[cfg(target_arch = "x86_64")]
-        if self.scale as u32 != 0 {
+        if self.tick != 0 {
             // SAFETY: the instruction has no operands, and `quanta` has used it.
-            return unsafe { std::arch::x86_64::_rdtsc() };
+            let ticks = unsafe { std::arch::x86_64::_rdtsc() };
+            return self.origin.wrapping_add(((u128::from(ticks) * u128::from(self.tick)) >> 64) as u64);
         } else {
             std::hint::cold_path();
         }
-        CLOCK.counter.raw()
-    }
-}
-
-impl Clock {
-    #[inline(always)]
-    pub fn watch(&self) -> Watch {
-        Watch { scale: self.scale, origin: self.origin.load(Ordering::Relaxed) }
-    }
-
-    /// Takes the tightest of a few readings, since the thread may be preempted within one.
-    pub fn follow_system_time(&self) {
-        let since_zero = || Watch { scale: self.scale, origin: 0 }.at(self.counter.raw());
-        let readings = [(); 3].map(|()| {
-            let (before, system, after) = (since_zero(), unix_ns(SystemTime::now()), since_zero());
-            (after.wrapping_sub(before), system.wrapping_sub(after))
-        });
-        self.origin.store(readings.into_iter().fold(readings[0], Ord::min).1, Ordering::Relaxed);
+        self.origin.wrapping_add(CLOCK.since_zero_ns())
     }
 }
 
