@@ -4,6 +4,7 @@
 //! [`run`] joins them to sockets and to the store.
 
 mod admission;
+mod balance;
 mod collection;
 mod coordinator;
 mod credit;

@@ -28,6 +28,8 @@ pub struct Stats {
     pub held_bytes: u64,
     pub links: u64,
     pub is_shedding: bool,
+    /// Out of 65,536 of its traces, those that agents are asked to offer elsewhere.
+    pub passed_on: u16,
     /// The median time that hosts have lately taken to answer.
     pub round_trip_us: u64,
 }

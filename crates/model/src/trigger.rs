@@ -131,11 +131,21 @@ pub struct Shedding {
     pub class: Option<Class>,
     /// Within `class`: the highest [`TraceId::shed_rank`] admitted for each common kind, sorted by kind.
     pub kinds: Vec<(u32, u16)>,
-    /// Within `class`: the highest rank admitted for every other kind.
+    /// Within `class`: the highest rank admitted for every other kind. With no class, see [`Self::passing_on`].
     pub other_kinds: u16,
 }
 
 impl Shedding {
+    /// Admits everything, and asks that `share` out of 65,536 of the coordinator's traces go to another.
+    pub fn passing_on(share: u16) -> Self {
+        Self { class: None, kinds: Vec::new(), other_kinds: share }
+    }
+
+    /// A policy with a class leaves the share as it was.
+    pub fn passed_on(&self) -> Option<u16> {
+        self.class.is_none().then_some(self.other_kinds)
+    }
+
     /// The highest rank admitted, or `None` if none is.
     pub fn highest_rank(&self, class: Class, kind: u32) -> Option<u16> {
         match Some(class).cmp(&self.class) {

@@ -164,7 +164,7 @@ pub enum ToAgent {
         bytes: u64,
     },
     /// Until it is replaced or the link ends, the agent itself refuses new triggers that this coordinator would own
-    /// and not admit, unless the trace is already pinned.
+    /// and not admit, unless the trace is already pinned. It also sets the share that is [passed on](Shedding::passing_on).
     Shed(Box<Shedding>),
     Thresholds(Vec<Threshold>),
     /// The coordinator is shutting down: it finishes what it has, and new offers go to the next one.

@@ -42,6 +42,8 @@ pub struct Link {
     silent_ms: Option<u64>,
     pub draining: bool,
     pub shedding: Shedding,
+    /// Out of 65,536 of its traces, those that it would rather leave to another.
+    pub passed_on: u16,
     pub credit: i64,
     /// Until then, a large piece expects more credit or allowance.
     pub streaming_until_ms: u64,
@@ -122,11 +124,17 @@ impl Links {
         Some(self.started_ms + STARTING_MS).filter(|&until_ms| now_ms < until_ms)
     }
 
-    /// The best of the coordinators that are live or still connecting. A draining one comes last.
-    pub fn owner(&self, trace: TraceId, now_ms: u64) -> Option<usize> {
+    /// The best of the coordinators that are live or still connecting. A draining one comes last, after one that
+    /// passes the trace on. One that is collecting it for `pin` comes first, since shares change.
+    pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
         let usable = self.iter().enumerate().filter(|(_, link)| link.is_live() || starting && !link.has_ended);
-        usable.max_by_key(|(_, link)| (!link.draining, rendezvous(trace, link.id))).map(|(place, _)| place)
+        let claim = |&(place, link): &(usize, &Link)| {
+            let (score, is_collecting) =
+                (rendezvous(trace, link.id), pin.is_some_and(|pin| pin.subscription(place).is_some()));
+            (!link.draining, is_collecting, score as u16 >= link.passed_on, score)
+        };
+        usable.max_by_key(claim).map(|(place, _)| place)
     }
 
     /// It is draining, and another coordinator can take its offers.
@@ -136,7 +144,7 @@ impl Links {
 
     pub fn admits(&self, trace: TraceId, class: Class, kind: u32, now_ms: u64) -> bool {
         self.iter().all(|link| link.shedding.class.is_none())
-            || self.owner(trace, now_ms).is_none_or(|owner| self[owner].shedding.admits(trace, class, kind))
+            || self.owner(trace, None, now_ms).is_none_or(|owner| self[owner].shedding.admits(trace, class, kind))
     }
 
     pub fn live_subscriber(&self, pin: &Pin) -> Option<u16> {

@@ -220,7 +220,10 @@ impl Agent {
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
             ToAgent::Credit(bytes) => self.links[link].credit += i64::from(bytes),
             ToAgent::Allow { trace, ticket, bytes } => self.allow(link, trace, ticket, bytes),
-            ToAgent::Shed(shedding) => self.links[link].shedding = *shedding,
+            ToAgent::Shed(shedding) => {
+                let link = &mut self.links[link];
+                (link.passed_on, link.shedding) = (shedding.passed_on().unwrap_or(link.passed_on), *shedding);
+            }
             ToAgent::Thresholds(thresholds) => self.judge.set_thresholds(thresholds, now.ms),
             ToAgent::Draining => {
                 self.links[link].draining = true;

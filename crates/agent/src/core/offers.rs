@@ -75,7 +75,8 @@ impl Agent {
         if let Some(offered) = standing.filter(|_| pin.pending.iter().all(|pending| pending.offered)) {
             return (!offered.answered).then_some(retry_ms(offered));
         }
-        let Some(owner) = self.links.owner(pin.trace, now_ms).filter(|&owner| self.links[owner].is_live()) else {
+        let Some(owner) = self.links.owner(pin.trace, Some(pin), now_ms).filter(|&owner| self.links[owner].is_live())
+        else {
             self.links.set_offered(pin, None, now_ms);
             return self.links.starting_until_ms(now_ms);
         };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use backtrail_model::Shedding;
 use backtrail_wire::link::{RollAnswer, ToAgent, ToCoordinator};
 use backtrail_wire::uplink::Received;
 
@@ -88,8 +89,15 @@ impl Coordinator {
     fn welcome(&mut self, host: HostIndex) {
         // The ping tells the agent that it was accepted.
         self.common.fleet.send(host, if self.is_draining { ToAgent::Draining } else { ToAgent::Ping });
-        if self.admission.is_shedding() {
-            self.common.fleet.send(host, ToAgent::Shed(Box::new(self.admission.advertised.clone())));
+        if self.admission.is_shedding() || self.balance.passed_on() > 0 {
+            self.advertise(host);
+        }
+    }
+
+    pub(super) fn advertise(&mut self, host: HostIndex) {
+        let shedding = Some(self.admission.advertised.clone()).filter(|shedding| shedding.class.is_some());
+        for policy in [Shedding::passing_on(self.balance.passed_on())].into_iter().chain(shedding) {
+            self.common.fleet.send(host, ToAgent::Shed(Box::new(policy)));
         }
     }
 

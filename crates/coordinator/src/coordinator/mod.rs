@@ -12,6 +12,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use crate::admission::Admission;
+use crate::balance::Balance;
 use crate::fleet::LinkId;
 use crate::late::LateWindow;
 use crate::links::{LinkAction, Links};
@@ -36,6 +37,7 @@ pub struct Coordinator {
     is_sharing: bool,
     links: Links,
     admission: Admission,
+    balance: Balance,
     late_window: LateWindow,
     report: Report,
     returns: Returns,
@@ -57,6 +59,7 @@ impl Coordinator {
             is_sharing: false,
             links: Links::default(),
             admission: Admission::default(),
+            balance: Balance::default(),
             late_window: LateWindow::default(),
             report: Report::default(),
             returns: Returns::default(),
@@ -70,6 +73,7 @@ impl Coordinator {
     pub fn stats(&self) -> Stats {
         Stats {
             links: self.links.len() as u64,
+            passed_on: self.balance.passed_on(),
             is_shedding: self.admission.is_shedding(),
             round_trip_us: self.admission.pressure.round_trip() as u64,
             ..self.common.stats

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use backtrail_wire::link::ToAgent;
-
 use crate::late;
 use crate::part::Errand;
+use crate::stats::Stats;
 use crate::table::{part_of_ticket, part_of_trace};
 use crate::time::{Time, millis};
 
@@ -47,9 +46,11 @@ impl Coordinator {
 
     fn do_chores(&mut self) {
         let now = self.common.now;
-        if self.admission.tick(now, self.common.load()) {
-            let (fleet, shedding) = (&mut self.common.fleet, &self.admission.advertised);
-            fleet.indices().for_each(|host| fleet.send(host, ToAgent::Shed(Box::new(shedding.clone()))));
+        let (load, Stats { complete, unverified, partial, .. }) = (self.common.load(), self.common.stats);
+        let has_new_share =
+            self.balance.tick(now, complete + unverified + partial, load, self.admission.pressure.is_strained());
+        if self.admission.tick(now, load) || has_new_share {
+            self.common.fleet.indices().for_each(|host| self.advertise(host));
         }
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));

@@ -21,13 +21,16 @@ const COUNTERS: [(&str, &str, Reading); 8] = [
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 6] = [
+const GAUGES: [(&str, &str, Reading); 7] = [
     ("traces", "Traces being collected.", |stats| stats.traces),
     ("backlog", "Traces that wait for pieces or for the store.", |stats| stats.backlog),
     ("held_bytes", "Span bytes that the store has not acknowledged.", |stats| stats.held_bytes),
     ("agents", "Agents with a link.", |stats| stats.links),
     ("round_trip_microseconds", "The median time from asking a host to reading its answer.", |stats| {
         stats.round_trip_us
+    }),
+    ("passed_on_percent", "The share of its traces that agents are asked to offer elsewhere.", |stats| {
+        (u64::from(stats.passed_on) * 100).div_ceil(65_536)
     }),
     ("shedding", "1 while new traces are being refused for overload.", |stats| stats.is_shedding.into()),
 ];
@@ -43,8 +46,8 @@ impl CoreMetrics {
         let sealed = metrics.counter_vec("revisions_total", "Revisions committed.", &["verdict"]);
         let refused =
             metrics.counter_vec("refused_total", "Offers and traces that this coordinator refused.", &["class"]);
-        let busy =
-            metrics.register(Counter::new("core_busy_seconds_total", "Time that the deciding thread has been busy."));
+        let busy = metrics
+            .register(Counter::new("core_busy_seconds_total", "Time that ticks have taken, on however many threads."));
         let source = Arc::clone(&latest);
         metrics.on_scrape(move || {
             let (stats, busy_for) = *source.lock().unwrap_or_else(PoisonError::into_inner);

@@ -220,6 +220,24 @@ fn a_flood_of_triggers_for_one_trace_is_bounded_and_balances() {
 }
 
 #[test]
+fn a_coordinator_that_is_behind_keeps_only_its_share_and_what_it_is_collecting() {
+    let mut rig = Rig::new(16 * MIN_POOL_BYTES);
+    let traces: Vec<u64> = (1..2000).filter(|&trace| owners(trace)[0] == 0).take(220).collect();
+    let (collected, new) = traces.split_at(20);
+    collected.iter().for_each(|&trace| rig.ask(0, trace, Class::Slow));
+    let shedding = Shedding { class: Some(Class::Slow), other_kinds: u16::MAX, ..Shedding::default() };
+    for policy in [Shedding::passing_on(u16::MAX / 2), shedding] {
+        rig.receive(0, ToAgent::Shed(Box::new(policy)));
+    }
+    collected.iter().for_each(|&trace| rig.fire(trace, Class::Error));
+    assert_eq!(rig.offered_to(), [0; 20]);
+    new.iter().for_each(|&trace| rig.fire(trace, Class::Error));
+    let offered = rig.offered_to();
+    let kept = offered.iter().filter(|&&link| link == 0).count();
+    assert!(offered.len() == 200 && (80..120).contains(&kept), "{kept} of {}", offered.len());
+}
+
+#[test]
 fn shed_triggers_are_refused_here_and_reported_unless_the_trace_is_pinned() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.ask(0, 2, Class::Slow);
