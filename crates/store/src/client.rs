@@ -325,7 +325,8 @@ impl Shared {
         let thresholds = thresholds.filter(|_| rand::random_range(0..self.coordinators(fleet)) < 2);
         if !refusals.is_empty() || thresholds.is_some() {
             let notes = Message::new(&Request::Notes { refusals, thresholds }, []);
-            self.view.live().into_iter().for_each(|(peer, _)| self.tell(peer, notes.clone()));
+            // Just after this process was paused no node counts as live, and these are not sent again.
+            self.view.peers().into_iter().for_each(|peer| self.tell(peer, notes.clone()));
         }
         let is_urgent = sync.registered.len() + sync.departed.len() + sync.manual_outcomes.len() > 0;
         if !is_urgent && sync.roster_version > 0 && self.coordinators(fleet) > 1 {
