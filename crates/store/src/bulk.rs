@@ -1,9 +1,10 @@
 //! Calls that carry packs. Each has a connection to itself, and is sent again on another if it does not get through.
 //!
-//! On a network that drops packets, one connection can crawl for many seconds while a new one is fast. A late answer
-//! may as well mean a slow disk, so a small probe follows the call on its connection, and only an unanswered probe
-//! has the call sent again. A call may therefore arrive more than once.
+//! One connection can crawl for many seconds while the others are fast. But a late answer may as well mean a slow disk
+//! or a full network, where a second copy does harm. So a small probe follows a late call on its connection, and the
+//! call is sent again only if the probe is unanswered and later calls do better. A call may arrive more than once.
 
+use std::collections::VecDeque;
 use std::future::pending;
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
@@ -17,10 +18,14 @@ use tokio::time::{sleep, timeout};
 use crate::protocol::Request;
 use crate::rpc::{Dialer, Link, Message};
 
-/// A call is probed after this long, and the time that its bytes take at `SLOWEST_BYTES_PER_S`. The probe gets this
-/// long too, and twice what probes have lately taken: where every connection is slow, more copies would only add load.
-const PATIENCE: Duration = Duration::from_millis(70);
+/// A call is probed after this long, and the time that its bytes take at `SLOWEST_BYTES_PER_S`.
+const PROBE_AFTER: Duration = Duration::from_millis(70);
 const SLOWEST_BYTES_PER_S: f64 = 40e6;
+/// While a probe is unanswered, its call is judged at these intervals.
+const JUDGE_EVERY: Duration = Duration::from_millis(40);
+/// With no later call to compare it with, a call gets this much longer for each copy that has been sent.
+const LONE_PATIENCE: Duration = Duration::from_millis(400);
+const DELIVERIES_KEPT: usize = 8;
 const MOST_COPIES: usize = 4;
 /// Further connections are closed once their calls are answered.
 const MOST_IDLE: usize = 32;
@@ -36,9 +41,35 @@ pub struct Bulk {
 struct State {
     /// The last one used goes first, since it has the widest window.
     idle: Vec<Link>,
-    /// A moving mean over all calls, in which one that needed no probe counts as zero.
-    probe_time: Duration,
+    deliveries: VecDeque<Journey>,
     resent: u64,
+}
+
+/// A request's way to the other node, as far as it has got.
+#[derive(Clone, Copy)]
+struct Journey {
+    began: Instant,
+    took: Duration,
+    bytes: usize,
+}
+
+impl Journey {
+    fn probe_time(self) -> Duration {
+        PROBE_AFTER + Duration::from_secs_f64(self.bytes as f64 / SLOWEST_BYTES_PER_S)
+    }
+
+    fn so_far(self) -> Self {
+        Self { took: self.began.elapsed(), ..self }
+    }
+
+    fn is_stuck(self, deliveries: &VecDeque<Self>, copies: u32) -> bool {
+        let outran = |other: &Self| {
+            let larger_by = (self.bytes as f64 / other.bytes as f64).max(1.0);
+            other.began > self.began && self.took > other.took.mul_f64(2.0 * larger_by)
+        };
+        let slowest = deliveries.iter().map(|other| other.took).max().unwrap_or_default();
+        deliveries.iter().any(outran) || self.took > self.probe_time() + 2 * slowest + LONE_PATIENCE * copies
+    }
 }
 
 impl Bulk {
@@ -66,7 +97,7 @@ impl Bulk {
     ) -> io::Result<Message> {
         let (was_reset, is_stuck) = (self.was_reset.notified(), Notify::new());
         let racing = async {
-            let mut copies = FuturesUnordered::from_iter([self.send(&request, patience, &is_stuck)]);
+            let mut copies = FuturesUnordered::from_iter([self.send(&request, 1, patience, &is_stuck)]);
             loop {
                 tokio::select! {
                     biased;
@@ -74,7 +105,7 @@ impl Bulk {
                     () = is_stuck.notified(), if copies.len() < MOST_COPIES => {
                         if may_resend() {
                             self.state.lock().resent += 1;
-                            copies.push(self.send(&request, patience, &is_stuck));
+                            copies.push(self.send(&request, copies.len() as u32 + 1, patience, &is_stuck));
                         }
                     }
                 }
@@ -86,20 +117,21 @@ impl Bulk {
         }
     }
 
-    async fn send(&self, request: &Message, patience: Duration, is_stuck: &Notify) -> io::Result<Message> {
+    async fn send(&self, request: &Message, copy: u32, patience: Duration, is_stuck: &Notify) -> io::Result<Message> {
         let link = self.state.lock().idle.pop().unwrap_or_else(|| Link::new(&self.address, &self.dialer));
-        let (mut probe, mut was_stuck) = (Probe { bulk: self, sent: None, answered: None }, false);
+        let journey = Journey { began: Instant::now(), took: Duration::ZERO, bytes: request.bytes() };
+        let (mut is_delivered, mut was_stuck) = (false, false);
         let watching = async {
-            sleep(PATIENCE + Duration::from_secs_f64(request.bytes() as f64 / SLOWEST_BYTES_PER_S)).await;
-            let probe_patience = PATIENCE + 2 * self.state.lock().probe_time;
+            sleep(journey.probe_time()).await;
             let mut probing = std::pin::pin!(link.exchange(Message::new(&Request::Answers(Vec::new()), []), patience));
-            probe.sent = Some(Instant::now());
-            if timeout(probe_patience, &mut probing).await.is_err() {
-                was_stuck = true;
-                is_stuck.notify_one();
-                probing.await.ok();
+            while timeout(JUDGE_EVERY, &mut probing).await.is_err() {
+                if !was_stuck && journey.so_far().is_stuck(&self.state.lock().deliveries, copy) {
+                    was_stuck = true;
+                    is_stuck.notify_one();
+                }
             }
-            probe.answered = Some(Instant::now());
+            is_delivered = true;
+            self.note_delivery(journey);
             pending().await
         };
         let answer = tokio::select! {
@@ -107,25 +139,31 @@ impl Bulk {
             answer = link.exchange(request.clone(), patience) => answer?,
             never = watching => never,
         };
+        if !is_delivered {
+            self.note_delivery(journey);
+        }
         let idle = &mut self.state.lock().idle;
         if !was_stuck && idle.len() < MOST_IDLE {
             idle.push(link);
         }
         Ok(answer)
     }
-}
 
-/// Counts a call's wait for its probe, however the call ends.
-struct Probe<'a> {
-    bulk: &'a Bulk,
-    sent: Option<Instant>,
-    answered: Option<Instant>,
-}
-
-impl Drop for Probe<'_> {
-    fn drop(&mut self) {
-        let took = self.sent.map_or(Duration::ZERO, |sent| self.answered.unwrap_or_else(Instant::now) - sent);
-        let mean = &mut self.bulk.state.lock().probe_time;
-        *mean = (*mean * 15 + took) / 16;
+    fn note_delivery(&self, journey: Journey) {
+        let deliveries = &mut self.state.lock().deliveries;
+        deliveries.truncate(DELIVERIES_KEPT - 1);
+        deliveries.push_front(journey.so_far());
     }
+}
+
+#[test]
+fn a_call_is_stuck_if_later_ones_outrun_it_and_not_if_all_are_slow() {
+    let (start, ms) = (Instant::now(), Duration::from_millis);
+    let journey = |began, took, bytes| Journey { began: start + ms(began), took: ms(took), bytes };
+    let is_stuck = |took, other| journey(100, took, 1 << 20).is_stuck(&[other].into(), 1);
+    assert!(is_stuck(250, journey(200, 30, 1 << 20)));
+    assert!(!is_stuck(250, journey(200, 30, 1 << 10)), "a much smaller call proves nothing");
+    assert!(!is_stuck(250, journey(0, 30, 1 << 20)), "the network may have filled since");
+    assert!(is_stuck(700, journey(0, 30, 1 << 20)));
+    assert!(!is_stuck(3000, journey(200, 2000, 1 << 20)));
 }
