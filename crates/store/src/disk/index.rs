@@ -76,18 +76,20 @@ impl Index {
             // Keys are left over in `saving` only if the last save failed.
             let saving_now = Arc::make_mut(saving);
             if saving_now.is_empty() {
-                std::mem::swap(saving_now, newest)
+                // As many will come again, and growing to that would move every key.
+                let next = HashMap::with_capacity_and_hasher(newest.len(), <_>::default());
+                *saving_now = std::mem::replace(newest, next)
             } else {
                 saving_now.extend(newest.drain())
             }
             saving.clone()
         };
-        let mut sorted: Vec<_> = saving.iter().map(|(key, placed)| (encode_key(*key), placed)).collect();
+        let mut sorted: Vec<_> = saving.iter().map(|(key, placed)| (encode_key(*key), *placed)).collect();
         sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
         let (mut table, mut value) = (self.tree.ingestion().map_err(damage)?, [0; 96]);
         for (key, placed) in sorted {
             table
-                .write(key, &*postcard::to_slice(placed, &mut value).expect("the longest value fits"))
+                .write(key, &*postcard::to_slice(&placed, &mut value).expect("the longest value fits"))
                 .map_err(damage)?;
         }
         table.write(PROGRESS_KEY, crate::encode(&progress)).and_then(|()| table.finish()).map_err(damage)?;
