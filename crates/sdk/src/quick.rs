@@ -99,13 +99,13 @@ fn long_text(room: &mut [u8], key: &[u8], text: &[u8]) -> Option<usize> {
     Some(end)
 }
 
-/// A number of 57 bits or more, as every negative one is.
+/// A number that may have over 56 bits, as every negative one does.
 #[cold]
 #[inline(never)]
 fn long_int(room: &mut [u8], key: &[u8], number: u64) -> usize {
-    let (low, _) = varint(number & !0 >> 8).expect("it has 56 bits");
+    let low = (0..8).fold(0, |low, group| low | (number >> (7 * group) & 0x7f) << (8 * group));
     let (end, content) = (open(room, key, INT, 9 + (number >> 63) as usize, None), 7 + key.len());
-    put(room, content, low | 0x8080_8080_8080_8080);
+    put(room, content, u64::to_le(low | 0x8080_8080_8080_8080));
     // The ninth byte's top bit says that a tenth follows, and is also the number's.
     put(room, content + 8, [(number >> 56) as u8, 1]);
     end
@@ -125,7 +125,8 @@ fn varint(value: u64) -> Option<(u64, usize)> {
         }
         shapes
     };
-    let (shapes, bit) = (&SHAPES, (value | 1).ilog2() as usize);
+    // A float's exponent is that place, and older processors find it sooner. Rounding can only make it too high.
+    let (shapes, bit) = (&SHAPES, (((value | 1) as i64 as f64).to_bits() >> 52) as usize - 1023);
     let (continued, len) = (*shapes.0.get(bit)?, shapes.1[bit]);
     // Lane `n` has bytes `n - 1` and `n`, and so group `n` of seven bits, which the product moves to its top.
     let bytes = |word: u64| -> u8x16 { cast([word.to_le(), 0]) };

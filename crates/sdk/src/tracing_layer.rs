@@ -54,13 +54,13 @@ impl TracingLayer {
         }
         Scratch::with(|scratch| {
             let (mut kind, [traceparent, tracestate]) = (None, &mut scratch.kept);
-            let mut note = |name: &str, value: Value<'_>| match (name, value) {
+            let note = |name: &str, value: Value<'_>| match (name, value) {
                 ("otel.kind", Value::Text(text)) => kind = kind_of(text),
                 ("traceparent", Value::Text(text)) => traceparent.push_str(text),
                 ("tracestate", Value::Text(text)) => tracestate.push_str(text),
                 _ => {}
             };
-            attributes.record(&mut Values(&mut scratch.text, &mut note));
+            attributes.record(&mut Values(&mut scratch.text, note));
             let (name, inbound) = (attributes.metadata().name(), Inbound::new(traceparent, tracestate));
             match kind {
                 Some(Kind::Consumer) => self.recorder.visit(name, inbound.consumer()),
@@ -109,7 +109,7 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
         }
         Scratch::with(|scratch| {
             let Scratch { text, kept: [message, error], attributes } = scratch;
-            let mut note = |name: &str, value: Value<'_>| match (name, value) {
+            let note = |name: &str, value: Value<'_>| match (name, value) {
                 ("message", Value::Text(text)) => message.push_str(text),
                 _ => {
                     if let ("error", Value::Text(text)) = (name, value) {
@@ -118,7 +118,7 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
                     attributes.attributes(EVENT_ATTRIBUTES, &[(name, value)]);
                 }
             };
-            event.record(&mut Values(text, &mut note));
+            event.record(&mut Values(text, note));
             let origin = [("level", metadata.level().as_str().into()), ("target", metadata.target().into())];
             attributes.attributes(EVENT_ATTRIBUTES, &origin);
             let name = [message, error].into_iter().find(|text| !text.is_empty()).map_or(metadata.name(), |text| text);
@@ -165,21 +165,27 @@ where
 }
 
 fn set_fields(span: &mut Span, record: impl FnOnce(&mut dyn Visit)) {
-    let mut set = |name: &str, value: Value<'_>| {
-        match (name, value) {
-            ("otel.name", Value::Text(name)) => span.set_name(name),
-            ("otel.kind", Value::Text(kind)) => span.set_kind(kind_of(kind).unwrap_or(Kind::Internal)),
-            ("otel.status_description" | "otel.status_message", Value::Text(message)) => span.fail(message),
-            ("otel.status_code", Value::Text(code)) if code.eq_ignore_ascii_case("ok") => span.succeed(),
-            ("otel.status_code", Value::Text(code)) if code.eq_ignore_ascii_case("error") => {
-                span.fail_unless_failed("");
-                &mut *span
-            }
-            ("traceparent" | "tracestate", _) => &mut *span,
-            _ => span.attribute(name, value),
-        };
-    };
-    Scratch::with(|scratch| record(&mut Values(&mut scratch.text, &mut set)));
+    // Inlined, it knows the value's type.
+    Scratch::with(|scratch| {
+        record(&mut Values(
+            &mut scratch.text,
+            #[inline(always)]
+            |name: &str, value: Value<'_>| set_field(span, name, value),
+        ));
+    });
+}
+
+#[inline(always)]
+fn set_field(span: &mut Span, name: &str, value: Value<'_>) {
+    match (name, value) {
+        ("otel.name", Value::Text(name)) => _ = span.set_name(name),
+        ("otel.kind", Value::Text(kind)) => _ = span.set_kind(kind_of(kind).unwrap_or(Kind::Internal)),
+        ("otel.status_description" | "otel.status_message", Value::Text(message)) => _ = span.fail(message),
+        ("otel.status_code", Value::Text(code)) if code.eq_ignore_ascii_case("ok") => _ = span.succeed(),
+        ("otel.status_code", Value::Text(code)) if code.eq_ignore_ascii_case("error") => span.fail_unless_failed(""),
+        ("traceparent" | "tracestate", _) => {}
+        _ => _ = span.attribute(name, value),
+    }
 }
 
 fn kind_of(text: &str) -> Option<Kind> {
@@ -216,7 +222,7 @@ impl Scratch {
 }
 
 /// Hands each field to a function as an attribute, formatting it in the string where it must.
-struct Values<'a, F>(&'a mut String, &'a mut F);
+struct Values<'a, F>(&'a mut String, F);
 
 impl<F: FnMut(&str, Value<'_>)> Visit for Values<'_, F> {
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {

@@ -91,6 +91,16 @@ fn attributes_of_every_length_round_trip_and_the_last_value_of_a_key_wins() {
 }
 
 #[test]
+fn numbers_near_every_power_of_two_round_trip() {
+    let mut host = Host::new("host-0");
+    for number in (0..64).flat_map(|bit| (-9..9).map(move |step| (1i64 << bit).wrapping_add(step))) {
+        host.recorder.visit("op", Inbound::default()).attribute("n", number).attribute("minus", number.wrapping_neg());
+        assert_eq!(show(&host.drain().spans()[0].attributes), format!("n={number} minus={}", number.wrapping_neg()));
+        host.forget();
+    }
+}
+
+#[test]
 fn spans_of_every_size_are_whole_and_inherit_nothing_from_the_one_before() {
     let mut host = Host::new("host-0");
     let scope = host.recorder.scope("db", "", "", &[]).unwrap();
