@@ -21,7 +21,20 @@ record and frees the chunk. A writer that dies in an append loses that record on
 chunk. In the run above, a visit took 684 ns on one thread and 582 ns on four.
 
 The usual append is one inlined path that refuses anything else: a parked chunk, a record that would wrap, a thread's
-first record. Threads start 17 chunks apart, because a burst overflows into the next chunk, where a neighbour would be.
+first record. A thread remembers the free bytes that it last saw, its *window*. Positions only grow, so one
+compare-and-swap from the remembered position proves that they are still free, and the append reads nothing else of the
+ring. A window names its mapping by a number that is never used again, since a lane outlives writers.
+
+Threads' homes are 17 chunks apart, because a burst overflows into the next chunk, where a neighbour would be. At first a
+thread that overflowed stayed where it had moved to. Bursts then walked through all 45 small chunks, 11 MB for each
+thread. Looking from home again whenever the window is used up took 14% off a visit (e2110d5). We take that for TLB and
+cache misses, though the machine has no counters to show it. A thread that never fills its chunk between two drains had
+no such cost to lose.
+
+The window first made a thread that changes between 40 recorders, as the lab's do, 6% slower than before: each change
+took the slow path, which prefetches nothing. Opening the window at the new ring's position made it 3 to 6% quicker than
+before instead (b1b2324). The fuzzer found that an empty append on a new lane chose no chunk; after the fix it ran
+127,000 sequences.
 
 Chunks differ in size because the needs conflict. Many threads want many chunks, and a span of megabytes wants one large
 one. So 45 of the ring's 128 units are small chunks, 80 make five large ones, and three are lanes for triggers, one a

@@ -1,8 +1,8 @@
 # What a span costs the request thread
 
-The target is 300 ns for a visit: trail in, 3.33 spans of 500 B with eight attributes each, and trail out. It is missed.
-On the machine of the published figures a visit takes about 390 ns at best. Some tables below come from another, which is
-about a quarter faster.
+The target is 300 ns for a visit: trail in, 3.33 spans of 500 B with eight attributes each, and trail out. It is met on
+a quiet Zen 5 core and missed on Zen 3, where the published figures are taken. The tables of the first two passes
+below did not record which processor they ran on.
 
 ## The design
 
@@ -95,8 +95,53 @@ instructions, since protobuf wants three lengths around it. Fewer would take key
 width, which the agent would have to turn into protobuf for every span. That was not tried: halving the attributes' 22%
 would still leave about 350 ns.
 
+## A third pass, by what waits
+
+Runs of different builds were made to take turns every few milliseconds, and compared pair by pair. That shows a change
+of 2% on a machine whose own speed swings by 60%. These are ratios of a visit's time on Zen 5, each to the row above.
+
+| change | visit | span |
+| --- | --- | --- |
+| Varints and hex in vector registers, a window in the ring, span IDs from the visit's count, the clock's scale in the visit: 3,530 instructions became 2,940 | 0.93 | 0.89 |
+| Bursts start again from the thread's home chunk ([ring.md](ring.md)) | 0.86 | 1.00 |
+| Less drop glue, fewer bounds checks (e2110d5) | 0.97 | 0.97 |
+| An attribute's start and key in one store (3d7140a) | 0.98 | 0.95 |
+| A varint's length from a float's exponent, since `bsr` is slow on Zen 3 | 0.97 on Zen 3 | |
+
+The wrong guess was that instructions were the cost: a sixth fewer gave a fifteenth of the time. A quarter of the samples
+lay on atomic operations, which wait for the stores before them. The largest gain came from breaking the code to see what
+was left: a ring of 8 KiB saved 10 to 18%, which pointed at the working set. Two million generated requests gave the same
+headers and records as version 0.2.0, IDs and times aside.
+
+The bolder designs, priced by stand-ins unless a commit is named:
+
+| design | visit, Zen 5 | Zen 3 | why not |
+| --- | --- | --- | --- |
+| No clock | 0.89 | 0.85 | Every span needs its two times. |
+| Attributes as raw words, which the agent turns into protobuf | 0.945 | | A new ring format, and more work in all than it saves. |
+| A thread holds its chunk between appends | 0.94 | 0.97 | An idle thread strands its chunk, so a burst has less room. Taking it back needs `membarrier` and a list of threads. |
+| Spans counted with a plain store on the visit's own thread (327c71b) | 1.00; a span 0.93 | | Releasing still needs an atomic operation, and now a loop. |
+| No atomic operation at all | 0.89 | | Two threads that release at once could each miss that it was last. |
+
+Writing straight into the ring was not built: the copy is under a tenth of a visit, and the reason under *The design*
+stands. These changed nothing or cost more: reading the end time after the copy, reading the clock before the headers,
+prefetching the headers, keeping the draft's length in a register, inlining a span's end, and prefetching 3 or 4 KiB
+ahead. Prefetching 1 KiB ahead cost 10%, and copying 8 to 32 bytes without a branch 4%.
+
+On Zen 3 the clock alone is 52 ns of a visit and 14 of a span. No stand-in, nor all of them together, comes
+near the goal of 180 ns there.
+
+**The tower layers** hashed about a hundred bytes of header names a request, a byte at a time, and moved 256-byte buffers
+by value. One pass over the headers and a smaller future took a seventh off what they add (2d53c33). The rest is spread
+thinly, much of it in `http`'s map and in allocating three header values.
+
+**The `tracing` layer** got 4% slower on Zen 3, since its keys are not literals. Inlining its fields by type more than
+made up for that.
+
 ## Measuring it
 
+- Check the processor's family first. One machine was Zen 5, where an atomic operation takes 6 ns, and another Zen 3,
+  where they hardly show.
 - Runs fall into two groups about 1.6 times apart, for every tracer, most likely by whether the core's other hardware
   thread is busy. Compare the best of alternating runs, or instructions.
 - The slowest 0.1% of spans seemed to take 5 µs. Those were page faults of the benchmark's own list of timings. With
