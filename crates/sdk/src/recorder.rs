@@ -27,6 +27,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
 pub struct Recorder(Option<Arc<Owner>>);
 
 /// What visits need of their recorder. Spare visits keep it, so that beginning one touches no shared counter.
+/// It is aligned to keep its fields off the cache line of its counts, which a thread with several recorders does touch.
+#[repr(align(64))]
 pub(crate) struct Shared {
     pub writer: Writer,
     pub clock: &'static Clock,

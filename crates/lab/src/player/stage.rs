@@ -143,8 +143,9 @@ impl<'a> Stage<'a> {
             let has_news = !self.facts.visits.is_empty() || !self.facts.triggers.is_empty();
             let wake_us =
                 next_us.unwrap_or(stop_us).min(if has_news { self.reported_us + REPORT_INTERVAL_US } else { u64::MAX });
-            let first =
-                messages.recv_timeout(clock.until(wake_us).clamp(self.performance.shortest_sleep, LONGEST_SLEEP));
+            // Messages that come meanwhile wake nobody.
+            std::thread::sleep(self.performance.shortest_sleep);
+            let first = messages.recv_timeout(clock.until(wake_us).min(LONGEST_SLEEP));
             first.into_iter().chain(messages.try_iter()).for_each(|message| self.receive(message));
         }
         self.abandon();
