@@ -23,10 +23,11 @@ const STEER_SECONDS: f64 = 0.75;
 const CALM: Time = millis(2000);
 /// The weight of the latest measurement in each running mean.
 const WEIGHT: f64 = 0.3;
-/// A smaller backlog is never a reason to shed.
-const SMALL_BACKLOG: f64 = 500.0;
-/// Nor is a slow round trip with fewer traces in hand, or while every thread here has time to spare. Shedding cannot
-/// shorten a delay in the hosts or the network, and would go on until nothing was admitted.
+/// A smaller backlog never starts shedding. A lightly loaded tier has not shown its rate, and a store that stalls for a
+/// few seconds looks like a very slow one.
+const SMALL_BACKLOG: f64 = 5000.0;
+/// No window is smaller. A slow round trip does not count with fewer traces in hand, or while every thread here has time
+/// to spare: shedding cannot shorten a delay in the hosts or the network, and would go on until nothing was admitted.
 const ENOUGH_TO_CONGEST: f64 = 2000.0;
 const STRAINED: f64 = 0.88;
 /// The answers of one slow host, a few hundred in a row, move the median little.
@@ -139,8 +140,8 @@ impl Pressure {
         }
         // The delay follows late and more than in proportion, so a full correction would overshoot.
         let for_walks = in_hand * (TARGET_ROUND_TRIP as f64 / delay).sqrt().min(WINDOW_GROWTH);
-        let for_store = pulling + SMALL_BACKLOG.max(self.peak_rate * TARGET_SECONDS);
-        let window = *self.window.insert(for_walks.max(ENOUGH_TO_CONGEST).min(for_store));
+        let for_store = pulling + self.peak_rate * TARGET_SECONDS;
+        let window = *self.window.insert(for_walks.min(for_store).max(ENOUGH_TO_CONGEST));
         Some((rate + (window - self.in_hand(load)) / STEER_SECONDS).max(0.0))
     }
 

@@ -9,10 +9,11 @@ enum Queue {
     InWalks,
 }
 
-/// It finishes 10,000 traces a second.
 struct Tier {
     admission: Admission,
     queue: Queue,
+    /// Traces finished in a step; usually 10,000 a second.
+    pace: u64,
     /// The round trip with nothing queued.
     latency: Time,
     /// Traces that are out for that long, and wait for nothing here.
@@ -35,6 +36,7 @@ impl Tier {
         Self {
             admission: Admission::default(),
             queue,
+            pace: 100,
             latency: millis(100),
             travelling: 0,
             stuck: 0,
@@ -71,14 +73,17 @@ impl Tier {
             self.admission.pressure.strain = self.waiting.min(100) as f64 / 100.0;
             // A walk has three rounds, and twelve answers.
             let queued = if self.queue == Queue::InWalks { self.waiting as Time * 100 / 3 } else { 0 };
-            for _ in 0..self.waiting.min(100) {
+            for _ in 0..self.waiting.min(self.pace) {
                 (0..12).for_each(|_| self.admission.pressure.note_round_trip(self.latency.max(queued)));
-                self.admission.pressure.note_finished(self.waiting > 10_000);
+                self.admission.pressure.note_finished(self.waiting > 100 * self.pace);
                 (self.waiting, finished) = (self.waiting - 1, finished + is_measured);
             }
             self.admission.tick(now, self.load());
         }
-        let shares = admitted.iter().zip(offered).map(|(&count, offer)| count as f64 / (offer.2 * 10) as f64);
+        let shares = admitted
+            .iter()
+            .zip(offered)
+            .map(|(&count, offer)| count as f64 / (offer.2 * seconds.min(10) as u64) as f64);
         Outcome { shares: shares.collect(), rate: finished / 10, most_waiting }
     }
 }
@@ -130,6 +135,19 @@ fn nothing_is_shed_within_capacity_however_slow_the_hosts() {
         shares(Tier { latency: millis(900), travelling: 20_000, ..Tier::new(Queue::InWalks) }, 4000),
         [1.0, 1.0]
     );
+}
+
+#[test]
+fn a_store_that_crawls_for_seconds_at_a_light_load_costs_no_trace() {
+    let mut tier = Tier { pace: 1, ..Tier::new(Queue::BeforeStore) };
+    assert_eq!(tier.run(4, &[(Class::Slow, 2, 1200)]).shares, [1.0]);
+}
+
+#[test]
+fn a_slow_store_is_kept_busy_and_its_queue_short() {
+    let mut tier = Tier { pace: 10, ..Tier::new(Queue::BeforeStore) };
+    let Outcome { rate, most_waiting, .. } = tier.run(30, &[(Class::Slow, 2, 3000)]);
+    assert!(rate == 1000 && most_waiting < 9000 && tier.waiting < 3000, "{rate}, {most_waiting}, {}", tier.waiting);
 }
 
 #[test]

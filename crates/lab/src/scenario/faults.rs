@@ -249,7 +249,7 @@ pub const SCENARIOS: &[Scenario] = &[
         pool_size: "64MiB",
         refuses: true,
         delays: true,
-        expects: &[MemoryBelow(Role::Agent, 128 << 20), MemoryBelow(Coordinator, 4 << 30)],
+        expects: &[MemoryBelow(Role::Agent, 128 << 20), MemoryBelow(Coordinator, 4 << 30), MemoryBelow(Store, 4 << 30)],
         ..NODE
     },
 ];
