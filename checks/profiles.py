@@ -15,6 +15,7 @@ class Profile:
     rps: float = 500
     flagged: float = 0.6
     otlp_rps: float = 0
+    long_rps: float = 0  # requests that are flagged early, and go on calling hosts for up to 20 s
     followed: float = 1  # the share of flagged traces that are polled during the load; all are read at the end
     longest_trigger_delay: float = 3
     span_bytes: int = 200
@@ -54,6 +55,21 @@ _EVICTION = Profile(
     span_bytes=500,
     pool_size="1MiB",
     evicts=True,
+)
+_LONG = Profile(
+    "flagged requests keep calling new hosts, while agents stall and fail",
+    (("agent-pause",), AGENTS, AGENTS),
+    hosts=48,
+    rps=100,
+    long_rps=20,
+    pool_size="32MiB",
+)
+_HANDOVER = Profile(
+    "tables are over 30% full, so coordinators pass traces on, and none may refuse",
+    coordinators=3,
+    rps=1000,
+    followed=0.5,
+    flags=("--coordinator-flags=--max-traces 600",),
 )
 
 PROFILES = {
@@ -104,6 +120,28 @@ PROFILES = {
     ),
     "store-cuts": Profile(
         "store nodes are cut off, killed and given old disks", (_cuts("store"), ONE_STORE), rps=300, relayed=True
+    ),
+    "heavy": Profile(
+        "large spans keep several appends under way, while store nodes fail",
+        (STORES, ("store-pause",)),
+        rps=200,
+        span_bytes=4000,
+        pool_size="256MiB",
+    ),
+    "bursts": Profile(
+        "both coordinators are paused, and wake to a backlog that several threads decide",
+        (("coordinators-pause",), AGENTS),
+        rps=1500,
+        followed=0.2,
+    ),
+    "long": _LONG,
+    "long-coordinators": replace(_LONG, about="the same requests, with coordinator faults", lanes=(COORDINATORS,)),
+    "handover": _HANDOVER,
+    "handover-faults": replace(
+        _HANDOVER,
+        about="the same with faults, under which they may",
+        lanes=(AGENTS, COORDINATORS, ONE_STORE),
+        overloads=True,
     ),
     "eviction": _EVICTION,
     "eviction-faults": replace(_EVICTION, about="the same, with faults", lanes=(AGENTS, COORDINATORS)),

@@ -23,14 +23,18 @@ class Workload:
 def generate(profile: Profile, seed: int) -> Workload:
     draw, workload = _Draw(profile, seed), Workload()
     rng = draw.rng
+
+    def add(at: float, trace: str, via: str, root: Call) -> None:
+        workload.lines[via].append(json.dumps({"at_us": int(at * US), "trace_id": trace, "call": root}))
+        workload.requests.append(Request(trace, via, _plan(root, at, via)))
+
     for at in draw.arrivals(profile.rps):
         trace, via, root = draw.trace_id(), rng.choice(("direct", "direct", "proxied")), draw.tree()
         if rng.random() < profile.flagged:
             draw.flag(root)
         if rng.random() < 0.02:
             workload.manual.append((at + 2 + rng.random() * profile.longest_trigger_delay, trace))
-        workload.lines[via].append(json.dumps({"at_us": int(at * US), "trace_id": trace, "call": root}))
-        workload.requests.append(Request(trace, via, _plan(root, at, via)))
+        add(at, trace, via, root)
     for at in draw.arrivals(profile.otlp_rps):
         request = Request(draw.trace_id(), "otlp", _plan(draw.bush(rng.randint(1, 5)), at, "otlp"))
         workload.requests.append(request)
@@ -39,6 +43,8 @@ def generate(profile: Profile, seed: int) -> Workload:
     for at in draw.arrivals(1):
         workload.requests.append(Request(draw.trace_id(), "direct", []))
         workload.manual.append((at, workload.requests[-1].trace))
+    for at in draw.arrivals(profile.long_rps):
+        add(at, draw.trace_id(), rng.choice(("direct", "proxied")), draw.procession())
     return workload
 
 
@@ -122,6 +128,14 @@ class _Draw:
             for call in rng.sample(inner, min(len(inner), rng.randint(1, 2))):
                 self.hide(call)
         return root
+
+    def procession(self) -> Call:
+        """The first callee fails, and the entry then calls one host after another."""
+        rng = self.rng
+        steps, step_us = rng.randint(10, 40), rng.randint(50_000, 500_000)
+        calls = [self.bush(rng.randint(1, 3)) | {"work_us": rng.randint(1, 2 * step_us)} for _ in range(steps)]
+        calls[0] |= {"trigger": "error", "error": True}
+        return self.call() | {"parallel": False, "calls": calls}
 
     def hide(self, call: Call) -> None:
         """Makes a call one whose reply its caller never sees. Some of them last past the first seal."""

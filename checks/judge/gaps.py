@@ -11,6 +11,10 @@ NEWS_SECONDS = 2.0
 UNKNOWN_AGE_SECONDS = 60.0
 # More silent hosts than this share one gap.
 MOST_HOSTS_LISTED = 32
+# Before a host is named for its silence, each pair is waited for: so much silence, or so long since the trigger.
+WAITS = {"unreachable": ((6.0, 7.0), (2.1, 9.3)), "unverified": ((4.0, 7.0), (2.1, 9.3))}
+# Silence begins with the first answer that a host had yet to send, a little before its fault.
+UNSENT_SECONDS = 0.2
 
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
@@ -47,15 +51,21 @@ def _is_true_of(facts: Facts, case: Case, body: Body, reason: str, host: str) ->
         case "evicted":
             return host in case.hosts and facts.setup.evicts
         case "unreachable":
-            return host in case.hosts and was_away
+            return host in case.hosts and _was_waited_for(facts, case, body, reason, host)
         case "running":
             return host in case.hosts and (was_away or _may_have_run_on(facts, case, body, host))
         case "unanswered":
             return any(case.request.visits[place].host == host for place in case.lacking(body))
         case "unverified":
             was_wiped = timeline.wiped(host, _seeming_start(facts, case, body), body.stored_at)
-            return was_away or was_wiped or facts.setup.evicts or case.request.via == "otlp"
+            is_in_doubt = was_wiped or facts.setup.evicts or case.request.via == "otlp"
+            return is_in_doubt or _was_waited_for(facts, case, body, reason, host)
     return False
+
+
+def _was_waited_for(facts: Facts, case: Case, body: Body, reason: str, host: str) -> bool:
+    silence, age = facts.timeline.longest_absence(host, case.fired, body.stored_at), body.stored_at - case.fired
+    return silence > 0 and all(silence + UNSENT_SECONDS >= enough or age >= last for enough, last in WAITS[reason])
 
 
 def _seeming_start(facts: Facts, case: Case, body: Body) -> float:

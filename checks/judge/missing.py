@@ -82,7 +82,9 @@ def _is_owed(facts: Facts, case: Case, body: Body, place: int) -> bool:
         return False
     chain = {host} | {visits[other].host for other in case.ancestors(place)}
     away = {other for other in chain if timeline.of(other, case.began, body.stored_at)}
-    if not away:
+    # Every host watches a request that outlives its first seal, whatever befalls the callers.
+    is_watched = any(gap.reason == "running" for gap in case.revisions[0].gaps)
+    if not away or (is_watched and not timeline.of(host, case.began, math.inf)):
         return True
     # A host that was away is collected if a gap names it and the coordinator that sealed the trace still runs.
     is_named = away <= {gap.host for gap in body.gaps}

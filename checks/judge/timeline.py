@@ -36,6 +36,15 @@ class Timeline:
     def absences(self, node: str) -> list[Period]:
         return [(fault.begin, fault.end + RETURN_SECONDS) for fault in self._by_node[node]]
 
+    def longest_absence(self, node: str, begin: float, end: float) -> float:
+        """Of the absences that reach into a period, each counted from its start up to the period's end."""
+        longest, since, until = 0.0, 0.0, 0.0
+        for left, back in self.absences(node):
+            since, until = since if left <= until else left, max(until, back)
+            if overlaps((since, until), begin, end):
+                longest = max(longest, min(until, end) - since)
+        return longest
+
     def can_answer(self, read: Read) -> bool:
         """Throughout the read its node was well, and at most one other store node was not."""
         stalled = any(overlaps(period, read.sent, read.received) for period in self.store_stalled)

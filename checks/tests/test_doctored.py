@@ -45,11 +45,31 @@ class Doctored(unittest.TestCase):
 
     def test_a_host_that_comes_back_is_collected(self) -> None:
         def paused() -> Sample:
-            return Sample().add(Fault("host-2", "pause", 100.7, 130)).holding(SPANS[:4], ("host-2", "unreachable"))
+            return Sample().add(Fault("host-2", "pause", 95, 130)).holding(SPANS[:4], ("host-2", "unreachable"))
 
         self.shows(paused().revised(SPANS))
         self.shows(paused().add(Fault("coordinator-0", "kill", 110, 111)))
         self.shows(paused(), "surviving spans never stored")
+
+    def test_a_silent_host_is_waited_for(self) -> None:
+        for reason, silent_from, stored_at, is_true in (
+            ("unreachable", 100.7, 106.4, False),
+            ("unreachable", 100.7, 106.6, True),
+            ("unverified", 100.7, 104.4, False),
+            ("unverified", 100.7, 104.6, True),
+            ("unreachable", 105, 107.9, False),
+            ("unreachable", 105, 108.1, True),
+            ("unverified", 109, 110.2, False),
+            ("unverified", 109, 110.4, True),
+        ):
+            sample = Sample().add(Fault("host-2", "pause", silent_from, 130)).holding(SPANS, ("host-2", reason))
+            self.shows(sample.change(Body, stored_at=stored_at), *() if is_true else [f"untrue gap: {reason}"])
+
+    def test_a_running_request_is_watched_behind_a_lost_pool(self) -> None:
+        late = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
+        for reason, kinds in (("running", ["surviving spans never stored"]), ("crashed", [])):
+            sample = wiped("host-1").change(Request, visits=late)
+            self.shows(sample.holding(SPANS[:3], ("host-1", reason)), *kinds)
 
     def test_untrue_reasons(self) -> None:
         for reason in ("crashed", "evicted", "unreachable", "unanswered", "unverified", "unheard of"):
