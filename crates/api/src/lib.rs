@@ -2,6 +2,7 @@
 
 mod bulk;
 mod compat;
+pub mod direct;
 mod error;
 mod fleet;
 mod forward;

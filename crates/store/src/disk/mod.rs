@@ -1,6 +1,5 @@
 //! What a store node keeps on disk.
 
-mod direct;
 pub mod index;
 pub mod log;
 #[cfg(test)]
