@@ -2,7 +2,6 @@
 
 mod bulk;
 mod compat;
-pub mod direct;
 mod error;
 mod fleet;
 mod forward;

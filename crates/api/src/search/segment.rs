@@ -5,27 +5,24 @@
 //! 32 bytes a trace for each term, however large the filters are.
 //!
 //! ```text
-//! file  "BTS", version: u8, length of the table: u32 LE, then parts, each followed by its xxh3: u64 LE, then zeros
+//! file  "BTS", version: u8, length of the table: u32 LE, then parts, each followed by its xxh3: u64 LE
 //! parts the table, the rows, the row of each filter, and for each size of filter its columns
 //! ```
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
-use std::num::NonZeroU64;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use backtrail_model::{Class, TraceId};
 use backtrail_pack::{FILTER_BLOCK, Outline, Verdict, salted};
-use rustix::fs::{Advice, fadvise};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::query::Hashes;
-use crate::direct::{self, PAGE};
 
 const MAGIC: [u8; 4] = *b"BTS\x02";
 const PREFIX_LEN: u64 = 8;
@@ -120,7 +117,6 @@ impl Draft {
         matching(&self.rows, &met, hashes).for_each(each);
     }
 
-    /// It bypasses the page cache, which then holds only the parts that searches have read.
     /// The file is not synced: what a crash damages fails its checksum, and is made again.
     pub fn write(&self, dir: &Path) -> io::Result<Segment> {
         let starts = || self.rows.as_chunks().0.iter().map(|row| Row::read(row).outline.start_unix_ns);
@@ -132,22 +128,18 @@ impl Draft {
             sizes: self.filters.iter().map(|(&blocks, filters)| (blocks, filters.owners.len())).collect(),
         };
         let encoded = postcard::to_stdvec(&table).map_err(io::Error::other)?;
-        let (owners, columns) = (table.filters() * 4, self.filters.keys().sum::<usize>());
-        let len = PREFIX_LEN as usize + encoded.len() + self.size + owners + (3 + columns) * CHECKSUM_LEN;
-        let mut out = direct::buffer(len.next_multiple_of(PAGE), 0);
-        let start = out.len();
+        let mut out = Vec::with_capacity(self.size + self.size / 8);
         out.extend_from_slice(&MAGIC);
         out.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
         append_part(&mut out, [&encoded]);
-        let rows_offset = (out.len() - start) as u64;
+        let rows_offset = out.len() as u64;
         append_part(&mut out, [&self.rows]);
         append_part(&mut out, self.filters.values().flat_map(|filters| &filters.owners).map(|row| row.to_le_bytes()));
         for (&blocks, filters) in &self.filters {
             (0..blocks).for_each(|block| append_part(&mut out, filters.column(blocks, block)));
         }
         let path = dir.join(format!("{:020}.{EXTENSION}", self.after));
-        out.resize(start + (out.len() - start).next_multiple_of(PAGE), 0);
-        direct::open(File::options().write(true).create(true).truncate(true), &path)?.write_all(&out[start..])?;
+        File::create(&path)?.write_all(&out)?;
         Ok(Segment { path, table, rows_offset })
     }
 }
@@ -174,12 +166,6 @@ pub(super) struct Table {
     sizes: Vec<(usize, usize)>,
 }
 
-impl Table {
-    fn filters(&self) -> usize {
-        self.sizes.iter().map(|&(_, count)| count).sum()
-    }
-}
-
 #[derive(Debug)]
 pub(super) struct Segment {
     pub path: PathBuf,
@@ -201,62 +187,24 @@ impl Segment {
         Ok(Self { path, table, rows_offset: offset })
     }
 
-    /// Opens the file, and has the disk start on every part that a scan will read.
-    pub fn prepare<'a>(&'a self, hashes: &'a Hashes) -> io::Result<Scan<'a>> {
-        let file = File::open(&self.path)?;
-        let owners = if hashes.is_empty() { 0 } else { self.table.filters() * 4 + CHECKSUM_LEN };
-        let rows = (self.rows_offset, self.table.rows * ROW_LEN + owners);
-        let columns = self.columns(hashes).map(|column| (column.offset, column.owners.len() * FILTER_BLOCK));
-        fadvise(&file, 0, None, Advice::Random)?;
-        for (offset, len) in columns.chain([rows]) {
-            fadvise(&file, offset, NonZeroU64::new((len + CHECKSUM_LEN) as u64), Advice::WillNeed)?;
-        }
-        Ok(Scan { segment: self, hashes, file })
-    }
-
-    fn columns(&self, hashes: &Hashes) -> impl Iterator<Item = Column> {
-        let before = self.table.rows * ROW_LEN + self.table.filters() * 4 + 2 * CHECKSUM_LEN;
-        let (mut next_offset, mut next_owner) = (self.rows_offset + before as u64, 0);
-        self.table.sizes.iter().flat_map(move |&(blocks, count)| {
-            let (first, owners) = (next_offset, next_owner..next_owner + count);
-            let len = (count * FILTER_BLOCK + CHECKSUM_LEN) as u64;
-            (next_offset, next_owner) = (first + blocks as u64 * len, owners.end);
-            numbered(hashes).map(move |(condition, hash)| {
-                let offset = first + block_of(hash, blocks) as u64 * len;
-                Column { offset, owners: owners.clone(), condition, hash }
-            })
-        })
-    }
-}
-
-/// Where the filters of one size would have a hash.
-struct Column {
-    offset: u64,
-    /// Those filters' places among all of the segment's.
-    owners: Range<usize>,
-    condition: u32,
-    hash: u64,
-}
-
-pub(super) struct Scan<'a> {
-    segment: &'a Segment,
-    hashes: &'a Hashes,
-    file: File,
-}
-
-impl Scan<'_> {
     /// As [`Draft::scan`]. `buffers` is scratch space.
-    pub fn run(self, buffers: &mut [Vec<u8>; 3], each: impl FnMut(Row)) -> io::Result<()> {
-        let (Self { segment, hashes, file }, [rows, owners, blocks]) = (self, buffers);
-        let (mut offset, mut met) = (segment.rows_offset, vec![0; segment.table.rows]);
-        let rows = read_part(&file, &mut offset, segment.table.rows * ROW_LEN, rows)?;
+    pub fn scan(&self, hashes: &Hashes, buffers: &mut [Vec<u8>; 3], each: impl FnMut(Row)) -> io::Result<()> {
+        let [rows, owners, column] = buffers;
+        let (file, mut offset, mut met) = (File::open(&self.path)?, self.rows_offset, vec![0; self.table.rows]);
+        let rows = read_part(&file, &mut offset, self.table.rows * ROW_LEN, rows)?;
         if !hashes.is_empty() {
-            let all_owners = read_part(&file, &mut offset, segment.table.filters() * 4, owners)?.as_chunks().0;
-            for Column { mut offset, owners, condition, hash } in segment.columns(hashes) {
-                let column = read_part(&file, &mut offset, owners.len() * FILTER_BLOCK, blocks)?;
-                let column = Filter::from_bytes(column).ok_or(io::ErrorKind::InvalidData)?;
-                let owners = all_owners[owners].iter().map(|&row| u32::from_le_bytes(row));
-                probe(&column, hash, owners, rows, condition, &mut met);
+            let filters: usize = self.table.sizes.iter().map(|&(_, count)| count).sum();
+            let mut owners = read_part(&file, &mut offset, filters * 4, owners)?.as_chunks().0;
+            for &(blocks, count) in &self.table.sizes {
+                let column_len = (count * FILTER_BLOCK + CHECKSUM_LEN) as u64;
+                let owners = owners.split_off(..count).unwrap_or_default();
+                for (condition, hash) in numbered(hashes) {
+                    let mut at = offset + block_of(hash, blocks) as u64 * column_len;
+                    let column = read_part(&file, &mut at, count * FILTER_BLOCK, column)?;
+                    let column = Filter::from_bytes(column).ok_or(io::ErrorKind::InvalidData)?;
+                    probe(&column, hash, owners.iter().map(|&row| u32::from_le_bytes(row)), rows, condition, &mut met);
+                }
+                offset += blocks as u64 * column_len;
             }
         }
         matching(rows, &met, hashes).for_each(each);

@@ -1,7 +1,7 @@
 //! The questions that one shard answers from its index.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::index::{Index, View};
 use super::query::{Bounds, Hashes};
-use super::segment::{Row, Scan, Segment};
+use super::segment::{Row, Segment};
 use crate::reader::blocking;
 use crate::{Store, Unavailable};
 
@@ -24,7 +24,6 @@ const VERSION: u8 = 1;
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 /// How long a scan goes on before it answers with what it has.
 const SCAN_LIMIT: Duration = Duration::from_millis(1500);
-const SEGMENTS_AHEAD: usize = 4;
 /// Traces of further kinds count only in the total.
 const MAX_KINDS: usize = 10_000;
 
@@ -171,19 +170,6 @@ impl Best<'_> {
     }
 }
 
-/// Each segment with its scan. The further a search has gone, the more it has the disk read ahead.
-fn prepared<'a>(
-    mut segments: impl Iterator<Item = &'a Arc<Segment>>,
-    hashes: &'a Hashes,
-) -> impl Iterator<Item = (&'a Arc<Segment>, io::Result<Scan<'a>>)> {
-    let mut ahead = VecDeque::new();
-    std::iter::from_fn(move || {
-        let wanted = (SEGMENTS_AHEAD - ahead.len()).min(2);
-        ahead.extend(segments.by_ref().take(wanted).map(|segment| (segment, segment.prepare(hashes))));
-        ahead.pop_front()
-    })
-}
-
 impl View {
     fn overlapping(&self, bounds: &Bounds) -> impl DoubleEndedIterator<Item = &Arc<Segment>> {
         let (first, last) = bounds.start_unix_ns.clone().into_inner();
@@ -202,7 +188,7 @@ impl View {
         segments.retain(|segment| *segment.table.starts.start() <= ceiling);
         segments.sort_unstable_by_key(|segment| Reverse(*segment.table.starts.end()));
         let (mut buffers, mut unscanned) = (Default::default(), None);
-        for (segment, scan) in prepared(segments.into_iter(), &seek.hashes) {
+        for segment in segments {
             let newest = *segment.table.starts.end();
             if best.dropped.is_some_and(|dropped| newest < dropped.start_unix_ns) {
                 break;
@@ -210,7 +196,7 @@ impl View {
                 unscanned = Some(Key { start_unix_ns: newest + 1, trace: TraceId::default() });
                 break;
             }
-            let scanned = scan.and_then(|scan| scan.run(&mut buffers, |row| best.offer(row)));
+            let scanned = segment.scan(&seek.hashes, &mut buffers, |row| best.offer(row));
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
         // Revisions of one trace share a key, and a key's latest revisions are the ones kept. Only one that was
@@ -235,12 +221,13 @@ impl View {
         };
         self.draft.scan(&Hashes::new(), &mut count);
         let (mut buffers, mut truncated) = (Default::default(), false);
-        for (segment, scan) in prepared(self.overlapping(bounds).rev(), &Hashes::new()) {
+        for segment in self.overlapping(bounds).rev() {
             truncated = Instant::now() > deadline;
             if truncated {
                 break;
             }
-            scan.and_then(|scan| scan.run(&mut buffers, &mut count))
+            segment
+                .scan(&Hashes::new(), &mut buffers, &mut count)
                 .map_err(|error| Unreadable(segment.clone(), error))?;
         }
         Ok(Tallies { truncated, ..tallies })

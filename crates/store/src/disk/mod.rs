@@ -1,5 +1,6 @@
 //! What a store node keeps on disk.
 
+mod direct;
 pub mod index;
 pub mod log;
 #[cfg(test)]

@@ -11,8 +11,8 @@ use std::io::{self, IoSlice, Write};
 use std::num::NonZeroUsize;
 use std::ops::Range;
 
-use backtrail_api::direct;
-pub use backtrail_api::direct::PAGE;
+use super::direct;
+pub use super::direct::PAGE;
 use backtrail_pack::{Directory, is_intact};
 use bytes::Bytes;
 use openraft::EntryPayload;
