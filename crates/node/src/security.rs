@@ -121,7 +121,12 @@ impl Incoming {
                 _ => Err(io::Error::new(ErrorKind::PermissionDenied, "its certificate's role may not use this port")),
             }
         };
-        handshake.await.inspect_err(|error| throttled!(warn, %address, %error, "refused a connection"))
+        handshake.await.inspect_err(|error| {
+            // A dialer may hang up because it no longer needs the connection.
+            if !matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe) {
+                throttled!(warn, %address, %error, "refused a connection");
+            }
+        })
     }
 }
 
