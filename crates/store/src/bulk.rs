@@ -25,6 +25,11 @@ const SLOWEST_BYTES_PER_S: f64 = 40e6;
 const JUDGE_EVERY: Duration = Duration::from_millis(40);
 /// With no later call to compare it with, a call gets this much longer for each copy that has been sent.
 const LONE_PATIENCE: Duration = Duration::from_millis(400);
+/// After a burst of copies, only one call in so many is sent again, which bounds the harm on a link that loses packets.
+const CALLS_A_COPY: u32 = 3;
+const BURST_OF_COPIES: u32 = 8;
+/// Later calls may be waiting for the stuck one, and so never pay for its copy.
+const FREE_COPY_AFTER: Duration = Duration::from_secs(2);
 const DELIVERIES_KEPT: usize = 8;
 const MOST_COPIES: usize = 4;
 /// Further connections are closed once their calls are answered.
@@ -43,6 +48,22 @@ struct State {
     idle: Vec<Link>,
     deliveries: VecDeque<Journey>,
     resent: u64,
+    /// Each copy adds `CALLS_A_COPY`, and each call takes one off.
+    debt: u32,
+}
+
+impl State {
+    fn repay(&mut self) {
+        self.debt = self.debt.saturating_sub(1);
+    }
+
+    fn can_afford_copy(&self) -> bool {
+        self.debt < BURST_OF_COPIES * CALLS_A_COPY
+    }
+
+    fn count_copy(&mut self) {
+        (self.resent, self.debt) = (self.resent + 1, self.debt + CALLS_A_COPY);
+    }
 }
 
 /// A request's way to the other node, as far as it has got.
@@ -82,10 +103,13 @@ impl Bulk {
         self.state.lock().resent
     }
 
-    /// Fails the calls under way, and closes every connection.
-    pub fn reset(&self) {
-        self.state.lock().idle.clear();
-        self.was_reset.notify_waiters();
+    /// Fails the calls under way and closes every connection, unless a call has got through since then.
+    pub fn reset_if_silent(&self, since: Instant) {
+        let state = &mut *self.state.lock();
+        if state.deliveries.front().is_none_or(|last| last.began + last.took < since) {
+            state.idle.clear();
+            self.was_reset.notify_waiters();
+        }
     }
 
     /// The first answer to any copy. The other copies' connections are closed.
@@ -96,6 +120,7 @@ impl Bulk {
         may_resend: impl Fn() -> bool,
     ) -> io::Result<Message> {
         let (was_reset, is_stuck) = (self.was_reset.notified(), Notify::new());
+        self.state.lock().repay();
         let racing = async {
             let mut copies = FuturesUnordered::from_iter([self.send(&request, 1, patience, &is_stuck)]);
             loop {
@@ -104,7 +129,7 @@ impl Bulk {
                     Some(answer) = copies.next() => return answer,
                     () = is_stuck.notified(), if copies.len() < MOST_COPIES => {
                         if may_resend() {
-                            self.state.lock().resent += 1;
+                            self.state.lock().count_copy();
                             copies.push(self.send(&request, copies.len() as u32 + 1, patience, &is_stuck));
                         }
                     }
@@ -125,7 +150,9 @@ impl Bulk {
             sleep(journey.probe_time()).await;
             let mut probing = std::pin::pin!(link.exchange(Message::new(&Request::Answers(Vec::new()), []), patience));
             while timeout(JUDGE_EVERY, &mut probing).await.is_err() {
-                if !was_stuck && journey.so_far().is_stuck(&self.state.lock().deliveries, copy) {
+                let (state, journey) = (self.state.lock(), journey.so_far());
+                let is_affordable = state.can_afford_copy() || journey.took > FREE_COPY_AFTER;
+                if !was_stuck && is_affordable && journey.is_stuck(&state.deliveries, copy) {
                     was_stuck = true;
                     is_stuck.notify_one();
                 }

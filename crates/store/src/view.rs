@@ -27,6 +27,8 @@ use crate::unavailable;
 
 /// The shortest time between two polls of a node, and between two tries of a call.
 const HURRIED_POLL: Duration = Duration::from_millis(25);
+/// The longest time between two tries of a pack at the same leader.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Readers try a node last once its status is this old.
 const LATE: Duration = Duration::from_millis(600);
 /// A status counts for this long.
@@ -238,7 +240,7 @@ impl View {
     ) -> Result<T, Unavailable> {
         let is_question = matches!(request, Request::Inner(_));
         let (is_bulk, request) = (pack.is_some(), Message::new(request, pack));
-        let mut problem = None;
+        let (mut problem, mut pause) = (None, HURRIED_POLL);
         let calling = async {
             loop {
                 let relayed = || Message::new(&Request::Relay(group), request.clone().into_parts());
@@ -265,6 +267,12 @@ impl View {
                             Err(error) => problem = Some(error),
                         },
                         _ = leaders.wait_for(is_replaced) => continue,
+                    }
+                    // Packs that came straight back would keep a struggling leader from hearing its followers.
+                    if is_bulk {
+                        self.hurry();
+                        timeout(pause, leaders.wait_for(is_replaced)).await.ok();
+                        pause = LONGEST_PAUSE.min(pause * 3);
                     }
                 }
                 self.hurry();
@@ -313,7 +321,7 @@ impl View {
                     throttled!(warn, store = peer.address, %error, "cannot talk to a store node");
                 }
                 [&peer.control, &peer.questions, &peer.extents].into_iter().for_each(Link::reset);
-                peer.bulk.reset();
+                peer.bulk.reset_if_silent(asked);
                 let mut seen = peer.seen.lock();
                 seen.refused = (kind == Some(ErrorKind::ConnectionRefused)).then(|| seen.refused.unwrap_or(asked));
                 seen.was_tried = true;

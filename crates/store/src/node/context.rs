@@ -20,7 +20,7 @@ use crate::gathering::Gathering;
 use crate::layout::Layout;
 use crate::protocol::{Disk, Status};
 use crate::raft::{Group, node_id};
-use crate::replica::Replica;
+use crate::replica::{CatchUp, Replica};
 use crate::rpc::Dialer;
 use crate::view::View;
 use crate::{Config, unavailable};
@@ -57,6 +57,7 @@ pub struct Context {
     /// Held while a sync with a new pool is screened and committed.
     pub registering: tokio::sync::Mutex<()>,
     pub dispatcher: Mutex<Dispatcher>,
+    pub catch_up: Arc<CatchUp>,
     pub syncs: Gathering<(), ()>,
     pub notes: Notes,
     pub api: Mutex<Option<Api>>,
@@ -87,6 +88,7 @@ impl Context {
             changing_layout: <_>::default(),
             registering: <_>::default(),
             dispatcher: <_>::default(),
+            catch_up: <_>::default(),
             syncs: <_>::default(),
             notes: <_>::default(),
             api: <_>::default(),

@@ -212,6 +212,11 @@ impl Replica {
             return self.resign().await;
         }
         let (raft, seats, membership) = (self.raft().ok()?, self.seats(), self.log.membership_at(u64::MAX));
+        // The library would refuse a step, and log that as an error.
+        let is_heard = raft.as_leader().ok()?.last_quorum_acked().is_some_and(|acked| acked.elapsed() < DEAF);
+        if *membership.log_id() > self.applied() || !(is_heard || membership.voter_ids().count() == 1) {
+            return None;
+        }
         let step = match &membership.get_joint_config()[..] {
             [_, interrupted] => Step::SetVoters(interrupted.clone()),
             _ => next_step(self.context.id, &seats.values().copied().collect::<Vec<_>>())?,

@@ -242,7 +242,12 @@ impl Replica {
             ..Default::default()
         };
         let (context, storage) = (&self.context, Storage(self.clone()));
-        let network = Network { view: context.view.clone(), group: self.group, is_deaf: self.leading.is_deaf.clone() };
+        let network = Network {
+            view: context.view.clone(),
+            group: self.group,
+            is_deaf: self.leading.is_deaf.clone(),
+            catch_up: context.catch_up.clone(),
+        };
         let raft = Raft::new(context.id, config.validate()?.into(), network, storage.clone(), storage).await?;
         Ok(self.raft.get_or_init(|| raft))
     }

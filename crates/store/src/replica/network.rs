@@ -21,9 +21,9 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::pipeline::pipeline;
-use super::{Replica, storage};
+use super::{CatchUp, Replica, storage};
 use crate::protocol::{Appended, Inner, RaftRequest, Request};
-use crate::raft::{Entry, Group, LogId, Types, Vote};
+use crate::raft::{Command, Entry, Group, LogId, Types, Vote};
 use crate::rpc::Message;
 use crate::view::{Peer, View};
 
@@ -31,25 +31,34 @@ const SMALL_PATIENCE: Duration = Duration::from_secs(1);
 /// A node that stops answering has its connections reset long before this.
 const BULK_PATIENCE: Duration = Duration::from_secs(30);
 const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(10);
+const FAR_BEHIND_US: u64 = 2_000_000;
+const UNPACED_BYTES: usize = 128 << 10;
 
 pub struct Network {
     pub view: Arc<View>,
     pub group: Group,
     /// Set while this replica leads, hears nothing and is handing over.
     pub is_deaf: Arc<AtomicBool>,
+    pub catch_up: Arc<CatchUp>,
 }
 
 pub struct Client {
     peer: Arc<Peer>,
     group: Group,
     is_deaf: Arc<AtomicBool>,
+    catch_up: Arc<CatchUp>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, _: u64, node: &BasicNode) -> Client {
-        Client { peer: self.view.peer(&node.addr), group: self.group, is_deaf: self.is_deaf.clone() }
+        Client {
+            peer: self.view.peer(&node.addr),
+            group: self.group,
+            is_deaf: self.is_deaf.clone(),
+            catch_up: self.catch_up.clone(),
+        }
     }
 }
 
@@ -59,6 +68,14 @@ fn packs(entries: &mut [Entry]) -> impl Iterator<Item = &mut Bytes> {
         EntryPayload::Normal(command) => Some(&mut command.pack),
         _ => None,
     })
+}
+
+/// Whether the entries are many bytes, and were committed long ago without this follower.
+fn is_catching_up(request: &AppendEntriesRequest<Types>) -> bool {
+    let commands = || request.entries.iter().filter_map(Command::of);
+    request.entries.last().is_some_and(|last| Some(last.log_id) <= request.leader_commit)
+        && commands().all(|command| command.unix_us + FAR_BEHIND_US < crate::unix_us())
+        && commands().map(|command| command.pack.len()).sum::<usize>() > UNPACED_BYTES
 }
 
 impl Client {
@@ -79,6 +96,21 @@ impl Client {
 
     /// It `may_overtake` an earlier append that has no answer yet.
     async fn append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        may_overtake: bool,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if !is_catching_up(&request) {
+            return self.append_now(request, may_overtake).await;
+        }
+        // A dead follower must not hold the window that the others share.
+        if self.peer.fresh().is_none() {
+            return Err(Unreachable::new(&crate::unavailable("the follower is silent")).into());
+        }
+        Box::pin(self.catch_up.pace(self.append_now(request, may_overtake))).await
+    }
+
+    async fn append_now(
         &self,
         mut request: AppendEntriesRequest<Types>,
         may_overtake: bool,
