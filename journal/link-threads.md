@@ -24,6 +24,4 @@ help:
 
 - *A 200 ms beat* would save about 0.45 cores a coordinator, by that figure. It doubles each walk, and sends many more past the
   second at which they go to the whole fleet. Not built: the wait ranks above the cores.
-- *Fewer coordinators* need more than one deciding thread each, which stops near 22,000 traces/s. The workable design is to
-  split the table of traces, hold the hosts' state read-only while the parts work, and merge their messages afterwards. From five
-  coordinators to three would save about 2.8 cores. Not built.
+- *Fewer coordinators* need [more than one deciding thread](deciding-in-parts.md) each. Six took 15.8 cores in the storm, and eight 17.3.

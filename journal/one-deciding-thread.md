@@ -21,5 +21,5 @@ that has waited 1.5 s copies its spans out.
 **What did not help.** Postcard's writer called `memcpy` for each byte of an ID, 4% of `walk`. Replacing it removed those
 samples from the profile and left the total the same within noise: the time was the cache miss, which moved to the next reader.
 
-**Where it ends.** With 2,000 hosts the deciding thread took about 70 µs a trace on the fleet, and takes 45 on one machine. The storm
-therefore needs more coordinators than the design hoped, each [paying for 2,000 links](link-threads.md).
+**Where it ended.** With 2,000 hosts the deciding thread took about 70 µs a trace on the fleet, and 45 on one machine. It now has
+[three more to call on](deciding-in-parts.md).

@@ -20,6 +20,10 @@ The guess was not borne out: Reno was worse, and was removed in the next commit.
 the client now avoids one that does. That is not the whole cure. In the third run the backlog grew by 2,500 traces/s, four times
 as fast as before, which would fit a crawling connection between two replicas. Raft's traffic and an agent's link still have one connection each.
 
+**Later, `ss -ti` during a storm showed the cause, and it was not loss.** One flow between two of these machines carries 54 to 80 MB/s, four
+to one peer 108, and four to four peers 366. A leader needs 45 to each follower, so those connections were busy 70 to 90% of the time, and a slightly
+slower pair fell behind. The losses that I had seen were [the coordinators' own](pacing-frames.md).
+
 ## At full size
 
 Three runs had 2,000 hosts with nothing thinned; docs/performance.md has their figures. They found two more things.

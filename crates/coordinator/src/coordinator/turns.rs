@@ -67,3 +67,43 @@ impl Coordinator {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use backtrail_model::{Cause, Class, ClusterKey, Epoch, HostId, HostInfo, Trigger, TriggerId};
+    use backtrail_wire::link::{Offer, OfferReason, ToAgent, ToCoordinator};
+
+    use super::*;
+    use crate::{Intake, LinkAction, LinkId, Settings};
+
+    fn asks_for_a_burst(threads: usize) -> Vec<ToAgent> {
+        let mut core = Coordinator::new(Settings::default());
+        core.use_threads(threads).unwrap();
+        let info = Box::new(HostInfo { name: "host".into(), epoch: Epoch(1), ..HostInfo::default() });
+        let hello = ToCoordinator::Hello { info, key_check: ClusterKey::default().check(), pool_age_ms: 0 };
+        let offer = |sequence: u64| {
+            let id = TriggerId { host: HostId::of("host"), epoch: Epoch(1), sequence };
+            let (trigger, cause) = (Trigger { id, class: Class::Error, kind: 0, unix_us: 1 }, Cause::default());
+            let (trace, reason) = (u128::from(sequence).into(), OfferReason::Fired { trigger, cause });
+            ToCoordinator::Offer(Box::new(Offer { trace, reason, waited_ms: 0, crumbs: Default::default() }))
+        };
+        let messages = [hello].into_iter().chain((1..=BURST as u64).map(offer)).collect();
+        core.handle_agent(Duration::ZERO, LinkId(1), &mut Intake::default(), messages).unwrap();
+        core.tick(Duration::from_millis(10));
+        assert_eq!(core.stats().traces, BURST as u64);
+        let sent = core.poll_links().flat_map(|(_, action)| match action {
+            LinkAction::Send(messages) => messages,
+            LinkAction::Close => panic!("the link was closed"),
+        });
+        sent.filter(|message| matches!(message, ToAgent::Ask { .. })).collect()
+    }
+
+    #[test]
+    fn several_threads_ask_what_one_would() {
+        let alone = asks_for_a_burst(1);
+        assert_eq!(alone.len(), BURST);
+        assert_eq!(asks_for_a_burst(4), alone);
+    }
+}

@@ -1,0 +1,28 @@
+# A coordinator that is behind passes work on
+
+**Problem.** In a storm on eight coordinators, 2.2% of the traces were refused while seven of them had a third of their time to spare. The
+eighth had idle cores too. Its machine could send the store only about 50 MB/s, enough for 7,000 of its 9,400 traces/s. Hashing gave it a full share
+all the same. Among many machines one is usually slow, and it refused errors that the others could have stored.
+
+| option | why not, or why |
+| --- | --- |
+| Offer a refused trace to the next coordinator | It acts only once the queue is seconds long. Admission depends on class and kind, so two triggers of one trace would often go different ways. Not built. |
+| The slow one drains, as before a restart | All or nothing, and every coordinator would drain when the store is slow. Not built. |
+| A share by one hash of the trace, common to all | If seven pass on a tenth, the eighth gets all seven tenths. Not built. |
+| A share by each coordinator's own hash | Chosen (4a44364). Equal shares cancel out, and one with none beside seven at the most gets 1.75 times its load. |
+
+The share grows from nothing at 0.35 s of queue to a half at 1.35 s, well before shedding starts. It is a plain function of the queue, so it
+has nothing to wind up. It comes down one step in 750 ms, because a trace whose triggers straddle a change is collected twice. That is safe,
+as in any failover, and a host that is already being asked for the trace offers it to the same coordinator. A table that is 30% full counts as behind too, which
+makes the simulator's overloaded seeds exercise it.
+
+The share travels in a field that the shedding message did not use when it named no class. A new message would have been plainer, but an
+older agent closes a link that carries one.
+
+| 2,000 hosts, 75,000 traces/s, the same slow machine; one run each | refused, of 2,394,000 | wait p99 |
+| --- | --- | --- |
+| Before | 53,123 | 5.0 s |
+| Passing on from 0.6 s of queue | 0 | 2.9 s |
+
+The slow coordinator's backlog stayed near 8,500 traces, where it had reached 27,000. The start was then moved to 0.35 s, since that
+queue was the p99. Those machines were gone before I could measure the move alone.
