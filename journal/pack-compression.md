@@ -113,3 +113,5 @@ None is a better trade, since a byte costs the three replicas about 6 ns: leavin
 What is left is not to compress the same statements again in every block. A phrase book that a shard stores once and many
 packs refer to would take out most of that text, its 9 µs and about a third of the bytes. It was not built: a trace would
 depend on a second log entry, which retention, repair and every reader would have to know about.
+
+[Format 3](foreseen-heads.md) replaced the splitter that this page describes.
