@@ -10,7 +10,7 @@ const PAST_FAILURES: &[u64] = &[
     750, 1649, 1776, 1782, 2984, 3456, 4632, 4647, 4712, 4779, 6019, 6376, 7354, 7651, 8966, 13412, 17286, 17617,
     22504, 24350, 36840, 41829, 51303, 53587, 67609, 11805, 150772, 167894, 218610, 221111, 266475, 288451, 306095,
     391553, 435812, 511714, 529382, 549983, 611221, 641822, 655030, 687552, 1005238, 1075204, 718322, 907443, 1119014,
-    1235486, 1276312, 1279754, 1342780, 1352270, 1368515,
+    1235486, 1276312, 1279754, 1342780, 1352270, 1368515, 1519386, 1537687,
 ];
 const PAST_HARSH_FAILURES: &[u64] = &[
     2159, 7847, 23516, 25825, 27339, 34989, 41316, 120101, 145941, 148984, 154284, 37234, 114793, 139127, 200545,
@@ -51,7 +51,7 @@ fn every_promise_holds_where_many_records_are_lost() {
 
 #[test]
 fn every_promise_holds_while_links_stall() {
-    (0..STALLING_SEEDS).into_par_iter().for_each(|seed| {
+    (0..STALLING_SEEDS).into_par_iter().chain([31877, 36741]).for_each(|seed| {
         if let Some(violation) = run(&Scenario::stalling(seed), None, None).violations.first() {
             panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed} --stalling");
         }

@@ -51,8 +51,9 @@ impl Agent {
             orphaned_ms + ORPHAN_MS
         } else {
             match (pin.ending, pin.unstored, self.visits.is_running(pin.trace)) {
-                (false, true, true) => pin.hold_ms.max(pin.quiet_ms + late_ms),
-                (false, true, false) => pin.hold_ms,
+                // Retries of a trace that no coordinator knows end after half a minute, running or not.
+                (false, true, true) if pin.denials == 0 => pin.hold_ms.max(pin.quiet_ms + late_ms),
+                (false, true, _) => pin.hold_ms,
                 (false, false, running) if running || !pin.subscriptions.is_empty() => return None,
                 _ => {
                     self.end_pin(hash);

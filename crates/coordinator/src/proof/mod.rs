@@ -141,8 +141,10 @@ impl Case<'_> {
             || !(asked.is_current(host) || asked.is_trailing(host))
     }
 
+    /// Whether the host has yet to send its late work. A stream that has brought a whole piece brings the rest unasked.
     fn is_trailing(&self, host: HostIndex) -> bool {
-        self.asked(host).is_some_and(|asked| asked.is_trailing(&self.fleet[host]))
+        let has_sent_piece = |asked: &Asked| asked.has_streamed() && (asked.received > 0 || asked.evicted);
+        self.asked(host).is_some_and(|asked| asked.is_trailing(&self.fleet[host]) && !has_sent_piece(asked))
     }
 
     fn patience(&self, host: HostIndex, patience: Time) -> Time {
@@ -246,6 +248,8 @@ impl Case<'_> {
                 Absent::Caller if self.evidence.has_host(host.id) => {
                     (GapReason::Running, "made a call after it was last asked")
                 }
+                // Only a request from outside brings a forged trail.
+                Absent::Caller if verdict.has_root => (GapReason::Running, NOT_EXPORTED),
                 Absent::Caller => (GapReason::Unverified, "a trail names it as a caller, but it has no such record"),
             };
             // An SDK that has never exported before is not known to hold spans, so there is always hope.
@@ -338,8 +342,8 @@ impl Case<'_> {
             } else if asked.has_more && !self.is_unreachable(asked.host) {
                 verdict.add(Some(asked.host), GapReason::Running, "recorded more after it was last asked");
             } else if asked.is_trailing(host) && !self.is_unreachable(asked.host) {
-                // A stream that has begun brings new records unasked, and a late trigger alone shows no late visit.
-                if (asked.has_late_work || !asked.epoch_tags.is_empty()) && asked.received == 0 {
+                // A late trigger alone shows no late visit.
+                if (asked.has_late_work || !asked.epoch_tags.is_empty()) && self.is_trailing(asked.host) {
                     verdict.add(Some(asked.host), GapReason::Running, NOT_PULLED).hope_until = NEVER;
                 }
             } else if asked.is_named() && asked.lacks_piece(host) {

@@ -264,3 +264,14 @@ fn a_loss_on_any_host_counts_where_an_exporter_may_have_dropped_a_copy_of_the_ca
         assert_eq!(rig.collect(0, 7100), [verdict]);
     }
 }
+
+#[test]
+fn a_caller_inside_the_request_whose_sdk_has_never_exported_is_running() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let unexported = rig.call(entry, 1, Via::Timeout);
+    let callee = rig.call(unexported, 0, Via::Direct);
+    rig.end(&[callee, entry], 0);
+    rig.remove(unexported, |_| true);
+    assert_eq!(rig.collect(0, 7100), ["2 spans, ? unanswered, host-1 running"]);
+}

@@ -118,3 +118,18 @@ fn offers_that_a_slow_host_keeps_repeating_neither_hold_the_seal_nor_count_again
     let (wait_ms, reasons) = first_revision(&rig, fired_ms);
     assert!(wait_ms < 8500 && reasons == [GapReason::Running], "{wait_ms} ms: {:?}", rig.verdicts());
 }
+
+#[test]
+fn a_repeated_offer_does_not_turn_an_eviction_into_late_work() {
+    let mut rig = Rig::new(2);
+    let entry = rig.begin(0, 0, "");
+    let evicted = rig.call(entry, 1, Via::Direct);
+    rig.end(&[evicted], 1);
+    rig.hosts[1].delay_ms = 200;
+    rig.fire(0, Class::Error);
+    for waited_ms in (0..8000).step_by(5) {
+        rig.fire_late(1, Class::Error, waited_ms);
+        rig.run(5);
+    }
+    assert_eq!(rig.verdicts()[0], "2 spans, host-0 running, host-1 evicted");
+}
