@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use backtrail_model::{Gap, GapReason};
 
 use super::{Check, Revision, Violation};
-use crate::agenda::{MS, SECOND, Time};
+use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::scenario::HORIZON;
 use crate::truth::{Trace, Truth, Visit};
 use crate::workload::Hop;
@@ -79,13 +79,34 @@ impl Case<'_> {
             })
     }
 
-    /// Whether the visit's call named its service, and its silent host had never told the sealer that it runs that.
+    /// When the visit's host first told the coordinator that it runs the visit's service.
+    fn announced(&self, visit: &Visit, coordinator: usize) -> Time {
+        let key = (coordinator, service_name(visit.service).into());
+        self.truth.hosts[visit.host].announced.get(&key).copied().unwrap_or(NEVER)
+    }
+
+    /// Whether the visit's call named its service, and the sealer could not know that its silent host runs that.
     fn is_unannounced(&self, visit: &Visit) -> bool {
-        let Revision { sealer, sealed, .. } = *self.revision();
-        let announced = self.truth.hosts[visit.host].announced.get(&(sealer, service_name(visit.service).into()));
+        let (truth, Revision { sealer, sealed, .. }) = (self.truth, self.revision());
+        let is_in_roster = (0..truth.coordinators.len()).any(|other| {
+            let at = self.announced(visit, other);
+            let on_the_way = [&truth.store, &truth.coordinators[other], &truth.coordinators[*sealer]];
+            at + SECOND < *sealed && !on_the_way.iter().any(|troubled| troubled.touch(at, *sealed))
+        });
         visit.call.is_some_and(|call| self.trace.calls[call].is_named)
-            && announced.is_none_or(|&announced| announced > sealed)
-            && self.was_troubled(visit.host)
+            && self.announced(visit, *sealer) > *sealed
+            && !is_in_roster
+            && truth.hosts[visit.host].troubled.touch(visit.begun, *sealed)
+    }
+
+    /// Whether the sealer, which alone knows that it passed the silent host over, stopped before it could revise.
+    fn is_forgotten(&self, visit: &Visit) -> bool {
+        let Revision { sealer, sealed, .. } = *self.revision();
+        let back = self.announced(visit, sealer);
+        let was_held_up = |stop| self.truth.store.touch(back, stop);
+        let is_too_soon = |stop| stop >= sealed && (stop < back + LAST_MOMENT || was_held_up(stop));
+        self.is_unannounced(visit)
+            && self.truth.coordinator_stops.iter().any(|&(who, stop)| who == sealer && is_too_soon(stop))
     }
 
     /// Whether the visit is such a one or lies behind one, and nothing in the revision leads to it.
@@ -258,16 +279,9 @@ impl Case<'_> {
             let history = &self.truth.hosts[visit.host];
             let watches = history.watches.iter().filter(|(at, _)| (trace.flagged..=visit.begun).contains(at));
             let is_crowded_out = watches.map(|&(_, count)| u64::from(count)).sum::<u64>() > self.truth.watch_room;
-            // Only the sealer knows that it passed a silent host over.
-            let is_forgotten = self.is_unannounced(visit)
-                && self
-                    .truth
-                    .coordinator_stops
-                    .iter()
-                    .any(|&(who, at)| who == revision.sealer && at >= revision.sealed);
             let is_watched = !history.lost_pool(trace.flagged, now)
                 && !is_crowded_out
-                && !is_forgotten
+                && !self.is_forgotten(visit)
                 && visit.call.is_none_or(|call| {
                     owed[trace.calls[call].visit] || self.held(&trace.visits[trace.calls[call].visit]) > 0
                 });
