@@ -118,13 +118,26 @@ Each of these fixes, and each verdict fix from the first 200,000 seeds, has a te
 store's code. For the coordinator, 34 rules were undone one at a time, and a test failed for each. Two tests had
 to be rewritten for that, and a 35th rule proved to be redundant.
 
-## Seeds that still fail
+## The last known failures
 
-The oracle was not taught to excuse these. Each is in [the promises](../docs/promises.md#where-the-promises-stop).
+0.2.0 was released with these failing. Three had not been explained.
 
-| seeds | what happens | why it stays |
+| seeds | cause | what was done |
 | --- | --- | --- |
-| 409684, 718322, 907443, 1119014; harsh 27122, 111071, 139127 | False `complete`. A host starts another service while its agent is down or cut off, and takes a second copy of a call. | No message can tell the coordinator. Suspecting every silent host would leave each open call `unverified` whenever one host of 2,000 is down. |
-| harsh 114793, 200545 | A host is not named, or gets the wrong reason. Another's clock was set back while it had no agent, so the request seemed younger than the loss. | That clock is the only date that the records have. |
-| 909979 | A late visit is never collected. A pool of 128 KiB watches 256 traces, and had forgotten this one. | The table must have a bound. At 512 MiB it has a million entries. |
-| harsh 37234 | An unflagged request is stored. A plug-in's Begin is exported again into a new pool, and looks hung. | Ignoring it would miss a request that really hangs. |
+| 718322, 907443, 1119014; harsh 139127 | False `complete`. A host starts another service while it is silent, and takes a second copy of a call. | [A later revision](what-complete-assumes.md#a-service-that-starts-on-a-silent-host). |
+| 1235486; harsh 114793, 200545 | A clock was set back while its host had no agent, so the request seemed younger than another host's loss. Eviction, the first guess for 1235486, had no part. | The pool and each ring keep the wall clock's lead over the time since boot, and a step back is added to ages. Dating such records from the host's last link needs no clock, but after ten minutes' absence it leaves every open edge `unverified`. |
+| 1279754 | A plug-in's unexported reply was called `evicted`, for a pool lost before the one that issued its crumb. | The rule for callers now covers repliers. |
+| harsh 37234 | A plug-in's Begin is exported again into a new pool, and fires `still_open`. | A Begin from before the pool fires nothing. A hung request from then was mostly missed already, with the Begin that the last pool held. |
+| 909979, 1276312 | A pool of 128 KiB watches 256 traces, and had forgotten this one. | Nothing: the table must have a bound. Sending a horizon of watches again to a new pool was not built, since in a storm it is 22 MB a host. |
+
+Fresh seeds then found three more that were older than these changes. A plug-in dropped a second delivery whose callee's ring was full,
+and the trace was `complete` (1352270). An agent offered an unknown running trace for 75 s (1519386). A caller whose SDK had never exported was only
+`unverified` (stalling 31877). The rest were [faults in the new timing](sealing-on-time.md#what-failed).
+
+| change to the oracle | direction |
+| --- | --- |
+| A host may be named for silence only for its own trouble, and in a revision 1 sealed by 9.2 s only if that began 2 s before the seal and lasted to it | Stricter |
+| A visit on a service that its troubled host had not announced to the sealer or the roster, and those behind it, may be missing from a verdict | Looser |
+| The last revision must have them, even with other gaps, unless the sealer stopped within 9.2 s of the host's return | Stricter |
+| A late visit is not owed by a host that was asked to watch more than its table holds | Looser |
+| A caller that began after 6.4 s, in the last 2.8 s before a `running` seal, need not be named for a callee whose trail does not name it | Looser |

@@ -34,3 +34,20 @@ each had settled, is unchanged since it was sent. An earlier round still pins.
 nothing". Each batch ends with a one-byte ping, and a host is silent when a ping is 300 ms old and nothing has been heard
 since. Before a seal with gaps, each live host in doubt is asked once more; without that, a paused host's finished visit
 would be reported as `running`.
+
+## A service that starts on a silent host
+
+Narrowing trusts a silent host's last list of services. If it has started another since, and a proxy gives it a retry or a mirrored copy,
+the only record of that copy is on the silent host. To the coordinator that run is the same, message for message, as one in which the host is dead.
+
+| option | outcome |
+| --- | --- |
+| Suspect every silent host | Right, and every open edge is `unverified` whenever one host of 2,000 is down. |
+| Suspect only hosts that fell silent lately | It misses the seeds: in 907443 the service began 3 s into a silence, and nothing bounds that. |
+| Remember every service that a host ever ran | Agents keep them for ten horizons already. It does nothing for a new one. |
+| The new process marks its trails, or records nothing until it is acknowledged | The copy's reply reaches nobody, so no mark is seen. Recording nothing loses the visit for good. |
+| **Revise when the host is back** | Chosen. |
+
+While some host misses a narrowed roll call, the coordinator notes the trace under the call's service. When a host that was silent names a
+new service, that service's traces from its absence are collected again. It costs 32 bytes a note and nothing while all hosts answer. With the
+revision undone, the simulator's test fails.
