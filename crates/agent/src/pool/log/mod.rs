@@ -11,6 +11,7 @@ mod segments;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use backtrail_model::fetch::fetch;
 use backtrail_model::record::{self, kind};
 use block::{Bounds, Cold, HEADER_LEN, Head, Hot, LAST_WORD, SAFE_WORD, TRANSACTION_WORD, VALID_WORD};
 pub use evict::Keeper;
@@ -25,6 +26,7 @@ use super::{Memory, Region};
 const LONGEST_OPEN_MS: u64 = 1_000;
 /// Records that fill all the hot slots within this time are a flood: none would still be hot when it is asked for.
 const FLOOD_LAP_MS: u64 = 15;
+const FETCHED_AHEAD: usize = 2 << 10;
 /// Each extent counts as at least this much of the cold ring, which bounds the index when records are tiny.
 const EXTENT_WEIGHT: usize = 64;
 
@@ -180,6 +182,8 @@ impl Log {
             (head.safe_len, head.transaction) = (head.valid_len, self.transaction);
         }
         let start = head.valid_len as usize;
+        // The slot has left the cache since its last lap. The cold ring follows the last one, so this is in bounds.
+        fetch(around.memory.read(*slot + HEADER_LEN + start + FETCHED_AHEAD, record.len().min(FETCHED_AHEAD / 2)));
         around.memory.write(*slot + HEADER_LEN + start, record);
         around.memory.write(*slot + HEADER_LEN + start + 4, source);
         head.valid_len += record.len() as u32;
