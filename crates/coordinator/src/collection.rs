@@ -143,6 +143,11 @@ pub(crate) struct Collection {
     pub standing: Standing,
 }
 
+/// The stream will soon need an allowance.
+fn is_large(asked: &Asked) -> bool {
+    asked.received >= INITIAL_ALLOWANCE / 2
+}
+
 impl Collection {
     pub(crate) fn new(trace: TraceId, attempt: Attempt, start: Time) -> Self {
         Self {
@@ -389,24 +394,25 @@ impl Collection {
         if self.spool.buffered >= CHUNK_BYTES {
             self.spill(shared);
         }
-        self.allow(index, shared);
+        if is_large(self.walk.entry(index)) {
+            self.allow(index, self.stream_window(shared), shared);
+        }
+    }
+
+    /// The share of the trace's window for each stream that may need one.
+    fn stream_window(&self, shared: &Shared) -> u64 {
+        let streams = self.walk.iter().filter(|asked| is_large(asked) || asked.has_more || asked.is_unanswered());
+        INITIAL_ALLOWANCE.max(bulk_window(shared.fleet) / streams.count().max(1) as u64)
     }
 
     /// Lets a host send more, unless this one trace is far ahead of the store.
-    fn allow(&mut self, index: HostIndex, shared: &mut Shared) {
-        let is_large = |asked: &Asked| asked.received >= INITIAL_ALLOWANCE / 2;
-        if !is_large(self.walk.entry(index)) {
-            return;
-        }
-        let whole_window = bulk_window(shared.fleet);
-        let streams = self.walk.iter().filter(|asked| is_large(asked) || asked.has_more || asked.is_unanswered());
-        let window = INITIAL_ALLOWANCE.max(whole_window / streams.count() as u64);
+    fn allow(&mut self, index: HostIndex, window: u64, shared: &mut Shared) {
         let asked = self.walk.entry(index);
         // A stream arrives in bursts. With steps of half a window, only one step would be under way in a round trip.
         if asked.received + window - window / 8 <= asked.allowed {
             return;
         }
-        if self.spool.held() > whole_window {
+        if self.spool.held() > bulk_window(shared.fleet) {
             self.is_held_back = true;
         } else if asked.is_subscribed(&shared.fleet[index]) && !self.is_over_limit {
             asked.allowed = asked.received + window;
@@ -421,8 +427,10 @@ impl Collection {
             if self.spool.buffered >= CHUNK_BYTES {
                 self.spill(shared);
             }
-            let hosts: Vec<HostIndex> = self.walk.iter().map(|asked| asked.host).collect();
-            hosts.into_iter().for_each(|host| self.allow(host, shared));
+            let hosts: Vec<HostIndex> =
+                self.walk.iter().filter(|asked| is_large(asked)).map(|asked| asked.host).collect();
+            let window = self.stream_window(shared);
+            hosts.into_iter().for_each(|host| self.allow(host, window, shared));
         }
     }
 
