@@ -70,3 +70,16 @@ caches. So the cost is in the number of wake-ups, and those have two causes.
   they can change that, by keeping to a shared beat (b125f22).
 - **Drains,** 20 a second. A doorbell needs a system call on the request thread, which the SDK promises not to make. Draining a quiet
   ring every 100 ms would save about 0.1% of a core, and halve the burst that is recorded without loss. Neither was built.
+
+## Fetching ahead
+
+| change | result, side by side |
+| --- | --- |
+| Fetch the index, pins and first records for 64 messages before handling them (8013b62, removed in 9a45dff) | Under 2% of 25 agents' time in a storm. A piece's misses already overlap, and the rest of the profile is flat. |
+| Pins without inline lists, and 32 KiB of decompressed segments in place of 512 (a2fed61) | No CPU; those agents took 383 to 397 MiB, against 427 to 431. |
+| Fetch the hot slot 2 KiB ahead of each record | 4.06 and 4.58% of a core at 9,000 visits/s, against 4.52 and 4.81. |
+
+Two agents on neighbouring cores differed by up to a fifth with the same code, so the last row had both on one core.
+
+A storm's agent is therefore no cheaper. A tenth of its time in a short run is the first touch of its pool, a tenth is waking, and an eighth is compression.
+Decoding is 3% of a coordinator, so no change to the links' format could save it a core.

@@ -49,3 +49,14 @@ An agent rested 40 to 100 ms between turns unless its last one had been large, o
 other links' frames make small turns, and a round trip can take longer than that. It now stays awake for two seconds after sending part of
 a piece that has over 1 MiB left. With 40 hosts at a storm's rate, eight coordinators and their wider first window (101adb9), a million spans
 on one host took 2.4 s in one run. Loopback has no slow round trips, so that run does not show how much the change gave.
+
+## The ring that overflowed in `wide`
+
+With 2,000 hosts beside 16,500 traces/s, one ring overflowed. The guesses were a burst of wide requests and a long turn. It was neither, as far as can be told: that
+run was not kept. At that size the lab gives most rings 2 MiB, a sixteenth of the default, and a visit's spans and their size both have heavy tails. Of 225 million
+generated visits, 41 were over 1 MiB and 8 over 2 MiB, and the run has 4 million. Such a visit is recorded within 20 ms, between two drains.
+
+`storm --hosts 2000 --rps 10 --seconds 6 --seed 23967` has a visit of 86 spans of 32 kB on host 126, and overflowed that ring with the agents all but idle. The
+lab now makes each ring twice its largest visit (ffc1e1d), and the same run passes. Draining sooner would not do: a ring of 2 MiB lasts 13 ms at that rate.
+
+A default ring did overflow once, under a giant's 100 MB/s with seven runnable threads for each core. It lasts 300 ms at that rate, and the loss was counted.
