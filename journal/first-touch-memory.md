@@ -68,3 +68,9 @@ in clearing fresh pages. Segments that come under 2 s apart now use direct I/O. 
 
 **Search segments went back into the page cache.** With them written past it, the slowest search of 2 million traces had a p99 of 1.1 s (1.0 to 1.9), against
 a required 1 s. The gain had been checked at only 600,000 traces. With the cache it is 0.5 s (0.35 to 1.1).
+
+A second try had searches ask the disk for each segment's parts ahead of time (d374776, removed in 6696f4e). In three alternating runs the
+store's cost fell from 57, 58 and 51 µs a trace to 53, 53 and 48. The slowest search of 2 million traces, on one node of an overloaded machine,
+had a p99 of 1.26 and 1.56 s, against 1.46 and 1.02 with the cache. That does not show it to be harmless, and the saving is under half a core in
+the storm, so the cache stays. The rest of a store node's profile is flat: copies 10%, the cipher 6% and checksums 5%. AES-128 and a map of new keys that is
+sized once were kept, though together with pipelining they changed nothing outside the noise: 63, 47 and 60 µs before, and 52, 56 and 57 after.

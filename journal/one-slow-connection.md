@@ -18,7 +18,7 @@ Each row is one storm of 75,000 traces/s on 2,000 hosts, on the same machines wi
 
 The guess was not borne out: Reno was worse, and was removed in the next commit. Why a connection crawls is still unknown. Packs need no order, so
 the client now avoids one that does. That is not the whole cure. In the third run the backlog grew by 2,500 traces/s, four times
-as fast as before, which would fit a crawling connection between two replicas. Raft's traffic and an agent's link still have one connection each.
+as fast as before, which would fit a crawling connection between two replicas. [Raft's traffic](replicating-over-many-connections.md) has since been spread too.
 
 **Later, `ss -ti` during a storm showed the cause, and it was not loss.** One flow between two of these machines carries 54 to 80 MB/s, four
 to one peer 108, and four to four peers 366. A leader needs 45 to each follower, so those connections were busy 70 to 90% of the time, and a slightly
@@ -35,4 +35,4 @@ Three runs had 2,000 hosts with nothing thinned; docs/performance.md has their f
 
 A founding race also showed, probably twice: a store node that heard of the cluster before its own bootstrap request joined empty, and if all three of a
 shard did, it never began. The sign was eleven twelfths of traces stored and no node ready. Ninety tries did not reproduce it, so the cause is from reading. Bootstrap now prepares
-every disk first.
+every disk first. A test that holds three founders' requests for 0.7 s (7ee3bc3) fails without that.
