@@ -47,8 +47,31 @@ eighth of the frames at once. `overload` went from 7,879 to 9,924 stored/s, and 
   second admitted, and the refusal ended both on the host. A coordinator now remembers a refusal for a second. In the next two overload runs the
   ledger's stored count was exact; an earlier one had been 10 short.
 
+## A window in place of a rate
+
+The three scenarios still stored 84 to 96% of their best, and the fleet's overload had a p99 of 13.5 s. A series for each second and
+coordinator showed four causes.
+
+| finding | change |
+| --- | --- |
+| The budget followed the round trip, which is known late, and every slow trace was refused while it was over 400 ms. Traces in hand swung between 3,200 and 7,800. | The delays only size a window. The budget follows the count in hand, which is known at once (6838813). It then stayed between 3,700 and 5,200. |
+| `backtrail up` gives 100 hosts' coordinators 50 MiB of warm memory, so they grew by 800 MiB during the overload, on the one core that was being measured. With more, the warming itself took that core for half the run. | The scenarios use a coordinator's default, and a timed load waits for it (66d6436). |
+| The backlog was steered to 1.2 s of the tier's work. If one of twelve shards is the bottleneck, all of it waits there, for 14 s. That fits the fleet's 13.5 s, but was not confirmed there. | The backlog is counted in 240 slices of the trace ID. A slice far longer than the others does not count against the rest, and its own slow traces are refused first. |
+| A store whose disk stalled for 3 s at 1,200 traces/s looked like one that could take 20, and half of a short run was refused. | No backlog under 5,000 starts shedding, in place of 500 (201a816). |
+
+For the slow shard I also thought of shrinking the window by the longest wait. It bounds the wait too, but holds every shard to the
+slowest one's pace. Slices need no word from the store about its shards. In the unit test, with one shard at half pace and twice the
+tier's rate offered, the tier stores 99% of what it can and the longest wait is under 7 s.
+
+A first version corrected the window in full proportion to the delay, and the round trip still swung between 200 and 540 ms every five
+seconds. It now uses the square root.
+
+Refusing is not what costs throughput: in a profile at five times a core's rate, offers and admission took about 1.5% of the coordinator.
+
 ## Not built
 
+- **Sending an error to another coordinator when its owner sheds errors.** Coordinators decide alone, so a slow one can refuse errors while
+  others admit slow traces. But a trace's triggers differ in class and kind, so they would choose different owners and collect it twice.
 - **Withholding credit under load**, so that answers are small and walks quick. Each piece would be handled twice just when the
   deciding thread has least time.
 - **Refusing a trace whose walk has passed 2 s.** It makes promise 2 true by throwing away traces that could be stored.
