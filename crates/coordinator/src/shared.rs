@@ -79,7 +79,8 @@ type Reading = fn(&Stats) -> u64;
 
 fn load(settings: &Settings, total: impl Fn(Reading) -> u64) -> Load {
     let fullness = total(|stats| stats.traces) as f64 / settings.max_traces as f64;
-    Load { backlog: total(|stats| stats.backlog), pulling: total(|stats| stats.pulling), fullness }
+    let held = total(|stats| stats.held_bytes) as f64 / settings.memory as f64;
+    Load { backlog: total(|stats| stats.backlog), pulling: total(|stats| stats.pulling), fullness, held }
 }
 
 /// A change to what the parts share, which is made once they have all had their turn.

@@ -24,6 +24,9 @@ const ERRORS_SHARE: f64 = 0.75;
 /// A kind of error is never refused while it has fewer offers a second than its fair share of half the tier,
 /// within these bounds.
 const RARE: (f64, f64) = (10.0, 50.0);
+/// While errors come faster than they are stored, even rare ones are refused past this share of the memory. A trace
+/// that waits for the store takes twice its span bytes, and room must be left to catch up in.
+const HELD_FOR_ERRORS: f64 = 0.65;
 /// A class stays shut for this long after the class above it was last shed.
 const HOLD_SHUT: Time = millis(2000);
 /// Kinds beyond this many in a class are treated as one.
@@ -53,6 +56,8 @@ pub(crate) struct Admission {
     /// Errors admitted in this period and in the last.
     errors_admitted: (u64, u64),
     rare_below: f64,
+    /// Errors alone are offered faster than the tier now stores, as while the store is away.
+    errors_outrun: bool,
 }
 
 impl Admission {
@@ -71,7 +76,9 @@ impl Admission {
             is_rare = class == Class::Error && demand.in_period.max(demand.rate) < self.rare_below.max(RARE.0);
         }
         let room = [0.7, 0.95, 1.0][class as usize];
-        let has_room = load.fullness < room && (is_rare || !self.is_flooded(class, load));
+        let is_out_of_memory =
+            self.errors_outrun && load.held > HELD_FOR_ERRORS && self.pressure.is_flooded(class, load);
+        let has_room = load.fullness < room && !is_out_of_memory && (is_rare || !self.is_flooded(class, load));
         if !has_room && class == Class::Error {
             self.errors_shed_at = Some(now);
         }
@@ -114,6 +121,8 @@ impl Admission {
                 });
             }
         }
+        let errors: f64 = self.demand[Class::Error as usize].values().map(|demand| demand.rate).sum();
+        self.errors_outrun = errors > self.pressure.rate();
         self.rare_below =
             fair_level(&self.demand[Class::Error as usize], self.pressure.peak_rate() / 2.0).clamp(RARE.0, RARE.1);
         let Some(budget) = budget else { return false };

@@ -30,6 +30,11 @@ const SMALL_BACKLOG: f64 = 5000.0;
 /// to spare: shedding cannot shorten a delay in the hosts or the network, and would go on until nothing was admitted.
 const ENOUGH_TO_CONGEST: f64 = 2000.0;
 const STRAINED: f64 = 0.88;
+/// Time to spare is less strain than this: without a window, and with one. The deciding thread also rests while the
+/// machine or its network is full.
+const AT_EASE: (f64, f64) = (0.82, 0.7);
+/// A longer round trip shows that answers queue.
+const QUEUEING: Time = millis(195);
 /// The answers of one slow host, a few hundred in a row, move the median little.
 const MEDIAN_STEP: Time = 100;
 
@@ -37,7 +42,7 @@ const MEDIAN_STEP: Time = 100;
 struct Limits {
     /// Without a window. A walk takes three or four, and must end within 2 s.
     round_trip: Time,
-    /// Without a window: walks under way, in seconds of the tier's rate, once that is known.
+    /// Walks under way, in seconds of the tier's rate, once that is known.
     walking_seconds: f64,
     /// With one: all work in hand, in windows.
     windows: f64,
@@ -55,6 +60,8 @@ pub(crate) struct Load {
     pub pulling: u64,
     /// The share of the table of traces that is in use.
     pub fullness: f64,
+    /// The share of the memory for span bytes that is in use.
+    pub held: f64,
 }
 
 #[derive(Debug, Default)]
@@ -95,12 +102,17 @@ impl Pressure {
 
     /// The round trip, as far as it can be this coordinator's doing.
     fn own_delay(&self) -> Time {
-        if self.is_strained() { self.round_trip } else { self.round_trip.min(TARGET_ROUND_TRIP * 2 / 3) }
+        let at_ease = if self.window.is_some() { AT_EASE.1 } else { AT_EASE.0 };
+        if self.strain >= at_ease { self.round_trip } else { self.round_trip.min(TARGET_ROUND_TRIP * 2 / 3) }
     }
 
     pub(crate) fn note_finished(&mut self, had_queued: bool) {
         self.queued_in_period += u64::from(had_queued);
         self.finished_in_period += 1;
+    }
+
+    pub(super) fn rate(&self) -> f64 {
+        self.means[0]
     }
 
     pub(super) fn peak_rate(&self) -> f64 {
@@ -118,7 +130,7 @@ impl Pressure {
         let is_one_queue = 2 * std::mem::take(&mut self.queued_in_period) > finished;
         self.stranded = self.slices.stranded();
         let latest = [finished as f64 / seconds, self.in_hand(load), load.pulling as f64, self.own_delay() as f64];
-        let is_queueing = self.own_delay() > TARGET_ROUND_TRIP * 3 / 4;
+        let is_queueing = self.own_delay() > QUEUEING;
         let was_queueing = std::mem::replace(&mut self.was_queueing, is_queueing);
         self.is_saturated = was_queueing && (0.6..1.25).contains(&(latest[0] / self.peak_rate));
         self.means.iter_mut().zip(latest).for_each(|(mean, latest)| *mean += (latest - *mean) * WEIGHT);
@@ -139,7 +151,11 @@ impl Pressure {
             return None;
         }
         // The delay follows late and more than in proportion, so a full correction would overshoot.
-        let for_walks = in_hand * (TARGET_ROUND_TRIP as f64 / delay).sqrt().min(WINDOW_GROWTH);
+        let mut for_walks = in_hand * (TARGET_ROUND_TRIP as f64 / delay).sqrt().min(WINDOW_GROWTH);
+        // The median hides a queue at the few hosts that every trace passes.
+        if delay > QUEUEING as f64 {
+            for_walks = for_walks.min(in_hand - pulling + self.peak_rate * SLOW.walking_seconds);
+        }
         let for_store = pulling + self.peak_rate * TARGET_SECONDS;
         let window = *self.window.insert(for_walks.min(for_store).max(ENOUGH_TO_CONGEST));
         Some((rate + (window - self.in_hand(load)) / STEER_SECONDS).max(0.0))
@@ -157,7 +173,7 @@ impl Pressure {
             Some(window) => in_hand > window * limits.windows,
             // Requests that run long keep walks under way too, so their number alone shows nothing.
             None if self.is_saturated && load.pulling as f64 > self.peak_rate * limits.walking_seconds => {
-                self.own_delay() > TARGET_ROUND_TRIP
+                self.own_delay() > QUEUEING
             }
             None => self.own_delay() > limits.round_trip,
         };

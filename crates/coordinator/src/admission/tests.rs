@@ -7,6 +7,8 @@ use super::*;
 enum Queue {
     BeforeStore,
     InWalks,
+    /// In walks, but the median answer does not show it.
+    AtHotHosts,
 }
 
 struct Tier {
@@ -47,8 +49,10 @@ impl Tier {
 
     fn load(&self) -> Load {
         match self.queue {
-            Queue::BeforeStore => Load { backlog: self.waiting + self.stuck, ..Load::default() },
-            Queue::InWalks => Load { pulling: self.waiting + self.travelling, ..Load::default() },
+            Queue::BeforeStore => {
+                Load { backlog: self.waiting + self.stuck, held: self.waiting as f64 / 1e5, ..Load::default() }
+            }
+            Queue::InWalks | Queue::AtHotHosts => Load { pulling: self.waiting + self.travelling, ..Load::default() },
         }
     }
 
@@ -141,6 +145,25 @@ fn nothing_is_shed_within_capacity_however_slow_the_hosts() {
 fn a_store_that_crawls_for_seconds_at_a_light_load_costs_no_trace() {
     let mut tier = Tier { pace: 1, ..Tier::new(Queue::BeforeStore) };
     assert_eq!(tier.run(4, &[(Class::Slow, 2, 1200)]).shares, [1.0]);
+}
+
+#[test]
+fn errors_wait_for_a_store_that_is_away_until_they_fill_the_memory() {
+    let mut tier = Tier::new(Queue::BeforeStore);
+    let offered = [(Class::Error, 1, 4000), (Class::Slow, 2, 4000)];
+    tier.run(5, &offered);
+    tier.pace = 0;
+    assert_eq!(tier.run(10, &offered).shares[0], 1.0);
+    assert!(tier.run(20, &offered).most_waiting < 66_000);
+    tier.pace = 100;
+    assert_eq!(tier.run(30, &offered).shares, [1.0, 1.0]);
+}
+
+#[test]
+fn walks_that_queue_at_a_few_hosts_are_held_to_a_second() {
+    let mut tier = Tier { latency: millis(220), ..Tier::new(Queue::AtHotHosts) };
+    let rate = tier.run(30, &[(Class::Error, 1, 30_000)]).rate;
+    assert!(rate >= 9900 && tier.waiting < 11_000, "{rate} a second, {} waiting", tier.waiting);
 }
 
 #[test]
