@@ -129,3 +129,7 @@ one run's interval says.
 
 **The shortest drain interval went from 5 to 15 ms.** At 5 ms an agent took 5.0% of a core at 9,000 visits/s on the quiet machine, where 4.5% is allowed; at 15 it takes 3.9%. The latency
 figures were taken at 5 ms. Only hosts above about 2 MB/s are affected, which is the case of the empty handlers.
+
+Measured again with drains 15 ms apart, at 7584484: quiet +0.7% (−1.1 to +2.6), storm +1.3% (0.0 to +2.2) and agent stopped +2.1% (−0.4 to +4.0), with
+controls of +0.3%, −0.1% and +1.1%. The stopped run had half the rounds and a noisier host, and its interval does not exclude 3%. The service's own part is still 9 to
+12 µs a visit, so the third pass in [span-cost.md](span-cost.md) did not show here.

@@ -131,6 +131,8 @@ ahead. Prefetching 1 KiB ahead cost 10%, and copying 8 to 32 bytes without a bra
 On Zen 3 the clock alone is 52 ns of a visit and 14 of a span. No stand-in, nor all of them together, comes
 near the goal of 180 ns there.
 
+In seven alternating runs on Zen 3, version 0.2.0 took 398 ns a visit (391-546) and 572 on 8 threads, against 347 (345-461) and 499 at b1b2324.
+
 **The tower layers** hashed about a hundred bytes of header names a request, a byte at a time, and moved 256-byte buffers
 by value. One pass over the headers and a smaller future took a seventh off what they add (2d53c33). The rest is spread
 thinly, much of it in `http`'s map and in allocating three header values.
