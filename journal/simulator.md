@@ -141,3 +141,14 @@ and the trace was `complete` (1352270). An agent offered an unknown running trac
 | The last revision must have them, even with other gaps, unless the sealer stopped within 9.2 s of the host's return | Stricter |
 | A late visit is not owed by a host that was asked to watch more than its table holds | Looser |
 | A caller that began after 6.4 s, in the last 2.8 s before a `running` seal, need not be named for a callee whose trail does not name it | Looser |
+
+| seeds | code | failed |
+| --- | --- | --- |
+| 1,300,000 to 1,329,999; harsh 300,000 to 319,999 | 02832c0 | 0; 1 |
+| 1,330,000 to 1,429,999; harsh 320,000 to 359,999 | dac961b | 3; 1 |
+| 1,500,000 to 1,549,999; harsh 400,000 to 419,999; stalling 30,000 to 39,999 | 4a0200b | 2; 0; 2 |
+| 1,600,000 to 1,699,999; harsh 420,000 to 439,999; stalling 40,000 to 49,999 | 381e4aa | 0; 0; 0 |
+
+The history check's `overload-faults` 20 failed twice more on the way, each time for another cause: [a callee after the seal](sealing-on-time.md#callees-after-the-seal),
+and 45 refused IDs that no store node had. By reading, a coordinator that woke from a pause sent those to its list of live nodes, which was
+empty. That fix (11d328f) has no test of its own. With it, `overload-faults` 20 and 21, `otlp` 50 and `coordinators` 50 passed once each.
