@@ -10,6 +10,8 @@ import os
 import socket
 import struct
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from multiprocessing.synchronize import Event
 from pathlib import Path
@@ -29,6 +31,9 @@ class Network:
     def __init__(self, cluster: Cluster) -> None:
         self._nodes = cluster.nodes
         self._cuts = multiprocessing.RawArray("b", len(self._nodes))
+        self._owners: dict[str, int] = {}
+        self._asking, self._answering = multiprocessing.Pipe()
+        self._asker = ThreadPoolExecutor(1)
 
     def set(self, node: Node, cut: int) -> None:
         self._cuts[self._nodes.index(node)] = cut
@@ -61,23 +66,33 @@ class Network:
 
         asyncio.run(serve_all())
 
+    def find_callers(self) -> None:
+        """Runs in a process of its own until that is killed, since listing a node's files would stall every link."""
+        while True:
+            self._answering.send(self._caller(*self._answering.recv()))
+
+    def _ask_for_caller(self, callee: int, link: asyncio.StreamWriter) -> int | None:
+        self._asking.send((callee, link.get_extra_info("peername"), link.get_extra_info("sockname")))
+        return self._asking.recv()
+
     async def _link(self, callee: int, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError):
             far_reader, far_writer = await asyncio.open_connection(_BEHIND, port)
             with closing(far_writer):
-                if (caller := self._caller(callee, writer)) is not None:
+                caller = await asyncio.wrap_future(self._asker.submit(self._ask_for_caller, callee, writer))
+                if caller is not None:
                     await asyncio.gather(
                         self._pump(caller, callee, reader, far_writer), self._pump(callee, caller, far_reader, writer)
                     )
 
-    def _caller(self, callee: int, link: asyncio.StreamWriter) -> int | None:
-        """The node that holds the other end of a link, unless it has hung up already."""
-        inode = _inode(link.get_extra_info("peername"), link.get_extra_info("sockname"))
-        from_agent = self._nodes[callee].role == "coordinator"
+    def _caller(self, callee: int, local: tuple[str, int], remote: tuple[str, int]) -> int | None:
+        """The node that holds the other end of a link, unless it has hung up already. One listing serves many."""
+        inode = _inode(local, remote)
+        name, from_agent = f"socket:[{inode}]", self._nodes[callee].role == "coordinator"
         for place, node in enumerate(self._nodes):
-            if inode and (node.role == "agent") == from_agent and _has_open(node, f"socket:[{inode}]"):
-                return place
-        return None
+            if inode and name not in self._owners and (node.role == "agent") == from_agent:
+                self._owners |= dict.fromkeys(_open_files(node), place)
+        return self._owners.get(name)
 
     async def _pump(self, source: int, sink: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError):
@@ -97,13 +112,13 @@ def _inode(local: tuple[str, int], remote: tuple[str, int]) -> int:
     request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1) + ends + struct.pack("=iii", 0, -1, -1)
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_SOCK_DIAG) as kernel:
         kernel.send(struct.pack("=IHHII", 16 + len(request), _SOCK_DIAG_BY_FAMILY, 1, 0, 0) + request)
-        return int(struct.unpack_from("=I", kernel.recv(4096), 84)[0])
+        kind, inode = struct.unpack_from("=4xH78xI", kernel.recv(4096))
+    # A socket that was reset is gone at once, and the answer is an error.
+    return int(inode) if kind == _SOCK_DIAG_BY_FAMILY else 0
 
 
-def _has_open(node: Node, name: str) -> bool:
+def _open_files(node: Node) -> Iterator[str]:
     with suppress(OSError), os.scandir(f"/proc/{node.pid.value}/fd") as links:
         for link in links:
             with suppress(OSError):
-                if os.readlink(link) == name:
-                    return True
-    return False
+                yield os.readlink(link)

@@ -45,7 +45,7 @@ class Run:
             network, stop = Network(cluster), _FORK.Event()
             if self._profile.relayed:
                 network.move_listeners()
-                self._fork([partial(network.relay, self._history, stop)])
+                self._fork([partial(network.relay, self._history, stop), network.find_callers])
                 cluster.await_ready()
             injector = Injector(cluster, network, recorder)
             recorder.add(Start(time.time()))

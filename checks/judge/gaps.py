@@ -35,7 +35,12 @@ def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
         return bool(hosts) or not body.spans or case.request.via == "otlp" or len(silent) > MOST_HOSTS_LISTED
     # A receiver that lost the record which would match a call has a gap of its own.
     receivers = {visit.host for visit in case.request.visits[1:] if not visit.dialled}
-    has_lost = (other.host in receivers and other.reason in ("crashed", "evicted") for other in body.gaps)
+    wiped = {host for host in receivers if facts.timeline.wiped(host, case.began, body.stored_at)}
+    has_lost = (
+        (other.host in receivers and other.reason in ("crashed", "evicted"))
+        or (other.host in wiped and other.reason == "unreachable")
+        for other in body.gaps
+    )
     if gap.reason == "unanswered" and any(has_lost):
         return True
     return any(_is_true_of(facts, case, body, gap.reason, host) for host in hosts)
@@ -64,8 +69,9 @@ def _is_true_of(facts: Facts, case: Case, body: Body, reason: str, host: str) ->
 
 
 def _was_waited_for(facts: Facts, case: Case, body: Body, reason: str, host: str) -> bool:
-    silence, age = facts.timeline.longest_absence(host, case.fired, body.stored_at), body.stored_at - case.fired
-    return silence > 0 and all(silence + UNSENT_SECONDS >= enough or age >= last for enough, last in WAITS[reason])
+    silence, age = facts.timeline.longest_silence(host, case.fired, body.stored_at), body.stored_at - case.fired
+    is_over = all(silence + UNSENT_SECONDS >= enough or age >= last for enough, last in WAITS[reason])
+    return is_over and bool(facts.timeline.of(host, case.fired, body.stored_at))
 
 
 def _seeming_start(facts: Facts, case: Case, body: Body) -> float:

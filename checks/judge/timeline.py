@@ -36,10 +36,11 @@ class Timeline:
     def absences(self, node: str) -> list[Period]:
         return [(fault.begin, fault.end + RETURN_SECONDS) for fault in self._by_node[node]]
 
-    def longest_absence(self, node: str, begin: float, end: float) -> float:
-        """Of the absences that reach into a period, each counted from its start up to the period's end."""
+    def longest_silence(self, host: str, begin: float, end: float) -> float:
+        """Of those that reach into a period, up to its end. A coordinator that is cut off hears no host either."""
+        cuts = (fault for fault in self._by_node["coordinator"] if fault.kind not in (*RESTARTS, "pause"))
         longest, since, until = 0.0, 0.0, 0.0
-        for left, back in self.absences(node):
+        for left, back in sorted(self.absences(host) + [(cut.begin, cut.end + RETURN_SECONDS) for cut in cuts]):
             since, until = since if left <= until else left, max(until, back)
             if overlaps((since, until), begin, end):
                 longest = max(longest, min(until, end) - since)

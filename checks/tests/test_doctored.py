@@ -65,6 +65,11 @@ class Doctored(unittest.TestCase):
             sample = Sample().add(Fault("host-2", "pause", silent_from, 130)).holding(SPANS, ("host-2", reason))
             self.shows(sample.change(Body, stored_at=stored_at), *() if is_true else [f"untrue gap: {reason}"])
 
+    def test_a_coordinator_that_is_cut_off_lengthens_only_a_true_silence(self) -> None:
+        sample = Sample().add(Fault("coordinator-0", "mute", 94, 101)).holding(SPANS, ("host-2", "unreachable"))
+        self.shows(sample, "untrue gap: unreachable", "never complete")
+        self.shows(sample.add(Fault("host-2", "pause", 100.7, 130)))
+
     def test_a_running_request_is_watched_behind_a_lost_pool(self) -> None:
         late = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
         for reason, kinds in (("running", ["surviving spans never stored"]), ("crashed", [])):
@@ -97,6 +102,10 @@ class Doctored(unittest.TestCase):
         unmatched = wiped("host-2").holding(SPANS, ("host-2", "crashed"), (None, "unanswered"))
         self.shows(unmatched, "untrue gap: unanswered")
         self.shows(unmatched.change(Request, visits=[visit._replace(dialled=False) for visit in VISITS]))
+        for kind, kinds in (("wipe", []), ("kill", ["untrue gap: unanswered"])):
+            silent = Sample().add(Fault("host-2", kind, 95, 130))
+            silent.change(Request, visits=[visit._replace(dialled=False) for visit in VISITS])
+            self.shows(silent.holding(SPANS, ("host-2", "unreachable"), (None, "unanswered")), *kinds)
 
     def test_wrong_spans(self) -> None:
         self.shows(Sample().holding([*SPANS, SPANS[0]]), "duplicate span")
