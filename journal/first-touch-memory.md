@@ -74,3 +74,6 @@ store's cost fell from 57, 58 and 51 µs a trace to 53, 53 and 48. The slowest s
 had a p99 of 1.26 and 1.56 s, against 1.46 and 1.02 with the cache. That does not show it to be harmless, and the saving is under half a core in
 the storm, so the cache stays. The rest of a store node's profile is flat: copies 10%, the cipher 6% and checksums 5%. AES-128 and a map of new keys that is
 sized once were kept, though together with pipelining they changed nothing outside the noise: 63, 47 and 60 µs before, and 52, 56 and 57 after.
+
+**The limit comes from a library.** `heap.rs` first read the control groups' files itself. Dropping the limit would let a default of 2 GiB kill a
+process in a small container, so it stays, and `sysinfo` finds it.

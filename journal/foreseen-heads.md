@@ -35,6 +35,9 @@ The machine was shared and busy. Times are the least of five passes beside the o
 So the gain is 30% of the time and 14% of the bytes on the lab's traffic, but only 8% and 3% on the others, where words neither help nor harm.
 Opening a block takes 190 µs against 159 with LZ4, and the same as before with zstd.
 
+The pack benchmark, on a quiet machine, shows less: 15% of the time and 11% of the bytes with LZ4, and blocks that open 36% slower. Over 300,000 traces,
+reads and searches stayed within the old runs' range at the median; the slowest search for an absent value took 50 to 84 ms against 43 to 65.
+
 ## What went wrong
 
 - **I expected 10 µs**, from 60 instructions a field. The first version ran 215 a field and 400,000 a trace. With `u32` places, and
