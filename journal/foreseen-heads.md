@@ -59,3 +59,21 @@ At 1,500 traces/s a pack has four traces, bytes are the scarce thing, and 40 µs
 | µs, bytes | 59, 7,622 | 45, 6,853 | 51, 6,722 | 87, 6,616 | 110, 6,588 | 236, 6,582 |
 
 `walk` has few bytes, so it counted as quiet and used zstd. From 20,000 traces/s a cluster now uses LZ4 whatever their size, which costs `walk` 6% more bytes between nodes.
+
+## The rest of the walk
+
+The aim was 30,000 traces/s a coordinator core in `walk`, which is 33 µs a trace. It was missed. Three runs each on a quiet machine, where version 0.2.0 gave 20,100 to 20,750:
+
+| step | traces/s a core |
+| --- | --- |
+| Format 3, and the traces split into four parts that shared every large turn (9809836) | 19,040 |
+| One thread takes every turn until it is 85% busy (cfac44a). Digests of half the size; a piece fetches only its host's entry; references are counted together. | 21,500 |
+| That, with every crate built as one unit. The build took twice as long, so only the coordinator and the packer are. | 22,350 |
+
+Packing fell from over a quarter to about a sixth, and nothing else is large. The deciding thread is about 30%, mostly cache misses on collections, which live for 200 ms.
+Intake is 13%, the kernel 11%, the allocator 9% and writing postcard 9%.
+
+- Keeping each part on one thread gained nothing over letting threads steal them: 21,200 to 23,700 against 20,500 to 25,000, side by side on a busy machine.
+- Postcard writes about a byte a nanosecond, whether into a vector that it borrows, one that it owns, or an array. Only a serialiser of our own would be faster.
+- A skeleton with a table of hosts would be under half the size, and save perhaps 5%. It was not built: until every coordinator was upgraded,
+  an old one could not read it, and would close the trace to later revisions.
