@@ -36,7 +36,7 @@ So the gain is 30% of the time and 14% of the bytes on the lab's traffic, but on
 Opening a block takes 190 µs against 159 with LZ4, and the same as before with zstd.
 
 The pack benchmark, on a quiet machine, shows less: 15% of the time and 11% of the bytes with LZ4, and blocks that open 36% slower. Over 300,000 traces,
-reads and searches stayed within the old runs' range at the median; the slowest search for an absent value took 50 to 84 ms against 43 to 65.
+the medians of reads and searches moved by −20% to +21%, by kind; the slowest search for an absent value took 50 to 84 ms against 43 to 65.
 
 ## What went wrong
 
@@ -68,7 +68,7 @@ The aim was 30,000 traces/s a coordinator core in `walk`, which is 33 µs a trac
 | --- | --- |
 | Format 3, and the traces split into four parts that shared every large turn (9809836) | 19,040 |
 | One thread takes every turn until it is 85% busy (cfac44a). Digests of half the size; a piece fetches only its host's entry; references are counted together. | 21,500 |
-| That, with every crate built as one unit. The build took twice as long, so only the coordinator and the packer are. | 22,350 |
+| That, with every crate built as one unit. That makes a build much slower, so only the coordinator and the packer are. | 22,350 |
 
 Packing fell from over a quarter to about a sixth, and nothing else is large. The deciding thread is about 30%, mostly cache misses on collections, which live for 200 ms.
 Intake is 13%, the kernel 11%, the allocator 9% and writing postcard 9%.
