@@ -68,6 +68,25 @@ seconds. It now uses the square root.
 
 Refusing is not what costs throughput: in a profile at five times a core's rate, offers and admission took about 1.5% of the coordinator.
 
+### On the fleet
+
+`overload` then stored 120,000 traces/s and its waits recovered. Two other runs led to 5075602.
+
+- In `store-outage` a coordinator reached 6.2 GiB, with 147,000 errors in hand. Errors never "filled the tier" while the store was away, and half of them were of
+  kinds too rare to shed. All errors are now refused past 65% of `--memory`, while they come faster than the store takes them. With
+  `--memory 512MiB` on one machine, memory was flat from then on.
+- With two coordinators, 54,000 walks were under way before shedding began. The deciding thread read 83 to 87% busy on a full machine, under the 88% at which a
+  delay counted. I tried 75%, and the unit test of slow agents on a tier that is 80% busy refused 99% of its slow traces. It is now 82%, and
+  70% once there is a window. The window also holds walks to 0.9 s of the rate, since the median answer hides the five hosts that every trace passes.
+
+### Still short
+
+The rate on one machine was 82 to 93% of the best at 40 to 100 hosts, against 74 to 90% before, in runs at a load average of 25 to 200. That cannot rank
+the two. With 2,000 links on one core it was 77%, with the core full and the window at its floor throughout. My guess is the cost of telling 2,000 agents of
+each change of threshold, four times a second; it was not profiled.
+
+In a storm at 2,000 hosts that starved its machine and shed, the ledger had 7 fewer traces stored than the store's 136,174. The cause is not known.
+
 ## Not built
 
 - **Sending an error to another coordinator when its owner sheds errors.** Coordinators decide alone, so a slow one can refuse errors while
