@@ -131,10 +131,12 @@ ahead. Prefetching 1 KiB ahead cost 10%, and copying 8 to 32 bytes without a bra
 On Zen 3 the clock alone is 52 ns of a visit and 14 of a span. No stand-in, nor all of them together, comes
 near the goal of 180 ns there.
 
-In seven alternating runs on Zen 3, version 0.2.0 took 398 ns a visit (391-546) and 572 on 8 threads, against 347 (345-461) and 499 at b1b2324.
+In seven alternating runs on Zen 3, version 0.2.0 took 394 ns a visit (391-442) and 587 on 8 threads, against 337 (334-338) and 501 at 7c1503e. The best span
+went from 83 to 76 ns, and the best request through the layers from 1,358 to 1,212. That row's median rose, from 1,397 to 2,147, with four runs of seven
+in the machine's slow group against two; in seven earlier runs it fell from 1,750 to 1,337.
 
 **The tower layers** hashed about a hundred bytes of header names a request, a byte at a time, and moved 256-byte buffers
-by value. One pass over the headers and a smaller future took a seventh off what they add (2d53c33). The rest is spread
+by value. One pass over the headers and a smaller future took about a tenth off what they add (2d53c33). The rest is spread
 thinly, much of it in `http`'s map and in allocating three header values.
 
 **The `tracing` layer** got 4% slower on Zen 3, since its keys are not literals. Inlining its fields by type more than
