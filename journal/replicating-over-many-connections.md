@@ -54,9 +54,5 @@ In `store-outage` the store nodes answered 0.2 s after they woke. The backlog wa
 what was *arriving*, and so packed 30 s of traces with the slow setting, oldest first. With 100 hosts on four cores it drained in 7 s
 in two runs, and in 3 s after a779bae; traces complete in 10 s went from 35 and 38% to 42%.
 
-On the fleet a coordinator with a backlog also filled its own link with 48 packs at once, and its asks to agents waited behind them. Its packs now
-share a window like the rebuilds'. Behind the full queue, with one client at 16,000 traces/s, that took the median wait from 0.18 to 0.40 s and the p99 from 0.70
-to 0.79, in one run each. What it does for the asks was not measured.
-
 Reading that path showed a worse fault. The fleet's leader gave up every node that had not yet answered again, and moved its
 replicas. With four nodes a test shows it (7ee3bc3); the lab's three have nowhere to move them.

@@ -10,7 +10,6 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -32,8 +31,6 @@ const BURST_OF_COPIES: u32 = 8;
 /// Later calls may be waiting for the stuck one, and so never pay for its copy.
 const FREE_COPY_AFTER: Duration = Duration::from_secs(2);
 const DELIVERIES_KEPT: usize = 8;
-/// A pack gives up its place in the window this long after its probe, so that a dead node holds none.
-const LONGEST_STAY: Duration = Duration::from_millis(300);
 const MOST_COPIES: usize = 4;
 /// Further connections are closed once their calls are answered.
 const MOST_IDLE: usize = 32;
@@ -146,18 +143,13 @@ impl Bulk {
     }
 
     async fn send(&self, request: &Message, copy: u32, patience: Duration, is_stuck: &Notify) -> io::Result<Message> {
-        let window = self.dialer.window.as_ref().filter(|_| copy == 1);
-        let mut place = OptionFuture::from(window.map(|window| window.enter())).await;
         let link = self.state.lock().idle.pop().unwrap_or_else(|| Link::new(&self.address, &self.dialer));
         let journey = Journey { began: Instant::now(), took: Duration::ZERO, bytes: request.bytes() };
         let (mut is_delivered, mut was_stuck) = (false, false);
         let watching = async {
             sleep(journey.probe_time()).await;
             let mut probing = std::pin::pin!(link.exchange(Message::new(&Request::Answers(Vec::new()), []), patience));
-            let mut is_quick = true;
             while timeout(JUDGE_EVERY, &mut probing).await.is_err() {
-                is_quick = false;
-                place.take_if(|_| journey.began.elapsed() > journey.probe_time() + LONGEST_STAY);
                 let (state, journey) = (self.state.lock(), journey.so_far());
                 let is_affordable = state.can_afford_copy() || journey.took > FREE_COPY_AFTER;
                 if !was_stuck && is_affordable && journey.is_stuck(&state.deliveries, copy) {
@@ -166,7 +158,6 @@ impl Bulk {
                 }
             }
             is_delivered = true;
-            place.take().into_iter().for_each(|place| place.leave(is_quick));
             self.note_delivery(journey);
             pending().await
         };
@@ -176,7 +167,6 @@ impl Bulk {
             never = watching => never,
         };
         if !is_delivered {
-            place.into_iter().for_each(|place| place.leave(journey.so_far().took < journey.probe_time() + JUDGE_EVERY));
             self.note_delivery(journey);
         }
         let idle = &mut self.state.lock().idle;

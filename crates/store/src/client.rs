@@ -23,7 +23,6 @@ use crate::protocol::Request;
 use crate::raft::Group;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
 use crate::view::{Peer, View};
-use crate::window::Window;
 
 /// A pack leaves once its items take this much before compression.
 const PACK_BYTES: usize = 4 << 20;
@@ -32,8 +31,6 @@ const PACK_ITEMS: usize = 4096;
 const MAX_ITEM_BYTES: usize = MAX_FRAME / 2;
 /// For each shard, the packs of seals and the packs of chunks that may be under way. Further items wait.
 const PACKS_IN_FLIGHT: usize = 4;
-/// For all shards, the packs that may be on their way to store nodes. Asks to agents share the link.
-const PACKS_ON_THE_WIRE: std::ops::RangeInclusive<u32> = 8..=64;
 /// A shard's seals leave at fixed intervals: the longest once the cluster seals `BUSY_RATE` traces a second, and 4 ms
 /// when quiet.
 const LONGEST_PERIOD: Duration = Duration::from_millis(250);
@@ -82,11 +79,7 @@ impl StoreClient {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let chunk_packers = cores.div_ceil(2).min(PACKS_IN_FLIGHT);
         let shared = Arc::new(Shared {
-            view: View::start(
-                Dialer::new(node.security.clone(), node.cluster_key).within(Window::new(PACKS_ON_THE_WIRE)),
-                None,
-                stores,
-            ),
+            view: View::start(Dialer::new(node.security.clone(), node.cluster_key), None, stores),
             inbox: Mutex::default(),
             wake: Notify::new(),
             replies,

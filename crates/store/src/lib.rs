@@ -24,7 +24,6 @@ mod rpc;
 pub mod shard;
 mod steering;
 mod view;
-mod window;
 
 pub use client::StoreClient;
 pub use config::{Config, DEFAULT_SHARDS};

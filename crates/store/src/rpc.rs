@@ -28,7 +28,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::unavailable;
-use crate::window::Window;
 
 const VERSION: u8 = 3;
 pub const MAX_FRAME: usize = 256 << 20;
@@ -192,21 +191,15 @@ pub struct Dialer {
     /// Where its connections run, whichever thread first needs them.
     pub runtime: Handle,
     is_for_readers: bool,
-    /// Shared by the packs that a coordinator sends to all store nodes.
-    pub window: Option<Arc<Window>>,
 }
 
 impl Dialer {
     pub fn new(security: Security, key: ClusterKey) -> Self {
-        Self { security, key, runtime: Handle::current(), is_for_readers: false, window: None }
+        Self { security, key, runtime: Handle::current(), is_for_readers: false }
     }
 
     pub fn for_readers(&self, runtime: Handle) -> Self {
         Self { runtime, is_for_readers: true, ..self.clone() }
-    }
-
-    pub fn within(self, window: Window) -> Self {
-        Self { window: Some(window.into()), ..self }
     }
 
     async fn dial(self, address: String) -> io::Result<Stream> {

@@ -20,16 +20,14 @@ use crate::gathering::Gathering;
 use crate::layout::Layout;
 use crate::protocol::{Disk, Status};
 use crate::raft::{Group, node_id};
-use crate::replica::Replica;
+use crate::replica::{CatchUp, Replica};
 use crate::rpc::Dialer;
 use crate::view::View;
-use crate::window::Window;
 use crate::{Config, unavailable};
 
 const INDEX_CACHE_BYTES: u64 = 64 << 20;
 /// Left free on the file system, for votes, index merges and writes that are under way.
 const RESERVE_BYTES: u64 = 64 << 20;
-const CATCH_UP_APPENDS: std::ops::RangeInclusive<u32> = 1..=8;
 const UNREACHED: Duration = Duration::from_millis(1500);
 
 pub struct Context {
@@ -59,8 +57,7 @@ pub struct Context {
     /// Held while a sync with a new pool is screened and committed.
     pub registering: tokio::sync::Mutex<()>,
     pub dispatcher: Mutex<Dispatcher>,
-    /// For appends to replicas that are far behind, in all groups.
-    pub catch_up: Arc<Window>,
+    pub catch_up: Arc<CatchUp>,
     pub syncs: Gathering<(), ()>,
     pub notes: Notes,
     pub api: Mutex<Option<Api>>,
@@ -91,7 +88,7 @@ impl Context {
             changing_layout: <_>::default(),
             registering: <_>::default(),
             dispatcher: <_>::default(),
-            catch_up: Window::new(CATCH_UP_APPENDS).into(),
+            catch_up: <_>::default(),
             syncs: <_>::default(),
             notes: <_>::default(),
             api: <_>::default(),

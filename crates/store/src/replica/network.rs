@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use backtrail_api::Unavailable;
 use bytes::Bytes;
@@ -21,19 +21,17 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::pipeline::pipeline;
-use super::{Replica, storage};
+use super::{CatchUp, Replica, storage};
 use crate::protocol::{Appended, Inner, RaftRequest, Request};
 use crate::raft::{Command, Entry, Group, LogId, Types, Vote};
 use crate::rpc::Message;
 use crate::view::{Peer, View};
-use crate::window::Window;
 
 const SMALL_PATIENCE: Duration = Duration::from_secs(1);
 /// A node that stops answering has its connections reset long before this.
 const BULK_PATIENCE: Duration = Duration::from_secs(30);
 const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(10);
 const FAR_BEHIND_US: u64 = 2_000_000;
-const QUICK_APPEND: Duration = Duration::from_millis(80);
 const UNPACED_BYTES: usize = 128 << 10;
 
 pub struct Network {
@@ -41,14 +39,14 @@ pub struct Network {
     pub group: Group,
     /// Set while this replica leads, hears nothing and is handing over.
     pub is_deaf: Arc<AtomicBool>,
-    pub catch_up: Arc<Window>,
+    pub catch_up: Arc<CatchUp>,
 }
 
 pub struct Client {
     peer: Arc<Peer>,
     group: Group,
     is_deaf: Arc<AtomicBool>,
-    catch_up: Arc<Window>,
+    catch_up: Arc<CatchUp>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -109,10 +107,7 @@ impl Client {
         if self.peer.fresh().is_none() {
             return Err(Unreachable::new(&crate::unavailable("the follower is silent")).into());
         }
-        let (place, began) = (self.catch_up.enter().await, Instant::now());
-        let answer = Box::pin(self.append_now(request, may_overtake)).await;
-        place.leave(answer.is_ok() && began.elapsed() < QUICK_APPEND);
-        answer
+        Box::pin(self.catch_up.pace(self.append_now(request, may_overtake))).await
     }
 
     async fn append_now(
