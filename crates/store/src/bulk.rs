@@ -31,6 +31,8 @@ const BURST_OF_COPIES: u32 = 8;
 /// Later calls may be waiting for the stuck one, and so never pay for its copy.
 const FREE_COPY_AFTER: Duration = Duration::from_secs(2);
 const DELIVERIES_KEPT: usize = 8;
+/// A node that is slow to accept would only be made slower by more.
+const MOST_DIALS: usize = 3;
 const MOST_COPIES: usize = 4;
 /// Further connections are closed once their calls are answered.
 const MOST_IDLE: usize = 32;
@@ -95,7 +97,12 @@ impl Journey {
 
 impl Bulk {
     pub fn new(address: &str, dialer: &Dialer) -> Self {
-        Self { address: address.into(), dialer: dialer.clone(), state: <_>::default(), was_reset: Notify::new() }
+        Self {
+            address: address.into(),
+            dialer: dialer.dialling_at_most(MOST_DIALS),
+            state: <_>::default(),
+            was_reset: Notify::new(),
+        }
     }
 
     /// How many copies have been sent after a first.

@@ -191,18 +191,31 @@ pub struct Dialer {
     /// Where its connections run, whichever thread first needs them.
     pub runtime: Handle,
     is_for_readers: bool,
+    dials: Arc<Semaphore>,
 }
 
 impl Dialer {
     pub fn new(security: Security, key: ClusterKey) -> Self {
-        Self { security, key, runtime: Handle::current(), is_for_readers: false }
+        Self {
+            security,
+            key,
+            runtime: Handle::current(),
+            is_for_readers: false,
+            dials: Semaphore::new(Semaphore::MAX_PERMITS).into(),
+        }
     }
 
     pub fn for_readers(&self, runtime: Handle) -> Self {
         Self { runtime, is_for_readers: true, ..self.clone() }
     }
 
+    /// Its links together dial at most this many connections at a time.
+    pub fn dialling_at_most(&self, dials: usize) -> Self {
+        Self { dials: Semaphore::new(dials).into(), ..self.clone() }
+    }
+
     async fn dial(self, address: String) -> io::Result<Stream> {
+        let _turn = self.dials.acquire().await;
         let mut stream = self.security.connect(&address, Role::Store).await?;
         // What is unsent when the connection closes is no longer wanted.
         stream.socket().set_zero_linger()?;
