@@ -91,7 +91,9 @@ impl Journey {
             other.began > self.began && self.took > other.took.mul_f64(2.0 * larger_by)
         };
         let slowest = deliveries.iter().map(|other| other.took).max().unwrap_or_default();
-        deliveries.iter().any(outran) || self.took > self.probe_time() + 2 * slowest + LONE_PATIENCE * copies
+        // In a long queue some calls are always twice as quick as others, and copies would lengthen it.
+        (deliveries.iter().any(outran) && self.took > 2 * slowest)
+            || self.took > self.probe_time() + 2 * slowest + LONE_PATIENCE * copies
     }
 }
 
