@@ -9,16 +9,16 @@ use crate::time::{Time, millis};
 const PERIOD: Time = millis(250);
 /// The share grows from nothing to its most as the queue goes from the first of these seconds to the second. An
 /// ordinary queue is a fifth of a second.
-const QUEUE_SECONDS: (f64, f64) = (0.35, 1.35);
+const QUEUE_SECONDS: (f64, f64) = (0.35, 2.1);
 /// Or as the table of traces fills.
-const FULLNESS: (f64, f64) = (0.3, 0.7);
+const FULLNESS: (f64, f64) = (0.3, 1.0);
 /// A shorter queue says nothing, however few traces are finished.
 const SMALL_QUEUE: f64 = 500.0;
-/// A change of owner in the middle of a request can have it collected twice, so the share moves in a few steps, up to a
-/// half, and comes down slowly.
-const STEPS: u16 = 16;
-const STEP: u16 = u16::MAX / 2 / STEPS;
-const STEP_DOWN_EVERY: Time = millis(750);
+/// A change of owner in the middle of a request can have it collected twice, so the share moves in steps, up to seven
+/// eighths, and comes down slowly.
+const STEPS: u16 = 28;
+const STEP: u16 = u16::MAX / 32;
+const STEP_DOWN_EVERY: Time = millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct Balance {
@@ -50,7 +50,7 @@ impl Balance {
         let within = |value: f64, (least, most): (f64, f64)| ((value - least) / (most - least)).clamp(0.0, 1.0);
         let wanted = (within(seconds, QUEUE_SECONDS).max(within(load.fullness, FULLNESS)) * f64::from(STEPS)) as u16;
         let may_fall = now - self.changed_at >= STEP_DOWN_EVERY;
-        let steps = wanted.clamp(self.steps.saturating_sub(may_fall.into()), self.steps + 2);
+        let steps = wanted.max(self.steps.saturating_sub(may_fall.into()));
         let has_changed = std::mem::replace(&mut self.steps, steps) != steps;
         if has_changed {
             self.changed_at = now;
@@ -83,5 +83,11 @@ mod tests {
         let (longest, share) = run(&mut balance, 30_000, 7000.0);
         assert!(longest < 2.0 * 7000.0 && (0.25..0.35).contains(&share), "{longest} {share}");
         assert_eq!(run(&mut balance, 60_000, 12_000.0).1, 0.0);
+    }
+
+    #[test]
+    fn one_that_can_do_under_a_third_of_a_sudden_storm_stays_short_of_shedding() {
+        let (longest, share) = run(&mut Balance::default(), 0, 3000.0);
+        assert!(longest < 2.5 * 3000.0 && (0.65..0.75).contains(&share), "{longest} {share}");
     }
 }
