@@ -125,14 +125,16 @@ impl Links {
     }
 
     /// The best of the coordinators that are live or still connecting. A draining one comes last, after one that
-    /// passes the trace on. One that is collecting it for `pin` comes first, since shares change.
+    /// passes the trace on. Shares change, so one that is collecting `pin` or has its offer comes first: a refusal from
+    /// a second would end the triggers that the first is storing.
     pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
         let usable = self.iter().enumerate().filter(|(_, link)| link.is_live() || starting && !link.has_ended);
         let claim = |&(place, link): &(usize, &Link)| {
-            let (score, is_collecting) =
-                (rendezvous(trace, link.id), pin.is_some_and(|pin| pin.subscription(place).is_some()));
-            (!link.draining, is_collecting, score as u16 >= link.passed_on, score)
+            let is_collecting = pin.is_some_and(|pin| pin.subscription(place).is_some());
+            let is_offered = pin.and_then(|pin| pin.offered).is_some_and(|offered| usize::from(offered.link) == place);
+            let score = rendezvous(trace, link.id);
+            (!link.draining, is_collecting, is_offered, score as u16 >= link.passed_on, score)
         };
         usable.max_by_key(claim).map(|(place, _)| place)
     }

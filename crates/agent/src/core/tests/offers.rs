@@ -238,6 +238,14 @@ fn a_coordinator_that_is_behind_keeps_only_its_share_and_what_it_is_collecting()
 }
 
 #[test]
+fn a_second_trigger_follows_the_first_offer_when_shares_change() {
+    let (mut rig, owner) = (flagged(1, Class::Slow), owners(1)[0]);
+    rig.receive(owner, ToAgent::Shed(Box::new(Shedding::passing_on(u16::MAX))));
+    rig.fire(1, Class::Slow);
+    assert_eq!(rig.offered_to(), [owner; 2]);
+}
+
+#[test]
 fn shed_triggers_are_refused_here_and_reported_unless_the_trace_is_pinned() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.ask(0, 2, Class::Slow);
