@@ -48,6 +48,23 @@ each. That set-up never lost its quorum, so it shows the direction and not the c
 
 A leader also used to pause each pack for up to 250 ms when any live follower was 32 MiB behind. It now does so only while its own disk is behind too.
 
+On the fleet the same fault then cost no quorum, and no node that was alive missed a poll.
+
+## A congested path
+
+Two coordinators of eight stored a third of their load with idle cores. Idle, their machines could send 300 MB/s. In the storm `ss -ti` showed 40
+connections to store nodes, each with a megabyte in flight, round trips of 350 to 600 ms and up to a tenth of the bytes sent again by TCP. On top of that,
+about a quarter of the packs were copies: in a queue that long, some later call is always twice as quick.
+
+| design | result |
+| --- | --- |
+| One window of 8 to 64 packs for all shards, following the delay (b4d2f6e) | Those two stored about 3,000 traces/s, at full size. In the tunnel above it took the median commit from 0.18 to 0.40 s. Removed. |
+| No window | 3,000 to 6,800 traces/s, thinned. |
+| A copy only of a call that is twice as slow as all of the last eight | 4,600 to 9,900, thinned. Kept. |
+
+I first blamed the window for those two, and was wrong: they were as slow without it. Each row is one run, and the first is not comparable. Nothing now
+bounds the packs on the wire but four for each shard, so a coordinator with a backlog can still delay its own asks to agents.
+
 ## After an outage
 
 In `store-outage` the store nodes answered 0.2 s after they woke. The backlog was slow in the client, which chose its compression by
