@@ -9,7 +9,7 @@
 //! The first part is postcard: a request, or the result that answers it.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
@@ -226,11 +226,11 @@ impl Dialer {
     }
 }
 
-/// A connection to a store node that is dialled when it is needed.
+/// A connection to a store node that is dialled when it is needed. A dial outlasts the call that began it, so that a
+/// stream of impatient calls neither floods a silent node with dials nor keeps a slow one from ever completing.
 pub struct Link {
     address: String,
     dialer: Dialer,
-    dialling: tokio::sync::Mutex<()>,
     connection: Mutex<Option<Arc<Connection>>>,
 }
 
@@ -238,6 +238,7 @@ struct Connection {
     frames: mpsc::Sender<(u64, Message)>,
     calls: Mutex<(u64, HashMap<u64, oneshot::Sender<Message>>)>,
     closed: CancellationToken,
+    dial_error: OnceLock<io::Error>,
 }
 
 /// Forgets a call when its caller stops waiting.
@@ -251,7 +252,7 @@ impl Drop for Call<'_> {
 
 impl Link {
     pub fn new(address: &str, dialer: &Dialer) -> Self {
-        Self { address: address.into(), dialer: dialer.clone(), dialling: <_>::default(), connection: <_>::default() }
+        Self { address: address.into(), dialer: dialer.clone(), connection: <_>::default() }
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -264,7 +265,7 @@ impl Link {
 
     pub async fn exchange(&self, request: Message, patience: Duration) -> io::Result<Message> {
         let exchange = async {
-            let connection = self.connection().await?;
+            let connection = self.connection();
             let (answer, answered) = oneshot::channel();
             let call = {
                 let (last, waiting) = &mut *connection.calls.lock();
@@ -276,7 +277,7 @@ impl Link {
                 connection.frames.send((call.1, request)).await.ok()?;
                 answered.await.ok()
             };
-            connection.closed.run_until_cancelled(answered).await.flatten().ok_or(ErrorKind::ConnectionReset.into())
+            connection.closed.run_until_cancelled(answered).await.flatten().ok_or_else(|| connection.error())
         };
         timeout(patience, exchange).await?
     }
@@ -288,21 +289,17 @@ impl Link {
         }
     }
 
-    async fn connection(&self) -> io::Result<Arc<Connection>> {
-        let open = || self.connection.lock().clone().filter(|connection| !connection.closed.is_cancelled());
-        if let Some(connection) = open() {
-            return Ok(connection);
-        }
-        let _dialling = self.dialling.lock().await;
-        if let Some(connection) = open() {
-            return Ok(connection);
-        }
-        let runtime = &self.dialer.runtime;
-        let stream = AbortOnDropHandle::new(runtime.spawn(self.dialer.clone().dial(self.address.clone()))).await??;
-        let (frames, queue) = mpsc::channel(MAX_CALLS);
-        let connection = Arc::new(Connection { frames, calls: Mutex::default(), closed: CancellationToken::new() });
-        runtime.spawn(connection.clone().run(stream, queue));
-        Ok(self.connection.lock().insert(connection).clone())
+    fn connection(&self) -> Arc<Connection> {
+        let current = &mut *self.connection.lock();
+        current.take_if(|connection| connection.closed.is_cancelled());
+        let open = || {
+            let (frames, queue) = mpsc::channel(MAX_CALLS);
+            let (calls, closed, dial_error) = <_>::default();
+            let connection = Arc::new(Connection { frames, calls, closed, dial_error });
+            self.dialer.runtime.spawn(connection.clone().run(self.dialer.clone().dial(self.address.clone()), queue));
+            connection
+        };
+        current.get_or_insert_with(open).clone()
     }
 }
 
@@ -313,7 +310,26 @@ impl Drop for Link {
 }
 
 impl Connection {
-    async fn run(self: Arc<Self>, stream: Stream, queue: mpsc::Receiver<(u64, Message)>) {
+    /// Why it closed.
+    fn error(&self) -> io::Error {
+        let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
+        self.dial_error.get().map_or(ErrorKind::ConnectionReset.into(), copy)
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        dial: impl Future<Output = io::Result<Stream>>,
+        queue: mpsc::Receiver<(u64, Message)>,
+    ) {
+        match self.closed.run_until_cancelled(dial).await {
+            Some(Ok(stream)) => self.carry(stream, queue).await,
+            Some(Err(error)) => drop(self.dial_error.set(error)),
+            None => {}
+        }
+        self.closed.cancel();
+    }
+
+    async fn carry(&self, stream: Stream, queue: mpsc::Receiver<(u64, Message)>) {
         let (input, output) = tokio::io::split(stream);
         let read = async {
             let mut input = BufReader::with_capacity(BUFFER, input);
@@ -328,7 +344,6 @@ impl Connection {
             _ = write_frames(output, queue, |call| self.calls.lock().1.contains_key(&call)) => {}
             () = self.closed.cancelled() => {}
         }
-        self.closed.cancel();
     }
 }
 
@@ -339,6 +354,22 @@ mod tests {
 
     use super::*;
     use crate::protocol::Request;
+
+    #[tokio::test]
+    async fn calls_that_give_up_share_one_dial_and_a_later_call_uses_it() {
+        let security = Security::new(None, Role::Store).unwrap();
+        let listener = security.listen("127.0.0.1:0".parse().unwrap(), &[Role::Store]).unwrap();
+        let link = Link::new(&listener.address().to_string(), &Dialer::new(security, <_>::default()));
+        for number in 0..5_u8 {
+            let answer = link.exchange(Message::new(&number, []), Duration::from_millis(20)).await;
+            assert_eq!(answer.unwrap_err().kind(), ErrorKind::TimedOut);
+        }
+
+        let (stream, _) = listener.accept().await.handshake().await.unwrap();
+        let echo = |request: Message| async { Ok(Message::answer(request.open::<u8>()?.0, [])) };
+        tokio::spawn(async move { serve(stream, <_>::default(), &Handle::current(), echo).await });
+        assert_eq!(link.call(Message::new(&9_u8, []), GREETING_PATIENCE).await, Ok((9_u8, vec![])));
+    }
 
     #[tokio::test]
     async fn a_frame_survives_and_no_mutation_of_it_panics() {
