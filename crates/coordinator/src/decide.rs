@@ -11,8 +11,8 @@ use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::{Effect, Shared};
 use crate::skeleton::{Moment, Skeleton, Suspect};
 use crate::time::{
-    ANSWER_LIMIT, DEADLINE, LAST_CALL, LAST_MOMENT, LONG_AGO, NEVER, PIN_LIMIT, PROMISE, ROLL_AGAIN, SILENCE,
-    SLOW_WALK_LIMIT, STALL, Time, WALK_LIMIT, millis,
+    ANSWER_LIMIT, DEADLINE, LAST_CALL, LAST_MOMENT, LONG_AGO, NEVER, PATIENCE_NAMED, PIN_LIMIT, PROMISE, ROLL_AGAIN,
+    SILENCE, SLOW_WALK_LIMIT, STALL, Time, WALK_LIMIT, millis,
 };
 use crate::verdict::{Finding, Openings, Signature, Verdict};
 
@@ -281,7 +281,9 @@ impl Collection {
         }
         let confirmed_at = self.confirmed_at.unwrap_or(now);
         // A trace that the backlog has already made late gains nothing by giving up on a host that just fell silent.
-        let limit = if confirmed_at > self.start + PROMISE { NEVER } else { self.start + DEADLINE };
+        // A host that is heard from and lags is never silent for long, so the wait needs an end of its own.
+        let is_overdue = confirmed_at > self.start + PROMISE;
+        let limit = if is_overdue { confirmed_at + PATIENCE_NAMED } else { self.start + DEADLINE };
         let limit = limit.max(shared.fleet.gathering_until);
         let round_limit = self.rolled.as_ref().map_or(LONG_AGO, |rolled| rolled.at + ROUND_LIMIT);
         let last_moment = round_limit.max(self.start + LAST_MOMENT);

@@ -1,7 +1,7 @@
 //! Live hosts that are slow to answer, which must neither be blamed nor make a trace late.
 
 use backtrail_model::{Class, GapReason};
-use backtrail_wire::link::OfferReason;
+use backtrail_wire::link::{OfferReason, RollAnswer, ToCoordinator};
 
 use crate::rig::{Rig, Via};
 
@@ -132,4 +132,37 @@ fn a_repeated_offer_does_not_turn_an_eviction_into_late_work() {
         rig.run(5);
     }
     assert_eq!(rig.verdicts()[0], "2 spans, host-0 running, host-1 evicted");
+}
+
+/// Runs while the host answers something every 100 ms, as one does that is far behind with other traces.
+fn run_hearing(rig: &mut Rig, host: usize, ms: u64) {
+    for _ in 0..ms / 100 {
+        rig.send(host, ToCoordinator::RollAnswer(RollAnswer { round: u64::MAX, hits: Vec::new(), loss_ms_ago: None }));
+        rig.run(100);
+    }
+}
+
+#[test]
+fn an_overdue_trace_is_not_held_for_ever_by_a_host_that_lags_behind_each_roll_call() {
+    let mut rig = Rig::new(8);
+    rig.pair(Via::Proxy);
+    // It runs the callee's service, and served nothing.
+    rig.hosts[5].delay_ms = 11_000;
+    rig.fire_late(0, Class::Error, 10_500);
+    run_hearing(&mut rig, 5, 9000);
+    let in_time = rig.verdicts();
+    run_hearing(&mut rig, 5, 120_000);
+    assert_eq!(in_time, ["2 spans, host-5 unverified"], "two minutes later: {:?}", rig.verdicts());
+}
+
+#[test]
+fn a_host_that_is_heard_and_never_answers_its_ask_is_given_up_on() {
+    let mut rig = Rig::new(2);
+    rig.pair(Via::Direct);
+    rig.hosts[1].is_paused = true;
+    rig.fire(0, Class::Error);
+    run_hearing(&mut rig, 1, 40_000);
+    let in_time = rig.verdicts();
+    run_hearing(&mut rig, 1, 120_000);
+    assert_eq!(in_time, ["1 spans, host-1 unreachable"], "two minutes later: {:?}", rig.verdicts());
 }
