@@ -35,8 +35,11 @@ def _fits(case: Case, revision: int, query: dict[str, str]) -> bool:
     body = next((body for body in case.revisions if body.revision == revision), None)
     if not body:
         return False
+    reasons = {(gap.host, gap.reason) for gap in body.gaps}
     # Where the entry is missing, the summary names the request after a trigger.
     named = {listed.service for listed in body.triggers if 0 in case.lacking(body)}
+    # An entry that is still running names it without a span.
+    named |= {entry.service for entry in case.request.visits[:1] if (entry.host, "running") in reasons}
     offered: dict[str, set[str | None]] = {
         "service": {*named, *(span.service for span in body.spans)},
         "host": {row.host for rows in (body.spans, body.gaps, body.triggers) for row in rows},

@@ -210,6 +210,9 @@ class Doctored(unittest.TestCase):
         self.shows(Sample().change(Search, found=[(FLAGGED, 1)] * 2), "search repeats a trace")
         self.shows(Sample().change(Search, found=[(FLAGGED, 1), (UNFLAGGED, 1)]), "search finds what does not fit")
         self.shows(Sample().change(Search, query={"service": "svc/9"}), "search finds what does not fit")
+        for reason, kinds in (("running", []), ("crashed", ["search finds what does not fit"])):
+            sample = wiped("host-0").holding(SPANS[2:], ("host-0", reason))
+            self.shows(sample.change(Search, query={"service": "svc/0"}), *kinds)
 
 
 class Plumbing(unittest.TestCase):
