@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 CLASSES = ("manual", "error", "slow")
-RESTARTS = ("kill", "term", "wipe", "rollback")
+RESTARTS = ("kill", "term", "wipe", "rollback", "rot")
 
 
 class Setup(NamedTuple):
@@ -131,6 +131,10 @@ class Body(NamedTuple):
     gaps: list[Gap]
     triggers: list[Listed]
     spans: list[Span]
+    # What its summary says of the request.
+    service: str = ""
+    start: float = 0
+    duration_ns: int = 0
 
 
 class Read(NamedTuple):
@@ -174,7 +178,7 @@ class Search(NamedTuple):
     received: float
     found: list[tuple[str, int]]  # trace, revision
     whole: bool
-    sought: str  # a trace that had been read and fits the query, or "*" for every stored trace, or ""
+    sought: str  # a trace that had been read and fits the query, or "*" for every stored trace that fits, or ""
 
 
 class View(NamedTuple):
@@ -183,7 +187,7 @@ class View(NamedTuple):
     node: str
     trace: str
     revision: int
-    way: str  # "pages" gives span digests, "outline" span IDs, "status" each revision's `complete`, "kinds" the total
+    way: str  # `judge.views` says what each gives
     items: list[str] | None
     at: float
 

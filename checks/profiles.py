@@ -93,6 +93,13 @@ PROFILES = {
     "five-stores": Profile(
         "the same with five store nodes", (STORES, ("store-kill", "store-pause")), stores=5, coordinators=3
     ),
+    "rot": Profile("one store node at a time is killed, and bits flip in a quarter of its files", (("store-rot",),)),
+    "rebuilds": Profile(
+        "one of four store nodes at a time fails for long enough that its replicas move",
+        (ONE_STORE,),
+        stores=4,
+        flags=("--store-flags=--rebuild-after 2s",),
+    ),
     "otlp": Profile(
         "stock OTLP beside the SDK, with agent and coordinator faults", (AGENTS, COORDINATORS), otlp_rps=50
     ),

@@ -1,11 +1,16 @@
-"""Reduces the JSON of a stored trace to what a history keeps of it."""
+"""Reduces the JSON or protobuf of a stored trace to what a history keeps of it."""
 
 import hashlib
+import io
 import json
+from collections.abc import Iterator
 from datetime import datetime
 from typing import Any
 
 from checks.events import Body, Gap, Listed, Span
+
+# TracesData.resource_spans, ResourceSpans.scope_spans, ScopeSpans.spans, Span.span_id
+_PATH_TO_SPAN_ID = (1, 2, 2, 2)
 
 
 def digest(data: bytes) -> str:
@@ -37,7 +42,34 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
             for fired in trace["triggers"]
         ],
         spans,
+        trace["service"],
+        _seconds(trace["start"]),
+        trace["duration_ns"],
     )
+
+
+def protobuf_span_ids(traces_data: bytes) -> list[str]:
+    parts = [traces_data]
+    for number in _PATH_TO_SPAN_ID:
+        parts = [value for part in parts for field, value in _byte_fields(part) if field == number]
+    return [part.hex() for part in parts]
+
+
+def _byte_fields(message: bytes) -> Iterator[tuple[int, bytes]]:
+    rest = io.BytesIO(message)
+    while rest.tell() < len(message):
+        field, wire_type = divmod(_varint(rest), 8)
+        if wire_type == 2:
+            yield field, rest.read(_varint(rest))
+        elif wire_type == 0:
+            _varint(rest)
+        else:
+            rest.read({1: 8, 5: 4}[wire_type])
+
+
+def _varint(source: io.BytesIO) -> int:
+    more, low = divmod(source.read(1)[0], 128)
+    return low + 128 * _varint(source) if more else low
 
 
 def _span(resource: dict[str, Any], span: dict[str, Any]) -> Span:

@@ -44,10 +44,15 @@ class Client:
         self.recorder.add(read)
         return read
 
-    async def fields(self, node: str, path: str, *body: bytes) -> dict[str, Any] | None:
+    async def fields(self, node: str, path: str, body: bytes | None = None) -> dict[str, Any] | None:
         """The JSON of a 200, for a caller that records it."""
-        answer = await self._endpoints[node].ask(path, *body)
+        answer = await self._endpoints[node].ask(path, body)
         return json.loads(answer.body) if answer.status == 200 else None
+
+    async def content(self, node: str, path: str, body: bytes | None = None) -> bytes | None:
+        """The same for the binary forms."""
+        answer = await self._endpoints[node].ask(path, body, "application/octet-stream")
+        return answer.body if answer.status == 200 else None
 
     async def pin(self, host: str, trace: str) -> None:
         answer = await self._endpoints[host].ask(f"/api/v1/pins/{trace}")

@@ -5,6 +5,7 @@ import shutil
 import signal
 import threading
 import time
+from pathlib import Path
 
 from checks.drive.cluster import Cluster, Node
 from checks.drive.network import CUTS, Network
@@ -12,6 +13,7 @@ from checks.events import RESTARTS, Fault, Mishap
 from checks.history import Recorder
 
 _LENGTHS = (0.05, 0.5, 1, 1.5, 3, 5, 8, 12)
+_ROTTEN_SHARE = 0.25
 
 
 class Injector:
@@ -48,7 +50,7 @@ class Injector:
         with self._lock:
             if self._busy & set(nodes):
                 return False
-            if nodes[0].role == "store" and kind in ("wipe", "rollback"):
+            if nodes[0].role == "store" and kind in ("wipe", "rollback", "rot"):
                 earlier = self._rebuilding
                 if earlier and (earlier in self._busy or not earlier.is_ready()):
                     return False
@@ -58,7 +60,7 @@ class Injector:
 
     def _inject(self, victims: list[tuple[Node, str]], rng: random.Random) -> None:
         self._prepare(*victims[0], rng)
-        begin = self._strike(victims)
+        begin = self._strike(victims, rng)
         for node, kind in rng.sample(victims, len(victims)):
             time.sleep(rng.choice(_LENGTHS) * rng.uniform(0.7, 1) / len(victims))
             self._mend(node, kind, begin)
@@ -68,9 +70,9 @@ class Injector:
         forgetful, lagging, witness = nodes[:3]
         lag, absence = rng.choice(("kill", "pause")), rng.choice(("kill", "pause"))
         self._prepare(forgetful, loss, rng)
-        lags_from = self._strike([(lagging, lag)])
+        lags_from = self._strike([(lagging, lag)], rng)
         time.sleep(rng.uniform(1.5, 5))
-        begin = self._strike([(witness, absence), (forgetful, loss)])
+        begin = self._strike([(witness, absence), (forgetful, loss)], rng)
         self._mend(forgetful, loss, begin)
         self._mend(lagging, lag, lags_from)
         time.sleep(rng.uniform(2, 6))
@@ -81,7 +83,7 @@ class Injector:
             self._copy_disk(node)
             time.sleep(rng.uniform(1, 5))
 
-    def _strike(self, victims: list[tuple[Node, str]]) -> float:
+    def _strike(self, victims: list[tuple[Node, str]], rng: random.Random) -> float:
         for node, _ in victims:
             if self.note_exit(node):
                 node.start()
@@ -93,7 +95,7 @@ class Injector:
                 node.signal({"pause": signal.SIGSTOP, "term": signal.SIGTERM}.get(kind, signal.SIGKILL))
         for node, kind in victims:
             if kind in RESTARTS:
-                self._bury(node, kind)
+                self._bury(node, kind, rng)
         return begin
 
     def _mend(self, node: Node, kind: str, begin: float) -> None:
@@ -114,7 +116,7 @@ class Injector:
         node.signal(signal.SIGCONT)
         self._recorder.add(Fault(node.name, "pause", begin, time.time()))
 
-    def _bury(self, node: Node, kind: str) -> None:
+    def _bury(self, node: Node, kind: str, rng: random.Random) -> None:
         if not node.exits_within(40):
             self._recorder.add(Mishap(node.name, "ignored SIGTERM for 40 s", time.time()))
         node.kill()
@@ -123,3 +125,16 @@ class Injector:
             shutil.rmtree(node.data_dir.rename(node.data_dir.with_suffix(".gone")))
         if kind == "rollback":
             node.data_dir.with_suffix(".old").rename(node.data_dir)
+        if kind == "rot":
+            _flip_bits(node.data_dir, rng)
+
+
+def _flip_bits(folder: Path, rng: random.Random) -> None:
+    """One bit in each of some files: logs, indexes, votes and all. Zeros are passed over, since most are padding."""
+    for path in sorted(folder.rglob("*")):
+        if path.is_file() and rng.random() < _ROTTEN_SHARE and (content := bytearray(path.read_bytes())).strip(b"\0"):
+            place = rng.randrange(len(content))
+            while not content[place]:
+                place = rng.randrange(len(content))
+            content[place] ^= 1 << rng.randrange(8)
+            path.write_bytes(content)

@@ -21,21 +21,21 @@ class Endpoint:
         self._idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
         self._slots = asyncio.Semaphore(128)
 
-    async def ask(self, path: str, json_body: bytes | None = None) -> Answer:
-        head = f"{'GET' if json_body is None else 'POST'} {path} HTTP/1.1\r\nHost: {self._address.netloc}\r\n"
-        if json_body is not None:
-            head += f"Content-Type: application/json\r\nContent-Length: {len(json_body)}\r\n"
+    async def ask(self, path: str, body: bytes | None = None, media: str = "application/json") -> Answer:
+        head = f"{'GET' if body is None else 'POST'} {path} HTTP/1.1\r\nHost: {self._address.netloc}\r\n"
+        if body is not None:
+            head += f"Content-Type: {media}\r\nContent-Length: {len(body)}\r\n"
         sent, writer = time.time(), None
         try:
             async with asyncio.timeout(self._timeout), self._slots:
                 reader, writer = await self._connection()
                 sent = time.time()
-                writer.write(f"{head}\r\n".encode() + (json_body or b""))
-                status, body = await _read_answer(reader)
+                writer.write(f"{head}\r\n".encode() + (body or b""))
+                status, content = await _read_answer(reader)
                 self._idle.append((reader, writer))
                 if len(self._idle) > _MOST_IDLE:
                     self._idle.pop(0)[1].close()
-                return Answer(sent, time.time(), status, body)
+                return Answer(sent, time.time(), status, content)
         except (OSError, EOFError):
             if writer:
                 writer.close()

@@ -82,7 +82,7 @@ class Run:
                 if not injector.note_exit(node) and not node.is_ready():
                     recorder.add(Mishap(node.name, "is not ready after the faults", time.time()))
             self._fork([partial(read_back, share) for share in range(_CLIENTS)])()
-            asyncio.run(sweep.list_all(Client(cluster, recorder, final=True)))
+            asyncio.run(sweep.list_all(Client(cluster, recorder, final=True), start))
 
     def _inject(self, injector: Injector) -> None:
         with ThreadPoolExecutor(len(self._profile.lanes) + 1) as pool:

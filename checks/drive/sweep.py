@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from datetime import UTC, datetime
+from itertools import cycle
 
 from checks.drive import views
 from checks.drive.client import Client
@@ -44,8 +46,22 @@ async def read_back(client: Client, share: list[Request]) -> None:
     await asyncio.gather(*(work() for _ in range(8)))
 
 
-async def list_all(client: Client) -> None:
+async def list_all(client: Client, start: float) -> None:
+    """Lists every trace on every node, and then all that fit each of a few filters."""
     for node in client.stores:
         await client.ledger(node)
         await client.search(node, {"limit": "1000"}, "*")
         await views.count_kinds(client, node)
+    early, late = (datetime.fromtimestamp(int(start) + seconds, UTC).isoformat() for seconds in (5, 15))
+    filters = (
+        {"service": "svc/1"},
+        {"host": "host-2"},
+        {"class": "slow", "start": early, "end": late},
+        {"class": "error", "verdict": "complete", "host": "host-3"},
+        {"verdict": "partial"},
+        {"verdict": "unverified"},
+        {"min_duration": "5ms", "max_duration": "50ms"},
+        {"attribute": "lab.span=3"},
+    )
+    for node, query in zip(cycle(client.stores), filters):
+        await client.search(node, query | {"limit": "300"}, "*")

@@ -1,8 +1,9 @@
-"""Searches find each readable trace that fits, once, and nothing else."""
+"""Searches find each readable trace that fits, once, newest first, and nothing else."""
 
 from collections.abc import Iterator
+from datetime import datetime
 
-from checks.events import Search
+from checks.events import CLASSES, Body, Search
 from checks.judge.facts import Case, Facts, Finding
 
 
@@ -13,37 +14,58 @@ def check(facts: Facts) -> Iterator[Finding]:
 
 
 def _faults_of(facts: Facts, search: Search) -> Iterator[tuple[str, str, str]]:
-    found = dict(search.found)
+    found, starts = dict(search.found), []
     if len(found) != len(search.found):
         yield "search repeats a trace", "", f"{len(search.found)} rows for {len(found)} traces"
     for trace, revision in found.items():
         case = facts.cases.get(trace)
-        if not case or not _fits(case, revision, search.query):
+        body = next((body for body in case.revisions if body.revision == revision), None) if case else None
+        if case and body and _fits(case, body, search.query):
+            starts.append(body.start)
+        else:
             yield "search finds what does not fit", trace, f"revision {revision}"
+    if starts != sorted(starts, reverse=True):
+        yield "search is out of order", "", f"among {len(starts)} traces"
     if search.sought == "*":
         if not search.whole:
             yield "search fails after the faults", "", ""
             return
         for trace, case in facts.cases.items():
-            if case.revisions and found.get(trace) != case.revisions[-1].revision:
-                yield "search misses a trace", trace, f"it gave revision {found.get(trace)} of {len(case.revisions)}"
+            for latest in case.revisions[-1:]:
+                if found.get(trace) != latest.revision and (trace in found or _fits(case, latest, search.query)):
+                    yield "search misses a trace", trace, f"it gave revision {found.get(trace)} of {latest.revision}"
     elif search.sought and search.whole and search.sought not in found:
         yield "search misses a trace", search.sought, "it had been read"
 
 
-def _fits(case: Case, revision: int, query: dict[str, str]) -> bool:
-    body = next((body for body in case.revisions if body.revision == revision), None)
-    if not body:
-        return False
-    reasons = {(gap.host, gap.reason) for gap in body.gaps}
-    # Where the entry is missing, the summary names the request after a trigger.
+def _fits(case: Case, body: Body, query: dict[str, str]) -> bool:
+    return all(_meets(case, body, key, value) for key, value in query.items() if key != "limit")
+
+
+def _meets(case: Case, body: Body, key: str, value: str) -> bool:
+    match key:
+        case "service":
+            is_named = value == body.service and value in _possible_names(case, body)
+            return is_named or any(span.service == value for span in body.spans)
+        case "host":
+            return any(row.host == value for rows in (body.spans, body.gaps, body.triggers) for row in rows)
+        case "attribute":
+            return any(f"lab.span={span.number}" == value for span in body.spans)
+        case "class":
+            return value == min((listed.cls for listed in body.triggers), key=CLASSES.index, default=None)
+        case "verdict":
+            return value == body.verdict
+        case "start" | "end":
+            return (body.start >= datetime.fromisoformat(value).timestamp()) == (key == "start")
+        case "min_duration":
+            return body.duration_ns >= int(value.removesuffix("ms")) * 1_000_000
+        case "max_duration":
+            return body.duration_ns <= int(value.removesuffix("ms")) * 1_000_000
+    raise ValueError(f"no rule for the search parameter {key}")
+
+
+def _possible_names(case: Case, body: Body) -> set[str]:
+    """What a summary may name with no span: a trigger's service if the entry is missing, or a running entry's."""
+    running = {gap.host for gap in body.gaps if gap.reason == "running"}
     named = {listed.service for listed in body.triggers if 0 in case.lacking(body)}
-    # An entry that is still running names it without a span.
-    named |= {entry.service for entry in case.request.visits[:1] if (entry.host, "running") in reasons}
-    offered: dict[str, set[str | None]] = {
-        "service": {*named, *(span.service for span in body.spans)},
-        "host": {row.host for rows in (body.spans, body.gaps, body.triggers) for row in rows},
-        "class": {listed.cls for listed in body.triggers},
-        "verdict": {body.verdict},
-    }
-    return all(query[key] in values for key, values in offered.items() if key in query)
+    return named | {entry.service for entry in case.request.visits[:1] if entry.host in running}

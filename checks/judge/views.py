@@ -1,4 +1,4 @@
-"""Promise 3, for the other ways to read: pages, the outline, the bulk status and the kinds agree with whole reads."""
+"""The other ways to read: pages, the outline, protobuf, bulk reads and the kinds agree with whole reads."""
 
 from collections.abc import Iterator
 
@@ -19,5 +19,9 @@ def _expected(facts: Facts, view: View) -> list[str]:
     revisions = {body.revision: body for body in facts.cases[view.trace].revisions}
     if view.way == "status":
         return [str(body.complete) for body in revisions.values()]
+    if view.way == "binary status":
+        latest = facts.cases[view.trace].revisions[-1]
+        return [str(min(latest.revision, 255)), str(int(latest.complete))]
     spans = revisions[view.revision].spans if view.revision in revisions else []
-    return [span.digest if view.way == "pages" else span.id for span in spans]
+    head = [view.trace, str(view.revision)] if view.way == "bulk" else []
+    return head + [span.digest if view.way == "pages" else span.id for span in spans]

@@ -138,7 +138,8 @@ class Doctored(unittest.TestCase):
 
     def test_other_ways_to_read(self) -> None:
         names = [span.id for span in SPANS]
-        for way, items in (("pages", names), ("outline", names), ("status", ["True"]), ("kinds", ["1"])):
+        ways = {"status": ["True"], "binary status": ["1", "1"], "kinds": ["1"], "bulk": [FLAGGED, "1", *names]}
+        for way, items in (ways | dict.fromkeys(("pages", "outline", "protobuf"), names)).items():
             view = View("store-0", FLAGGED, 1, way, items, END)
             self.shows(Sample().add(view))
             for wrong in (None, items[1:], items * 2):
@@ -210,9 +211,45 @@ class Doctored(unittest.TestCase):
         self.shows(Sample().change(Search, found=[(FLAGGED, 1)] * 2), "search repeats a trace")
         self.shows(Sample().change(Search, found=[(FLAGGED, 1), (UNFLAGGED, 1)]), "search finds what does not fit")
         self.shows(Sample().change(Search, query={"service": "svc/9"}), "search finds what does not fit")
-        for reason, kinds in (("running", []), ("crashed", ["search finds what does not fit"])):
-            sample = wiped("host-0").holding(SPANS[2:], ("host-0", reason))
-            self.shows(sample.change(Search, query={"service": "svc/0"}), *kinds)
+
+    def test_search_by_a_service_that_has_no_span(self) -> None:
+        def searched(reason: str, named: str) -> Sample:
+            sample = wiped("host-0").holding(SPANS[2:], ("host-0", reason)).change(Body, service=named)
+            return sample.change(Search, query={"service": "svc/0"})
+
+        self.shows(searched("running", "svc/0"))
+        self.shows(searched("running", "svc/0").change(Search, found=[]), "search misses a trace")
+        self.shows(searched("running", "svc/1"), "search finds what does not fit")
+        self.shows(searched("crashed", "svc/0"), "search finds what does not fit")
+
+    def test_each_filter_is_exact(self) -> None:
+        def searched(key: str, value: str) -> Sample:
+            return Sample().change(Body, start=100.0, duration_ns=5_000_000).change(Search, query={key: value})
+
+        for key, fitting, other in (
+            ("host", "host-2", "host-3"),
+            ("attribute", "lab.span=1", "lab.span=2"),
+            ("class", "error", "slow"),
+            ("verdict", "complete", "partial"),
+            ("start", "1970-01-01T00:01:40Z", "1970-01-01T00:01:41Z"),
+            ("end", "1970-01-01T00:01:41Z", "1970-01-01T00:01:40Z"),
+            ("min_duration", "5ms", "6ms"),
+            ("max_duration", "5ms", "4ms"),
+        ):
+            self.shows(searched(key, fitting))
+            self.shows(searched(key, fitting).change(Search, found=[]), "search misses a trace")
+            self.shows(searched(key, other), "search finds what does not fit")
+            self.shows(searched(key, other).change(Search, found=[]))
+
+    def test_search_gives_the_newest_first(self) -> None:
+        def is_in_order(*traces: str) -> bool:
+            read = Read("store-0", UNFLAGGED, "", END, END, 200, "newer", 1)
+            sample = Sample().add(BODY._replace(key="newer", start=1), read)
+            sample.change(Search, found=[(trace, 1) for trace in traces])
+            return "search is out of order" not in sample.findings()
+
+        self.assertTrue(is_in_order(UNFLAGGED, FLAGGED))
+        self.assertFalse(is_in_order(FLAGGED, UNFLAGGED))
 
 
 class Plumbing(unittest.TestCase):
