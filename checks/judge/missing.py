@@ -6,6 +6,9 @@ from collections.abc import Iterator
 from checks.events import Body
 from checks.judge.facts import Case, Facts, Finding
 
+# A record waits in its ring for up to this long, and survives the pool meanwhile.
+UNREAD_SECONDS = 0.05
+
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
     for body in case.revisions:
@@ -34,7 +37,7 @@ def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]
                 first.setdefault("live host's spans left out", about)
             elif not named & {"evicted", "unverified"}:
                 first.setdefault("evicted host not named", about)
-        elif not named and _is_identified(case, lacking, place):
+        elif not named and _is_identified(facts, case, body, place):
             first.setdefault("missing host not named", about)
         elif verdict == "unverified" and visit.parent not in lacking and has_evidence:
             first.setdefault("known loss called unverified", about)
@@ -61,15 +64,23 @@ def _has_replied_to_a_visit_that_ended(case: Case, place: int) -> bool:
     return False
 
 
-def _is_identified(case: Case, lacking: dict[int, int], place: int) -> bool:
+def _is_identified(facts: Facts, case: Case, body: Body, place: int) -> bool:
     """The revision's own spans, or the crumbs that came with them, say on which host the visit ran."""
-    visits = case.request.visits
+    visits, lacking = case.request.visits, case.lacking(body)
     visit = visits[place]
     if case.request.via == "otlp":
         return False
     has_caller = place > 0 and visit.parent not in lacking and (visit.dialled or visit.replies)
+    has_caller = has_caller and (visit.replies or not _has_lost_its_calls(facts, case, body, visit.parent))
     present = (other for other in range(len(visits)) if other not in lacking)
     return bool(lacking[place]) or has_caller or any(place in (0, visits[other].parent) for other in present)
+
+
+def _has_lost_its_calls(facts: Facts, case: Case, body: Body, place: int) -> bool:
+    """A call is recorded before its caller's span, so a pool that is lost between the two takes only the call."""
+    visit, (_, ended) = case.request.visits[place], case.ran[place]
+    is_declared = any((gap.host, gap.reason) == (visit.host, "crashed") for gap in body.gaps)
+    return is_declared and facts.timeline.wiped(visit.host, case.start + visit.begin, ended + UNREAD_SECONDS)
 
 
 def _is_owed(facts: Facts, case: Case, body: Body, place: int) -> bool:

@@ -35,6 +35,17 @@ class Doctored(unittest.TestCase):
         self.shows(wiped("host-2").holding(SPANS[:4], (None, "unanswered")), "missing host not named")
         self.shows(wiped("host-0").holding(SPANS[2:], ("host-0", "unverified")), "known loss called unverified")
 
+    def test_a_call_can_be_lost_while_its_callers_spans_are_not(self) -> None:
+        def is_accepted(wiped_at: float, reason: str, *, replies: bool = False) -> bool:
+            sample = Sample().add(Fault("host-1", "wipe", wiped_at, 100.9), Fault("host-2", "wipe", 100.7, 100.8))
+            sample.change(Request, visits=[*VISITS[:2], VISITS[2]._replace(replies=replies)])
+            return "missing host not named" not in sample.holding(SPANS[:4], ("host-1", reason)).findings()
+
+        self.assertTrue(is_accepted(100.62, "crashed"))
+        self.assertFalse(is_accepted(100.7, "crashed"))
+        self.assertFalse(is_accepted(100.62, "unverified"))
+        self.assertFalse(is_accepted(100.62, "crashed", replies=True))
+
     def test_a_live_host_behind_a_dead_one_is_owed(self) -> None:
         self.shows(wiped("host-1").holding(SPANS[:2], ("host-1", "crashed")), "live host's spans left out")
         self.shows(Sample().holding(SPANS[:4], ("host-2", "unanswered")), *LEFT_OUT)
