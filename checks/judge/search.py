@@ -65,7 +65,6 @@ def _meets(case: Case, body: Body, key: str, value: str) -> bool:
 
 
 def _possible_names(case: Case, body: Body) -> set[str]:
-    """What a summary may name with no span: a trigger's service if the entry is missing, or a running entry's."""
-    running = {gap.host for gap in body.gaps if gap.reason == "running"}
+    """A summary names the entry's service, which is known before its span ends, or else a trigger's."""
     named = {listed.service for listed in body.triggers if 0 in case.lacking(body)}
-    return named | {entry.service for entry in case.request.visits[:1] if entry.host in running}
+    return named | {entry.service for entry in case.request.visits[:1]}

@@ -231,7 +231,10 @@ class Doctored(unittest.TestCase):
         self.shows(searched("running", "svc/0"))
         self.shows(searched("running", "svc/0").change(Search, found=[]), "search misses a trace")
         self.shows(searched("running", "svc/1"), "search finds what does not fit")
-        self.shows(searched("crashed", "svc/0"), "search finds what does not fit")
+        self.shows(searched("crashed", "svc/0"))
+        self.shows(searched("crashed", "svc/1"), "search finds what does not fit")
+        foreign = searched("running", "svc/9").change(Search, query={"service": "svc/9"})
+        self.shows(foreign, "search finds what does not fit")
 
     def test_each_filter_is_exact(self) -> None:
         def searched(key: str, value: str) -> Sample:
