@@ -8,7 +8,7 @@ use loom::thread;
 #[path = "../src/cursor.rs"]
 mod cursor;
 
-const LONE_WRITERS: [&[&[u8]]; 2] = [&[&[1, 2]], &[&[0, 3]]];
+const LONE_WRITERS: [&[&[u8]]; 3] = [&[&[1, 2]], &[&[0, 3]], &[&[1, 5]]];
 
 /// A chunk whose records are one byte long. Loom fails the test if two accesses to a byte are not ordered.
 struct Chunk {
@@ -27,8 +27,11 @@ impl Chunk {
     /// `window` is where this writer's last append ended, if it saw room there.
     fn append(&self, byte: u8, window: &mut Option<u64>) -> Option<u8> {
         let (cursor, capacity) = (&self.cursor, self.bytes.len() as u64);
-        // Only a 0 looks for a window and only a 3 uses one, which keeps the interleavings few.
-        let quickly = window.take().filter(|&position| byte == 3 && cursor.claim_at(position));
+        // Only a 0 looks for a window and only a 3 uses one, which keeps the interleavings few. A 5 comes from another
+        // ring, and opens its window wherever the chunk stands.
+        let opened = || Some(cursor.committed()).filter(|&position| cursor.room(position, capacity) > 0);
+        let window_at = if byte == 5 { opened() } else { window.take().filter(|_| byte == 3) };
+        let quickly = window_at.filter(|&position| cursor.claim_at(position));
         let position = quickly.or_else(|| cursor.claim(1, capacity, &self.active, 1))?;
         // SAFETY: loom checks that the access is exclusive.
         self.bytes[position as usize % self.bytes.len()].with_mut(|cell| unsafe { *cell = byte });
@@ -73,6 +76,7 @@ fn check(capacity: usize, writers: &'static [&'static [u8]], read: fn(&Chunk, &m
 fn two_writers_never_share_a_byte() {
     check(2, &[&[1], &[2]], Chunk::drain);
     check(3, &[&[0, 3], &[4]], |_, _| ());
+    check(2, &[&[1], &[5]], |_, _| ());
     check(2, &[&[1], &[2]], |chunk, seen| {
         while chunk.cursor.committed() == 0 {
             thread::yield_now();
