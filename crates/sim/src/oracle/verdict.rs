@@ -85,7 +85,8 @@ impl Case<'_> {
         self.truth.hosts[visit.host].announced.get(&key).copied().unwrap_or(NEVER)
     }
 
-    /// Whether the visit's call named its service, and the sealer could not know that its silent host runs that.
+    /// Whether the visit is a copy of a call that named its service, and the sealer could not know that its silent
+    /// host runs that. A call with no receiver in the revision is put to the fleet, so it excuses nothing.
     fn is_unannounced(&self, visit: &Visit) -> bool {
         let (truth, Revision { sealer, sealed, .. }) = (self.truth, self.revision());
         let is_in_roster = (0..truth.coordinators.len()).any(|other| {
@@ -94,6 +95,7 @@ impl Case<'_> {
             at + SECOND < *sealed && !on_the_way.iter().any(|troubled| troubled.touch(at, *sealed))
         });
         visit.call.is_some_and(|call| self.trace.calls[call].is_named)
+            && self.trace.visits.iter().any(|twin| twin.call == visit.call && self.held(twin) > 0)
             && self.announced(visit, *sealer) > *sealed
             && !is_in_roster
             && truth.hosts[visit.host].troubled.touch(visit.begun, *sealed)
@@ -278,7 +280,10 @@ impl Case<'_> {
             // A host's watch is lost with its pool, and work that only it could have led to is lost with that.
             let history = &self.truth.hosts[visit.host];
             let watches = history.watches.iter().filter(|(at, _)| (trace.flagged..=visit.begun).contains(at));
-            let is_crowded_out = watches.map(|&(_, count)| u64::from(count)).sum::<u64>() > self.truth.watch_room;
+            // A host that holds a piece watches apart from the roll calls.
+            let holds_piece = trace.visits.iter().any(|other| other.host == visit.host && self.held(other) > 0);
+            let is_crowded_out =
+                !holds_piece && watches.map(|&(_, count)| u64::from(count)).sum::<u64>() > self.truth.watch_room;
             let is_watched = !history.lost_pool(trace.flagged, now)
                 && !is_crowded_out
                 && !self.is_forgotten(visit)
