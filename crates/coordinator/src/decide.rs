@@ -361,6 +361,9 @@ impl Collection {
         {
             self.sealed.narrowed_to = services.to_vec();
         }
+        if let Some(rolled) = self.rolled.as_ref().filter(|_| verdict.one_of_crowd.is_some()) {
+            shared.defer(Effect::Crowded(self.trace, rolled.round));
+        }
         self.walk.iter_mut().for_each(|asked| asked.taken = asked.received);
 
         let mut gaps = verdict.gaps(shared.fleet);

@@ -29,6 +29,7 @@ mod shell;
 mod skeleton;
 mod spool;
 mod stats;
+mod strangers;
 mod table;
 mod time;
 mod verdict;

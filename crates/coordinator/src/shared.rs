@@ -115,6 +115,8 @@ pub(crate) enum Effect {
     },
     /// The trace is being sealed on the word of the service's hosts, while some other host has not answered.
     PassedOver(TraceId, ServiceId),
+    /// The trace is being sealed without the hosts that have not answered this round, which are too many to list.
+    Crowded(TraceId, u64),
     Refusal(Refusal),
     Manual(TriggerId, ManualOutcome),
     PutBack(TriggerId),

@@ -129,6 +129,9 @@ impl Coordinator {
     }
 
     fn handle_roll_answer(&mut self, host: HostIndex, answer: &RollAnswer) {
+        if let Some(traces) = self.strangers.answer(host, answer) {
+            return traces.for_each(|trace| self.returns.remember(host, trace, true));
+        }
         let Common { rolls, fleet, .. } = &mut self.common;
         let is_late = matches!(rolls.state(answer.round), RoundState::Sent(round) if round.is_settled);
         for (ticket, trace) in rolls.answer(fleet, host, answer.round, &answer.hits) {

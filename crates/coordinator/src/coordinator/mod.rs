@@ -22,6 +22,7 @@ use crate::report::Report;
 use crate::returns::Returns;
 use crate::shared::{Common, Settings};
 use crate::stats::Stats;
+use crate::strangers::Strangers;
 use crate::table::{MAX_SLOTS, PARTS};
 use crate::time::Time;
 
@@ -42,6 +43,7 @@ pub struct Coordinator {
     report: Report,
     returns: Returns,
     newcomers: Newcomers,
+    strangers: Strangers,
     merger: Merger,
     ticked_at: Time,
     chores_at: Time,
@@ -64,6 +66,7 @@ impl Coordinator {
             report: Report::default(),
             returns: Returns::default(),
             newcomers: Newcomers::default(),
+            strangers: Strangers::default(),
             ticked_at: 0,
             chores_at: 0,
             is_draining: false,

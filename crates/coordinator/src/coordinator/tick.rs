@@ -61,6 +61,7 @@ impl Coordinator {
         }
         self.late_window.adjust(self.common.stats.late_work, self.admission.pressure.round_trip());
         self.newcomers.review(&self.common.fleet, now, &mut self.returns);
+        self.strangers.review(&mut self.common.fleet, self.common.settings.cluster_key, now);
         if late::may_begin(self.admission.is_shedding(), self.common.load(), &self.common.fleet) {
             let room = self.late_window.room(self.common.stats.late_work) as usize;
             for (host, trace) in self.returns.take(&self.common.fleet, now, room) {

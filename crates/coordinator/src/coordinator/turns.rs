@@ -59,6 +59,7 @@ impl Coordinator {
                     Effect::Finished { had_queued } => self.admission.pressure.note_finished(had_queued),
                     Effect::Absent { host, trace, is_named } => self.returns.remember(host, trace, is_named),
                     Effect::PassedOver(trace, service) => self.newcomers.note(trace, &[service], *now),
+                    Effect::Crowded(trace, round) => self.strangers.note(trace, round, rolls),
                     Effect::Refusal(refusal) => self.report.add_refusal(refusal),
                     Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
                     Effect::PutBack(trigger) => self.report.put_back(trigger),

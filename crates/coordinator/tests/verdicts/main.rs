@@ -101,6 +101,27 @@ fn a_crowd_of_silent_strangers_shares_one_gap_until_it_is_back() {
 }
 
 #[test]
+fn one_of_a_silent_crowd_that_comes_back_alone_brings_its_visit() {
+    let brought = &["2 spans, ? unverified"][..];
+    for (holder, first_link_ms, later) in [(39, 150, brought), (39, 350, brought), (38, 150, &[])] {
+        let mut rig = Rig::new(40);
+        let entry = rig.begin(0, 0, "");
+        let consumer = rig.call(entry, holder, Via::Queue);
+        rig.end(&[consumer, entry], 0);
+        (1..40).for_each(|host| rig.kill(host));
+        assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, ? unverified"]);
+        // Its first link breaks before it has answered the roll call, or the ask.
+        rig.hosts[39].delay_ms = 200;
+        rig.start(39);
+        rig.run(first_link_ms);
+        rig.kill(39);
+        rig.start(39);
+        rig.run(20_000);
+        assert_eq!(rig.verdicts()[1..], *later);
+    }
+}
+
+#[test]
 fn timeouts_and_queues_are_closed_by_a_roll_call() {
     for via in [Via::Timeout, Via::Queue] {
         assert_eq!(chain(via).collect(0, 300), ["4 spans"]);

@@ -119,6 +119,7 @@ impl Rig {
     pub fn kill(&mut self, host: usize) {
         let (link, _) = self.hosts[host].link.take().unwrap();
         self.hosts[host].stream = None;
+        self.hosts[host].unread.clear();
         self.core.handle_link_closed(self.now(), link);
     }
 
