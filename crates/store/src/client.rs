@@ -1,13 +1,12 @@
 //! The client through which a coordinator writes to the store.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use backtrail_model::{Attempt, Chunk, Class, RefusalReason, Seal, Text, TraceId};
+use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
-use backtrail_pack::{Effort, Item, Packer};
+use backtrail_pack::{Effort, Packer};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -19,18 +18,14 @@ use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::beat::{self, BEAT};
+use crate::lane::{Lane, PACKS_IN_FLIGHT, Write};
 use crate::protocol::Request;
 use crate::raft::Group;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
 use crate::view::{Peer, View};
 
-/// A pack leaves once its items take this much before compression.
-const PACK_BYTES: usize = 4 << 20;
-const PACK_ITEMS: usize = 4096;
 /// A larger seal or chunk is refused as too large.
 const MAX_ITEM_BYTES: usize = MAX_FRAME / 2;
-/// For each shard, the packs of seals and the packs of chunks that may be under way. Further items wait.
-const PACKS_IN_FLIGHT: usize = 4;
 /// A shard's seals leave at fixed intervals: the longest once the cluster seals `BUSY_RATE` traces a second, and 4 ms
 /// when quiet.
 const LONGEST_PERIOD: Duration = Duration::from_millis(250);
@@ -38,8 +33,6 @@ const MOST_HALVINGS: f64 = 6.0;
 const BUSY_RATE: f64 = 800.0;
 /// Where the longest period would gather more than this, half of it does as well, and a storm holds less memory.
 const AMPLE_BYTES: f64 = 1e6;
-/// An item that has waited this long is unlikely to be readable within 10 s of its trigger.
-const OVERDUE: Duration = Duration::from_secs(8);
 const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
 /// While seals wait, new requests are looked at this often.
 const LONGEST_SLEEP: Duration = Duration::from_millis(25);
@@ -107,82 +100,11 @@ impl StoreClient {
     }
 }
 
-enum Write {
-    Seal(Arc<Seal>),
-    Chunk(Chunk),
-}
-
-impl Write {
-    fn item(&self) -> Item<'_> {
-        match self {
-            Self::Seal(seal) => Item::Seal(seal),
-            Self::Chunk(chunk) => Item::Chunk(chunk),
-        }
-    }
-
-    fn class(&self) -> Class {
-        match self {
-            Self::Seal(seal) => seal.class,
-            Self::Chunk(chunk) => chunk.class,
-        }
-    }
-
-    /// Its attempt, and its index if it is a chunk.
-    fn receipt(&self) -> (Attempt, Option<u32>) {
-        match self {
-            Self::Seal(seal) => (seal.attempt, None),
-            Self::Chunk(chunk) => (chunk.attempt, Some(chunk.index)),
-        }
-    }
-}
-
 fn reply((attempt, chunk): (Attempt, Option<u32>), result: SealResult) -> StoreReply {
     match (chunk, result) {
         (None, result) => StoreReply::Seal { attempt, result },
         (Some(index), SealResult::Refused(reason)) => StoreReply::Chunk { attempt, index, result: Err(reason) },
         (Some(index), _) => StoreReply::Chunk { attempt, index, result: Ok(()) },
-    }
-}
-
-/// One shard's seals, or its chunks: they queue apart, so that a giant trace holds up no other.
-struct Lane {
-    writes: VecDeque<(Write, usize, Instant)>,
-    bytes: usize,
-    /// The last pack filled early, so the timetable would only cut the next one short.
-    fills: bool,
-    flights: Arc<Semaphore>,
-}
-
-impl Lane {
-    fn new() -> Self {
-        Self { writes: VecDeque::new(), bytes: 0, fills: false, flights: Arc::new(Semaphore::new(PACKS_IN_FLIGHT)) }
-    }
-
-    /// The next pack's items, if they may leave and are many or have waited since before `departure`.
-    ///
-    /// After an outage, those that can still be in time go first. The overdue keep a third of each pack.
-    fn take(&mut self, departure: Instant, period: Duration) -> Option<(Vec<Write>, OwnedSemaphorePermit)> {
-        let (oldest, is_full) = (self.writes.front()?.2, self.bytes >= PACK_BYTES);
-        let is_due = is_full || if self.fills { oldest.elapsed() >= period } else { oldest <= departure };
-        let flight = is_due.then(|| self.flights.clone().try_acquire_owned().ok())??;
-        let overdue = self.writes.partition_point(|(.., since)| since.elapsed() > OVERDUE);
-        let (mut writes, mut bytes) = (Vec::new(), 0);
-        for (start, thirds) in [(overdue, 2), (0, 3)] {
-            let mut count = 0;
-            for (_, size, _) in self.writes.range(start..).take(PACK_ITEMS * thirds / 3 - writes.len()) {
-                (count, bytes) = (count + 1, bytes + size);
-                if bytes >= PACK_BYTES * thirds / 2 {
-                    break;
-                }
-            }
-            writes.extend(self.writes.drain(start..start + count).map(|(write, ..)| write));
-            if bytes >= PACK_BYTES * 3 / 2 {
-                break;
-            }
-        }
-        self.bytes -= bytes;
-        self.fills = is_full && matches!(writes[0], Write::Seal(_));
-        Some((writes, flight))
     }
 }
 
@@ -223,7 +145,7 @@ impl Shared {
         let mut lanes: Vec<_> = (0..shards).map(|_| [Lane::new(), Lane::new()]).collect();
         let (mut rate, mut requests) = (Rate { items: 0.0, bytes: 0.0, at: Instant::now() }, Vec::new());
         loop {
-            let now = Instant::now();
+            let (now, unix_us) = (Instant::now(), crate::unix_us());
             rate.decay(now);
             std::mem::swap(&mut requests, &mut self.inbox.lock());
             let mut answers = Vec::new();
@@ -255,8 +177,7 @@ impl Shared {
                 }
                 (rate.items, rate.bytes) = (rate.items + 1.0, rate.bytes + size as f64);
                 let lane = &mut lanes[trace.shard(shards) as usize][usize::from(matches!(write, Write::Chunk(_)))];
-                lane.bytes += size;
-                lane.writes.push_back((write, size, now));
+                lane.push(write, size, now, unix_us);
             }
             self.answer(answers);
 
@@ -264,7 +185,7 @@ impl Shared {
             let coordinators = self.coordinators(shards);
             // A backlog calls for speed as a storm does, however little is arriving.
             let queued = |of: fn(&Lane) -> usize| lanes.iter().flatten().map(of).sum::<usize>() as f64;
-            let load = [rate.items.max(queued(|lane| lane.writes.len())), rate.bytes.max(queued(|lane| lane.bytes))];
+            let load = [rate.items.max(queued(Lane::len)), rate.bytes.max(queued(Lane::bytes))];
             let [items, bytes] = load.map(|own| (own * coordinators as f64) as u64);
             let effort = Effort::for_rate(items, bytes);
             let (period, mut until_next) = (rate.period(shards, coordinators), LONGEST_SLEEP);
@@ -277,7 +198,7 @@ impl Shared {
                     self.spawn(self.clone().write(shard, writes, effort, flight));
                 }
             }
-            if lanes.iter().flatten().all(|lane| lane.writes.is_empty()) {
+            if lanes.iter().flatten().all(|lane| lane.len() == 0) {
                 self.wake.notified().await;
             } else {
                 sleep(until_next.max(SHORTEST_SLEEP)).await;
@@ -386,19 +307,4 @@ impl Shared {
             self.replies.send(queries.collect()).ok();
         }
     }
-}
-
-#[test]
-fn after_an_outage_timely_items_go_first_and_overdue_ones_still_move() {
-    let (mut lane, now, size) = (Lane::new(), Instant::now(), PACK_BYTES / 2);
-    for index in 0..9 {
-        let attempt = Attempt { sealer: 1, ticket: backtrail_model::Ticket(1) };
-        let chunk = Chunk { trace: 1.into(), attempt, class: Class::Error, index, spans: Vec::new() };
-        let since = if index < 4 { now - OVERDUE * 2 } else { now + OVERDUE * 100 };
-        lane.writes.push_back((Write::Chunk(chunk), size, since));
-        lane.bytes += size;
-    }
-    let packs = std::iter::from_fn(|| lane.take(now, BEAT));
-    let packs: Vec<Vec<_>> = packs.map(|(pack, _)| pack.iter().flat_map(|write| write.receipt().1).collect()).collect();
-    assert_eq!((packs, lane.bytes), (vec![vec![4, 5, 0], vec![6, 7, 1], vec![8, 2, 3]], 0));
 }

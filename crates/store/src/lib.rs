@@ -15,6 +15,7 @@ mod disk;
 pub mod fleet;
 mod gathering;
 mod hearing;
+mod lane;
 mod layout;
 mod node;
 mod protocol;
