@@ -12,7 +12,7 @@ pub(crate) const STORED_STREAM: u32 = 0;
 
 /// The hash of a service's name. A collision only widens a roll call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct ServiceId(u32);
+pub(crate) struct ServiceId(pub u32);
 
 impl ServiceId {
     pub(crate) fn of(name: &[u8]) -> Self {

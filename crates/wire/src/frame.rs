@@ -37,6 +37,17 @@ pub struct Codec {
 impl Codec {
     /// Appends the messages to `out`, as one frame or several.
     pub fn encode<T: Serialize>(&mut self, messages: &[T], compress: bool, out: &mut Vec<u8>) {
+        self.encode_with(messages, append, compress, out);
+    }
+
+    /// As [`Self::encode`], for messages that have a quicker way to be written than serde.
+    pub fn encode_with<T>(
+        &mut self,
+        messages: &[T],
+        append: impl Fn(&T, &mut Vec<u8>),
+        compress: bool,
+        out: &mut Vec<u8>,
+    ) {
         self.scratch.clear();
         for (place, message) in messages.iter().enumerate() {
             append(message, &mut self.scratch);
@@ -60,6 +71,19 @@ impl Codec {
 
     /// Passes on the messages of every whole frame at the start of `input`, and returns the bytes that they took.
     pub fn decode<T: DeserializeOwned>(&mut self, input: &[u8], mut each: impl FnMut(T)) -> Result<usize, FrameError> {
+        self.decode_with(input, |payload| {
+            let (message, unread) = postcard::take_from_bytes(payload).ok()?;
+            each(message);
+            Some(unread)
+        })
+    }
+
+    /// `take` reads the first message of what it is given and returns the rest, or `None` if the message is corrupt.
+    pub(crate) fn decode_with(
+        &mut self,
+        input: &[u8],
+        mut take: impl FnMut(&[u8]) -> Option<&[u8]>,
+    ) -> Result<usize, FrameError> {
         let mut rest = input;
         while let Some((&[a, b, c, d, version, e, f, g, h], body)) = rest.split_first_chunk::<HEADER_LEN>() {
             let (len, raw_len) = (u32::from_le_bytes([a, b, c, d]) as usize, u32::from_le_bytes([e, f, g, h]) as usize);
@@ -78,9 +102,7 @@ impl Codec {
                 payload = &self.scratch[..written.ok().filter(|&len| len == raw_len).ok_or(FrameError::Corrupt)?];
             }
             while !payload.is_empty() {
-                let (message, unread) = postcard::take_from_bytes(payload).map_err(|_| FrameError::Corrupt)?;
-                each(message);
-                payload = unread;
+                payload = take(payload).ok_or(FrameError::Corrupt)?;
             }
             rest = after;
         }

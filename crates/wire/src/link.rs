@@ -15,6 +15,7 @@
 //! An agent drains its rings before it acts on a frame that holds an `Ask` or a `RollCall`, and answers that frame
 //! at once. The coordinator's flush interval is therefore the only batching delay in a walk.
 
+use backtrail_model::plain::Writer;
 use backtrail_model::{
     Cause, Class, Crumb, HostInfo, HostStatus, Refusal, RefusalReason, Shedding, Sketch, Source, Text, Threshold,
     Ticket, TraceId, Trigger, TriggerId,
@@ -98,13 +99,14 @@ pub enum OfferReason {
 /// Every `Ask` is answered by a piece, even an empty one and even without credit. After that the agent sends new
 /// records as they arrive, taking turns between traces, higher classes first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
+#[serde(bound(serialize = "Records: serde_bytes::Serialize", deserialize = "Records: serde_bytes::Deserialize<'de>"))]
+pub struct Piece<Records = Vec<u8>> {
     pub ticket: Ticket,
     /// The number of `Ask`s for this ticket that the agent has had on this link.
     pub asks: u32,
     /// Whole records. They use credit, which may go negative by one piece.
     #[serde(with = "serde_bytes")]
-    pub records: Vec<u8>,
+    pub records: Records,
     /// The agent holds further records, which will follow.
     pub more: bool,
     /// Where `more` is set: the hosts named by the records not sent yet, so that the walk never waits for credit.
@@ -117,6 +119,13 @@ pub struct Piece {
     pub evicted: bool,
     /// As in [`RollAnswer`].
     pub loss_ms_ago: Option<u64>,
+}
+
+impl<Records> Piece<Records> {
+    pub(crate) fn with_records<Other>(self, records: Other) -> Piece<Other> {
+        let Self { ticket, asks, records: _, more, crumbs, age_ms, evicted, loss_ms_ago } = self;
+        Piece { ticket, asks, records, more, crumbs, age_ms, evicted, loss_ms_ago }
+    }
 }
 
 /// Follows every piece that the drain before it made ready, so that an answer covers the subscribed traces too.
@@ -175,6 +184,25 @@ pub enum ToAgent {
     Pong,
 }
 
+impl ToAgent {
+    /// Appends what serde would. The two messages that every host gets for every trace take a quicker way.
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        let out = &mut Writer(out);
+        match *self {
+            Self::Ask { trace, ticket, trigger: Trigger { id, class, kind, unix_us } } => {
+                out.bytes([0]).bytes(trace.0).number(ticket.0);
+                out.number(id.host.0).number(id.epoch.0).number(id.sequence);
+                out.bytes([class as u8]).number(kind).number(unix_us)
+            }
+            Self::Release { trace, ticket, outcome: Outcome::Stored { class, by, taken } } => {
+                out.bytes([2]).bytes(trace.0).option(ticket, |out, ticket| out.number(ticket.0));
+                out.bytes([0, class as u8]).option(by.as_ref(), Writer::any).number(taken)
+            }
+            _ => out.any(self),
+        };
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// An acknowledged revision covers the first `taken` bytes of the subscription's records.
@@ -195,4 +223,26 @@ pub enum Outcome {
     /// The trace is stored and has reached its limit of revisions or size. Pending triggers are merged, and the pin
     /// and the watch end.
     Closed,
+}
+
+#[test]
+fn messages_to_agents_are_written_as_serde_writes_them() {
+    use backtrail_model::{Epoch, HostId};
+
+    for (shift, class) in (0..64).zip(Class::ALL.into_iter().cycle()) {
+        let number = |seed: u64| seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift;
+        let (trace, ticket) = (TraceId::from(u128::from(number(1)) << 40), Ticket(number(2)));
+        let id = TriggerId { host: HostId(number(3)), epoch: Epoch(number(4)), sequence: number(5) };
+        let stored = |by| Outcome::Stored { class, by, taken: number(6) };
+        for message in [
+            ToAgent::Ask { trace, ticket, trigger: Trigger { id, class, kind: number(7) as u32, unix_us: number(8) } },
+            ToAgent::Release { trace, ticket: Some(ticket), outcome: stored(None) },
+            ToAgent::Release { trace, ticket: None, outcome: stored(Some(id)) },
+            ToAgent::Release { trace, ticket: None, outcome: Outcome::Later },
+        ] {
+            let mut written = Vec::new();
+            message.append_to(&mut written);
+            assert_eq!(written, postcard::to_stdvec(&message).unwrap(), "{message:?}");
+        }
+    }
 }

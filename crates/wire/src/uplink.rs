@@ -18,12 +18,14 @@ const MOST_UNPACKED: usize = 256 << 20;
 /// Fewer bytes than this touch little of the dictionary.
 const WORTH_WARMING: usize = 3 << 10;
 
+/// The receiver borrows a piece's records from the frame.
 #[derive(Serialize, Deserialize)]
-enum Packed {
+#[serde(bound(serialize = "Records: serde_bytes::Serialize", deserialize = "Records: serde_bytes::Deserialize<'de>"))]
+enum Packed<Records = Vec<u8>> {
     Message(ToCoordinator),
     /// `len` is the length of its records before they were squeezed.
     Piece {
-        piece: Piece,
+        piece: Piece<Records>,
         len: u32,
     },
     /// The dictionary is now its first `kept` bytes, and then these.
@@ -147,22 +149,23 @@ impl Receiver {
         if input.len() >= WORTH_WARMING {
             squeeze::warm(&self.dictionary);
         }
-        let mut is_sound = true;
-        let used = codec.decode(input, |packed| is_sound = is_sound && self.unpack(packed, out).is_some())?;
-        is_sound.then_some(used).ok_or(FrameError::Corrupt)
+        codec.decode_with(input, |payload| {
+            let (packed, rest) = postcard::take_from_bytes(payload).ok()?;
+            self.unpack(packed, out).map(|()| rest)
+        })
     }
 
     /// Returns `None` if the message is corrupt.
-    fn unpack(&mut self, packed: Packed, out: &mut Received) -> Option<()> {
+    fn unpack(&mut self, packed: Packed<&[u8]>, out: &mut Received) -> Option<()> {
         match packed {
             Packed::Message(message) => out.push(message),
-            Packed::Piece { mut piece, len } => {
+            Packed::Piece { piece, len } => {
                 let (start, len) = (out.records.len(), len as usize);
                 if len > MAX_PAYLOAD || start + len > MOST_UNPACKED {
                     return None;
                 }
-                squeeze::decode(&std::mem::take(&mut piece.records), &self.dictionary, len, &mut out.records)?;
-                out.messages.push((ToCoordinator::Piece(piece), start..start + len));
+                squeeze::decode(piece.records, &self.dictionary, len, &mut out.records)?;
+                out.messages.push((ToCoordinator::Piece(piece.with_records(Vec::new())), start..start + len));
             }
             Packed::Phrases { kept, bytes } => {
                 let kept = kept as usize;

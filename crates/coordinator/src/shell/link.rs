@@ -106,7 +106,7 @@ impl Link {
         let waker = std::mem::replace(&mut self.waker, Waker::noop().clone());
         let written = SCRATCH.with_borrow_mut(|Scratch { codec, bytes, .. }| {
             bytes.clear();
-            codec.encode(messages, false, bytes);
+            codec.encode_with(messages, ToAgent::append_to, false, bytes);
             self.traffic.sent.inc_by(bytes.len() as u64);
             self.write(&mut Context::from_waker(&waker), bytes)
         });
