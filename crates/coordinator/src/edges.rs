@@ -1,5 +1,7 @@
 //! Matches calls to visits. This part of the proof needs only the evidence, and nothing about the hosts' state.
 
+use std::borrow::Cow;
+
 use backtrail_model::{Crumb, HostId};
 use foldhash::HashMap;
 
@@ -28,7 +30,7 @@ pub(crate) struct Edge<'a> {
 
 #[derive(Debug)]
 pub(crate) struct Shape<'a> {
-    pub visits: Vec<Visit>,
+    pub visits: Cow<'a, [Visit]>,
     pub edges: Vec<Edge<'a>>,
     /// The visits whose caller is not here. A root has no caller, and is not among them.
     pub orphans: Vec<Begin>,
@@ -44,7 +46,7 @@ pub(crate) struct Shape<'a> {
 impl<'a> Shape<'a> {
     /// `evidence` must be tidy.
     pub(crate) fn of(evidence: &'a Evidence) -> Self {
-        let visits: Vec<Visit> = evidence.best_visits().collect();
+        let visits = evidence.best_visits();
         let has_ended = |call: &Call| {
             visits.binary_search_by_key(&call.visit, |visit| visit.id).is_ok_and(|place| visits[place].end != End::Open)
         };
@@ -87,7 +89,7 @@ impl<'a> Shape<'a> {
     /// Matches each visit to the call that its trail names. Returns the parent and host of those that have no such call.
     fn match_trails(&mut self) -> Vec<(u64, HostId)> {
         let mut bare_parents = Vec::new();
-        for visit in &self.visits {
+        for visit in self.visits.iter() {
             let Some(begin) = visit.begin else { continue };
             if begin.parent_span == 0 {
                 self.has_root = true;
@@ -117,7 +119,7 @@ impl<'a> Shape<'a> {
         // A visit with no trail can stand for one reply from its host: to a call of its parent span, or to any call
         // if its parent made none, since a hop may lie between.
         let mut spare_visits = HashMap::<(Option<u64>, HostId), usize>::default();
-        for visit in &self.visits {
+        for visit in self.visits.iter() {
             if let Some(Begin { parent_span: parent @ 1.., call: None, .. }) = visit.begin {
                 let is_caller = self.edges.binary_search_by_key(&parent, |edge| edge.sent.span).is_ok();
                 *spare_visits.entry((is_caller.then_some(parent), visit.id.host)).or_default() += 1;

@@ -3,6 +3,8 @@
 //! Evidence only grows. The same visit may arrive over several streams (a new link, or an earlier revision), and
 //! counts add up within a stream but never across streams, so a repeat cannot make a short visit look whole.
 
+use std::borrow::Cow;
+
 use backtrail_model::record::LOOSE_VISIT;
 use backtrail_model::{Crumb, HostId, Text};
 use serde::{Deserialize, Serialize};
@@ -170,8 +172,11 @@ impl Evidence {
     }
 
     /// Each visit once, in order: the most that any stream shows, with its marks counted in.
-    pub(crate) fn best_visits(&self) -> impl Iterator<Item = Visit> + '_ {
-        self.visits.chunk_by(|a, b| a.id == b.id).map(|streams| {
+    pub(crate) fn best_visits(&self) -> Cow<'_, [Visit]> {
+        if self.marks.is_empty() && self.visits.array_windows().all(|[a, b]| a.id != b.id) {
+            return Cow::Borrowed(&self.visits);
+        }
+        let best = |streams: &[Visit]| {
             let mut best = streams[0];
             streams.iter().for_each(|other| best.absorb(other, u32::max));
             let first = self.marks.partition_point(|mark| mark.visit < best.id);
@@ -180,12 +185,13 @@ impl Evidence {
                 best.spans += u32::from(mark.span != 0);
             }
             best
-        })
+        };
+        self.visits.chunk_by(|a, b| a.id == b.id).map(best).collect()
     }
 
     /// Sorted.
     pub(crate) fn whole_visits(&self) -> Vec<VisitId> {
-        self.best_visits().filter(Visit::is_whole).map(|visit| visit.id).collect()
+        self.best_visits().iter().filter(|visit| visit.is_whole()).map(|visit| visit.id).collect()
     }
 
     pub(crate) fn loose(&self) -> impl Iterator<Item = &Mark> {
@@ -204,10 +210,10 @@ impl Evidence {
 
     /// The number of distinct records, which grows exactly when something new has been collected.
     pub(crate) fn weight(&self) -> u64 {
-        let of_visit = |visit: Visit| {
+        let of_visit = |visit: &Visit| {
             u64::from(visit.records) + u64::from(visit.begin.is_some()) + u64::from(visit.end != End::Open)
         };
-        self.best_visits().map(of_visit).sum::<u64>() + self.loose().count() as u64
+        self.best_visits().iter().map(of_visit).sum::<u64>() + self.loose().count() as u64
     }
 
     pub(crate) fn spans(&self) -> u64 {

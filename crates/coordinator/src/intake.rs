@@ -85,9 +85,10 @@ impl Intake {
     }
 
     fn sort(&mut self, received: &mut Received, read: &mut Read, inbound: &mut Inbound) -> Result<(), IntakeError> {
-        let mut spans = Spans { bytes: Vec::with_capacity(received.records.len()), runs: SmallVec::new() };
+        let mut spans = Spans { bytes: Vec::with_capacity(room_for_spans(&received.records)), runs: SmallVec::new() };
         let count = received.messages.len();
-        fetch(&spans.bytes.spare_capacity_mut()[..received.records.len().min(FETCHED_AHEAD)]);
+        let ahead = spans.bytes.capacity().min(FETCHED_AHEAD);
+        fetch(&spans.bytes.spare_capacity_mut()[..ahead]);
         // A host that can send but not receive goes on offering, reporting and streaming, which is no sign that it will
         // answer. An answer may be queued behind bulk, though, and credit bounds that.
         read.is_answering =
@@ -191,6 +192,15 @@ impl Intake {
         }
         Ok(reader.finish())
     }
+}
+
+/// A span's field has a tag and a length of at most four bytes where its record has a header.
+fn room_for_spans(records: &[u8]) -> usize {
+    let spans = record::records(records).flatten().filter_map(|(record, _)| match record.body {
+        Body::Span(span) => Some(5 + span.len()),
+        _ => None,
+    });
+    spans.sum()
 }
 
 type Name<'a> = &'a [u8];

@@ -11,6 +11,7 @@ mod credit;
 mod decide;
 mod edges;
 mod evidence;
+mod few;
 mod fleet;
 mod headline;
 mod inbound;

@@ -1,10 +1,10 @@
 //! The collections in progress, by ticket and by trace, and which of them need looking at.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use backtrail_model::{Attempt, Ticket, TraceId};
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::collection::Collection;
 use crate::time::{NEVER, Time};
@@ -25,7 +25,8 @@ pub(crate) struct Table {
     slots: Vec<(Ticket, Option<Box<Collection>>)>,
     free: Vec<u32>,
     by_trace: HashMap<TraceId, Ticket>,
-    timers: BinaryHeap<Reverse<(Time, Ticket)>>,
+    /// Most of the timers that one turn sets are for the same time.
+    timers: BTreeMap<Time, SmallVec<[Ticket; 2]>>,
     dirty: VecDeque<Ticket>,
 }
 
@@ -108,17 +109,21 @@ impl Table {
     pub(crate) fn wake_by(&mut self, ticket: Ticket, time: Time) {
         if let Some(collection) = self.get(ticket).filter(|collection| time < collection.wake_at) {
             collection.wake_at = time;
-            self.timers.push(Reverse((time, ticket)));
+            self.timers.entry(time).or_default().push(ticket);
         }
     }
 
     /// The collections that have had news, or whose time has come. Those beyond `most` keep their turn.
     pub(crate) fn take_due(&mut self, now: Time, most: usize) -> Vec<Ticket> {
-        while let Some(&Reverse((time, ticket))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
-            self.timers.pop();
-            if let Some(collection) = self.get(ticket).filter(|collection| collection.wake_at == time) {
-                collection.wake_at = NEVER;
-                self.touch(ticket);
+        while let Some(timer) = self.timers.first_entry().filter(|timer| *timer.key() <= now) {
+            let (time, mut tickets) = timer.remove_entry();
+            tickets.retain(|&mut ticket| self.get(ticket).is_some());
+            tickets.sort_unstable();
+            for ticket in tickets {
+                if let Some(collection) = self.get(ticket).filter(|collection| collection.wake_at == time) {
+                    collection.wake_at = NEVER;
+                    self.touch(ticket);
+                }
             }
         }
         self.dirty.drain(..most.min(self.dirty.len())).collect()

@@ -2,8 +2,10 @@
 
 use backtrail_model::Crumb;
 use backtrail_wire::link::INITIAL_ALLOWANCE;
+use foldhash::HashMap;
 use smallvec::SmallVec;
 
+use crate::few::Few;
 use crate::fleet::{Host, HostIndex};
 use crate::inbound::Digest;
 use crate::time::Time;
@@ -129,32 +131,36 @@ impl Asked {
 
 #[derive(Debug, Default)]
 pub(crate) struct Walk {
-    /// Sorted, and searched apart from `asked` so that a lookup reads one cache line.
-    places: SmallVec<[(HostIndex, u32); USUAL_HOSTS]>,
     asked: Vec<Asked>,
-    /// The first crumbs that were followed. Most crumbs are repeats, and these settle them cheaply.
+    /// The hosts of the first of `asked`, and the places of the rest.
+    first: Few,
+    later: HashMap<HostIndex, u32>,
+    /// The first crumbs that were followed, and their keys. Most crumbs are repeats, and these settle them cheaply.
     followed: SmallVec<[Crumb; USUAL_HOSTS]>,
+    followed_keys: Few,
 }
 
 impl Walk {
-    fn search(&self, host: HostIndex) -> Result<usize, usize> {
-        self.places.binary_search_by_key(&host, |&(host, _)| host).map(|place| self.places[place].1 as usize)
+    fn place(&self, host: HostIndex) -> Option<usize> {
+        self.first.position(host).or_else(|| self.later.get(&host).map(|&place| place as usize))
     }
 
     pub(crate) fn get(&self, host: HostIndex) -> Option<&Asked> {
-        self.search(host).ok().map(|place| &self.asked[place])
+        self.place(host).map(|place| &self.asked[place])
     }
 
     pub(crate) fn get_mut(&mut self, host: HostIndex) -> Option<&mut Asked> {
-        self.search(host).ok().map(|place| &mut self.asked[place])
+        self.place(host).map(|place| &mut self.asked[place])
     }
 
     pub(crate) fn entry(&mut self, host: HostIndex) -> &mut Asked {
-        let place = self.search(host).unwrap_or_else(|sorted_place| {
+        let place = self.place(host).unwrap_or_else(|| {
             if self.asked.is_empty() {
                 self.asked.reserve(USUAL_HOSTS);
             }
-            self.places.insert(sorted_place, (host, self.asked.len() as u32));
+            if !self.first.push(host) {
+                self.later.insert(host, self.asked.len() as u32);
+            }
             self.asked.push(Asked { host, ..Asked::default() });
             self.asked.len() - 1
         });
@@ -162,12 +168,12 @@ impl Walk {
     }
 
     pub(crate) fn has_followed(&self, crumb: Crumb) -> bool {
-        self.followed.contains(&crumb)
+        self.followed_keys.position(crumb.host.0 as u32).is_some_and(|place| self.followed[place] == crumb)
     }
 
     pub(crate) fn note_followed(&mut self, host: HostIndex, crumb: Crumb) {
         self.entry(host).name_epoch(crumb.epoch_tag);
-        if self.followed.len() < USUAL_HOSTS {
+        if self.followed_keys.push(crumb.host.0 as u32) {
             self.followed.push(crumb);
         }
     }

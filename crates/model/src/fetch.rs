@@ -30,8 +30,8 @@ pub fn fetch_end<T>(items: &[T]) {
     }
 }
 
-/// The count of its references, which lies just before the value.
+/// The count of its references, which lies before the value.
 #[inline]
 pub fn fetch_count<T>(value: &Arc<T>) {
-    bytes(Arc::as_ptr(value).cast::<u8>().wrapping_sub(2 * size_of::<usize>()), 1);
+    bytes(Arc::as_ptr(value).cast::<u8>().wrapping_sub(align_of::<T>().max(2 * size_of::<usize>())), 1);
 }

@@ -9,6 +9,8 @@ use crate::{Cause, Class, Text, TraceId};
 
 /// Where spans come from: an OTLP resource and scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+// An `Arc` of it then has its count, which other cores keep changing, on a cache line of its own.
+#[repr(align(64))]
 pub struct Source {
     /// The name of the agent that recorded the spans.
     pub host: Text,

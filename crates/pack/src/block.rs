@@ -20,7 +20,9 @@ use crate::{Effort, Extent, Item, format_2, words};
 
 /// Of spans in a block.
 pub(crate) const MOST_BYTES: usize = 256 << 20;
-const GROUPS_AHEAD: usize = 2;
+
+/// Of the next entry's groups.
+const MOST_FETCHED: usize = 64;
 
 /// What a seal says apart from its spans.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,17 +118,14 @@ impl BlockWriter {
     /// have waited since another core wrote them, and each group lies apart.
     pub fn add(&mut self, item: Item<'_>, next: &[SpanGroup]) -> &mut Vec<u64> {
         self.lister.begin_entry(item);
-        self.splitter.begin_entry();
-        let mut ahead = item.spans().iter().chain(next).skip(GROUPS_AHEAD);
+        self.splitter.begin_entry(item.spans());
+        let mut ahead = next.iter().take(MOST_FETCHED);
         for group in item.spans() {
-            if let Some(SpanGroup { source, bytes, .. }) = ahead.next() {
-                fetch(&source.resource[..]);
-                fetch(&source.scope[..]);
-                fetch(&bytes[..]);
-            }
+            ahead.next().inspect(|group| fetch_group(group));
             self.lister.add(group, self.splitter.terms());
             self.splitter.add(group);
         }
+        ahead.for_each(fetch_group);
         self.splitter.terms()
     }
 
@@ -143,4 +142,10 @@ impl BlockWriter {
             out.extend_from_slice(noise);
         })
     }
+}
+
+fn fetch_group(SpanGroup { source, bytes, .. }: &SpanGroup) {
+    fetch(&source.resource[..]);
+    fetch(&source.scope[..]);
+    fetch(&bytes[..]);
 }

@@ -302,7 +302,7 @@ impl Case<'_> {
         };
         let finding = verdict.add(host, GapReason::Unanswered, "");
         // A visit that has lost its beginning does not say which call it came from.
-        let has_stray_visit = self.evidence.best_visits().any(|visit| visit.begin.is_none());
+        let has_stray_visit = self.evidence.best_visits().iter().any(|visit| visit.begin.is_none());
         let what = if has_stray_visit { "the beginning of its visit" } else { "it" };
         finding.detail =
             compact_str::format_compact!("{caller} sent {sort}{target}, and no host that answered has {what}");

@@ -95,7 +95,12 @@ impl Splitter {
         (self.len, self.out.start_time, self.stems.all[0], self.stems.count) = (0, 0, ROOT, 1);
     }
 
-    pub fn begin_entry(&mut self) {
+    /// The groups must be added next. They are copied first, since a load would wait for a copy that was just made.
+    pub fn begin_entry(&mut self, groups: &[SpanGroup]) {
+        let mut room = &mut self.bytes[self.len as usize..];
+        for group in groups {
+            room.split_off_mut(..group.bytes.len()).expect("the block has room").copy_from_slice(&group.bytes);
+        }
         self.out.entry_start = self.len;
         self.out.terms.clear();
     }
@@ -107,7 +112,6 @@ impl Splitter {
 
     pub fn add(&mut self, group: &SpanGroup) {
         let (mut at, end) = (self.len, self.len + group.bytes.len() as u32);
-        self.bytes[at as usize..end as usize].copy_from_slice(&group.bytes);
         (self.len, self.out.group_start) = (end, at);
         let input = &Input { bytes: &self.bytes, service: group.source.service.as_bytes() };
         while let [tag, rest @ ..] = part(input.bytes, at..end) {
