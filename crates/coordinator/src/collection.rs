@@ -12,6 +12,7 @@ use crate::fleet::{Fleet, HostIndex};
 use crate::headline::Title;
 use crate::inbound::{Digest, Facts};
 use crate::roll::Audience;
+use crate::room::Room;
 use crate::shared::{Effect, Shared};
 use crate::skeleton::Skeleton;
 use crate::spool::{CHUNK_BYTES, Spool};
@@ -149,7 +150,7 @@ fn is_large(asked: &Asked) -> bool {
 }
 
 impl Collection {
-    pub(crate) fn new(trace: TraceId, attempt: Attempt, start: Time) -> Self {
+    pub(crate) fn new(trace: TraceId, attempt: Attempt, start: Time, room: Room) -> Self {
         Self {
             trace,
             attempt,
@@ -160,13 +161,13 @@ impl Collection {
             asked_at: NEVER,
             first: None,
             class: Class::Slow,
-            notes: Vec::new(),
+            notes: room.notes,
             nameless_trigger: None,
             manual: Vec::new(),
-            walk: Walk::default(),
-            evidence: Evidence { visits: Vec::with_capacity(16), calls: Vec::with_capacity(16), marks: Vec::new() },
+            walk: Walk::new(room.asked),
+            evidence: Evidence { visits: room.visits, calls: room.calls, marks: Vec::new() },
             title: None,
-            spool: Spool::default(),
+            spool: Spool::new(room.spooled),
             whole: Vec::new(),
             base: None,
             has_read_store: false,
@@ -186,6 +187,11 @@ impl Collection {
             asks_open: 0,
             standing: Standing::Waiting,
         }
+    }
+
+    pub(crate) fn into_room(mut self: Box<Self>) -> Room {
+        let (asked, spooled) = (self.walk.take_room(), self.spool.take_room());
+        Room { asked, spooled, visits: self.evidence.visits, calls: self.evidence.calls, notes: self.notes }.cleared()
     }
 
     pub(crate) fn set_standing(&mut self, standing: Standing, shared: &mut Shared) {
@@ -317,7 +323,7 @@ impl Collection {
 
     pub(crate) fn fetch_for_piece(&self, host: HostIndex) {
         self.walk.get(host).inspect(|&asked| fetch(asked));
-        fetch_end(self.walk.iter().as_slice());
+        self.walk.fetch_end();
         fetch_end(&self.evidence.visits);
         fetch_end(&self.evidence.calls);
         self.spool.fetch_ends();
@@ -334,6 +340,7 @@ impl Collection {
     pub(crate) fn fetch_for_end(&self) {
         fetch(self.walk.iter().as_slice());
         fetch(&self.evidence.calls[..]);
+        fetch(&self.notes[..]);
         self.spool.lent_to.as_deref().inspect(|&seal| fetch(seal));
     }
 
@@ -377,8 +384,8 @@ impl Collection {
         self.evidence.visits.extend(visits.iter().map(|visit| Visit { stream, epoch_tag, ..*visit }));
         self.evidence.marks.extend_from_slice(&facts.marks[digest.marks.range()]);
         Title::keep_better(&mut self.title, digest.title);
-        for (visit, group) in facts.spans[digest.spans.range()].iter_mut().filter_map(Option::take) {
-            if self.whole.binary_search(&visit).is_err() {
+        for spans in &mut facts.spans[digest.spans.range()] {
+            if let Some((visit, group)) = spans.take_if(|(visit, _)| self.whole.binary_search(visit).is_err()) {
                 self.spool.push(visit, group, shared);
             }
         }
@@ -465,7 +472,7 @@ impl Collection {
         self.born = self.born.min(sealed_at - millis(skeleton.doubt_ms));
         self.begun_by = self.begun_by.min(shared.now - millis(prior.age_ms) - millis(skeleton.age_ms));
 
-        let (whole, hosts) = (stored.whole_visits(), stored.hosts());
+        let (whole, hosts) = (stored.whole_visits(), stored.hosts().into_vec());
         self.spool.drop_stored(|visit| whole.binary_search(&visit).is_ok(), shared);
         // An earlier base's facts are among this one's, and must not be added to them.
         self.evidence.visits.retain(|visit| visit.stream != STORED_STREAM);

@@ -4,8 +4,10 @@ use std::borrow::Cow;
 
 use backtrail_model::{Crumb, HostId};
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::evidence::{Begin, Call, CallId, End, Evidence, Sent, Visit};
+use crate::room::USUAL;
 
 /// One call, and what was found of its receivers.
 #[derive(Debug)]
@@ -31,7 +33,7 @@ pub(crate) struct Edge<'a> {
 #[derive(Debug)]
 pub(crate) struct Shape<'a> {
     pub visits: Cow<'a, [Visit]>,
-    pub edges: Vec<Edge<'a>>,
+    pub edges: SmallVec<[Edge<'a>; USUAL]>,
     /// The visits whose caller is not here. A root has no caller, and is not among them.
     pub orphans: Vec<Begin>,
     /// The parent of each orphan and loose span, with the child's host. Sorted.
@@ -50,7 +52,7 @@ impl<'a> Shape<'a> {
         let has_ended = |call: &Call| {
             visits.binary_search_by_key(&call.visit, |visit| visit.id).is_ok_and(|place| visits[place].end != End::Open)
         };
-        let mut edges: Vec<Edge<'a>> = Vec::with_capacity(evidence.calls.len());
+        let mut edges = SmallVec::with_capacity(evidence.calls.len());
         edges.extend(evidence.calls.iter().filter_map(|call| {
             let sent = call.sent.as_ref()?;
             Some(Edge {

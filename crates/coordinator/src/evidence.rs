@@ -8,6 +8,9 @@ use std::borrow::Cow;
 use backtrail_model::record::LOOSE_VISIT;
 use backtrail_model::{Crumb, HostId, Text};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::room::USUAL;
 
 /// The stream of facts that were read from an earlier revision.
 pub(crate) const STORED_STREAM: u32 = 0;
@@ -237,9 +240,9 @@ impl Evidence {
     }
 
     /// Sorted.
-    pub(crate) fn hosts(&self) -> Vec<HostId> {
+    pub(crate) fn hosts(&self) -> SmallVec<[HostId; USUAL]> {
         let visited = self.visits.iter().map(|visit| visit.id.host);
-        let mut hosts: Vec<HostId> = visited.chain(self.loose().map(|mark| mark.visit.host)).collect();
+        let mut hosts: SmallVec<_> = visited.chain(self.loose().map(|mark| mark.visit.host)).collect();
         hosts.sort_unstable();
         hosts.dedup();
         hosts

@@ -25,6 +25,7 @@ mod recent;
 mod report;
 mod returns;
 mod roll;
+mod room;
 mod shared;
 mod shell;
 mod skeleton;

@@ -7,6 +7,7 @@ use backtrail_wire::store::StoreRequest;
 use bytes::BytesMut;
 
 use crate::evidence::VisitId;
+use crate::room::USUAL;
 use crate::shared::Shared;
 use backtrail_model::fetch::{fetch, fetch_count, fetch_end};
 
@@ -32,6 +33,14 @@ pub(crate) struct Spool {
 }
 
 impl Spool {
+    pub(crate) fn new(room: Vec<VisitId>) -> Self {
+        Self { visits: room, ..Self::default() }
+    }
+
+    pub(crate) fn take_room(&mut self) -> Vec<VisitId> {
+        std::mem::take(self).visits
+    }
+
     pub(crate) fn held(&self) -> u64 {
         self.buffered + self.unacknowledged.iter().map(|&(_, bytes)| bytes).sum::<u64>()
     }
@@ -45,14 +54,13 @@ impl Spool {
         fetch_end(&self.visits);
     }
 
+    #[inline(always)]
     pub(crate) fn push(&mut self, visit: VisitId, group: SpanGroup, shared: &mut Shared) {
-        const USUAL_GROUPS: usize = 16;
         let bytes = group.bytes.len() as u64;
         (self.buffered, self.total) = (self.buffered + bytes, self.total + bytes);
         shared.stats.held_bytes += bytes;
         if self.groups.is_empty() {
-            self.groups.reserve(USUAL_GROUPS);
-            self.visits.reserve(USUAL_GROUPS);
+            self.groups.reserve(USUAL);
         }
         self.groups.push(group);
         self.visits.push(visit);

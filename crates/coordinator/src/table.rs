@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use crate::collection::Collection;
+use crate::room::Room;
 use crate::time::{NEVER, Time};
 use backtrail_model::fetch::fetch;
 
@@ -15,6 +16,8 @@ pub(crate) const PARTS: usize = 4;
 /// A ticket is its part's number, then a slot's number in these bits, and above them the count of the slot's uses.
 const SLOT_BITS: u32 = 20;
 pub(crate) const MAX_SLOTS: usize = 1 << SLOT_BITS;
+/// Each takes about 5 kB.
+const MOST_ROOMS: usize = 512;
 /// This many collections fit in the nearest cache.
 pub(crate) const FETCHED_AT_ONCE: usize = 8;
 
@@ -24,6 +27,7 @@ pub(crate) struct Table {
     /// Each slot's latest ticket, and its collection while that lasts.
     slots: Vec<(Ticket, Option<Box<Collection>>)>,
     free: Vec<u32>,
+    rooms: Vec<Room>,
     by_trace: HashMap<TraceId, Ticket>,
     /// Most of the timers that one turn sets are for the same time.
     timers: BTreeMap<Time, SmallVec<[Ticket; 2]>>,
@@ -61,7 +65,8 @@ impl Table {
             self.slots.push((Ticket((place * PARTS + self.part) as u64), None));
         }
         let ticket = Ticket(self.slots[place].0.0 + (MAX_SLOTS * PARTS) as u64);
-        self.slots[place] = (ticket, Some(Box::new(Collection::new(trace, Attempt { sealer, ticket }, start))));
+        let room = self.rooms.pop().unwrap_or_else(|| Room::default().cleared());
+        self.slots[place] = (ticket, Some(Box::new(Collection::new(trace, Attempt { sealer, ticket }, start, room))));
         self.by_trace.insert(trace, ticket);
         ticket
     }
@@ -99,6 +104,12 @@ impl Table {
         self.free.push(slot(ticket) as u32);
         self.by_trace.remove(&collection.trace);
         Some(collection)
+    }
+
+    pub(crate) fn recycle(&mut self, closed: Box<Collection>) {
+        if self.rooms.len() < MOST_ROOMS {
+            self.rooms.push(closed.into_room());
+        }
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Collection> {

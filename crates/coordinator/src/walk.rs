@@ -1,6 +1,7 @@
 //! The hosts that one collection has asked, and how far each has answered.
 
 use backtrail_model::Crumb;
+use backtrail_model::fetch::fetch_end;
 use backtrail_wire::link::INITIAL_ALLOWANCE;
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -8,11 +9,11 @@ use smallvec::SmallVec;
 use crate::few::Few;
 use crate::fleet::{Host, HostIndex};
 use crate::inbound::Digest;
+use crate::room::USUAL;
 use crate::time::Time;
 
 /// A host is remembered under at most this many epochs, however many a forger names.
 const MAX_EPOCH_TAGS: usize = 4;
-const USUAL_HOSTS: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Asked {
@@ -136,11 +137,19 @@ pub(crate) struct Walk {
     first: Few,
     later: HashMap<HostIndex, u32>,
     /// The first crumbs that were followed, and their keys. Most crumbs are repeats, and these settle them cheaply.
-    followed: SmallVec<[Crumb; USUAL_HOSTS]>,
+    followed: SmallVec<[Crumb; USUAL]>,
     followed_keys: Few,
 }
 
 impl Walk {
+    pub(crate) fn new(room: Vec<Asked>) -> Self {
+        Self { asked: room, ..Self::default() }
+    }
+
+    pub(crate) fn take_room(&mut self) -> Vec<Asked> {
+        std::mem::take(self).asked
+    }
+
     fn place(&self, host: HostIndex) -> Option<usize> {
         self.first.position(host).or_else(|| self.later.get(&host).map(|&place| place as usize))
     }
@@ -155,9 +164,6 @@ impl Walk {
 
     pub(crate) fn entry(&mut self, host: HostIndex) -> &mut Asked {
         let place = self.place(host).unwrap_or_else(|| {
-            if self.asked.is_empty() {
-                self.asked.reserve(USUAL_HOSTS);
-            }
             if !self.first.push(host) {
                 self.later.insert(host, self.asked.len() as u32);
             }
@@ -176,6 +182,10 @@ impl Walk {
         if self.followed_keys.push(crumb.host.0 as u32) {
             self.followed.push(crumb);
         }
+    }
+
+    pub(crate) fn fetch_end(&self) {
+        fetch_end(&self.asked);
     }
 
     pub(crate) fn len(&self) -> usize {

@@ -24,8 +24,8 @@ pub fn fetch<T: ?Sized>(value: &T) {
 
 /// The place after the last item, where the next will go.
 #[inline]
-pub fn fetch_end<T>(items: &[T]) {
-    if !items.is_empty() {
+pub fn fetch_end<T>(items: &Vec<T>) {
+    if items.len() < items.capacity() {
         bytes(items.as_ptr_range().end.cast(), size_of::<T>());
     }
 }

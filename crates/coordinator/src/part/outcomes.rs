@@ -146,5 +146,6 @@ impl Turn<'_, '_> {
             };
             Effect::Manual(id, outcome)
         }));
+        self.table.recycle(collection);
     }
 }
