@@ -42,7 +42,8 @@ class Timeline:
         longest, since, until = 0.0, 0.0, 0.0
         for left, back in sorted(self.absences(host) + [(cut.begin, cut.end + RETURN_SECONDS) for cut in cuts]):
             since, until = since if left <= until else left, max(until, back)
-            if overlaps((since, until), begin, end):
+            is_own = any(overlaps(absence, since, until) for absence in self.absences(host))
+            if is_own and overlaps((since, until), begin, end):
                 longest = max(longest, min(until, end) - since)
         return longest
 

@@ -80,6 +80,9 @@ class Doctored(unittest.TestCase):
         sample = Sample().add(Fault("coordinator-0", "mute", 94, 101)).holding(SPANS, ("host-2", "unreachable"))
         self.shows(sample, "untrue gap: unreachable", "never complete")
         self.shows(sample.add(Fault("host-2", "pause", 100.7, 130)))
+        apart = Sample().add(Fault("coordinator-0", "mute", 96, 101)).add(Fault("host-2", "pause", 108, 130))
+        apart = apart.holding(SPANS, ("host-2", "unreachable")).change(Body, stored_at=108.2)
+        self.shows(apart, "untrue gap: unreachable")
 
     def test_a_running_request_is_watched_behind_a_lost_pool(self) -> None:
         late = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
