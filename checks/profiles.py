@@ -119,6 +119,13 @@ PROFILES = {
         seconds=25,
         pool_size="16MiB",
     ),
+    "stranded": Profile(
+        "half of 120 agents fall silent, and most of those stay away until after the load",
+        (("agents-strand",),),
+        hosts=120,
+        seconds=20,
+        pool_size="16MiB",
+    ),
     "cuts": Profile(
         "nodes of every role are cut off, in one direction or both",
         (_cuts("agent"), _cuts("coordinator"), _cuts("store")),

@@ -35,6 +35,8 @@ class Injector:
                 continue
             if how[0] == "trap":
                 self._trap(nodes, kinds[0], rng)
+            elif how[0] == "strand":
+                self._strand(nodes[: len(nodes) // 2], rng)
             else:
                 self._inject(list(zip(nodes, kinds, strict=True)), rng)
             with self._lock:
@@ -77,6 +79,15 @@ class Injector:
         self._mend(lagging, lag, lags_from)
         time.sleep(rng.uniform(2, 6))
         self._mend(witness, absence, begin)
+
+    def _strand(self, crowd: list[Node], rng: random.Random) -> None:
+        """A few of a silent crowd come back when the first roll calls are long over, and the rest much later."""
+        victims = [(node, rng.choice(("kill", "pause"))) for node in crowd]
+        begin, few = self._strike(victims, rng), len(victims) // 5
+        for seconds, group in ((20, victims[:few]), (16, victims[few:])):
+            time.sleep(seconds)
+            for node, kind in group:
+                self._mend(node, kind, begin)
 
     def _prepare(self, node: Node, kind: str, rng: random.Random) -> None:
         if kind == "rollback":

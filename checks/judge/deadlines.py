@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from checks.events import Pin, Read
 from checks.judge.facts import Case, Facts, Finding
-from checks.judge.timeline import deadline
+from checks.judge.timeline import RETURN_SECONDS, deadline
 
 PIN_SECONDS = 2.0
 STORE_SECONDS = 10.0
@@ -27,6 +27,7 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
             break
     if facts.setup.overloads:
         return
+    yield from _check_returns(facts, case)
     seen = max([stored] + [read.sent for read in case.reads if read.asked == "" and _is_denial(facts, read)])
     if seen > _due(facts, case, STORE_SECONDS, needs_store=True):
         yield case.finding("stored later than 10 s", f"it took {seen - case.fired:.2f} s", seen, late=True)
@@ -36,6 +37,28 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
         if is_late and not facts.timeline.of("host", case.began, whole.stored_at):
             detail = f"it took {whole.stored_at - max(ended, case.fired):.2f} s from its end or trigger"
             yield case.finding("complete later than 10 s", detail, whole.stored_at, late=True)
+
+
+def _check_returns(facts: Facts, case: Case) -> Iterator[Finding]:
+    """A host that shared a gap with a silent crowd brings its visits when it is back, whether or not the others are."""
+    timeline, first = facts.timeline, case.revisions[0]
+    if not any((gap.host, gap.reason) == (None, "unverified") for gap in first.gaps) or case.request.via == "otlp":
+        return
+    if facts.setup.evicts or any(timeline.of(role, case.fired, math.inf) for role in ("coordinator", "store")):
+        return
+    for place in case.lacking(first):
+        visit = case.request.visits[place]
+        faults = timeline.of(visit.host, case.began, math.inf)
+        if len(faults) != 1 or (away := faults[0]).kind == "wipe":
+            continue
+        _, ended = case.ran.get(place, (0, case.start + visit.end + RETURN_SECONDS))
+        if away.begin < case.fired and max(first.stored_at, ended) < away.end:
+            brought = min((body.stored_at for body in case.revisions if place not in case.lacking(body)), default=None)
+            if brought is None:
+                yield case.finding("returned host never collected", f"visit {place} on {visit.host}", away.end)
+            elif brought > away.end + RETURN_SECONDS + STORE_SECONDS:
+                detail = f"visit {place} came {brought - away.end:.2f} s after {visit.host} was back"
+                yield case.finding("returned host collected later than 10 s", detail, brought, late=True)
 
 
 def _is_denial(facts: Facts, read: Read) -> bool:

@@ -46,6 +46,16 @@ class Doctored(unittest.TestCase):
         self.assertFalse(is_accepted(100.62, "unverified"))
         self.assertFalse(is_accepted(100.62, "crashed", replies=True))
 
+    def test_one_of_a_silent_crowd_is_collected_when_it_is_back(self) -> None:
+        def stranded() -> Sample:
+            hidden = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
+            sample = Sample().change(Request, visits=hidden).add(Fault("host-2", "pause", 100, 110))
+            return sample.holding(SPANS[:4], (None, "unverified"), (None, "unanswered"))
+
+        self.shows(stranded().revised(SPANS, 121))
+        self.shows(stranded().revised(SPANS, 123), "returned host collected later than 10 s")
+        self.shows(stranded(), "returned host never collected")
+
     def test_a_live_host_behind_a_dead_one_is_owed(self) -> None:
         self.shows(wiped("host-1").holding(SPANS[:2], ("host-1", "crashed")), "live host's spans left out")
         self.shows(Sample().holding(SPANS[:4], ("host-2", "unanswered")), *LEFT_OUT)
