@@ -146,6 +146,18 @@ impl Shedding {
         self.class.is_none().then_some(self.other_kinds)
     }
 
+    /// Whether the coordinator refuses errors, as opposed to only keeping slow traces out.
+    pub fn refuses_errors(&self) -> bool {
+        self.class == Some(Class::Error) && !self.kinds.is_empty()
+    }
+
+    /// Makes [`Self::refuses_errors`] true of a policy that keeps slow traces out, and admits the same as before.
+    pub fn note_errors_refused(&mut self) {
+        if self.class == Some(Class::Error) && self.kinds.is_empty() {
+            self.kinds.push((0, self.other_kinds));
+        }
+    }
+
     /// The highest rank admitted, or `None` if none is.
     pub fn highest_rank(&self, class: Class, kind: u32) -> Option<u16> {
         match Some(class).cmp(&self.class) {

@@ -144,7 +144,12 @@ impl Links {
         link.draining && self.iter().any(|other| other.is_live() && !other.draining)
     }
 
+    /// While any coordinator refuses errors, the others' room is for the errors that it passes on.
     pub fn admits(&self, trace: TraceId, class: Class, kind: u32, now_ms: u64) -> bool {
+        let is_short_of_room = |link: &Link| link.is_live() && !link.draining && link.shedding.refuses_errors();
+        if class == Class::Slow && self.iter().any(is_short_of_room) {
+            return false;
+        }
         self.iter().all(|link| link.shedding.class.is_none())
             || self.owner(trace, None, now_ms).is_none_or(|owner| self[owner].shedding.admits(trace, class, kind))
     }

@@ -246,6 +246,22 @@ fn a_second_trigger_follows_the_first_offer_when_shares_change() {
 }
 
 #[test]
+fn no_slow_trace_is_offered_anywhere_while_one_coordinator_refuses_errors() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let mut elsewhere = (1..).filter(|&trace| owners(trace)[0] != 0);
+    let mut is_offered = |policy: &Shedding, class| {
+        rig.receive(0, ToAgent::Shed(Box::new(policy.clone())));
+        rig.fire(elsewhere.next().unwrap(), class);
+        !rig.offers().is_empty()
+    };
+    let mut policy = Shedding { class: Some(Class::Error), other_kinds: u16::MAX, ..Shedding::default() };
+    assert!(is_offered(&policy, Class::Slow));
+    policy.note_errors_refused();
+    assert!(!is_offered(&policy, Class::Slow) && is_offered(&policy, Class::Error));
+    assert!(is_offered(&Shedding::default(), Class::Slow));
+}
+
+#[test]
 fn shed_triggers_are_refused_here_and_reported_unless_the_trace_is_pinned() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.ask(0, 2, Class::Slow);
