@@ -60,6 +60,7 @@ impl Turn<'_, '_> {
     pub(super) fn do_chores(&mut self, has_new_links: bool) {
         self.recently.stored.age(self.shared.now);
         self.recently.refused.age(self.shared.now);
+        self.recently.refused_triggers.age(self.shared.now);
         if has_new_links {
             let fleet = self.shared.fleet;
             let is_relinked = |collection: &&mut Collection| {

@@ -132,13 +132,15 @@ impl Turn<'_, '_> {
         let (load, is_stored) = (self.shared.load(), self.recently.stored.contains(trace.spread(0)));
         if let Some(Trigger { id, class, kind, .. }) = trigger {
             let key = |class: Class| trace.spread(id.host.0 << 2 | class as u64);
-            let was_refused =
-                Class::ALL[class as usize..].iter().any(|&class| self.recently.refused.contains(key(class)));
+            let own_key = trace.spread(id.host.0 ^ id.sequence.rotate_left(32));
+            let was_refused = self.recently.refused_triggers.contains(own_key)
+                || Class::ALL[class as usize..].iter().any(|&class| self.recently.refused.contains(key(class)));
             let is_admitted = match is_stored {
                 true => load.fullness < 1.0,
                 false => !was_refused && self.gate.admission().admit(trace, class, kind, load, self.shared.now),
             };
             if !is_admitted {
+                self.recently.refused_triggers.insert(own_key);
                 if !was_refused {
                     self.recently.refused.insert(key(class));
                 }

@@ -69,6 +69,8 @@ struct Memory {
     /// By trace, origin and class. A refusal ends the origin's other triggers for the trace too, so those that were
     /// already on their way must not store it.
     refused: Recent<{ millis(1000) }>,
+    /// By trigger. Its origin repeats the offer until the refusal arrives, which takes seconds on a congested link.
+    refused_triggers: Recent<{ millis(15_000) }>,
 }
 
 /// Aligned so that no two parts write to one cache line.

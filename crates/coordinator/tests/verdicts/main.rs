@@ -67,6 +67,27 @@ fn a_trigger_on_its_way_behind_a_refused_one_stores_nothing() {
 }
 
 #[test]
+fn the_repeat_of_a_refused_offer_stores_nothing_however_late_it_comes() {
+    let mut rig = chain(Via::Direct);
+    rig.replace_coordinator_with(Settings { max_traces: 1, ..Settings::default() });
+    let fired = |host: &str| {
+        let id = TriggerId { host: HostId::of(host), epoch: Epoch(1), sequence: 1000 };
+        OfferReason::Fired {
+            trigger: Trigger { id, class: Class::Error, kind: 0, unix_us: 1 },
+            cause: Cause::default(),
+        }
+    };
+    let other = Offer { trace: 1.into(), reason: fired("host-7"), waited_ms: 0, crumbs: Default::default() };
+    rig.send(7, ToCoordinator::Offer(Box::new(other)));
+    for wait_ms in [2000, 4000, 8000, 2000] {
+        rig.offer(0, fired("host-0"));
+        rig.run(wait_ms);
+    }
+    assert_eq!(rig.verdicts(), [""; 0]);
+    assert_eq!(rig.collect(0, 100), ["4 spans"]);
+}
+
+#[test]
 fn a_proxy_retry_is_found_by_asking_only_its_service() {
     let mut rig = Rig::new(8);
     let entry = rig.begin(0, 0, "");
