@@ -9,7 +9,7 @@ use foldhash::HashMap;
 
 use crate::credit::Window;
 use crate::evidence::{Sent, ServiceId};
-use crate::time::{LONG_AGO, PATIENCE_UNNAMED, SILENCE, Time, millis};
+use crate::time::{LONG_AGO, PATIENCE_UNNAMED, PAUSE, SILENCE, Time, millis};
 use backtrail_model::fetch::fetch_end;
 
 /// A host's place in the fleet's table.
@@ -37,6 +37,8 @@ pub(crate) struct Link {
     /// When each unanswered ping was sent.
     pub pings: VecDeque<Time>,
     pub heard_at: Time,
+    /// When it last answered after a long silence.
+    pub resumed_at: Time,
     pub window: Window,
     /// Roll calls before this one have been sent.
     pub next_round: u64,
@@ -82,6 +84,18 @@ impl Host {
 
     pub(crate) fn is_silent(&self, now: Time) -> bool {
         self.link.is_none() || self.quiet_since().is_some_and(|since| now - since >= SILENCE)
+    }
+
+    /// Call it when anything comes from the host.
+    pub(crate) fn note_resumption(&mut self, now: Time) {
+        if self.quiet_since().is_some_and(|since| now - since >= PAUSE) {
+            self.link.iter_mut().for_each(|link| link.resumed_at = now);
+        }
+    }
+
+    /// Whether it was paused or cut off after this time, so that the delay of an answer says nothing about load.
+    pub(crate) fn has_paused_since(&self, time: Time) -> bool {
+        self.link.as_ref().is_some_and(|link| link.resumed_at > time)
     }
 
     /// Whether it has been quiet for a while, and owes nothing that would show it to be silent.
@@ -264,7 +278,16 @@ impl Fleet {
         let host = &mut self[index];
         host.generation += 1;
         let (outbox, pings, window) = (Vec::new(), VecDeque::new(), Window::default());
-        host.link = Some(Box::new(Link { id, outbox, urgent: false, pings, heard_at: now, window, next_round: 0 }));
+        host.link = Some(Box::new(Link {
+            id,
+            outbox,
+            urgent: false,
+            pings,
+            heard_at: now,
+            resumed_at: LONG_AGO,
+            window,
+            next_round: 0,
+        }));
     }
 
     pub(crate) fn disconnect(&mut self, index: HostIndex, now: Time) -> Option<Box<Link>> {

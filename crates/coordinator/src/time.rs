@@ -23,6 +23,8 @@ pub(crate) fn halved_to(longest: Time, least: Time) -> Time {
 
 /// A host that owes an answer for this long is silent, and the walk goes on without it.
 pub(crate) const SILENCE: Time = millis(300);
+/// A congested link is seldom silent for this long.
+pub(crate) const PAUSE: Time = millis(1000);
 /// A trace with a running visit or a silent host is put on a roll call this long after its trigger.
 pub(crate) const WALK_LIMIT: Time = millis(700);
 /// Likewise one whose hosts answer, and still owe pieces. It leaves time for the roll call to pin within 2 s.

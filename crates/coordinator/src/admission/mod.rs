@@ -4,6 +4,7 @@
 
 mod pressure;
 mod slices;
+mod spread;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,8 @@ use self::pressure::Pressure;
 use crate::time::{Time, millis};
 
 const PERIOD: Time = millis(250);
+/// A period ends with the next chores.
+const LONGEST_PERIOD: Time = millis(320);
 /// Errors get a budget only once slow traces have been shut out for this long. By then the work in hand has shown the
 /// tier's rate.
 const SHUT_FIRST: Time = millis(1000);
@@ -29,6 +32,8 @@ const RARE: (f64, f64) = (10.0, 50.0);
 const HELD_FOR_ERRORS: f64 = 0.65;
 /// A class stays shut for this long after the class above it was last shed.
 const HOLD_SHUT: Time = millis(2000);
+/// Agents hold back slow traces from every coordinator for this long after this one has refused an error.
+const TELL_ERRORS_SHED: Time = millis(1000);
 /// Kinds beyond this many in a class are treated as one.
 const MAX_KINDS: usize = 8192;
 /// Agents are told of this many kinds; the rest are shed here.
@@ -53,8 +58,8 @@ pub(crate) struct Admission {
     pub pressure: Pressure,
     errors_shed_at: Option<Time>,
     slow_shut_at: Option<Time>,
-    /// Errors admitted in this period and in the last.
-    errors_admitted: (u64, u64),
+    /// Errors admitted in this period, and a second in the last.
+    errors_admitted: (u64, f64),
     rare_below: f64,
     /// Errors alone are offered faster than the tier now stores, as while the store is away.
     errors_outrun: bool,
@@ -93,7 +98,8 @@ impl Admission {
     fn is_busy_with_errors(&self) -> bool {
         let (now, before) = self.errors_admitted;
         let is_shedding_errors = self.exact.class == Some(Class::Error) && !self.exact.kinds.is_empty();
-        is_shedding_errors || now.max(before) as f64 * 1e6 / PERIOD as f64 > self.pressure.peak_rate() * ERRORS_SHARE
+        is_shedding_errors
+            || before.max(now as f64 * 1e6 / LONGEST_PERIOD as f64) > self.pressure.peak_rate() * ERRORS_SHARE
     }
 
     fn holds_slow_shut(&self, now: Time) -> bool {
@@ -110,7 +116,7 @@ impl Admission {
             return false;
         }
         let seconds = (now - std::mem::replace(&mut self.period_start, now)) as f64 / 1e6;
-        self.errors_admitted = (0, self.errors_admitted.0);
+        self.errors_admitted = (0, self.errors_admitted.0 as f64 / seconds);
         let budget = self.pressure.end_period(seconds, now, load, self.is_shedding());
         for (class, kinds) in Class::ALL.into_iter().zip(&mut self.demand) {
             if Some(class) >= self.advertised.class {
@@ -163,6 +169,9 @@ impl Admission {
         advertised.kinds.iter_mut().for_each(|(_, rank)| *rank = u16::MAX >> (*rank | 0xff).leading_zeros());
         advertised.kinds.retain(|&(_, rank)| rank != u16::MAX);
         advertised.kinds.sort_unstable();
+        if self.errors_shed_at.is_some_and(|at| now - at < TELL_ERRORS_SHED) {
+            advertised.note_errors_refused();
+        }
         self.exact = exact;
         std::mem::replace(&mut self.advertised, advertised) != self.advertised
     }

@@ -1,12 +1,14 @@
 //! How far behind the tier is, and so how many new traces it can take.
 //!
-//! Work queues in two places: before the store, where it may wait for seconds, and before this coordinator, where each
-//! round of a walk waits again and pins come late. Once either queue is too long, the traces in hand are held to a
-//! window. Their number is known at once, so it can be held steady; the delays are known late, and only size the window.
+//! Work queues in two places: before the store, where it may wait for seconds, and before this coordinator, for its
+//! threads or its network, where each round of a walk waits again and pins come late. Once either queue is too long, the
+//! traces in hand are held to a window.
+//! Their number is known at once, so it can be held steady; the delays are known late, and only size the window.
 
 use backtrail_model::{Class, TraceId};
 
 use super::slices::Slices;
+use super::spread::Spread;
 use crate::time::{Time, millis};
 
 /// A window is set when the backlog has been over this many seconds of work for [`PERSISTENCE`].
@@ -15,6 +17,10 @@ const PERSISTENCE: Time = millis(1000);
 /// It leaves room for this many seconds of backlog, and for as many walks as give this round trip.
 const TARGET_SECONDS: f64 = 1.2;
 const TARGET_ROUND_TRIP: Time = millis(260);
+/// Or this delay on the busiest links. Past it they crowd each other out, and less is stored.
+const TARGET_LINK_DELAY: Time = millis(130);
+/// The spread of the answers counts in full when the mean walk lasts this long, which is over twice the usual.
+const LONG_WALK_SECONDS: f64 = 0.6;
 /// The window is at most this many times what has lately been in hand.
 const WINDOW_GROWTH: f64 = 1.5;
 /// The budget closes the gap to the window in this many seconds.
@@ -23,11 +29,12 @@ const STEER_SECONDS: f64 = 0.75;
 const CALM: Time = millis(2000);
 /// The weight of the latest measurement in each running mean.
 const WEIGHT: f64 = 0.3;
+const STEADY_WEIGHT: f64 = 0.1;
 /// A smaller backlog never starts shedding. A lightly loaded tier has not shown its rate, and a store that stalls for a
 /// few seconds looks like a very slow one.
 const SMALL_BACKLOG: f64 = 5000.0;
 /// No window is smaller. A slow round trip does not count with fewer traces in hand, or while every thread here has time
-/// to spare: shedding cannot shorten a delay in the hosts or the network, and would go on until nothing was admitted.
+/// to spare: shedding cannot shorten a delay that all hosts or links have, and would go on until nothing was admitted.
 const ENOUGH_TO_CONGEST: f64 = 2000.0;
 const STRAINED: f64 = 0.88;
 /// Time to spare is less strain than this: without a window, and with one. The deciding thread also rests while the
@@ -68,6 +75,9 @@ pub(crate) struct Load {
 pub(crate) struct Pressure {
     /// A running median of the time from asking a host to reading its first answer.
     round_trip: Time,
+    spread: Spread,
+    /// The spread of the answers, weighed by how long walks last. It counts however idle the threads here are.
+    link_delay: Time,
     pub strain: f64,
     pub slices: Slices,
     /// The part of the backlog that waits for the few shards that are behind. Refusing other traces is no help to it.
@@ -78,6 +88,8 @@ pub(crate) struct Pressure {
     means: [f64; 4],
     /// The fading peak of that rate.
     peak_rate: f64,
+    /// A slower mean of that rate. Walks end in a burst when admission is cut, which shows no more room.
+    steady_rate: f64,
     was_queueing: bool,
     /// The rate held steady while answers queued, so it is all that the tier can do.
     is_saturated: bool,
@@ -90,6 +102,7 @@ pub(crate) struct Pressure {
 impl Pressure {
     pub(crate) fn note_round_trip(&mut self, time: Time) {
         self.round_trip += (time - self.round_trip).clamp(-MEDIAN_STEP, MEDIAN_STEP);
+        self.spread.note(time);
     }
 
     pub(crate) fn round_trip(&self) -> Time {
@@ -123,18 +136,29 @@ impl Pressure {
         (load.backlog.saturating_sub(self.stranded) + load.pulling) as f64
     }
 
+    /// Busy links that hold up the walks show both as a spread and as walks that last. Either alone is ordinary.
+    fn weigh_spread(&mut self, walk_seconds: f64) {
+        let [latest, before] = self.spread.end_period();
+        // One stall is no reason to begin.
+        let spread = if self.window.is_some() { latest } else { latest.min(before) };
+        self.link_delay = (spread as f64 * (walk_seconds / LONG_WALK_SECONDS).min(2.0)) as Time;
+    }
+
     /// Ends a period of so many seconds. Returns the traces a second to admit in the next, if there is a limit.
     pub(super) fn end_period(&mut self, seconds: f64, now: Time, load: Load, is_shedding: bool) -> Option<f64> {
         let finished = std::mem::take(&mut self.finished_in_period);
         // Where most traces pass at once, the backlog waits for shards that are away, and refusing others is no help.
         let is_one_queue = 2 * std::mem::take(&mut self.queued_in_period) > finished;
         self.stranded = self.slices.stranded();
-        let latest = [finished as f64 / seconds, self.in_hand(load), load.pulling as f64, self.own_delay() as f64];
+        self.weigh_spread(load.pulling as f64 / self.peak_rate.max(finished as f64 / seconds).max(1.0));
+        let delay = self.own_delay().max(self.link_delay * TARGET_ROUND_TRIP / TARGET_LINK_DELAY);
+        let latest = [finished as f64 / seconds, self.in_hand(load), load.pulling as f64, delay as f64];
         let is_queueing = self.own_delay() > QUEUEING;
         let was_queueing = std::mem::replace(&mut self.was_queueing, is_queueing);
         self.is_saturated = was_queueing && (0.6..1.25).contains(&(latest[0] / self.peak_rate));
         self.means.iter_mut().zip(latest).for_each(|(mean, latest)| *mean += (latest - *mean) * WEIGHT);
         let [rate, in_hand, pulling, delay] = self.means;
+        self.steady_rate += (latest[0] - self.steady_rate) * if self.window.is_some() { STEADY_WEIGHT } else { WEIGHT };
         // A store that is away says nothing about capacity.
         if finished > 0 {
             self.peak_rate = rate.max(self.peak_rate * 0.97);
@@ -158,7 +182,7 @@ impl Pressure {
         }
         let for_store = pulling + self.peak_rate * TARGET_SECONDS;
         let window = *self.window.insert(for_walks.min(for_store).max(ENOUGH_TO_CONGEST));
-        Some((rate + (window - self.in_hand(load)) / STEER_SECONDS).max(0.0))
+        Some((self.steady_rate + (window - self.in_hand(load)) / STEER_SECONDS).max(0.0))
     }
 
     /// Whether a new trace of this class is to be refused, whatever the budget.
@@ -171,6 +195,7 @@ impl Pressure {
         let in_hand = self.in_hand(load);
         let is_congested = match self.window {
             Some(window) => in_hand > window * limits.windows,
+            None if self.link_delay > limits.round_trip => true,
             // Requests that run long keep walks under way too, so their number alone shows nothing.
             None if self.is_saturated && load.pulling as f64 > self.peak_rate * limits.walking_seconds => {
                 self.own_delay() > QUEUEING

@@ -9,6 +9,8 @@ enum Queue {
     InWalks,
     /// In walks, but the median answer does not show it.
     AtHotHosts,
+    /// On the links of the hosts that give one answer in twelve, while the threads have time to spare.
+    OnBusyLinks,
 }
 
 struct Tier {
@@ -18,6 +20,8 @@ struct Tier {
     pace: u64,
     /// The round trip with nothing queued.
     latency: Time,
+    /// That of one answer in twelve.
+    tail: Time,
     /// Traces that are out for that long, and wait for nothing here.
     travelling: u64,
     /// Traces that wait for a shard with no quorum.
@@ -40,6 +44,7 @@ impl Tier {
             queue,
             pace: 100,
             latency: millis(100),
+            tail: 0,
             travelling: 0,
             stuck: 0,
             step: 0,
@@ -52,7 +57,9 @@ impl Tier {
             Queue::BeforeStore => {
                 Load { backlog: self.waiting + self.stuck, held: self.waiting as f64 / 1e5, ..Load::default() }
             }
-            Queue::InWalks | Queue::AtHotHosts => Load { pulling: self.waiting + self.travelling, ..Load::default() },
+            Queue::InWalks | Queue::AtHotHosts | Queue::OnBusyLinks => {
+                Load { pulling: self.waiting + self.travelling, ..Load::default() }
+            }
         }
     }
 
@@ -74,11 +81,14 @@ impl Tier {
                 }
             }
             most_waiting = most_waiting.max(self.waiting);
-            self.admission.pressure.strain = self.waiting.min(100) as f64 / 100.0;
+            self.admission.pressure.strain =
+                if self.queue == Queue::OnBusyLinks { 0.5 } else { self.waiting.min(100) as f64 / 100.0 };
             // A walk has three rounds, and twelve answers.
             let queued = if self.queue == Queue::InWalks { self.waiting as Time * 100 / 3 } else { 0 };
+            let slowest = if self.queue == Queue::OnBusyLinks { self.waiting as Time * 100 / 2 } else { self.tail };
             for _ in 0..self.waiting.min(self.pace) {
-                (0..12).for_each(|_| self.admission.pressure.note_round_trip(self.latency.max(queued)));
+                (0..11).for_each(|_| self.admission.pressure.note_round_trip(self.latency.max(queued)));
+                self.admission.pressure.note_round_trip(self.latency.max(queued).max(slowest));
                 self.admission.pressure.note_finished(self.waiting > 100 * self.pace);
                 (self.waiting, finished) = (self.waiting - 1, finished + is_measured);
             }
@@ -164,6 +174,33 @@ fn walks_that_queue_at_a_few_hosts_are_held_to_a_second() {
     let mut tier = Tier { latency: millis(220), ..Tier::new(Queue::AtHotHosts) };
     let rate = tier.run(30, &[(Class::Error, 1, 30_000)]).rate;
     assert!(rate >= 9900 && tier.waiting < 11_000, "{rate} a second, {} waiting", tier.waiting);
+}
+
+#[test]
+fn a_queue_on_the_busiest_links_is_seen_early_and_kept_short() {
+    let mut tier = Tier::new(Queue::OnBusyLinks);
+    tier.run(5, &[(Class::Error, 1, 9000)]);
+    let Outcome { rate, most_waiting, .. } = tier.run(30, &[(Class::Error, 1, 20_000)]);
+    assert!(rate >= 9900 && most_waiting < 20_000 && tier.waiting < 8000, "{rate}, {most_waiting}, {}", tier.waiting);
+    assert_eq!(tier.run(15, &[(Class::Error, 1, 4000), (Class::Slow, 2, 4000)]).shares, [1.0, 1.0]);
+}
+
+#[test]
+fn some_slow_answers_are_no_reason_to_shed_while_walks_are_short() {
+    let mut tier = Tier { tail: millis(800), travelling: 2500, ..Tier::new(Queue::InWalks) };
+    tier.run(2, &[(Class::Slow, 2, 8000)]);
+    assert_eq!(tier.run(10, &[(Class::Slow, 2, 8000)]).shares, [1.0]);
+}
+
+#[test]
+fn agents_hear_that_errors_are_refused_however_few_and_only_meanwhile() {
+    let mut tier = Tier::new(Queue::InWalks);
+    tier.run(10, &[(Class::Error, 1, 2000), (Class::Slow, 2, 40_000)]);
+    assert!(!tier.admission.advertised.refuses_errors());
+    assert!(tier.run(20, &[(Class::Error, 1, 11_000)]).shares[0] < 1.0);
+    assert!(tier.admission.advertised.refuses_errors());
+    tier.run(3, &[(Class::Error, 1, 2000)]);
+    assert!(!tier.admission.advertised.refuses_errors());
 }
 
 #[test]

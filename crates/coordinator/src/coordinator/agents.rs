@@ -56,6 +56,8 @@ impl Coordinator {
     /// Returns the host, and the generation of its link.
     fn handle_read(&mut self, read: &Read, messages: impl Iterator<Item = ToCoordinator>) -> Option<(HostIndex, u32)> {
         let mut host = read.link.and_then(|link| self.links.host(link));
+        // Before its pongs are taken.
+        host.inspect(|&host| self.common.fleet[host].note_resumption(self.common.now));
         for message in messages {
             match (message, read.link, host) {
                 (ToCoordinator::Hello { info, key_check, pool_age_ms }, Some(link), _) => {

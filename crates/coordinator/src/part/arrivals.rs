@@ -50,6 +50,7 @@ impl Turn<'_, '_> {
         let Some(collection) = self.table.get(ticket) else { return };
         if let Some(asked) = collection.walk.get(host).filter(|asked| asked.is_unanswered())
             && shared.now >= shared.grace_until
+            && !shared.fleet[host].has_paused_since(asked.first_asked_at)
         {
             shared.output.round_trips.push(shared.now - asked.first_asked_at);
         }
