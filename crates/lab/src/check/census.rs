@@ -84,7 +84,7 @@ impl Audit {
         Ok(answers.into_values().flatten().collect())
     }
 
-    pub(super) async fn are_indexed(&self, keys: &[Key]) -> Result<Vec<bool>> {
+    async fn are_indexed(&self, keys: &[Key]) -> Result<Vec<bool>> {
         let statuses = self.look_up(keys, async |traces| self.subject.statuses(traces).await).await?;
         Ok(statuses.into_iter().map(|status| status.readable).collect())
     }
@@ -94,23 +94,19 @@ impl Audit {
         Ok(stamps.into_iter().map(Option::unwrap_or_default).collect())
     }
 
-    /// Gives a fate to the requests that were not read back. For each outcome, `indexed` is what the index said when
-    /// the read-back began: those that the polls found are asked for too, since an acknowledged trace must stay.
-    pub(super) async fn complete(&self, indexed: &[bool], audited: &mut Audited) -> Result<()> {
+    /// Gives a fate to the requests that were not read back. Those that the polls found are asked for too, since an
+    /// acknowledged trace must stay.
+    pub(super) async fn complete(&self, audited: &mut Audited) -> Result<()> {
         let has_refused = !audited.refusals.is_empty();
-        let (mut absent, unread) = (Vec::new(), audited.outcomes.iter_mut().zip(indexed).filter(|(o, _)| !o.is_read));
-        for (outcome, &is_indexed) in unread {
-            if is_indexed { outcome.fate = Fate::Stored } else { absent.push(outcome) }
-        }
-        // They may have been stored since.
-        let indexed = self.are_indexed(&Vec::from_iter(absent.iter().map(|outcome| outcome.key))).await?;
+        let unread: Vec<&mut Outcome> = audited.outcomes.iter_mut().filter(|outcome| !outcome.is_read).collect();
+        let indexed = self.are_indexed(&Vec::from_iter(unread.iter().map(|outcome| outcome.key))).await?;
         // The quick lookup may come from a replica that is behind, so an absence that would be a violation is confirmed.
         let may_be_absent = |outcome: &Outcome| outcome.fate != Fate::Stored && self.circumstances.refuses;
         let doubts =
-            absent.iter().zip(&indexed).filter(|(outcome, is_indexed)| !**is_indexed && !may_be_absent(outcome));
+            unread.iter().zip(&indexed).filter(|(outcome, is_indexed)| !**is_indexed && !may_be_absent(outcome));
         let doubts: Vec<Key> = doubts.map(|(outcome, _)| outcome.key).collect();
         let stamps = self.stamps(&doubts).await?;
-        for (outcome, is_indexed) in absent.into_iter().zip(indexed) {
+        for (outcome, is_indexed) in unread.into_iter().zip(indexed) {
             let is_stamped = || doubts.binary_search(&outcome.key).is_ok_and(|place| !stamps[place].is_empty());
             let (fate, problem) = match (is_indexed || is_stamped(), outcome.fate) {
                 (true, _) => (Fate::Stored, None),

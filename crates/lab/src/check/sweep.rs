@@ -43,21 +43,21 @@ impl Limits {
 impl Audit {
     /// Reads back what the time allows, and asks the index about the rest of the `census`.
     pub async fn run(self: &Arc<Self>, census: Vec<Outcome>) -> Audited {
-        let (keys, suspects) = (Vec::from_iter(census.iter().map(|outcome| outcome.key)), self.suspects(&census));
-        let (start, limits) = (Instant::now(), self.limits);
+        let (suspects, start, limits) = (self.suspects(&census), Instant::now(), self.limits);
         let misses = suspects.chunks(SUSPECTS_IN_BATCH).map(<[Key]>::to_vec);
-        let (mut audited, misses, indexed, unflagged) = tokio::join!(
+        let (mut audited, misses, unflagged) = tokio::join!(
             self.sample(&suspects),
             self.read(misses, suspects.len(), None),
-            announced("Looked up every flagged request", start, limits.hold(self.are_indexed(&keys))),
             limits.hold(self.unflagged()),
         );
         audited.merge(misses);
         eprintln!("Read back {} traces after {:.1?}.", audited.outcomes.len(), start.elapsed());
         audited.place_among(census);
-        let completed = limits.hold(async { self.complete(&indexed?, &mut audited).await }).await;
-        let errors = [completed.err(), unflagged.map(|unflagged| audited.merge(unflagged)).err()];
-        for error in errors.into_iter().flatten() {
+        // These come last, to see what was lost or stored meanwhile.
+        let (completed, again) = tokio::join!(limits.hold(self.complete(&mut audited)), limits.hold(self.unflagged()));
+        let again = again.map(|again| Audited { unflagged_checked: 0, ..again });
+        let errors = [unflagged, again].map(|unflagged| unflagged.map(|unflagged| audited.merge(unflagged)).err());
+        for error in errors.into_iter().chain([completed.err()]).flatten() {
             audited.findings.add(Promise::Durable, "unreadable", format!("{error:#}"));
         }
         let is_readable = !audited.findings.kinds.contains_key(&(Promise::Durable, "unreadable"));
@@ -141,10 +141,4 @@ impl Audit {
 
 async fn seat(seats: &Arc<Semaphore>) -> OwnedSemaphorePermit {
     seats.clone().acquire_owned().await.expect("it is never closed")
-}
-
-async fn announced<T>(what: &str, start: Instant, work: impl Future<Output = T>) -> T {
-    let result = work.await;
-    eprintln!("{what} after {:.1?}.", start.elapsed());
-    result
 }
