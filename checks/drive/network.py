@@ -73,7 +73,8 @@ class Network:
 
     def _ask_for_caller(self, callee: int, link: asyncio.StreamWriter) -> int | None:
         self._asking.send((callee, link.get_extra_info("peername"), link.get_extra_info("sockname")))
-        return self._asking.recv()
+        caller: int | None = self._asking.recv()
+        return caller
 
     async def _link(self, callee: int, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError):
