@@ -108,6 +108,8 @@ pub(crate) struct Collection {
     pub notes: Vec<TriggerNote>,
     /// From an orphaned pin, before this coordinator had met its origin.
     nameless_trigger: Option<Trigger>,
+    /// The origins of triggers that came only from orphaned pins, until they are known and asked.
+    pub origins: Vec<HostId>,
     /// The triggers from the query API that wait for this collection.
     pub manual: Vec<TriggerId>,
     pub walk: Walk,
@@ -163,6 +165,7 @@ impl Collection {
             class: Class::Slow,
             notes: room.notes,
             nameless_trigger: None,
+            origins: Vec::new(),
             manual: Vec::new(),
             walk: Walk::new(room.asked),
             evidence: Evidence { visits: room.visits, calls: room.calls, marks: Vec::new() },
@@ -221,6 +224,17 @@ impl Collection {
             None => return self.nameless_trigger = Some(trigger),
         };
         self.add_note(TriggerNote { host, class: trigger.class, unix_us: trigger.unix_us, cause });
+    }
+
+    /// A trigger shows its origin's part in the request as its own offer would, whoever passed it on.
+    pub(crate) fn ask_origins(&mut self, shared: &mut Shared) {
+        for id in std::mem::take(&mut self.origins) {
+            match shared.fleet.find(id) {
+                Some(origin) if self.visit_host(origin, false, shared) => self.walk.entry(origin).has_claimed = true,
+                None if shared.fleet.roster_version == 0 => self.origins.push(id),
+                _ => {}
+            }
+        }
     }
 
     /// Lists the trigger whose origin was not known when it came.

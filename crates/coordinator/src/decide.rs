@@ -41,6 +41,7 @@ impl Collection {
         }
         let now = shared.now;
         self.resume(shared);
+        self.ask_origins(shared);
         self.was_pulling = !self.is_over_limit && self.is_pulling(shared);
         if self.was_pulling {
             return self.keep_pulling(shared);

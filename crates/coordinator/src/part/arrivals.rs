@@ -82,7 +82,8 @@ impl Turn<'_, '_> {
         self.shared.stats.offers += 1;
         let Offer { trace, reason, waited_ms, crumbs } = offer;
         // An ask pins a trace on a host that holds nothing of it, too.
-        let holds_records = !(matches!(reason, OfferReason::Orphaned { .. }) && crumbs.is_empty());
+        let is_orphaned = matches!(reason, OfferReason::Orphaned { .. });
+        let holds_records = !(is_orphaned && crumbs.is_empty());
         let (trigger, cause) = match reason {
             OfferReason::Fired { trigger, cause } => (Some(trigger), cause),
             OfferReason::Orphaned { trigger } => (Some(trigger), Cause::default()),
@@ -104,6 +105,8 @@ impl Turn<'_, '_> {
             (None, Some(rolled)) => rolled.is_outdated = true,
             (None, None) => {}
         }
+        let origin = trigger.filter(|_| is_orphaned).map(|trigger| trigger.id.host);
+        collection.origins.extend(origin.filter(|origin| !collection.origins.contains(origin)));
         let is_late_work = collection.is_late_trigger(shared.now - millis(waited_ms.into()));
         // An ask that is still on its way answers this offer. Another would keep a slow host owing for ever.
         if !collection.walk.get(host).is_some_and(|asked| asked.is_ask_on_its_way(&shared.fleet[host])) {

@@ -143,6 +143,23 @@ fn one_of_a_silent_crowd_that_comes_back_alone_brings_its_visit() {
 }
 
 #[test]
+fn an_orphaned_pin_names_its_triggers_origin_even_before_the_roster_is_read() {
+    for is_store_down in [false, true] {
+        let mut rig = Rig::new(3);
+        rig.visit(1, 0, "");
+        rig.kill(1);
+        rig.is_store_down = is_store_down;
+        rig.replace_coordinator();
+        let id = TriggerId { host: HostId::of("host-1"), epoch: Epoch(1), sequence: 1 };
+        rig.offer(0, OfferReason::Orphaned { trigger: Trigger { id, class: Class::Slow, kind: 0, unix_us: 1 } });
+        rig.run(1000);
+        rig.is_store_down = false;
+        rig.run(7000);
+        assert_eq!(rig.verdicts(), ["0 spans, host-1 unreachable"]);
+    }
+}
+
+#[test]
 fn timeouts_and_queues_are_closed_by_a_roll_call() {
     for via in [Via::Timeout, Via::Queue] {
         assert_eq!(chain(via).collect(0, 300), ["4 spans"]);
