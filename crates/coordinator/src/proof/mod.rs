@@ -117,6 +117,15 @@ impl Case<'_> {
         !self.has_evicted(index) && !host.lost_epochs.is_empty() && (has_no_other_loss || is_in_time)
     }
 
+    /// Whether a pool that was lost since then is the likeliest reason for missing records. A host that is slow to answer
+    /// makes the request seem older, so a loss that may be from before it yields to any other reason.
+    fn blames_pool(&self, index: HostIndex, since: Time) -> bool {
+        let host = &self.fleet[index];
+        let has_other_loss =
+            self.has_evicted(index) || (host.has_dropped_from_this_pool() && host.dropped_at >= self.born);
+        host.lost_pool_since(if has_other_loss { since.max(self.begun_by) } else { since })
+    }
+
     /// The host of a crumb that some pool really issued. Any other crumb is forged, or from another fleet.
     fn known(&self, crumb: Crumb) -> Option<HostIndex> {
         self.fleet.find(crumb.host).filter(|&index| {
@@ -219,7 +228,7 @@ impl Case<'_> {
             Absent::Caller if !is_present => self.born - UNDATED_MARGIN,
             _ => self.born,
         };
-        let lost_pool = (host.lost_pool_since(since) && !is_only_silent)
+        let lost_pool = (self.blames_pool(index, since) && !is_only_silent)
             || crumb.is_some_and(|crumb| host.has_lost(crumb.epoch_tag));
         if lost_pool {
             verdict.add(Some(index), GapReason::Crashed, "lost its pool, and its part of this request with it");
@@ -328,7 +337,7 @@ impl Case<'_> {
             let is_only_silent = asked.epoch_tags[..] == [host.info.epoch.tag()] && self.is_unreachable(asked.host);
             let lost_before_answer = !is_only_silent
                 && self.has_served(asked)
-                && host.lost_pool_since(self.born)
+                && self.blames_pool(asked.host, self.born)
                 && !self.evidence.has_host(host.id);
             if lost_before_answer || asked.epoch_tags.iter().any(|&tag| host.has_lost(tag) && !has_visit_of(tag)) {
                 verdict.add(

@@ -136,3 +136,15 @@ fn a_counted_loss_stands_for_a_coordinator_that_cannot_date_the_seal() {
     rig.visit(3, entry, &trail);
     assert_eq!(rig.revise(3, 1000), "3 spans, host-2 unverified");
 }
+
+#[test]
+fn a_paused_host_that_evicted_its_piece_is_not_blamed_for_a_pool_lost_before_the_request() {
+    let mut rig = Rig::new(2);
+    rig.lose_pool(1);
+    rig.run(3000);
+    rig.pair(Via::Direct);
+    rig.evict(1);
+    rig.hosts[1].oldest_ms = Some(rig.now_ms - 10);
+    rig.hosts[1].stalled_until_ms = rig.now_ms + 5000;
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 evicted"]);
+}
