@@ -45,6 +45,8 @@ pub(crate) const DEADLINE: Time = millis(7000);
 pub(crate) const STALL: Time = millis(2100);
 /// A host that may only have stalled is not waited for after this, which leaves time for a commit.
 pub(crate) const LAST_MOMENT: Time = millis(9300);
+/// A seal after this may be committed too late.
+pub(crate) const LAST_SEAL: Time = millis(9700);
 /// A trace should be readable by then.
 pub(crate) const PROMISE: Time = millis(10_000);
 /// A host that answers pings but not an ask is given up on after this long.

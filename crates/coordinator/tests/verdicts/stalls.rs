@@ -166,3 +166,20 @@ fn a_host_that_is_heard_and_never_answers_its_ask_is_given_up_on() {
     run_hearing(&mut rig, 1, 120_000);
     assert_eq!(in_time, ["1 spans, host-1 unreachable"], "two minutes later: {:?}", rig.verdicts());
 }
+
+#[test]
+fn a_trace_that_is_taken_over_late_is_sealed_in_time_unless_its_roll_call_would_get_too_little() {
+    for (waited_ms, is_in_time) in [(9050, true), (9400, false)] {
+        let mut rig = Rig::new(8);
+        rig.run(4000);
+        rig.pair(Via::Proxy);
+        rig.hosts[5].is_paused = true;
+        rig.fire_late(0, Class::Error, waited_ms);
+        rig.run(450);
+        assert!(rig.verdicts().is_empty());
+        rig.run(9900 - 450 - u64::from(waited_ms));
+        assert_eq!(rig.verdicts().len(), usize::from(is_in_time), "{waited_ms}");
+        rig.run(1000);
+        assert_eq!(rig.verdicts(), ["2 spans, host-5 unverified"]);
+    }
+}
