@@ -135,8 +135,9 @@ fn compare(ledger: &Ledger, fired: [(u64, u64); 3], audit: &Audit, audited: &Aud
         let flagged = audited.outcomes.iter().filter(|outcome| matches!(outcome.fate, Fate::Stored | Fate::Expired));
         let traces = flagged.count() as u64 + audited.unflagged_stored;
         let stored = ledger.values().map(|counts| counts.stored).sum::<u64>();
-        let is_exact =
-            harms().next().is_none() && !audit.circumstances.collection_harmed && !audit.circumstances.refuses;
+        // An agent that takes a starved coordinator for dead may be refused by the next, while the first stores the trace.
+        let may_fail_over = audit.circumstances.refuses && audit.circumstances.may_starve;
+        let is_exact = harms().next().is_none() && !audit.circumstances.collection_harmed && !may_fail_over;
         let holds = if is_exact { stored == traces } else { stored <= traces };
         require(holds, "stored traces miscounted", format!("{traces} traces are stored"));
     }
