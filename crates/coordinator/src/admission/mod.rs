@@ -87,8 +87,11 @@ impl Admission {
         if !has_room && class == Class::Error {
             self.errors_shed_at = Some(now);
         }
-        let is_shut = class == Class::Slow
-            && (self.holds_slow_shut(now) || self.pressure.is_shard_full(trace, self.is_shedding()));
+        let is_shut = match class {
+            Class::Slow => self.holds_slow_shut(now) || self.pressure.is_shard_full(trace, self.is_shedding()),
+            Class::Error => !is_rare && self.exact.refuses_errors() && self.pressure.is_shard_full(trace, true),
+            Class::Manual => false,
+        };
         let is_admitted = has_room && !is_shut && (is_rare || self.exact.admits(trace, class, kind));
         self.errors_admitted.0 += u64::from(is_admitted && class == Class::Error);
         is_admitted
@@ -97,8 +100,7 @@ impl Admission {
     /// Whether errors alone would keep the tier busy. Otherwise none is refused to clear a queue of slow traces.
     fn is_busy_with_errors(&self) -> bool {
         let (now, before) = self.errors_admitted;
-        let is_shedding_errors = self.exact.class == Some(Class::Error) && !self.exact.kinds.is_empty();
-        is_shedding_errors
+        self.exact.refuses_errors()
             || before.max(now as f64 * 1e6 / LONGEST_PERIOD as f64) > self.pressure.peak_rate() * ERRORS_SHARE
     }
 

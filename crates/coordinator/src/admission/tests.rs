@@ -223,9 +223,9 @@ fn shedding_ends_on_a_busy_tier_whose_requests_run_long() {
     assert_eq!(tier.run(20, &[(Class::Slow, 2, 9500)]).shares, [1.0]);
 }
 
-/// Twelve shards that each store 1,000 traces a second, but for the first. Returns the slow traces stored a second in
+/// Twelve shards that each store 1,000 traces a second, but for the first. Returns the traces stored a second in
 /// the last ten, the longest wait in them, and the shards for which any was refused.
-fn sharded(first_per_s: u64, offered_per_s: u64) -> (u64, Time, BTreeSet<usize>) {
+fn sharded(class: Class, first_per_s: u64, offered_per_s: u64) -> (u64, Time, BTreeSet<usize>) {
     let mut admission = Admission::default();
     let mut queues = vec![VecDeque::<(TraceId, Time)>::new(); 12];
     let (mut stored, mut longest, mut refused) = (0, 0, BTreeSet::new());
@@ -235,7 +235,7 @@ fn sharded(first_per_s: u64, offered_per_s: u64) -> (u64, Time, BTreeSet<usize>)
         let load = Load { backlog, ..Load::default() };
         for trace in (0..offered_per_s / 100).map(|number| TraceId::from(u128::from(step << 32 | number))) {
             let shard = trace.shard(12) as usize;
-            if admission.advertised.admits(trace, Class::Slow, 1) && admission.admit(trace, Class::Slow, 1, load, now) {
+            if admission.advertised.admits(trace, class, 1) && admission.admit(trace, class, 1, load, now) {
                 admission.pressure.slices.note(trace, true);
                 queues[shard].push_back((trace, now));
             } else {
@@ -258,12 +258,14 @@ fn sharded(first_per_s: u64, offered_per_s: u64) -> (u64, Time, BTreeSet<usize>)
 
 #[test]
 fn a_slow_shard_in_an_overload_neither_takes_the_whole_backlog_nor_slows_the_others() {
-    let (rate, longest, _) = sharded(500, 24_000);
-    assert!(rate >= 11_400 && longest < millis(7000), "{rate} a second, after up to {longest} us");
+    for class in [Class::Slow, Class::Error] {
+        let (rate, longest, _) = sharded(class, 500, 24_000);
+        assert!(rate >= 11_400 && longest < millis(7000), "{rate} {class:?} a second, after up to {longest} us");
+    }
 }
 
 #[test]
 fn a_shard_that_stays_away_costs_only_its_own_traces() {
-    assert_eq!(sharded(0, 1200).2, BTreeSet::new());
-    assert_eq!(sharded(0, 9000).2, BTreeSet::from([0]));
+    assert_eq!(sharded(Class::Slow, 0, 1200).2, BTreeSet::new());
+    assert_eq!(sharded(Class::Slow, 0, 9000).2, BTreeSet::from([0]));
 }
