@@ -1,6 +1,8 @@
 //! The client through which a coordinator writes to the store.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
@@ -60,6 +62,7 @@ struct Shared {
     packers: Semaphore,
     /// Chunks need one of these too, so that seals never wait for a giant trace to be packed.
     chunk_packers: Semaphore,
+    is_hurried: AtomicBool,
     stop: CancellationToken,
     pack_bytes: IntCounter,
     packs_in_flight: IntGauge,
@@ -80,6 +83,7 @@ impl StoreClient {
             idle_packers: Mutex::default(),
             packers: Semaphore::new(cores + chunk_packers),
             chunk_packers: Semaphore::new(chunk_packers),
+            is_hurried: AtomicBool::new(false),
             stop: CancellationToken::new(),
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
@@ -88,6 +92,11 @@ impl StoreClient {
         shared.spawn(shared.clone().dispatch());
         shared.spawn(shared.clone().listen(node.name.as_str().into()));
         (Self { _stop: shared.stop.clone().drop_guard().into(), shared }, receiver)
+    }
+
+    /// A caller that is short of CPU gets the cheapest compression, however low its rate.
+    pub fn set_hurried(&self, is_hurried: bool) {
+        self.shared.is_hurried.store(is_hurried, Relaxed);
     }
 
     /// Never waits. The queue is as long as the caller makes it: the caller bounds what it has unanswered.
@@ -187,7 +196,7 @@ impl Shared {
             let queued = |of: fn(&Lane) -> usize| lanes.iter().flatten().map(of).sum::<usize>() as f64;
             let load = [rate.items.max(queued(Lane::len)), rate.bytes.max(queued(Lane::bytes))];
             let [items, bytes] = load.map(|own| (own * coordinators as f64) as u64);
-            let effort = Effort::for_rate(items, bytes);
+            let effort = if self.is_hurried.load(Relaxed) { Effort::Fast } else { Effort::for_rate(items, bytes) };
             let (period, mut until_next) = (rate.period(shards, coordinators), LONGEST_SLEEP);
             for ([seals, chunks], shard) in lanes.iter_mut().zip(0..) {
                 // Every coordinator's pack reaches the leader together, and they share one round of Raft.

@@ -113,6 +113,10 @@ impl Pressure {
         self.strain >= STRAINED
     }
 
+    pub(crate) fn is_short_of_cpu(&self, load: Load) -> bool {
+        self.is_strained() && (self.window.is_some() || self.in_hand(load) > ENOUGH_TO_CONGEST)
+    }
+
     /// The round trip, as far as it can be this coordinator's doing.
     fn own_delay(&self) -> Time {
         let at_ease = if self.window.is_some() { AT_EASE.1 } else { AT_EASE.0 };
@@ -205,7 +209,7 @@ impl Pressure {
         in_hand > self.most_in_hand(limits) || (is_congested && in_hand > ENOUGH_TO_CONGEST)
     }
 
-    /// Whether to refuse a slow trace for the queue at its shard. That is done once some trace must be refused, or
+    /// Whether to refuse a trace for the queue at its shard. That is done once some trace must be refused, or
     /// the shard has the most work that the whole tier may. It would otherwise get all of the backlog, and its
     /// traces would wait as many times longer as there are shards.
     pub(super) fn is_shard_full(&self, trace: TraceId, is_shedding: bool) -> bool {

@@ -106,6 +106,11 @@ impl Coordinator {
         }
     }
 
+    /// Whether traces queue for its threads.
+    pub fn is_short_of_cpu(&self) -> bool {
+        self.admission.pressure.is_short_of_cpu(self.common.load())
+    }
+
     /// Sends new offers to other coordinators, before a clean stop.
     pub fn drain(&mut self) {
         self.is_draining = true;

@@ -100,6 +100,7 @@ impl Driver {
             let woke = Instant::now();
             if let Some(share) = strain.measure(woke) {
                 self.core.set_strain(share);
+                self.store.set_hurried(self.core.is_short_of_cpu());
             }
             events.drain(..).for_each(|event| self.handle(woke - began, event));
             // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
