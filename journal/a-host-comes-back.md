@@ -25,3 +25,17 @@ A fixed small bound would hold an idle coordinator to a few hundred revisions a 
 hundred thousand. So the window was chosen. Its threshold is 200 ms, at which admission too takes answers to be queueing.
 
 **Cost.** On a busy tier, the revisions that follow a long cut arrive later.
+
+## One of a crowd
+
+**Problem.** In a full-size run, one machine of 33 hosts lost power and another was cut off for 20 s. Two sampled traces never got a queue consumer's
+visit from a host of the second, though it came back with its pool. Over 32 silent hosts share one gap, and the coordinator remembered only the first of them,
+to save memory. That one was dead. Every test of a crowd had brought the whole crowd back, and the simulator's fleets are too small to have one.
+
+| option | why not, or why |
+| --- | --- |
+| Remember the trace under each silent host | 66 entries for each of about 400,000 traces, past the bound of 4 million within seconds. Not built. |
+| Collect all such traces again when any of the crowd returns | About 5 s of the tier's whole work for each wave of returns, to find a few dozen visits. Not built. |
+| Keep one list of those traces, and give each returning host the roll calls that it missed | 16 bytes a trace, and 5 bytes on the wire for each trace and host. Only its hits are collected again. Chosen (f6b4ef8). |
+
+The history check's `stranded` profile was written for it. It has 33 late visits before the change and none after. With a 10 s absence it passed before too.

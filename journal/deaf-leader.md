@@ -40,3 +40,10 @@ a node went deaf. With a store node frozen at 1,500 traces/s
 (`--bench ingest -- --tls --rate 1500 --seconds 6 --signal STOP`), the longest wait for a commit was 1.54, 1.77 and 1.49 s.
 
 The store's own tests cut links without knowing who dialled, so they cannot make one node deaf. `cuts` is the test.
+
+## Dials that never finished
+
+Seed 20 of `cuts` was late again at bf78801, once, on an overloaded machine: 44 reads and one trace. I blamed the connections that are opened when a cut heals. The
+relay's log showed most of them *during* the cut, 20 to 30 a second to the silent node. A dial belonged to the call that began it. When that call timed out, the next
+in line dialled afresh with the few milliseconds that it had left, so a slow handshake could fail again and again. A dial now belongs to its link (460a237). A run opens about 950 connections
+in place of 1,330. The late run did not recur in four runs before the change or two after, so this is the likeliest cause and not a proven one.

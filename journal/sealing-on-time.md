@@ -52,3 +52,21 @@ instead of 131, and 7 roll calls at most instead of 10.
 The history check found a callee that no revision brought. Its caller was `running` at the seal, and lost its pool while a shedding
 coordinator kept its late work waiting. The design has such a caller mark its calls, which needs a way from the agent into the request
 thread. Instead, the last roll call of a running request goes to the fleet and is watched. It costs 5 bytes a host for each such trace.
+
+## A wait with no end
+
+In one full-size run 2 traces were never stored, and 10 triggers were still pending 30 s after the load. A trace that was already 10 s late waited for
+a silent host's full patience, counted from its last word. A host that lags far behind speaks all the time, so that moment never came. Two scripted cases were still
+unsealed after two minutes. 8cbe644 counts from the last ask instead. It fits that run's overloaded machine, but the run left no proof.
+
+## A queue behind the seal
+
+With four faults at full size, 1,302 traces were not readable in 10 s. I expected the returning hosts to be the cause. But 151 of the 153 examined were on two shards
+whose queue was about 3 s long, and 107 came from one coordinator with a slow path to them. Each had waited 7 s for a host and then queued behind traces that had 9 s to
+spare. A coordinator's queue to a shard is now in order of deadline (b780b59). The age comes from the trigger's wall clock, which can change nothing but that order.
+
+## Taken over at the last moment
+
+The history check stored one trace at 10.17 s: a host was cut off, then its coordinator at 8.3 s, then another host. The new coordinator gave its roll call the
+usual second. It now stops at 9.7 s if it took the trace over between 7 and 9.2 s (3dafa32). I did not shorten the wait for every trace, since under overload that would name
+live hosts. A takeover after 9.2 s is still late, and the manual says so: only sealing everything sooner would cure it.

@@ -36,3 +36,7 @@ through OTLP, still go to the fleet; a fleet of that size made mostly of those s
 a service can say so. Five rounds a second are 100,000 of a coordinator's frames at any load, and are nearly all of the
 first row. Skipping hosts that a round does not concern would remove them, but would trust a registration that may be
 stale, so it was not done. Fewer, larger coordinators divide that cost.
+
+**At 3dafa32** the storm rows were run again, and [the manual](../docs/performance.md#ten-thousand-hosts-simulated) has them. Frames fell by a quarter.
+Mixed traffic rose from 23 to 71 MB/s a coordinator: a tenth of its traces now go to the fleet. I take those to be the slow walks that c20e8ad sends there
+to keep the pin promise, and did not confirm it. That path takes at most 1.2 million fingerprints a round.

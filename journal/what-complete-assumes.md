@@ -51,3 +51,11 @@ the only record of that copy is on the silent host. To the coordinator that run 
 While some host misses a narrowed roll call, the coordinator notes the trace under the call's service. When a host that was silent names a
 new service, that service's traces from its absence are collected again. It costs 32 bytes a note and nothing while all hosts answer. With the
 revision undone, the simulator's test fails.
+
+## Two wrong reasons from fresh seeds
+
+- **A trigger with no origin.** After every coordinator had died, a trace came back through another host's orphaned pin. Its revision listed host-1's trigger, and said
+  of host-1 that nothing showed its part in the request. An origin was named only by making the offer itself. It now counts whoever passes the trigger on (a13dac4).
+- **A pause that aged a request.** A request's age is taken at its largest, from when a host was asked. A host that was paused for 6.6 s so made it seem older than a pool
+  lost 5.7 s before it, and was called `crashed` although it had said `evicted`. The largest age is right for doubting `complete`, and wrong as evidence of a crash. A loss that
+  may be from before the request now yields to any other reason.
