@@ -62,7 +62,7 @@ def _is_true_of(facts: Facts, case: Case, body: Body, reason: str, host: str) ->
         case "unanswered":
             return any(case.request.visits[place].host == host for place in case.lacking(body))
         case "unverified":
-            was_wiped = timeline.wiped(host, _seeming_start(facts, case, body), body.stored_at)
+            was_wiped = timeline.seems_wiped(host, _seeming_start(facts, case, body), body.stored_at)
             is_in_doubt = was_wiped or facts.setup.evicts or case.request.via == "otlp"
             return is_in_doubt or _was_waited_for(facts, case, body, reason, host)
     return False

@@ -94,6 +94,32 @@ class Doctored(unittest.TestCase):
         apart = apart.holding(SPANS, ("host-2", "unreachable")).change(Body, stored_at=108.2)
         self.shows(apart, "untrue gap: unreachable")
 
+    def test_a_host_that_never_dialled_a_new_coordinator_is_silent_from_its_start(self) -> None:
+        for kind, started, stored_at, is_true in (
+            ("kill", 100, 104, True),
+            ("kill", 100, 103.7, False),
+            ("kill", 98.6, 104, False),
+            ("pause", 100, 104, False),
+        ):
+            sample = Sample().add(Fault("coordinator-0", kind, 90, started), Fault("host-2", "pause", 100.7, 130))
+            sample.holding(SPANS, ("host-2", "unverified")).change(Body, stored_at=stored_at)
+            self.shows(sample, *() if is_true else ["untrue gap: unverified"])
+
+    def test_a_loss_that_a_coordinator_heard_of_late_casts_doubt_and_proves_nothing(self) -> None:
+        for kind, begin, end, reason, is_true in (
+            ("pause", 89, 98.6, "unverified", True),
+            ("deafen", 89, 98.6, "unverified", True),
+            ("pause", 89, 98.6, "crashed", False),
+            ("pause", 89, 98.4, "unverified", False),
+            ("pause", 90.1, 98.6, "unverified", False),
+            ("mute", 89, 98.6, "unverified", False),
+            ("kill", 89, 98.6, "unverified", False),
+        ):
+            sample = Sample().add(Fault("coordinator-0", kind, begin, end), Fault("host-2", "wipe", 88, 90))
+            self.assertEqual(
+                f"untrue gap: {reason}" not in sample.holding(SPANS, ("host-2", reason)).findings(), is_true
+            )
+
     def test_a_running_request_is_watched_behind_a_lost_pool(self) -> None:
         late = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
         for reason, kinds in (("running", ["surviving spans never stored"]), ("crashed", [])):
