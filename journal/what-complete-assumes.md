@@ -57,5 +57,6 @@ revision undone, the simulator's test fails.
 - **A trigger with no origin.** After every coordinator had died, a trace came back through another host's orphaned pin. Its revision listed host-1's trigger, and said
   of host-1 that nothing showed its part in the request. An origin was named only by making the offer itself. It now counts whoever passes the trigger on (a13dac4).
 - **A pause that aged a request.** A request's age is taken at its largest, from when a host was asked. A host that was paused for 6.6 s so made it seem older than a pool
-  lost 5.7 s before it, and was called `crashed` although it had said `evicted`. The largest age is right for doubting `complete`, and wrong as evidence of a crash. A loss that
-  may be from before the request now yields to any other reason.
+  lost 5.7 s before it, and was called `crashed` although it had said `evicted`. The largest age is right for doubting `complete`, and wrong as evidence of a crash. My first
+  fix used the request's smallest age, and the same seed failed again: a greeting that waited in a paused coordinator's socket made the *pool* seem 3.8 s younger. The dates now yield
+  to any other reason, since `evicted` is true either way.

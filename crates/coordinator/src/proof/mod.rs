@@ -117,13 +117,13 @@ impl Case<'_> {
         !self.has_evicted(index) && !host.lost_epochs.is_empty() && (has_no_other_loss || is_in_time)
     }
 
-    /// Whether a pool that was lost since then is the likeliest reason for missing records. A host that is slow to answer
-    /// makes the request seem older, so a loss that may be from before it yields to any other reason.
+    /// Whether a pool that was lost since then is the likeliest reason for missing records. A delayed message makes the
+    /// request seem older or the pool younger, so the dates yield to any other reason.
     fn blames_pool(&self, index: HostIndex, since: Time) -> bool {
         let host = &self.fleet[index];
         let has_other_loss =
             self.has_evicted(index) || (host.has_dropped_from_this_pool() && host.dropped_at >= self.born);
-        host.lost_pool_since(if has_other_loss { since.max(self.begun_by) } else { since })
+        host.lost_pool_since(since) && !has_other_loss
     }
 
     /// The host of a crumb that some pool really issued. Any other crumb is forged, or from another fleet.

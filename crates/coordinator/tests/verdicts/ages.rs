@@ -148,3 +148,17 @@ fn a_paused_host_that_evicted_its_piece_is_not_blamed_for_a_pool_lost_before_the
     rig.hosts[1].stalled_until_ms = rig.now_ms + 5000;
     assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 evicted"]);
 }
+
+#[test]
+fn a_host_that_evicted_its_piece_is_not_blamed_for_a_pool_that_was_heard_of_late() {
+    let mut rig = Rig::new(2);
+    rig.lose_pool(1);
+    rig.run(3000);
+    rig.pair(Via::Direct);
+    rig.evict(1);
+    // The age in its greeting is out of date by the time that it is read.
+    rig.hosts[1].pool_born_ms = rig.now_ms;
+    rig.kill(1);
+    rig.start(1);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 evicted"]);
+}

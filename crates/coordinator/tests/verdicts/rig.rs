@@ -22,7 +22,7 @@ pub struct Host {
     records: Vec<u8>,
     /// The ticket, its asks, and the bytes sent.
     stream: Option<(Ticket, u32, usize)>,
-    pool_born_ms: u64,
+    pub pool_born_ms: u64,
     /// When the oldest record that it holds was written.
     pub oldest_ms: Option<u64>,
     /// When it last lost a record without remembering whose.
