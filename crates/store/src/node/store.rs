@@ -23,8 +23,8 @@ use crate::shard::History;
 use crate::view::Peer;
 use crate::{blocking, unavailable};
 
-/// Long enough for an election.
-const PATIENCE: Duration = Duration::from_millis(2500);
+/// Long enough for an election, and another if a second fault spoils it.
+const PATIENCE: Duration = Duration::from_secs(4);
 /// How long a replica is waited for when there is another way to answer.
 const SHORT_PATIENCE: Duration = Duration::from_millis(400);
 const SECOND_GLANCE_PATIENCE: Duration = Duration::from_secs(1);
