@@ -59,4 +59,5 @@ revision undone, the simulator's test fails.
 - **A pause that aged a request.** A request's age is taken at its largest, from when a host was asked. A host that was paused for 6.6 s so made it seem older than a pool
   lost 5.7 s before it, and was called `crashed` although it had said `evicted`. The largest age is right for doubting `complete`, and wrong as evidence of a crash. My first
   fix used the request's smallest age, and the same seed failed again: a greeting that waited in a paused coordinator's socket made the *pool* seem 3.8 s younger. The dates now yield
-  to any other reason, since `evicted` is true either way.
+  to any other reason, since `evicted` is true either way. A third run then had the
+  same stale greeting and no eviction, so an agent also greets again when its first answer is slow to come.

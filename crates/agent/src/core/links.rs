@@ -14,6 +14,8 @@ const PING_AFTER_MS: u64 = 300;
 /// A host that was only asked leaves failing over to the trace's origin, and most traces are released by then.
 const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 const SILENT_AFTER_MS: u64 = 400;
+/// A coordinator dates the pool by when it reads the greeting, so one that waited this long for an answer is repeated.
+const STALE_HELLO_MS: u64 = 300;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
 
@@ -38,6 +40,8 @@ pub struct Link {
     id: HostId,
     pub up: bool,
     has_ended: bool,
+    /// When its greeting was sent, until it first answers.
+    greeted_ms: Option<u64>,
     /// Since when it has not answered a ping. It outlasts a reconnection, which a paused process also accepts.
     silent_ms: Option<u64>,
     pub draining: bool,
@@ -208,6 +212,7 @@ impl Agent {
         let hello = self.hello();
         let link = &mut self.links[link];
         (link.up, link.credit, link.quiet_ms) = (true, INITIAL_CREDIT.into(), now.ms);
+        link.greeted_ms = Some(now.ms);
         link.out.push(hello);
         if link.silent_ms.is_some() {
             link.silent_ms = Some(now.ms);
@@ -251,6 +256,10 @@ impl Agent {
     /// Notes a sign of life. A coordinator that can send but not receive goes on pinging and calling the roll, so those
     /// are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
+        if self.links[place].greeted_ms.take().is_some_and(|greeted_ms| self.now.ms > greeted_ms + STALE_HELLO_MS) {
+            let hello = self.hello();
+            self.links[place].out.push(hello);
+        }
         let link = &mut self.links[place];
         if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall { .. }) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);

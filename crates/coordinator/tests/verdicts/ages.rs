@@ -156,9 +156,11 @@ fn a_host_that_evicted_its_piece_is_not_blamed_for_a_pool_that_was_heard_of_late
     rig.run(3000);
     rig.pair(Via::Direct);
     rig.evict(1);
+    rig.kill(1);
+    assert!(rig.collect(0, 100).is_empty());
     // The age in its greeting is out of date by the time that it is read.
     rig.hosts[1].pool_born_ms = rig.now_ms;
-    rig.kill(1);
     rig.start(1);
-    assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 evicted"]);
+    rig.run(7000);
+    assert_eq!(rig.verdicts(), ["1 spans, host-1 evicted"]);
 }
