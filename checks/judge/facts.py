@@ -100,6 +100,7 @@ class Facts:
         self.searches: list[events.Search] = of[events.Search]
         self.views: list[events.View] = of[events.View]
         self.cases: dict[str, Case] = {request.trace: Case(request, self.start) for request in of[Request]}
+        self.has_stock_sdks = any(request.via == "otlp" for request in of[Request])
         for trigger in of[Trigger]:
             self.cases[trigger.trace].triggers.append(trigger)
         for export in of[Export]:

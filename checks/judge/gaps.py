@@ -9,6 +9,7 @@ from checks.judge.facts import Case, Facts, Finding
 # With no fault in the way, the news that a visit has ended reaches the store within this time.
 NEWS_SECONDS = 2.0
 UNKNOWN_AGE_SECONDS = 60.0
+EXPORT_SECONDS = 5.0
 # More silent hosts than this share one gap.
 MOST_HOSTS_LISTED = 32
 # Before a host is named for its silence, each pair is waited for: so much silence, or so long since the trigger.
@@ -62,7 +63,10 @@ def _is_true_of(facts: Facts, case: Case, body: Body, reason: str, host: str) ->
         case "unanswered":
             return any(case.request.visits[place].host == host for place in case.lacking(body))
         case "unverified":
-            was_wiped = timeline.seems_wiped(host, _seeming_start(facts, case, body), body.stored_at)
+            # What another host lacks may have been a stock SDK's span, which is dated only by its export.
+            may_lack_export = facts.has_stock_sdks and any(gap.host != host for gap in body.gaps)
+            since = _seeming_start(facts, case, body) - (EXPORT_SECONDS if may_lack_export else 0)
+            was_wiped = timeline.seems_wiped(host, since, body.stored_at)
             is_in_doubt = was_wiped or facts.setup.evicts or case.request.via == "otlp"
             return is_in_doubt or _was_waited_for(facts, case, body, reason, host)
     return False

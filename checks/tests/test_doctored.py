@@ -120,6 +120,18 @@ class Doctored(unittest.TestCase):
                 f"untrue gap: {reason}" not in sample.holding(SPANS, ("host-2", reason)).findings(), is_true
             )
 
+    def test_an_export_delay_widens_only_a_doubt_that_another_host_has_raised(self) -> None:
+        for via, back, others, is_true in (
+            ("otlp", 93.4, [("host-2", "crashed")], True),
+            ("otlp", 93.2, [("host-2", "crashed")], False),
+            ("otlp", 93.4, [], False),
+            ("direct", 93.4, [("host-2", "crashed")], False),
+        ):
+            sample = wiped("host-2").add(Fault("host-9", "wipe", 90, back))
+            sample.change(Request, lambda request: request.trace == UNFLAGGED, via=via)
+            sample.holding(SPANS, ("host-9", "unverified"), *others)
+            self.assertEqual("untrue gap: unverified" not in sample.findings(), is_true)
+
     def test_a_running_request_is_watched_behind_a_lost_pool(self) -> None:
         late = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
         for reason, kinds in (("running", ["surviving spans never stored"]), ("crashed", [])):
@@ -272,6 +284,14 @@ class Doctored(unittest.TestCase):
         self.shows(searched("running", "svc/1"), "search finds what does not fit")
         self.shows(searched("crashed", "svc/0"))
         self.shows(searched("crashed", "svc/1"), "search finds what does not fit")
+        for reason, is_true in (("running", True), ("crashed", False)):
+            inner = wiped("host-0").holding(SPANS[4:], ("host-0", "crashed"), ("host-1", reason))
+            inner.change(Body, service="svc/1").change(Search, query={"service": "svc/1"})
+            self.assertEqual("search finds what does not fit" not in inner.findings(), is_true)
+        beside_entry = Sample().holding(SPANS[:2], ("host-1", "running")).change(Body, service="svc/1")
+        self.assertIn(
+            "search finds what does not fit", beside_entry.change(Search, query={"service": "svc/1"}).findings()
+        )
         foreign = searched("running", "svc/9").change(Search, query={"service": "svc/9"})
         self.shows(foreign, "search finds what does not fit")
 
