@@ -69,4 +69,4 @@ spare. A coordinator's queue to a shard is now in order of deadline (b780b59). T
 
 The history check stored one trace at 10.17 s: a host was cut off, then its coordinator at 8.3 s, then another host. The new coordinator gave its roll call the
 usual second. It now stops at 9.7 s if it took the trace over between 7 and 9.2 s (3dafa32). I did not shorten the wait for every trace, since under overload that would name
-live hosts. A takeover after 9.2 s is still late, and the manual says so: only sealing everything sooner would cure it.
+live hosts. A later seed did the same with an owner that woke from a pause, which now counts as a takeover. One after 9.2 s is still late, and the manual says so: only sealing everything sooner would cure it.

@@ -11,8 +11,8 @@ use crate::roll::{Audience, ROUND_LIMIT, RoundState};
 use crate::shared::{Effect, Shared};
 use crate::skeleton::{Moment, Skeleton, Suspect};
 use crate::time::{
-    ANSWER_LIMIT, DEADLINE, LAST_CALL, LAST_MOMENT, LAST_SEAL, LONG_AGO, NEVER, PATIENCE_NAMED, PIN_LIMIT, PROMISE,
-    ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT, STALL, Time, WALK_LIMIT, millis,
+    ANSWER_LIMIT, DEADLINE, GRACE, LAST_CALL, LAST_MOMENT, LAST_SEAL, LONG_AGO, NEVER, PATIENCE_NAMED, PIN_LIMIT,
+    PROMISE, ROLL_AGAIN, SILENCE, SLOW_WALK_LIMIT, STALL, Time, WALK_LIMIT, millis,
 };
 use crate::verdict::{Finding, Openings, Signature, Verdict};
 
@@ -286,7 +286,7 @@ impl Collection {
         let is_overdue = confirmed_at > self.start + PROMISE;
         let limit = if is_overdue { confirmed_at + PATIENCE_NAMED } else { self.start + DEADLINE };
         let limit = limit.max(shared.fleet.gathering_until);
-        let last_moment = self.last_moment();
+        let last_moment = self.last_moment(shared);
         let patience = |finding: &Finding| finding.hope_until.min(limit.max(finding.stalled_until.min(last_moment)));
         let silent = verdict.findings.iter().filter(|finding| finding.is_for_silence());
         let mut until = silent.map(patience).max().unwrap_or(LONG_AGO);
@@ -302,10 +302,11 @@ impl Collection {
     }
 
     /// When a host that may only have stalled is given up on. The last roll call gets its time, unless the trace was
-    /// taken over late, yet early enough for hosts to answer and for it to be stored on time.
-    fn last_moment(&self) -> Time {
+    /// taken over or resumed late, yet early enough for hosts to answer and for it to be stored on time.
+    fn last_moment(&self, shared: &Shared) -> Time {
         let (rolled_at, latest) = (self.rolled.as_ref().map_or(LONG_AGO, |rolled| rolled.at), self.start + LAST_SEAL);
-        let is_pressed = (self.start + DEADLINE..=latest - ROUND_LIMIT / 2).contains(&self.asked_at);
+        let resumed_at = self.asked_at.max(shared.grace_until - GRACE);
+        let is_pressed = (self.start + DEADLINE..=latest - ROUND_LIMIT / 2).contains(&resumed_at);
         (rolled_at + ROUND_LIMIT).min(if is_pressed { latest } else { NEVER }).max(self.start + LAST_MOMENT)
     }
 

@@ -29,6 +29,8 @@ pub(crate) const PAUSE: Time = millis(1000);
 pub(crate) const WALK_LIMIT: Time = millis(700);
 /// Likewise one whose hosts answer, and still owe pieces. It leaves time for the roll call to pin within 2 s.
 pub(crate) const SLOW_WALK_LIMIT: Time = millis(1000);
+/// After this process has stalled, no host is blamed for this long.
+pub(crate) const GRACE: Time = millis(1000);
 /// A trace should be pinned by then.
 pub(crate) const PIN_LIMIT: Time = millis(2000);
 /// The least time between the roll calls for a trace that is still running.

@@ -6,7 +6,7 @@ use crate::late;
 use crate::part::Errand;
 use crate::stats::Stats;
 use crate::table::{part_of_ticket, part_of_trace};
-use crate::time::{Time, millis};
+use crate::time::{GRACE, Time, millis};
 
 use super::Coordinator;
 
@@ -22,7 +22,7 @@ impl Coordinator {
         self.set_time(now);
         let now = self.common.now;
         if now - std::mem::replace(&mut self.ticked_at, now) > STALL {
-            self.common.grace_until = now + 2 * STALL;
+            self.common.grace_until = now + GRACE;
         }
         self.links.stamp_pings(&mut self.common);
         self.common.fleet.refresh();
@@ -57,7 +57,7 @@ impl Coordinator {
         let linked = self.common.fleet.hosts.iter().filter(|host| host.link.is_some());
         let silent = linked.filter(|host| host.is_silent(now)).count();
         if self.links.len() >= CROWD && 2 * silent > self.links.len() {
-            self.common.grace_until = now + 2 * STALL;
+            self.common.grace_until = now + GRACE;
         }
         self.late_window.adjust(self.common.stats.late_work, self.admission.pressure.round_trip());
         self.newcomers.review(&self.common.fleet, now, &mut self.returns);

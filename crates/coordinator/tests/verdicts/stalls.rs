@@ -183,3 +183,17 @@ fn a_trace_that_is_taken_over_late_is_sealed_in_time_unless_its_roll_call_would_
         assert_eq!(rig.verdicts(), ["2 spans, host-5 unverified"]);
     }
 }
+
+#[test]
+fn a_coordinator_that_wakes_late_still_seals_in_time() {
+    let mut rig = Rig::new(8);
+    rig.run(4000);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    assert!(rig.collect(0, 5900).is_empty());
+    rig.hosts[5].is_paused = true;
+    rig.now_ms += 2400;
+    rig.run(1500);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unanswered, host-5 unverified"]);
+}
