@@ -8,6 +8,7 @@ use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backtrail_model::TraceId;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
@@ -31,6 +32,8 @@ const LONG_REQUEST_US: u64 = 2_000_000;
 const CALL_US: u64 = 20_000;
 const LONG_REQUEST_POLL_MS: u32 = 2000;
 const RETRY_MS: u32 = 100;
+/// A poll that has no answer by then is put to another store node too.
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const MAX_POLLS_AT_ONCE: usize = 64;
 /// Pins are probed for one trace each tick from its trigger on, and for this many that are overdue.
 const OVERDUE_PROBES_PER_TICK: usize = 2;
@@ -149,6 +152,21 @@ type Poll = (Vec<Key>, Option<Vec<Status>>, u32, u32);
 /// Triggers, and the latest end of a visit.
 type News = (Vec<TriggerFact>, u32);
 
+/// A poll to a node that has just vanished would otherwise outlast its traces' deadlines. It still runs to its end, so
+/// that the node is passed over afterwards.
+async fn first_answer(subject: &Arc<Subject>, traces: Arc<[TraceId]>) -> Option<Vec<Status>> {
+    let (own_subject, own_traces) = (subject.clone(), traces.clone());
+    let first = tokio::spawn(async move { own_subject.statuses(&own_traces).await });
+    let second = async {
+        tokio::time::sleep(HEDGE_AFTER).await;
+        subject.statuses(&traces).await
+    };
+    tokio::select! {
+        answer = first => answer.ok()?.ok(),
+        Ok(answer) = second => Some(answer),
+    }
+}
+
 struct Poller {
     subject: Arc<Subject>,
     watched: Watched,
@@ -260,8 +278,8 @@ impl Poller {
             }
             let subject = self.subject.clone();
             self.polls.spawn(async move {
-                let traces: Vec<_> = keys.iter().map(|&key| subject.schedule.trace(key)).collect();
-                (keys, subject.statuses(&traces).await.ok(), asked_ms, subject.clock.ms())
+                let traces = keys.iter().map(|&key| subject.schedule.trace(key)).collect();
+                (keys, first_answer(&subject, traces).await, asked_ms, subject.clock.ms())
             });
         }
     }
