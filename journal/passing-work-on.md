@@ -44,3 +44,8 @@ The price: a coordinator that restarts while seven others pass on their most get
 With a third of the traces being refused, the ledger counted 1,595,804 stored and the store had 1,595,807. A host had offered one trigger, the share changed
 before its answer came, and a second trigger took both to another coordinator. That one refused them, while the first stored the trace. I inferred this
 from the code, and a unit test then showed the double offer. An offer now stays with the coordinator that has it (bf78801).
+
+## A deaf coordinator that looked alive
+
+The history check found four pins late while a coordinator could send but not hear. No agent failed over. The coordinator's share was coming down in steps, each step went to every
+agent, and an agent took any such message as a sign of life. Pings and roll calls had been left out of that for the same reason, and I had not thought of the new message.

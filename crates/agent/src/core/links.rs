@@ -253,15 +253,15 @@ impl Agent {
         self.links.iter().any(|link| self.now.ms < link.streaming_until_ms)
     }
 
-    /// Notes a sign of life. A coordinator that can send but not receive goes on pinging and calling the roll, so those
-    /// are none. Returns whether the link is up.
+    /// Notes a sign of life. A coordinator that can send but not receive goes on pinging, calling the roll and
+    /// changing its shedding, so those are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
         if self.links[place].greeted_ms.take().is_some_and(|greeted_ms| self.now.ms > greeted_ms + STALE_HELLO_MS) {
             let hello = self.hello();
             self.links[place].out.push(hello);
         }
         let link = &mut self.links[place];
-        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall { .. }) {
+        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall { .. } | ToAgent::Shed(_)) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
                 self.pins.touch_all();

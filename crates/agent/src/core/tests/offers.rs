@@ -67,11 +67,12 @@ fn a_paused_owner_is_replaced_after_700_ms_whether_or_not_it_had_asked() {
 }
 
 #[test]
-fn a_deaf_owner_is_replaced_though_it_goes_on_pinging() {
+fn a_deaf_owner_is_replaced_though_it_goes_on_pinging_and_shedding() {
     let ([first, second, _], mut rig) = (owners(1), flagged(1, Class::Error));
     rig.paused[first] = true;
     for _ in 0..7 {
         rig.receive(first, ToAgent::Ping);
+        rig.receive(first, ToAgent::Shed(<_>::default()));
         rig.wait(100);
     }
     assert_eq!(rig.offered_to(), [first, second]);
