@@ -30,7 +30,7 @@ The count-based rule had a comment that warned of exactly this. A queue in front
 link threads and the deciding thread now time their rests, and a delay counts only if one of them has none. The next run
 refused nothing, on a less busy machine; the unit test holds the case exactly.
 
-The price: a congested network, or agents that collection itself has starved, are seen only by the older counts.
+The price: a congested network, or agents that collection itself has starved, are seen only by the older counts. [The spread](shedding-on-busy-links.md) has since filled most of that hole.
 
 ## Throughput that crept up
 
@@ -83,9 +83,9 @@ Refusing is not what costs throughput: in a profile at five times a core's rate,
 
 The rate on one machine was 82 to 93% of the best at 40 to 100 hosts, against 74 to 90% before, in runs at a load average of 25 to 200. That cannot rank
 the two. With 2,000 links on one core it was 77%, with the core full and the window at its floor throughout. My guess is the cost of telling 2,000 agents of
-each change of threshold, four times a second; it was not profiled.
+each change of threshold, four times a second. [A profile](shedding-on-busy-links.md#still-short) did not bear that out.
 
-In a storm at 2,000 hosts that starved its machine and shed, the ledger had 7 fewer traces stored than the store's 136,174. The cause is not known.
+In a storm at 2,000 hosts that starved its machine and shed, the ledger had 7 fewer traces stored than the store's 136,174. [A repeated offer](shedding-on-busy-links.md#the-ledger) would explain it.
 
 ## Not built
 
