@@ -57,3 +57,14 @@ which a deployed coordinator's default of 2 GiB spares it. The scenario was left
 
 **Wrong guesses.** I expected writing by hand to remove the 7% that serialising took, and about 4% is left. The hottest instruction in deciding was no miss on a
 collection but a copy through the stack, which waited for earlier stores. Prefetching for those stores moved half of its samples to the prefetch.
+
+## On a quiet machine
+
+Five alternating runs of `walk --hosts 12 --seconds 5` on 32 Zen 3 threads, in traces/s a coordinator core. The required 30,000 is missed by 12%.
+
+| | 5a8efcd | f3ed6db |
+| --- | --- | --- |
+| As the scenario is | 23,300 (22,400–24,500) | 26,500 (24,800–27,800) |
+| With `--warm-memory 2GiB` | 24,200 (23,300–26,500) | 26,200 (25,600–29,400) |
+
+So warm memory's gain on six shared cores did not carry over, and does not explain the miss.
