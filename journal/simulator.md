@@ -152,3 +152,10 @@ and the trace was `complete` (1352270). An agent offered an unknown running trac
 The history check's `overload-faults` 20 failed twice more on the way, each time for another cause: [a callee after the seal](sealing-on-time.md#callees-after-the-seal),
 and 45 refused IDs that no store node had. By reading, a coordinator that woke from a pause sent those to its list of live nodes, which was
 empty. That fix (11d328f) has no test of its own. With it, `overload-faults` 20 and 21, `otlp` 50 and `coordinators` 50 passed once each.
+
+## Three more from 120,000 fresh seeds
+
+- **2092571, a false `complete`.** A request with a parent from outside had late work on a host that evicted it, and a callee of that work with its trail stripped. The callee passed for a second
+  entry from outside. That had counted against hosts that evicted only where the fleet has exporters. It now always does.
+- **Harsh 2108535.** A host served a visit in a pool that was lost before it could register, so its crumb looked forged, and the host was only `unverified`.
+- **Harsh 2117875.** A host answered, was cut off, and served again in a new pool. Its silence began after the last ask, which made that crumb look forged too.

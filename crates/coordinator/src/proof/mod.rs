@@ -134,7 +134,7 @@ impl Case<'_> {
             let is_issued = host.info.epoch.tag() == crumb.epoch_tag || host.has_lost(crumb.epoch_tag);
             // A process between pools knows no epoch, and a pool can be lost before it has registered.
             let is_between_pools = host.lost_pool_since(self.born);
-            is_issued || is_between_pools || self.is_unreachable(index)
+            is_issued || is_between_pools || self.is_unreachable(index) || host.is_silent(self.now)
         })
     }
 
@@ -383,7 +383,9 @@ impl Case<'_> {
     /// Whether the host's own word, or a crumb that it really issued, shows that it served the request.
     fn has_served(&self, asked: &Asked) -> bool {
         let host = &self.fleet[asked.host];
-        let is_genuine = |&tag: &u32| tag == host.info.epoch.tag() || host.has_lost(tag);
+        // A pool can be lost before it has registered.
+        let is_genuine =
+            |&tag: &u32| tag == host.info.epoch.tag() || host.has_lost(tag) || host.lost_pool_since(self.born);
         asked.has_claimed || asked.has_more || asked.epoch_tags.iter().any(is_genuine)
     }
 
@@ -406,7 +408,7 @@ impl Case<'_> {
         let lacks_parent = (shape.has_outside_parent() && shape.has_root)
             || (shape.outside_parents.len() > 1 && self.fleet.export_delay(None) > 0);
         // What is missing may be a later visit to a host whose earlier ones are stored.
-        let may_lack_visit = lacks_parent || verdict.findings.iter().any(is_lost);
+        let may_lack_visit = lacks_parent || shape.outside_parents.len() > 1 || verdict.findings.iter().any(is_lost);
         for asked in self.walk.iter().filter(|asked| asked.evicted_stored && may_lack_visit) {
             verdict.add(Some(asked.host), GapReason::Unverified, "evicted this request, perhaps with a later visit");
         }
