@@ -139,7 +139,11 @@ impl Agent {
                 let is_owed = is_trigger && may_be_stored && (pin.unstored || self.visits.is_running(trace));
                 pin.hold_ms = if is_over && is_owed { now_ms + LATER_RETRY_MS } else { pin.hold_ms };
                 pin.asked = None;
-                self.links.set_offered(pin, None, now_ms);
+                // The offer of a higher class still stands there. Another coordinator might refuse what that one stores.
+                let stands = |offered: Offered| usize::from(offered.link) == link && !offered.answered;
+                if is_over || ticket.is_some() || !pin.offered.is_some_and(stands) {
+                    self.links.set_offered(pin, None, now_ms);
+                }
                 for pending in refused {
                     self.refuse(trace, pending.class, reason, 1 + u64::from(pending.repeats));
                 }

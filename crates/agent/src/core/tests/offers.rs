@@ -247,6 +247,16 @@ fn a_second_trigger_follows_the_first_offer_when_shares_change() {
 }
 
 #[test]
+fn an_error_stays_with_the_coordinator_that_refused_only_the_slow_trigger_before_it() {
+    let (mut rig, owner) = (flagged(1, Class::Slow), owners(1)[0]);
+    rig.fire(1, Class::Error);
+    assert_eq!(rig.offered_to(), [owner; 2]);
+    rig.receive(owner, ToAgent::Shed(Box::new(Shedding::passing_on(u16::MAX))));
+    rig.answer_offer(owner, 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+    assert!(rig.offers().is_empty() && rig.is_pinned(1));
+}
+
+#[test]
 fn no_slow_trace_is_offered_anywhere_while_one_coordinator_refuses_errors() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     let mut elsewhere = (1..).filter(|&trace| owners(trace)[0] != 0);
