@@ -53,6 +53,14 @@ stored, and its trigger counted as refused. A refused trigger is now remembered 
 The lab had allowed the ledger to be short wherever anything was refused. It now allows that only with faults, or in an untimed run. It can still happen when an agent takes a coordinator for dead and the next refuses,
 or when a host fires again over a second later on a link that is further behind than that.
 
+## On the fleet again
+
+On slower machines the scenario stored 93% of its best, favoured errors and gave no untrue gap. It still had 47 late pins, as the load doubled, and the ledger was 18 short. Two changes followed, both
+from reading. Neither failure had shown in that form on one machine.
+
+- The first window is about what is already in hand, and errors could fill 1.6 windows. A coordinator that stored 20,000 traces/s had 39,000 under way. The bound on walks now holds with a window too.
+- When a slow trigger was refused, its host offered an error of the same trace afresh, perhaps to another coordinator, which could refuse what the first was storing. The first offer now stands.
+
 ## Still short
 
 With coordinators on one core, the share of the best is 68 to 96%. That core is full throughout, and its speed is not steady on a shared machine: the same 4,500 traces/s took

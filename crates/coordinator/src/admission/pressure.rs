@@ -197,13 +197,13 @@ impl Pressure {
             Class::Manual => return false,
         };
         let in_hand = self.in_hand(load);
+        let has_many_walks = load.pulling as f64 > self.peak_rate * limits.walking_seconds;
         let is_congested = match self.window {
-            Some(window) => in_hand > window * limits.windows,
+            // The first window is about what is already in hand, and a multiple of that would pin late.
+            Some(window) => in_hand > window * limits.windows || (has_many_walks && self.own_delay() > QUEUEING),
             None if self.link_delay > limits.round_trip => true,
             // Requests that run long keep walks under way too, so their number alone shows nothing.
-            None if self.is_saturated && load.pulling as f64 > self.peak_rate * limits.walking_seconds => {
-                self.own_delay() > QUEUEING
-            }
+            None if self.is_saturated && has_many_walks => self.own_delay() > QUEUEING,
             None => self.own_delay() > limits.round_trip,
         };
         in_hand > self.most_in_hand(limits) || (is_congested && in_hand > ENOUGH_TO_CONGEST)
