@@ -68,5 +68,5 @@ spare. A coordinator's queue to a shard is now in order of deadline (b780b59). T
 ## Taken over at the last moment
 
 The history check stored one trace at 10.17 s: a host was cut off, then its coordinator at 8.3 s, then another host. The new coordinator gave its roll call the
-usual second. It now stops at 9.7 s if it took the trace over between 7 and 9.2 s (3dafa32). I did not shorten the wait for every trace, since under overload that would name
-live hosts. A later seed did the same with an owner that woke from a pause, which now counts as a takeover. One after 9.2 s is still late, and the manual says so: only sealing everything sooner would cure it.
+usual second. It now stops at 9.7 s if it took the trace over between 7 and 9.2 s (3dafa32). At first I kept the full second for other traces, for fear of naming
+live hosts under overload. Then a request that ended at 9.13 s was stored at 10.19 s, so any roll call that begins by 9.2 s now stops there too. A later seed did the same with an owner that woke from a pause, which now counts as a takeover. One after 9.2 s is still late, and the manual says so: only sealing everything sooner would cure it.

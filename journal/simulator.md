@@ -159,3 +159,4 @@ empty. That fix (11d328f) has no test of its own. With it, `overload-faults` 20 
   entry from outside. That had counted against hosts that evicted only where the fleet has exporters. It now always does.
 - **Harsh 2108535.** A host served a visit in a pool that was lost before it could register, so its crumb looked forged, and the host was only `unverified`.
 - **Harsh 2117875.** A host answered, was cut off, and served again in a new pool. Its silence began after the last ask, which made that crumb look forged too.
+  My first fix called such a host `running`, and three seeds with real forgeries failed. It is `unreachable`.

@@ -301,12 +301,13 @@ impl Collection {
         (now < until).then(|| Next::Wait(until.min(now + period)))
     }
 
-    /// When a host that may only have stalled is given up on. The last roll call gets its time, unless the trace was
-    /// taken over or resumed late, yet early enough for hosts to answer and for it to be stored on time.
+    /// When a host that may only have stalled is given up on. The last roll call gets its time, unless half of that lets
+    /// the trace be stored on time. After a late takeover or a pause, the half counts from then.
     fn last_moment(&self, shared: &Shared) -> Time {
         let (rolled_at, latest) = (self.rolled.as_ref().map_or(LONG_AGO, |rolled| rolled.at), self.start + LAST_SEAL);
         let resumed_at = self.asked_at.max(shared.grace_until - GRACE);
-        let is_pressed = (self.start + DEADLINE..=latest - ROUND_LIMIT / 2).contains(&resumed_at);
+        let began_at = if resumed_at >= self.start + DEADLINE { resumed_at } else { rolled_at };
+        let is_pressed = began_at + ROUND_LIMIT / 2 <= latest;
         (rolled_at + ROUND_LIMIT).min(if is_pressed { latest } else { NEVER }).max(self.start + LAST_MOMENT)
     }
 

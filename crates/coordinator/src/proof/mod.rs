@@ -232,7 +232,7 @@ impl Case<'_> {
             || crumb.is_some_and(|crumb| host.has_lost(crumb.epoch_tag));
         if lost_pool {
             verdict.add(Some(index), GapReason::Crashed, "lost its pool, and its part of this request with it");
-        } else if self.is_unreachable(index) {
+        } else if self.is_unreachable(index) || (crumb.is_some() && !is_present && host.is_silent(self.now)) {
             self.unreachable(index, verdict);
         } else if self.has_evicted(index) {
             verdict.add(Some(index), GapReason::Evicted, "evicted its part of this request");
