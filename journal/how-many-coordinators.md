@@ -19,3 +19,11 @@ These machines were also quicker than the earlier ones, by about a third at the 
 
 **Wrong guess.** Shards 0, 4 and 8 were the slow ones in three runs, and share their nodes with the fleet's group, so I suspected the roster and ledger. With 2,000 agents on one machine
 those nodes took no more CPU than the rest. The same three had carried 50,000 traces/s for other coordinators; the slow part was one machine's path to them.
+
+## What it did not give
+
+On slower machines, five coordinators carried the thinned storm with nothing late, but on 20.2 cores. The same work costs 1.6 times as much CPU on one set of machines as on
+another, which is more than any tier's shape saves. Five with twelve store nodes were never run on quick machines, so 16 cores with every trace in time is not shown.
+
+Six was then too few for faults. One could store only 4,500 traces/s, another was killed, and 14% of the traces were refused, where an earlier set with six good machines refused 0.4%.
+So the manual still advises eight for this storm.
