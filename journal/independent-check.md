@@ -50,7 +50,7 @@ complete, and the ledger always balanced.
 The last of them were 28 runs. At 8de6e31, every profile ran on the fresh seed 30, and the three that had been open ran on
 seed 20. After a change to the store's memory use, `store`, `stores`, `five-stores`, `store-cuts` and `everything` ran on
 seed 31 at 7bea921. They checked 323,662 traces, 3.4 million reads and 467,555 pin probes through 1,017 faults.
-Twenty-three found nothing, among them all five at 7bea921. These findings were left:
+Twenty-three found nothing, among them all five at 7bea921. These findings were left, and did not come back in the next pass:
 
 | profile and seed | kind | finding | how often |
 | --- | --- | --- | --- |
@@ -161,13 +161,14 @@ Only the four runs that are meant to overload refused anything as `overload`, an
 The pass shows that 266dff5 broke no rule, and not that it works. Its own test is a busy tier at 9,500 triggers/s whose requests run
 long. No profile here reaches that rate, and the same runs passed before the fix. Again no seed was new.
 
-## Where it stands
+## The pass at ef17736
 
 At ef17736 the same 30 runs, once each and unchanged, checked 365,394 stored traces through 1,102 faults. No acknowledged trace was lost,
-changed or falsely complete, and nothing was late. **Two runs failed, and both findings are open.** A live host is `unverified`, as not having
+changed or falsely complete, and nothing was late. **Two runs failed.** A live host was `unverified`, as not having
 answered the roll call, in 9 traces of `otlp` 50 and 1 of `overload-faults` 20. In `otlp` 50 one revision 1 also lacks such a host's span, which
 revision 2 has. The cases read were stored 1.1 to 1.5 s after a coordinator came back from the death of both. By inference, the trace was
-overdue and sealed before every agent had reconnected. The coordinator's code has not changed since 5e02c2c, where both runs passed.
+overdue and sealed before every agent had reconnected. The coordinator's code had not changed since 5e02c2c, where both runs passed.
+Neither finding is still open: since c570f82 a new coordinator [waits for its agents](sealing-on-time.md), and both seeds have [passed once](simulator.md).
 
 ### Limits stated since the first release
 
@@ -187,6 +188,67 @@ limit from a new one, the simulator's failing seeds were played on both commits,
 
 The limits on `span_count` and on a parent from outside became smaller. Outside that section, promise 5 now asks for a host of
 four cores or more, which the design does not. No profile here aims at the first six entries, so a clean run says little of them.
+The promises no longer list a Begin that is exported twice, or a request that keeps calling new hosts.
+
+## Fresh seeds before 0.3.0
+
+The last three passes had repeated the same 30 seeds. This one drew new seeds, mostly for the profiles that mix faults, and followed each
+fix. It added `rot`, `rebuilds` and `stranded`. The machine was shared. Each row counts a run as it was judged at the time.
+
+| commit | runs | requests | faults | failed |
+| --- | --- | --- | --- | --- |
+| 5a8efcd, 8cbe644 and e96d548 | 33, 32 and 11 | 1,808,150 | 2,692 | `everything` 1 and 303, `long` 1, `long-coordinators` 1, `stranded` 1, `eviction-faults` 303, `cuts` 303 |
+| 3dafa32 | 32 | 658,950 | 2,043 | `eviction-faults` 303, `fleet` 409, `everything` 412 and 423, `cuts` 414, `handover-faults` 418 |
+| af567ce | 14 | 308,605 | 1,008 | `otlp` 430, `stranded` 433, `fleet` 442 |
+| f3ed6db | 8 | 144,365 | 921 | None |
+| b54e5dc: every profile on seed 500, and the 16 seeds that had failed | 45 | 1,005,545 | 1,669 | `cuts` 414, `everything` 1, `fleet` 500, `long` 500 |
+| a23d733 | 13 | 409,260 | 276 | `long` 500, `bursts` 600 |
+| ae168e3: 19 profiles on seed 700, and 7 seeds that had failed | 26 | 674,025 | 1,104 | None |
+
+No acknowledged trace was lost, changed or denied with a 404, none was falsely complete, no span was duplicated or foreign, and the ledger
+balanced. These were the product's faults:
+
+| run | finding | cause | outcome |
+| --- | --- | --- | --- |
+| `stranded` 1 | 33 visits came late, one 22 s after its host was back | Only the first of over 32 silent hosts was remembered. | Fixed in f6b4ef8. |
+| `everything` 303 | A host whose trigger is listed is only `unverified` | The trigger came through an orphaned pin, which did not name its origin. | Fixed in a13dac4. |
+| `eviction-faults` 303 | `crashed` for a host that had evicted | It was paused, which made the request seem older than its pool. | Fixed in 9d72e62. |
+| `eviction-faults` 303 again, `handover-faults` 418 | `crashed` for a pool lost over 3 s before the request, in 4 traces | The host's greeting waited for a paused coordinator, which dated the pool by when it read it. | Fixed in 32ef813 and f3ed6db. |
+| `cuts` 414 | 5 reads of `latest` got a 503 on healthy nodes | By inference, a store node went deaf during the election that its own earlier cut had caused. | Since 4ac6f07 a read waits 4 s. |
+| `cuts` 414 again | 4 pins later than 2 s, since agents stayed with a deaf coordinator | It was passing traces on. Its share fell every 500 ms, and each notice counted as a sign of life. | Fixed in 68dcffe. |
+| `cuts` 303 | Stored after 10.17 s | A late takeover gave its roll call a whole second. | Fixed in 3dafa32. |
+| `fleet` 442 | Stored after 10.35 s | By inference, the same after a pause. | Fixed in e6988a4. |
+| `long` 500 | Stored after 10.19 s, and 10.17 s in the next run | By inference, the same for a request that ended at 9.1 s. | Fixed in ae168e3. |
+
+Each of those seeds passed after its fix. A seed does not repeat a race exactly, so that is weak evidence: `eviction-faults` 303, `cuts` 414 and
+`everything` 1 each failed a second time for another cause. The deaf coordinator was found by computing the rendezvous scores of its traces,
+which split the prompt ones from the late ones at one threshold.
+
+`cuts` 20 was late once at bf78801, on an overloaded machine, and passed six runs since. 460a237 cut its connections from about 1,330 to 943 a run.
+
+## Where it stands
+
+No rule was widened for these. Each fails its run if it comes back.
+
+| run | finding | what is known |
+| --- | --- | --- |
+| `fleet` 500 at b54e5dc | 2 of 12,040 traces stored after 15.4 and 15.8 s | They were waiting for silent hosts when a coordinator was paused, 8.6 and 9.2 s after their triggers, and then all coordinators died. A takeover after 9.2 s is [a stated limit](../docs/promises.md#revisions). |
+| `everything` 1 at b54e5dc | 1 of 12,207 stored after 10.75 s | A named host came back at 9.05 s, while another was silent and a coordinator was failing. The history cannot tell a late roll call from a late takeover. |
+| `bursts` 600 at a23d733 | A manual trigger is not listed, in 1 of 36,472 traces | The trace has no span: its only host was wiped while both coordinators were paused. The ledger has two more `not_found` than IDs that were never stored, so the trigger was probably refused, and counted, before the trace was stored. |
+| `everything` 423 at 3dafa32 | One 503 on a healthy node | Reads slowed on every store node 10 s after a build began on the same CPUs. Readers run at a lower priority than the probe, which saw no stall. |
+
+The first two seeds passed at ae168e3, and `everything` 423 at b54e5dc. `bursts` 600 was not run again. The eight profiles that harm only the store last ran at b54e5dc.
+
+The seal may wait for a silent host until 9.3 s, so one more event in the last second can make a trace late. Of 50 fresh seeds from 3dafa32 to
+f3ed6db, 8 failed, half of them through the check's own rules. More seeds will probably find more.
+
+Three changes to other tests were reviewed:
+
+| change | verdict |
+| --- | --- |
+| 1b17333, the lab looks requests up after the read-back | Stricter. A trace that is lost during the read-back is now missed only if it was itself read, and unflagged requests are looked for twice. |
+| f6b4ef8, the scripted rig drops a killed host's unread messages | As strict. Only the test that came with it kills a host that has any. |
+| 701e166, the lab puts a hanging poll to a second store node | As strict on the deadline: a trace is still timed by when an answer arrives. One store node that is slow to answer no longer causes misses, and the figures for failed and slow polls leave it out. |
 
 ## Wrong guesses
 
@@ -209,6 +271,15 @@ Each rule began as strict as the docs could be read. These were corrected, since
 - A revision made by a trigger of a higher class was timed as if it were the first complete one.
 - A pin was expected of a host that had been wiped just before it answered.
 - OTLP exports that a dead agent never took were counted as refused errors.
+- A search matches the request that a summary names, which needs no span. The rule took three corrections: for an entry that
+  is running (`long` and `long-coordinators` 1), for one that crashed, and for a running visit that stands in for a missing entry (`stranded` 433).
+- A call can be lost with a pool while its caller's span survives, and then nothing names the callee (`everything` 1).
+- A host that stops before it has dialled a new coordinator has been silent since that one's start (`fleet` 409).
+- A paused coordinator dates a lost pool late, which the promises allow for `unverified` (`everything` 412).
+- Among stock SDKs, one host's gap makes a request an export delay older for the others (`otlp` 430). The promises had not said so, and now do.
+
+One rule was too lax: it took a coordinator's cut for a host's silence even if the cut had ended before the host's fault (d054d80).
+And `crowd` brought all its hosts back within seconds, which hid the fault that `stranded` shows.
 
 Where a finding became a documented limit, its rule was widened by exactly that limit, and a doctored history shows
 that it reaches no further. A 503 that a later read makes good was first counted as a wrong answer. It is now counted
