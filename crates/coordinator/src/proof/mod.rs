@@ -128,14 +128,15 @@ impl Case<'_> {
 
     /// The host of a crumb that some pool really issued. Any other crumb is forged, or from another fleet.
     fn known(&self, crumb: Crumb) -> Option<HostIndex> {
-        self.fleet.find(crumb.host).filter(|&index| {
-            let host = &self.fleet[index];
-            // A silent host may have a new pool that has not registered yet.
-            let is_issued = host.info.epoch.tag() == crumb.epoch_tag || host.has_lost(crumb.epoch_tag);
-            // A process between pools knows no epoch, and a pool can be lost before it has registered.
-            let is_between_pools = host.lost_pool_since(self.born);
-            is_issued || is_between_pools || self.is_unreachable(index) || host.is_silent(self.now)
-        })
+        // A silent host may have a new pool that has not registered yet.
+        let is_silent = |index| self.is_unreachable(index) || self.fleet[index].is_silent(self.now);
+        self.fleet.find(crumb.host).filter(|&index| self.may_have_issued(index, crumb.epoch_tag) || is_silent(index))
+    }
+
+    /// A process between pools knows no epoch, and a pool can be lost before it has registered.
+    fn may_have_issued(&self, index: HostIndex, epoch_tag: u32) -> bool {
+        let host = &self.fleet[index];
+        epoch_tag == host.info.epoch.tag() || host.has_lost(epoch_tag) || host.lost_pool_since(self.born)
     }
 
     fn asked(&self, host: HostIndex) -> Option<&Asked> {
@@ -382,10 +383,7 @@ impl Case<'_> {
 
     /// Whether the host's own word, or a crumb that it really issued, shows that it served the request.
     fn has_served(&self, asked: &Asked) -> bool {
-        let host = &self.fleet[asked.host];
-        // A pool can be lost before it has registered.
-        let is_genuine =
-            |&tag: &u32| tag == host.info.epoch.tag() || host.has_lost(tag) || host.lost_pool_since(self.born);
+        let is_genuine = |&tag: &u32| self.may_have_issued(asked.host, tag);
         asked.has_claimed || asked.has_more || asked.epoch_tags.iter().any(is_genuine)
     }
 
