@@ -3,6 +3,7 @@
 pub mod cursor;
 pub mod fetch;
 mod fleet;
+pub mod grpc;
 mod id;
 pub mod plain;
 pub mod proto;

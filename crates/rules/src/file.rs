@@ -69,7 +69,7 @@ pub(crate) struct Rule {
     service: Pattern,
     #[serde(default)]
     operation: Pattern,
-    failed: Option<bool>,
+    pub failed: Option<bool>,
     #[serde(default, rename = "min_duration", deserialize_with = "duration_ns")]
     min_duration_ns: Option<u64>,
     #[serde(default, deserialize_with = "attributes")]
@@ -154,7 +154,7 @@ impl Rule {
             Spans::Visit => flag::TOP,
             Spans::Any => 0,
         };
-        flags & needed == needed && self.failed.is_none_or(|failed| failed == (flags & flag::FAILED != 0))
+        flags & needed == needed
     }
 
     /// The conditions that can be checked without reading the span.
@@ -165,7 +165,7 @@ impl Rule {
             && self.sample.is_none_or(|share| place() < share)
     }
 
-    /// The remaining conditions.
+    /// The remaining conditions, apart from `failed`.
     pub fn matches(&self, span: &[u8], head: &SpanHead<'_>, source: &Source) -> bool {
         self.operation.matches(head.name)
             && head.duration_ns() >= self.min_duration_ns

@@ -4,11 +4,11 @@ use std::cell::LazyCell;
 
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
-use backtrail_model::{Cause, Class, Sketch, Source, Text, Threshold, TraceId};
+use backtrail_model::{Cause, Class, Sketch, Source, Threshold, TraceId};
 
 use crate::file::BuiltIn;
 use crate::operations::{self, Map, Operations};
-use crate::{Redactor, Rules, bucket, label};
+use crate::{Redactor, Rules, bucket, failure, has_failed, routine};
 
 const MAX_OPERATIONS: usize = 2048;
 const MAX_OPERATIONS_PER_SERVICE: usize = 256;
@@ -19,7 +19,8 @@ const LONGEST_REPORT_INTERVAL_MS: u64 = 10_000;
 /// The samples behind a threshold count for half after this long, so that a worse informed one can replace it.
 const THRESHOLD_HALF_LIFE_MS: u64 = 600_000;
 const FORGET_IDLE_MS: u64 = 86_400_000;
-const FORGET_UNJUDGED_MS: u64 = 30_000;
+/// An idle operation goes this soon where others lack room. Its threshold comes back with its next report.
+const FORGET_CROWDED_MS: u64 = 30_000;
 const COUNTED_TOGETHER: usize = 256;
 const RECENT_TRACES: usize = 256;
 const FAILED_RULE: &str = "failed";
@@ -123,16 +124,23 @@ impl Judge {
         let head = LazyCell::new(|| SpanHead::scan(span));
         let is_request = header.flags & REQUEST == REQUEST;
         let is_slow = is_request && self.time_request(&SpanHead::scan_timing(span), source, now_ms);
+        let failed = LazyCell::new(|| header.flags & flag::FAILED != 0 || has_failed(span));
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
             return None;
         }
-        let (class, rule) = if is_request && header.flags & flag::FAILED != 0 && fires(BuiltIn::Failed) {
+        let (class, rule) = if is_request && *failed && fires(BuiltIn::Failed) {
             (Class::Error, FAILED_RULE)
         } else {
-            let rule =
-                self.rules.iter().find(|rule| rule.may_match(header, source) && rule.matches(span, &head, source));
-            let slow = || (is_slow && fires(BuiltIn::Slow)).then_some((Class::Slow, "slow"));
+            let rule = self.rules.iter().find(|rule| {
+                rule.may_match(header, source)
+                    && rule.failed.is_none_or(|wanted| wanted == *failed)
+                    && rule.matches(span, &head, source)
+            });
+            let slow = || {
+                (is_slow && fires(BuiltIn::Slow) && !routine::is_prompt_probe(span, &head))
+                    .then_some((Class::Slow, "slow"))
+            };
             rule.map(|rule| (rule.class(), rule.name.as_str())).or_else(slow)?
         };
         if header.flags & flag::TOP == 0 {
@@ -147,12 +155,11 @@ impl Judge {
 
     /// Describes a trigger that `span` fired.
     pub fn cause(&self, rule: &str, span: &[u8], source: &Source) -> Cause {
-        let head = SpanHead::scan(span);
         Cause {
             rule: rule.into(),
             service: operations::name(source.service.as_bytes()),
-            operation: operations::name(head.name),
-            error: if head.failed { label::of_failure(span, &head, self.redactor()) } else { Text::default() },
+            operation: operations::name(SpanHead::scan(span).name),
+            error: failure(span, self.redactor()).unwrap_or_default(),
         }
     }
 
@@ -166,9 +173,9 @@ impl Judge {
             return operation.time(duration_ns, now_ms);
         }
         let (service, name) = (operations::name(source.service.as_bytes()), operations::name(head.name));
-        let Some(operation) = self.operations.entry(service, name) else { return false };
+        // Even without room: the next report is what forgets idle operations.
         self.has_samples = true;
-        operation.time(duration_ns, now_ms)
+        self.operations.entry(service, name).is_some_and(|operation| operation.time(duration_ns, now_ms))
     }
 
     /// Whether any duration is still to be reported.
@@ -193,7 +200,7 @@ impl Judge {
             self.has_samples |= !operation.unreported.is_empty();
         }
         self.operations.retain(|operation, is_full| {
-            let limit = if is_full && operation.slow_ns.is_none() { FORGET_UNJUDGED_MS } else { FORGET_IDLE_MS };
+            let limit = if is_full { FORGET_CROWDED_MS } else { FORGET_IDLE_MS };
             now_ms.saturating_sub(operation.seen_ms) < limit
         });
         sketches

@@ -5,17 +5,19 @@
 
 mod attribute;
 mod bucket;
+mod failure;
 mod file;
 mod judge;
-mod label;
 mod merger;
 mod operations;
 mod pattern;
 mod redact;
+mod routine;
 
+pub use failure::{failure, failure_label, has_failed};
 pub use file::{Rules, RulesError};
 pub use judge::Judge;
-pub use label::failure_label;
 pub use merger::{Merger, MergerConfig};
 pub use operations::OTHER_OPERATIONS;
 pub use redact::Redactor;
+pub use routine::begins_response;

@@ -2,7 +2,7 @@
 
 use backtrail_model::Text;
 
-use crate::label::shortened;
+use crate::failure::shortened;
 
 /// The name under which a service's operations are pooled once the table has no room for them.
 pub const OTHER_OPERATIONS: &str = "(other operations)";

@@ -4,7 +4,7 @@ mod support;
 
 use backtrail_model::proto::Value::{self, Bytes, Varint};
 use backtrail_model::record::{self, Body, Record, flag};
-use backtrail_model::{Class, Source};
+use backtrail_model::{Class, Source, Threshold};
 use backtrail_rules::{Judge, Rules};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -37,13 +37,93 @@ fn record_of(span: &[u8]) -> Vec<u8> {
 
 #[test]
 fn by_default_only_a_failed_entry_fires() {
-    let failed = [span("pay", 5), failure("")].concat();
     for flags in 0..32 {
-        let fired = Judge::default().span(&header(1, flags), &failed, &source("payments"), 0);
+        let span = [span("pay", 5), if flags & flag::FAILED != 0 { failure("") } else { Vec::new() }].concat();
+        let fired = Judge::default().span(&header(1, flags), &span, &source("payments"), 0);
         let expected = (flags == REQUEST | flag::FAILED).then_some((Class::Error, "failed".into()));
         assert_eq!(fired.map(|(class, cause)| (class, cause.rule)), expected);
         assert_eq!(Judge::default().wants(flags), flags & REQUEST == REQUEST);
     }
+}
+
+#[test]
+fn a_server_error_fires_whether_or_not_the_status_was_set() {
+    let number = |key, code| attribute(9, key, (3, Varint(code)));
+    let text = |key, value: &str| attribute(9, key, (1, Bytes(value.as_bytes())));
+    let (http, grpc) = (|code| number("http.response.status_code", code), |code| number("rpc.grpc.status_code", code));
+    let status_ok = message(&[(15, Bytes(&message(&[(3, Varint(1))])))]);
+    let cases = [
+        (vec![http(500)], Some("HTTP 500")),
+        (vec![text("http.status_code", "503")], Some("HTTP 503")),
+        (vec![http(500), text("error.type", "500")], Some("HTTP 500")),
+        (vec![http(500), text("error.type", "TimeoutError")], Some("TimeoutError")),
+        (vec![http(200), grpc(13)], Some("gRPC 13")),
+        (vec![http(200), grpc(14), failure("")], Some("gRPC 14")),
+        (vec![text("rpc.response.status_code", "UNAVAILABLE"), text("error.type", "UNAVAILABLE")], Some("gRPC 14")),
+        (vec![http(200), failure("the stream broke")], Some("the stream broke")),
+        (vec![http(404), failure("")], Some("HTTP 404")),
+        (vec![http(404)], None),
+        (vec![http(200), grpc(0)], None),
+        (vec![http(200), grpc(5)], None),
+        (vec![http(503), status_ok], None),
+    ];
+    for (place, (parts, label)) in cases.into_iter().enumerate() {
+        let span = [span("pay", 5), parts.concat()].concat();
+        for (mut judge, flags) in [(Judge::default(), REQUEST), (judge(SAMPLE), INNER)] {
+            let fired = judge.span(&header(1, flags), &span, &source("payments"), 0);
+            let fired = fired.as_ref().map(|(class, cause)| (*class, cause.error.as_str()));
+            assert_eq!(fired, label.map(|label| (Class::Error, label)), "case {place}");
+        }
+    }
+}
+
+#[test]
+fn a_health_probe_is_slow_only_if_it_also_takes_a_tenth_of_a_second() {
+    let text = |key, value: &str| attribute(9, key, (1, Bytes(value.as_bytes())));
+    for (name, extra, is_probe) in [
+        ("GET /healthz", Vec::new(), true),
+        ("GET /actuator/health/liveness", Vec::new(), true),
+        ("grpc.health.v1.Health/Check", Vec::new(), true),
+        ("GET", text("url.path", "/readyz"), true),
+        ("GET /", text("user_agent.original", "kube-probe/1.33"), true),
+        ("GET /orders/{id}/ready", Vec::new(), false),
+        ("GET /health/claims", Vec::new(), false),
+    ] {
+        let mut judge = Judge::default();
+        let fires = |judge: &mut Judge, duration_ns| {
+            judge
+                .span(&header(1, REQUEST), &[span(name, duration_ns), extra.clone()].concat(), &source("s"), 0)
+                .is_some()
+        };
+        fires(&mut judge, 100_000);
+        judge.set_thresholds(
+            vec![Threshold { service: "s".into(), operation: name.into(), slow_ns: 200_000, samples: 200 }],
+            0,
+        );
+        assert_eq!([fires(&mut judge, 300_000), fires(&mut judge, 100_000_000)], [!is_probe, true], "{name}");
+    }
+}
+
+#[test]
+fn services_that_are_gone_make_room_for_new_ones() {
+    let mut judge = Judge::default();
+    for job in 0..3_000 {
+        let service = format!("job-{job}");
+        judge.span(&header(1, REQUEST), &span("run", 5), &source(&service), 0);
+        judge.set_thresholds(
+            vec![Threshold { service: service.into(), operation: "run".into(), slow_ns: 9, samples: 200 }],
+            0,
+        );
+    }
+    judge.take_sketches(0);
+    let mut reported = Vec::new();
+    for now_ms in [60_000, 61_000] {
+        judge.span(&header(1, REQUEST), &span("run", 5), &source("new"), now_ms);
+        if judge.has_samples() {
+            reported.extend(judge.take_sketches(now_ms).into_iter().map(|sketch| sketch.service));
+        }
+    }
+    assert_eq!(reported, ["new"]);
 }
 
 #[test]

@@ -1,0 +1,35 @@
+//! gRPC's status codes.
+
+/// By number.
+const NAMES: [&str; 17] = [
+    "OK",
+    "CANCELLED",
+    "UNKNOWN",
+    "INVALID_ARGUMENT",
+    "DEADLINE_EXCEEDED",
+    "NOT_FOUND",
+    "ALREADY_EXISTS",
+    "PERMISSION_DENIED",
+    "RESOURCE_EXHAUSTED",
+    "FAILED_PRECONDITION",
+    "ABORTED",
+    "OUT_OF_RANGE",
+    "UNIMPLEMENTED",
+    "INTERNAL",
+    "UNAVAILABLE",
+    "DATA_LOSS",
+    "UNAUTHENTICATED",
+];
+
+pub fn code_name(code: u16) -> Option<&'static str> {
+    NAMES.get(usize::from(code)).copied()
+}
+
+pub fn code_named(name: &[u8]) -> Option<u16> {
+    (0..).zip(NAMES).find_map(|(code, known)| (known.as_bytes() == name).then_some(code))
+}
+
+/// Whether OpenTelemetry's conventions count the code as an error on a server span. The others blame the caller.
+pub fn blames_server(code: u16) -> bool {
+    matches!(code, 2 | 4 | 12..=15)
+}

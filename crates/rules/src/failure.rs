@@ -1,0 +1,142 @@
+//! Whether a span failed, and a label for the sort of failure, by which failures are grouped and shed fairly.
+//!
+//! OpenTelemetry's conventions ask an instrumentation to set the error status for HTTP 5xx and for the gRPC codes
+//! that blame the server. Many leave it unset, so a span with no status is judged by its protocol's code.
+
+use backtrail_model::proto::{Fields, SpanHead, Value};
+use backtrail_model::{Text, grpc};
+
+use crate::Redactor;
+use crate::attribute::{self, field};
+
+const MAX_LABEL_LEN: usize = 48;
+const HTTP: &str = "HTTP";
+const GRPC: &str = "gRPC";
+const STATUS_OK: u64 = 1;
+const STATUS_ERROR: u64 = 2;
+
+/// The label of a span that failed, such as `KeyError`, `HTTP 503` or `gRPC 14`, and `None` for any other span.
+pub fn failure(span: &[u8], redactor: &Redactor) -> Option<Text> {
+    let outcome = Outcome::scan(span);
+    outcome.has_failed().then(|| outcome.label(span, redactor))
+}
+
+/// Whether the span has the error status, or has no status and a server error as its HTTP or gRPC code.
+pub fn has_failed(span: &[u8]) -> bool {
+    Outcome::scan(span).has_failed()
+}
+
+/// Whether the span records an HTTP response's status.
+pub fn has_http_status(span: &[u8]) -> bool {
+    Outcome::scan(span).http.is_some()
+}
+
+/// A protocol's status code, and the attribute that gave it.
+#[derive(Clone, Copy)]
+struct Code<'a> {
+    number: u16,
+    key: &'a [u8],
+}
+
+/// What a span says about how it ended.
+#[derive(Default)]
+struct Outcome<'a> {
+    status: u64,
+    http: Option<Code<'a>>,
+    grpc: Option<Code<'a>>,
+}
+
+impl<'a> Outcome<'a> {
+    fn scan(span: &'a [u8]) -> Self {
+        let mut outcome = Self::default();
+        for field in Fields::new(span) {
+            match field {
+                (field::SPAN_ATTRIBUTES, Value::Bytes(pair)) => outcome.note_attribute(pair),
+                (field::SPAN_STATUS, Value::Bytes(status)) => {
+                    for field in Fields::new(status) {
+                        if let (field::STATUS_CODE, Value::Varint(code)) = field {
+                            outcome.status = code;
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        outcome
+    }
+
+    #[inline]
+    fn note_attribute(&mut self, pair: &'a [u8]) {
+        let Some(key) = attribute::repeated(pair, field::KEY).next() else { return };
+        let value = || attribute::text(attribute::repeated(pair, field::VALUE).last().unwrap_or_default());
+        let number = || str::from_utf8(&value()).ok()?.parse().ok();
+        let code = |number| Code { number, key };
+        match key {
+            b"http.response.status_code" | b"http.status_code" => self.http = number().map(code),
+            b"rpc.grpc.status_code" => self.grpc = number().map(code),
+            // Every RPC system uses this key, and gRPC's values are the names of its codes.
+            b"rpc.response.status_code" => self.grpc = grpc::code_named(&value()).map(code).or(self.grpc),
+            _ => {}
+        }
+    }
+
+    fn has_failed(&self) -> bool {
+        match self.status {
+            STATUS_ERROR => true,
+            STATUS_OK => false,
+            _ => {
+                self.http.is_some_and(|code| (500..600).contains(&code.number))
+                    || self.grpc.is_some_and(|code| grpc::blames_server(code.number))
+            }
+        }
+    }
+
+    /// The most specific of the exception's type, `error.type`, the protocol's code and the status message.
+    /// The label leaves the host, so a redacted attribute is never used.
+    fn label(&self, span: &[u8], redactor: &Redactor) -> Text {
+        let read = |message, number, key: &str| {
+            let value = attribute::find(message, number, key).filter(|_| !redactor.hides(key.as_bytes()));
+            value.map(attribute::text).filter(|text| !text.is_empty())
+        };
+        let exception = attribute::repeated(span, field::SPAN_EVENTS)
+            .filter_map(|event| read(event, field::EVENT_ATTRIBUTES, "exception.type"))
+            .last();
+        // A gRPC call fails inside an HTTP 200, and a code that means success explains nothing.
+        let codes =
+            [(GRPC, self.grpc.filter(|code| code.number != 0)), (HTTP, self.http.filter(|code| code.number >= 400))];
+        let code = codes.into_iter().find_map(|(protocol, code)| {
+            code.filter(|code| !redactor.hides(code.key)).map(|code| format!("{protocol} {}", code.number))
+        });
+        // Where nothing else is known, the conventions put the code itself or `_OTHER` in `error.type`.
+        let adds_to_code = |name: &[u8]| !name.iter().all(u8::is_ascii_digit) && grpc::code_named(name).is_none();
+        let error_type = read(span, field::SPAN_ATTRIBUTES, "error.type")
+            .filter(|name| **name != *b"_OTHER" && (code.is_none() || adds_to_code(name)));
+        match (exception.or(error_type), code) {
+            (Some(name), _) => shortened(&name, MAX_LABEL_LEN),
+            (None, Some(code)) => code.into(),
+            (None, None) => failure_label(SpanHead::scan(span).status_message),
+        }
+    }
+}
+
+/// An error message as a label: the words before the first colon or quote, less those with digits or the look of a
+/// path or address. A protocol's status, such as `HTTP 503`, stays as it is.
+pub fn failure_label(message: &[u8]) -> Text {
+    let message = shortened(message, 4 * MAX_LABEL_LEN);
+    if let Some((protocol, code)) = message.split_once(' ')
+        && code.len() <= 3
+        && [HTTP, GRPC].contains(&protocol)
+    {
+        return message;
+    }
+    let start = message.split([':', '"', '\n']).next().unwrap_or_default();
+    let is_particular = |word: &str| word.contains(|c: char| c.is_numeric() || "/@=".contains(c));
+    let words: Vec<&str> = start.split_whitespace().filter(|word| !is_particular(word)).collect();
+    shortened(words.join(" ").as_bytes(), MAX_LABEL_LEN)
+}
+
+/// At most `max_len` bytes of valid text. Shortening it again changes nothing.
+pub fn shortened(bytes: &[u8], max_len: usize) -> Text {
+    let text = String::from_utf8_lossy(&bytes[..bytes.len().min(max_len + 3)]);
+    text[..text.floor_char_boundary(max_len)].into()
+}
