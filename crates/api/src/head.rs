@@ -1,7 +1,7 @@
 //! A revision's fields in JSON, apart from its spans.
 
-use backtrail_model::{Cause, Class, Gap, GapReason, Text, TriggerNote};
-use backtrail_pack::{Outline, Verdict};
+use backtrail_model::{Basis, Cause, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote};
+use backtrail_pack::{Evidence, Outline, Verdict};
 use serde::Serialize;
 
 use crate::json::{time_ns, time_us};
@@ -24,12 +24,59 @@ pub(crate) struct Summary {
     gap_count: usize,
     class: Class,
     kind: String,
-    cause: Cause,
+    cause: ShownCause,
+    last: String,
+    response_ns: Option<u64>,
+    longest_wait: Option<ShownWait>,
+}
+
+#[derive(Debug, Serialize)]
+struct ShownSite {
+    service: Text,
+    operation: Text,
+    host: Option<Text>,
+    span_id: Option<String>,
+}
+
+impl From<Site> for ShownSite {
+    fn from(Site { service, operation, host, span }: Site) -> Self {
+        Self { service, operation, host: (!host.is_empty()).then_some(host), span_id: span_id(span) }
+    }
+}
+
+#[derive(Debug, Serialize)]
+struct ShownCause {
+    basis: Basis,
+    #[serde(flatten)]
+    site: ShownSite,
+    error: Text,
+    /// Of the trigger that the trace was kept for.
+    rule: Text,
+}
+
+impl ShownCause {
+    fn of(evidence: &Evidence) -> Self {
+        let cause = Outline::cause(&evidence.headline, &evidence.triggers);
+        let rule = Outline::main_trigger(&evidence.triggers).map(|trigger| trigger.cause.rule.clone());
+        Self { basis: cause.basis, site: cause.site.into(), error: cause.error, rule: rule.unwrap_or_default() }
+    }
+}
+
+#[derive(Debug, Serialize)]
+struct ShownWait {
+    #[serde(flatten)]
+    site: ShownSite,
+    duration_ns: u64,
+}
+
+fn span_id(span: u64) -> Option<String> {
+    (span != 0).then(|| format!("{span:016x}"))
 }
 
 impl Summary {
     pub fn of(opened: &Opened) -> Self {
         let (evidence, outline) = (&opened.evidence, &opened.outline);
+        let wait = evidence.headline.longest_wait.clone();
         Self {
             trace_id: opened.trace.to_string(),
             revision: opened.revision(),
@@ -46,7 +93,10 @@ impl Summary {
             gap_count: evidence.gaps.len(),
             class: outline.class,
             kind: format!("{:016x}", outline.kind),
-            cause: Outline::cause(&evidence.headline, &evidence.triggers),
+            cause: ShownCause::of(evidence),
+            last: time_ns(outline.last_unix_ns()),
+            response_ns: evidence.headline.response_ns,
+            longest_wait: wait.map(|wait| ShownWait { site: wait.site.into(), duration_ns: wait.duration_ns }),
         }
     }
 }
@@ -55,6 +105,8 @@ impl Summary {
 pub(crate) struct Head<'a> {
     #[serde(flatten)]
     summary: Summary,
+    as_of: Option<String>,
+    watched_until: Option<String>,
     gaps: Vec<ShownGap<'a>>,
     triggers: Vec<ShownTrigger<'a>>,
 }
@@ -63,6 +115,8 @@ pub(crate) struct Head<'a> {
 struct ShownGap<'a> {
     host: Option<&'a str>,
     reason: GapReason,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cause: Option<Doubt>,
     detail: &'a str,
     parent_span_id: Option<String>,
 }
@@ -81,8 +135,9 @@ impl<'a> Head<'a> {
         let gap = |gap: &'a Gap| ShownGap {
             host: gap.host.as_deref(),
             reason: gap.reason,
+            cause: gap.cause,
             detail: &gap.detail,
-            parent_span_id: (gap.parent_span != 0).then(|| format!("{:016x}", gap.parent_span)),
+            parent_span_id: span_id(gap.parent_span),
         };
         let trigger = |note: &'a TriggerNote| ShownTrigger {
             host: &note.host,
@@ -90,8 +145,11 @@ impl<'a> Head<'a> {
             time: time_us(note.unix_us),
             cause: &note.cause,
         };
+        let known = |unix_us: u64| (unix_us != 0).then(|| time_us(unix_us));
         Self {
             summary: Summary::of(opened),
+            as_of: known(opened.evidence.as_of_unix_us),
+            watched_until: known(opened.evidence.watched_until_unix_us),
             gaps: opened.evidence.gaps.iter().map(gap).collect(),
             triggers: opened.evidence.triggers.iter().map(trigger).collect(),
         }

@@ -408,6 +408,8 @@ impl Collection {
             gaps,
             triggers: self.notes.clone(),
             headline: self.headline(),
+            as_of_unix_us: 0,
+            watched_until_unix_us: 0,
             skeleton: skeleton.encode(&self.evidence, moment),
         });
         self.spool.lent_to = Some(Arc::clone(&seal));

@@ -118,6 +118,7 @@ impl Verdict {
             gaps.extend(placed.iter().take(GAPS_PER_HOST_AND_REASON).map(|finding| Gap {
                 host: finding.host.map(|host| fleet[host].info.name.clone()),
                 reason: finding.reason,
+                cause: None,
                 detail: finding.detail.clone(),
                 parent_span: finding.parent_span,
             }));

@@ -15,5 +15,8 @@ mod trigger;
 pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};
-pub use seal::{Attempt, Chunk, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket, TriggerNote};
+pub use seal::{
+    Attempt, Basis, Chunk, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
+    TriggerNote, Wait,
+};
 pub use trigger::{Cause, Class, Counts, Ledger, Refusal, RefusalReason, Shedding, Trigger, TriggerId};

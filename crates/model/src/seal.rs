@@ -64,12 +64,31 @@ impl GapReason {
     }
 }
 
+/// Why a host that nothing names could not say that it holds no part of a trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    Unreachable,
+    Crashed,
+    Evicted,
+    /// The host runs a stock OpenTelemetry SDK, which does not say how many spans a visit has.
+    NoCounts,
+}
+
+impl Doubt {
+    pub fn name(self) -> &'static str {
+        ["unreachable", "crashed", "evicted", "no_counts"][self as usize]
+    }
+}
+
 /// One thing that a revision lacks.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Gap {
     /// `None` only where nothing identifies the host.
     pub host: Option<Text>,
     pub reason: GapReason,
+    /// Set only on an `unverified` gap. Packs of formats 2 and 3 did not record it.
+    pub cause: Option<Doubt>,
     pub detail: Text,
     /// The span under which the missing work belongs, or zero.
     pub parent_span: u64,
@@ -92,9 +111,56 @@ pub struct Headline {
     pub service: Text,
     pub operation: Text,
     pub start_unix_ns: u64,
+    /// From the start to the end of the latest work, which for a queue task can be long after the response.
     pub duration_ns: u64,
     pub spans: u64,
     pub hosts: u32,
+    /// How long the entry took to answer. `None` where the entry is missing or still running.
+    pub response_ns: Option<u64>,
+    pub longest_wait: Option<Wait>,
+    /// `None` where neither spans nor gaps show one. The trigger's cause then stands in.
+    pub cause: Option<RootCause>,
+}
+
+/// A span, by the names that on-call knows it by.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub service: Text,
+    pub operation: Text,
+    /// Empty where it is unknown.
+    pub host: Text,
+    /// The span's ID, or zero.
+    pub span: u64,
+}
+
+/// The span with the most time that none of its children accounts for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub site: Site,
+    pub duration_ns: u64,
+}
+
+/// What a [`RootCause`] rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    /// A span that failed.
+    Failure,
+    /// A service that was called, and died or never answered.
+    Missing,
+    /// The longest wait.
+    Wait,
+    /// Only what the trigger said.
+    Trigger,
+}
+
+/// What went wrong in a trace. Traces of one class whose causes share service, operation and error are of one kind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootCause {
+    pub basis: Basis,
+    pub site: Site,
+    /// A short label for the sort of failure, with no IDs or numbers in it. It is empty for a wait.
+    pub error: Text,
 }
 
 /// Spans sent ahead of their seal. They stay invisible until a seal of the same attempt commits.
@@ -128,6 +194,10 @@ pub struct Seal {
     /// The first is the trigger that stored the trace.
     pub triggers: Vec<TriggerNote>,
     pub headline: Headline,
+    /// The time as of which the verdict holds, or zero if it is unknown.
+    pub as_of_unix_us: u64,
+    /// Work that begins up to this time still comes in a later revision. Zero if it is unknown.
+    pub watched_until_unix_us: u64,
     /// The evidence behind the verdict, which only coordinators read, to make the next revision.
     pub skeleton: Vec<u8>,
 }

@@ -47,6 +47,8 @@ pub struct Cause {
     pub operation: Text,
     /// A short label for the sort of failure, with no IDs or numbers in it.
     pub error: Text,
+    /// For a slow trigger, the duration that the request exceeded.
+    pub threshold_ns: Option<u64>,
 }
 
 impl Cause {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::compress::{Compressor, decompress};
 use crate::listing::{Lister, Listing};
-use crate::section::{self, PackError, VERSION};
+use crate::section::{self, PackError};
 use crate::spans::{self, Splitter};
 use crate::{Effort, Extent, Item, format_2, words};
 
@@ -30,6 +30,8 @@ pub struct Evidence {
     pub gaps: Vec<Gap>,
     pub triggers: Vec<TriggerNote>,
     pub headline: Headline,
+    pub as_of_unix_us: u64,
+    pub watched_until_unix_us: u64,
     #[serde(with = "serde_bytes")]
     pub skeleton: Vec<u8>,
 }
@@ -70,9 +72,9 @@ impl Block {
     fn decode(version: u8, content: &[u8]) -> Option<Self> {
         let (&codec, mut rest) = content.split_first()?;
         let shape = decompress(version, codec, &mut rest)?;
-        let codes = if version == VERSION { Some(decompress(version, codec, &mut rest)?) } else { None };
+        let codes = if version >= 3 { Some(decompress(version, codec, &mut rest)?) } else { None };
         let listed = decompress(version, codec, &mut rest)?;
-        let (listing, letters) = postcard::take_from_bytes::<Listing>(&listed).ok()?;
+        let (listing, letters) = Listing::take(version, &listed)?;
         let size = listing.span_bytes();
         let mut spans = vec![0; Some(size).filter(|&size| size <= MOST_BYTES)? + SLACK];
         let out = &mut Cursor::new(&mut spans);

@@ -17,6 +17,7 @@ mod block;
 mod compress;
 mod directory;
 mod format_2;
+mod format_3;
 mod hex;
 mod listing;
 mod note;

@@ -11,17 +11,28 @@ use foldhash::HashMap;
 use serde::Deserialize;
 
 use crate::term::{self, Term};
-use crate::{Content, Evidence, Item};
+use crate::{Content, Evidence, Item, format_3};
 
 #[derive(Deserialize)]
-pub struct Listing {
+pub struct Listing<E = Evidence> {
     sources: Vec<Arc<Source>>,
-    entries: Vec<(Option<Evidence>, Groups)>,
+    entries: Vec<(Option<E>, Groups)>,
 }
 
 type Groups = Vec<(u32, u32, u32)>;
 
 impl Listing {
+    /// Reads the listing at the start of `bytes`, and returns it with what follows.
+    pub fn take(version: u8, bytes: &[u8]) -> Option<(Self, &[u8])> {
+        if version > format_3::VERSION {
+            return postcard::take_from_bytes(bytes).ok();
+        }
+        let (Listing { sources, entries }, rest) =
+            postcard::take_from_bytes::<Listing<format_3::Evidence>>(bytes).ok()?;
+        let entries = entries.into_iter().map(|(evidence, groups)| (evidence.map(Evidence::from), groups)).collect();
+        Some((Self { sources, entries }, rest))
+    }
+
     pub fn span_bytes(&self) -> usize {
         self.entries.iter().flat_map(|(_, groups)| groups).map(|&(_, _, len)| len as usize).sum()
     }
@@ -60,9 +71,10 @@ impl Lister {
 
     /// Its groups must be added next.
     pub fn begin_entry(&mut self, item: Item<'_>) {
-        let evidence = item
-            .seal()
-            .map(|seal| (&seal.gaps, &seal.triggers, &seal.headline, serde_bytes::Bytes::new(&seal.skeleton)));
+        let evidence = item.seal().map(|seal| {
+            let times = (seal.as_of_unix_us, seal.watched_until_unix_us);
+            (&seal.gaps, &seal.triggers, &seal.headline, times, serde_bytes::Bytes::new(&seal.skeleton))
+        });
         plain::append(&(evidence, item.spans().len()), &mut self.entries);
     }
 

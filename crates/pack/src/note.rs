@@ -1,12 +1,12 @@
 //! Notes: what search knows of an entry without decompressing it.
 
-use backtrail_model::{Cause, Class, Gap, GapReason, Headline, Seal, TraceId, TriggerNote, plain};
+use backtrail_model::{Basis, Class, Gap, GapReason, Headline, RootCause, Seal, Site, TraceId, TriggerNote, plain};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::section::{self, PackError};
-use crate::{Extent, Item, term};
+use crate::{Extent, Item, format_3, term};
 
 /// The bytes in one block of a split-block Bloom filter, as Parquet specifies it.
 pub const FILTER_BLOCK: usize = 32;
@@ -41,6 +41,8 @@ pub struct Outline {
     /// The request's start, or its first trigger's time where the start is unknown.
     pub start_unix_ns: u64,
     pub duration_ns: u64,
+    /// From the start to the latest work or trigger.
+    pub active_ns: u64,
     pub spans: u64,
     pub class: Class,
     pub verdict: Verdict,
@@ -52,10 +54,13 @@ impl Outline {
     pub fn of(class: Class, headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap]) -> Self {
         let fired_unix_ns = triggers.first().map_or(0, |trigger| trigger.unix_us.saturating_mul(1000));
         let cause = Self::cause(headline, triggers);
-        let parts = [&cause.service, &cause.operation, &cause.error];
+        let parts = [&cause.site.service, &cause.site.operation, &cause.error];
+        let start_unix_ns = if headline.start_unix_ns == 0 { fired_unix_ns } else { headline.start_unix_ns };
+        let last_fired_unix_ns = triggers.iter().map(|trigger| trigger.unix_us.saturating_mul(1000)).max().unwrap_or(0);
         Self {
-            start_unix_ns: if headline.start_unix_ns == 0 { fired_unix_ns } else { headline.start_unix_ns },
+            start_unix_ns,
             duration_ns: headline.duration_ns,
+            active_ns: headline.duration_ns.max(last_fired_unix_ns.saturating_sub(start_unix_ns)),
             spans: headline.spans,
             class,
             verdict: Verdict::of(gaps),
@@ -63,18 +68,29 @@ impl Outline {
         }
     }
 
-    /// Why a trace was kept: the cause of its first trigger of the highest class. Where that names no service or
-    /// operation, the headline's stand in.
-    pub fn cause(headline: &Headline, triggers: &[TriggerNote]) -> Cause {
-        let highest = triggers.iter().rev().max_by_key(|trigger| trigger.class);
-        let mut cause = highest.map(|trigger| trigger.cause.clone()).unwrap_or_default();
-        if cause.service.is_empty() {
-            cause.service = headline.service.clone();
-        }
-        if cause.operation.is_empty() {
-            cause.operation = headline.operation.clone();
-        }
-        cause
+    /// The time of the latest work or trigger.
+    pub fn last_unix_ns(&self) -> u64 {
+        self.start_unix_ns.saturating_add(self.active_ns)
+    }
+
+    /// The trigger that a trace was kept for: its first one of the highest class.
+    pub fn main_trigger(triggers: &[TriggerNote]) -> Option<&TriggerNote> {
+        triggers.iter().rev().max_by_key(|trigger| trigger.class)
+    }
+
+    /// What went wrong: the headline's cause, or else that of the [main trigger](Self::main_trigger). Where the
+    /// trigger names no service or operation, the headline's stand in.
+    pub fn cause(headline: &Headline, triggers: &[TriggerNote]) -> RootCause {
+        headline.cause.clone().unwrap_or_else(|| {
+            let cause = Self::main_trigger(triggers).map(|trigger| trigger.cause.clone()).unwrap_or_default();
+            let service = if cause.service.is_empty() { headline.service.clone() } else { cause.service };
+            let operation = if cause.operation.is_empty() { headline.operation.clone() } else { cause.operation };
+            RootCause {
+                basis: Basis::Trigger,
+                site: Site { service, operation, ..Site::default() },
+                error: cause.error,
+            }
+        })
     }
 
     fn of_seal(seal: &Seal) -> Self {
@@ -92,7 +108,13 @@ pub struct Note<'a> {
 
 impl<'a> Note<'a> {
     pub fn parse(section: &'a [u8]) -> Result<Self, PackError> {
-        let (outline, filter) = postcard::take_from_bytes(section::open(section)?)?;
+        let (outline, filter) = match section::open_versioned(section)? {
+            (..=format_3::VERSION, content) => {
+                let (outline, filter) = postcard::take_from_bytes::<Option<format_3::Outline>>(content)?;
+                (outline.map(Outline::from), filter)
+            }
+            (_, content) => postcard::take_from_bytes(content)?,
+        };
         let is_whole = !filter.is_empty() && filter.len().is_multiple_of(FILTER_BLOCK);
         if is_whole { Ok(Self { outline, filter }) } else { Err(PackError::Corrupt) }
     }

@@ -83,10 +83,14 @@ impl Key {
     }
 }
 
-/// The terms that a seal adds to those of its spans: a host that is only named still finds the trace.
+/// The terms that a seal adds to those of its spans: a host or service that is only named still finds the trace.
 pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each: &mut impl FnMut(Term<'_>)) {
     each(Term::Service(headline.service.as_bytes()));
     of_operation(headline.service.as_bytes(), headline.operation.as_bytes(), each);
+    if let Some(cause) = &headline.cause {
+        each(Term::Service(cause.site.service.as_bytes()));
+        of_operation(cause.site.service.as_bytes(), cause.site.operation.as_bytes(), each);
+    }
     let hosts = gaps.iter().filter_map(|gap| gap.host.as_ref()).chain(triggers.iter().map(|trigger| &trigger.host));
     hosts.for_each(|host| each(Term::Host(host.as_bytes())));
 }

@@ -1,7 +1,7 @@
 //! Packs give back exactly what they were given, find every term, and refuse damage.
 
 use backtrail_model::proto::{Value, write_field};
-use backtrail_model::{Attempt, Chunk, Class, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
+use backtrail_model::{Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
 use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, PackError, Packer, Part, is_intact, salted, term};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -118,7 +118,13 @@ fn alike_group(random: &mut StdRng, spans: u32) -> SpanGroup {
 }
 
 fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
-    let gap = Gap { host: None, reason: GapReason::Evicted, detail: "d".into(), parent_span: 1 };
+    let gap = Gap {
+        host: None,
+        reason: GapReason::Unverified,
+        cause: Some(Doubt::NoCounts),
+        detail: "d".into(),
+        parent_span: 1,
+    };
     Seal {
         trace: u128::from(trace).into(),
         attempt: Attempt { sealer: 7, ticket: Ticket(trace) },
@@ -129,6 +135,8 @@ fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
         gaps: vec![gap; trace as usize % 2],
         triggers: Vec::new(),
         headline: Headline { spans: trace, ..Headline::default() },
+        as_of_unix_us: trace + 5,
+        watched_until_unix_us: trace + 9,
         skeleton: trace.to_le_bytes().into(),
     }
 }
@@ -167,6 +175,10 @@ fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
                     (Part::Seal { base: 2, chunks: 3 }, seal.headline.spans)
                 );
                 assert_eq!((&evidence.gaps, &evidence.skeleton), (&seal.gaps, &seal.skeleton));
+                assert_eq!(
+                    (evidence.as_of_unix_us, evidence.watched_until_unix_us),
+                    (seal.as_of_unix_us, seal.watched_until_unix_us)
+                );
             }
             (Item::Chunk(chunk), None) => {
                 assert_eq!((entry.part, note.outline), (Part::Chunk { index: chunk.index }, None))

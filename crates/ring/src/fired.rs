@@ -59,8 +59,13 @@ impl Fired {
             let len = *rest.split_off_first()?;
             rest.split_off(..usize::from(len)).map(Text::from_utf8_lossy)
         };
-        let cause =
-            Cause { rule: text()?, operation: text()?, error: text()?, service: sources.first()?.service.clone() };
+        let cause = Cause {
+            rule: text()?,
+            operation: text()?,
+            error: text()?,
+            service: sources.first()?.service.clone(),
+            threshold_ns: None,
+        };
         let class = *Class::ALL.get(usize::from(header[7]))?;
         let fired = Self { trace, class, unix_us: u64::from_le_bytes(*header.last_chunk()?), cause };
         rest.is_empty().then_some((fired, len))

@@ -139,7 +139,20 @@ mod tests {
             let triggers = vec![TriggerNote { host: "host".into(), class, unix_us, cause: <_>::default() }];
             let (trace, attempt) = (1.into(), Attempt { sealer: 1, ticket: Ticket(ticket) });
             let (base, chunks, spans, gaps, headline, skeleton) = <_>::default();
-            let seal = Seal { trace, attempt, base, class, chunks, spans, gaps, triggers, headline, skeleton };
+            let seal = Seal {
+                trace,
+                attempt,
+                base,
+                class,
+                chunks,
+                spans,
+                gaps,
+                triggers,
+                headline,
+                as_of_unix_us: 0,
+                watched_until_unix_us: 0,
+                skeleton,
+            };
             lane.push(Write::Seal(seal.into()), PACK_BYTES / 2, since, UNIX_US);
         }
         let packs = std::iter::from_fn(|| lane.take(Instant::now(), Duration::ZERO));

@@ -23,7 +23,8 @@ pub(super) struct Labelled {
 impl Labelled {
     pub fn of(opened: &Opened) -> Self {
         let (evidence, outline, mut attributes) = (&opened.evidence, &opened.outline, Vec::new());
-        let rule = Outline::cause(&evidence.headline, &evidence.triggers).rule;
+        let rule =
+            Outline::main_trigger(&evidence.triggers).map(|trigger| trigger.cause.rule.clone()).unwrap_or_default();
         let gaps = text_array(warnings(&evidence.gaps).take(GAPS_SHOWN).map(|(_, line)| line));
         let text = |text: &'static str| (1, Value::Bytes(text.as_bytes()));
         let always = [

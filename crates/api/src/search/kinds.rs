@@ -63,7 +63,7 @@ async fn describe(reader: &Reader, kind: u64, tally: Tally) -> (Tally, Result<Va
         let cause = Outline::cause(&example.evidence.headline, &example.evidence.triggers);
         json!({
             "kind": format!("{kind:016x}"), "class": example.outline.class,
-            "service": cause.service, "operation": cause.operation, "error": cause.error,
+            "service": cause.site.service, "operation": cause.site.operation, "error": cause.error,
             "count": tally.count, "partial": tally.partial, "max_duration_ns": tally.max_duration_ns,
             "first": time_ns(tally.first_unix_ns), "last": time_ns(tally.newest.key.start_unix_ns),
             "example": example.trace.to_string(),

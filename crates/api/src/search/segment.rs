@@ -24,10 +24,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::query::Hashes;
 
-const MAGIC: [u8; 4] = *b"BTS\x02";
+const MAGIC: [u8; 4] = *b"BTS\x03";
 const PREFIX_LEN: u64 = 8;
 const CHECKSUM_LEN: usize = 8;
-const ROW_LEN: usize = 56;
+const ROW_LEN: usize = 64;
 pub(super) const EXTENSION: &str = "segment";
 
 /// One revision.
@@ -42,10 +42,14 @@ pub(super) struct Row {
 
 impl Row {
     fn append_to(&self, out: &mut Vec<u8>) {
-        let Outline { start_unix_ns, duration_ns, class, verdict, kind, .. } = self.outline;
+        let Outline { start_unix_ns, duration_ns, active_ns, class, verdict, kind, .. } = self.outline;
         let rest = u64::from(self.revision) | (class as u64) << 32 | (verdict as u64) << 40;
         out.extend_from_slice(&self.trace.0);
-        out.extend([self.position, start_unix_ns, duration_ns, kind, rest].iter().flat_map(|word| word.to_le_bytes()));
+        out.extend(
+            [self.position, start_unix_ns, duration_ns, kind, rest, active_ns]
+                .iter()
+                .flat_map(|word| word.to_le_bytes()),
+        );
     }
 
     #[inline]
@@ -58,7 +62,15 @@ impl Row {
             trace: TraceId(bytes.as_chunks().0[0]),
             position: word(0),
             revision: word(4) as u32,
-            outline: Outline { start_unix_ns: word(1), duration_ns: word(2), spans: 0, class, verdict, kind: word(3) },
+            outline: Outline {
+                start_unix_ns: word(1),
+                duration_ns: word(2),
+                active_ns: word(5),
+                spans: 0,
+                class,
+                verdict,
+                kind: word(3),
+            },
         }
     }
 }

@@ -146,6 +146,8 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
         chunks: 0,
         gaps: Vec::new(),
         triggers: vec![TriggerNote { host: "host-0".into(), class: Class::Error, unix_us: START_NS / 1000, cause }],
+        as_of_unix_us: 0,
+        watched_until_unix_us: 0,
         headline: Headline {
             service: "gateway".into(),
             operation: "quote".into(),
@@ -153,6 +155,7 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
             duration_ns: 5_000_000,
             spans: spans.iter().map(|group| u64::from(group.count)).sum(),
             hosts: 1,
+            ..Headline::default()
         },
         spans,
         skeleton: Vec::new(),
@@ -160,7 +163,7 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
 }
 
 pub fn gap(host: &str, reason: GapReason, parent_span: u64) -> Gap {
-    Gap { host: Some(host.into()), reason, detail: "a detail".into(), parent_span }
+    Gap { host: Some(host.into()), reason, cause: None, detail: "a detail".into(), parent_span }
 }
 
 pub fn items(value: &Value) -> impl Iterator<Item = &Value> {

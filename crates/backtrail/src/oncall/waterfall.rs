@@ -35,13 +35,15 @@ pub struct Source {
 pub struct Gap {
     host: Option<String>,
     reason: String,
+    cause: Option<String>,
     detail: String,
     parent_span_id: Option<String>,
 }
 
 impl Gap {
     fn headline(&self) -> String {
-        harmless(&format!("{}: {}", self.host.as_deref().unwrap_or("unknown host"), self.reason))
+        let cause = self.cause.as_ref().map_or(String::new(), |cause| format!(", {cause}"));
+        harmless(&format!("{}: {}{cause}", self.host.as_deref().unwrap_or("unknown host"), self.reason))
     }
 
     pub fn describe(&self) -> String {

@@ -53,6 +53,7 @@ impl Workload {
             duration_ns: (1e6 / random.random_range(1e-6..1.0f64).sqrt()) as u64,
             spans: SPANS.into(),
             hosts: VISITS,
+            ..Headline::default()
         };
         let class = if number.is_multiple_of(10) { Class::Slow } else { Class::Error };
         let (service, operation) = (headline.service.clone(), headline.operation.clone());
@@ -60,12 +61,31 @@ impl Workload {
             host: spans[0].source.host.clone(),
             class,
             unix_us: (headline.start_unix_ns + headline.duration_ns) / 1000,
-            cause: Cause { rule: class.name().into(), service, operation, error: "HTTP 500".into() },
+            cause: Cause {
+                rule: class.name().into(),
+                service,
+                operation,
+                error: "HTTP 500".into(),
+                threshold_ns: None,
+            },
         };
         let attempt = Attempt { sealer: self.seed, ticket: Ticket(number) };
         let skeleton = (0..VISITS * 24).map(|_| random.random()).collect();
         let (gaps, triggers) = (Vec::new(), vec![trigger]);
-        Seal { trace, attempt, base: 0, class, chunks: 0, spans, gaps, triggers, headline, skeleton }
+        Seal {
+            trace,
+            attempt,
+            base: 0,
+            class,
+            chunks: 0,
+            spans,
+            gaps,
+            triggers,
+            headline,
+            as_of_unix_us: 0,
+            watched_until_unix_us: 0,
+            skeleton,
+        }
     }
 }
 

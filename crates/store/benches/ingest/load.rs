@@ -78,6 +78,8 @@ impl Load {
             spans: self.samples[(self.sent % SAMPLES) as usize].clone(),
             gaps: Vec::new(),
             triggers: Vec::new(),
+            as_of_unix_us: 0,
+            watched_until_unix_us: 0,
             headline: Headline { spans: self.spans.into(), hosts: HOSTS, ..Default::default() },
             skeleton: Vec::new(),
         };

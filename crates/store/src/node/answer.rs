@@ -135,7 +135,7 @@ impl Context {
         let location = latest.seal.location;
         let block = self.read(shard, latest.seal.position, location.block).await?;
         let content = blocking(move || Content::read(&block, location.slot)).await.map_err(unavailable)?;
-        let Evidence { gaps, triggers, headline, skeleton } = content.evidence.unwrap_or_default();
+        let Evidence { gaps, triggers, headline, skeleton, .. } = content.evidence.unwrap_or_default();
         let age_ms = unix_us().saturating_sub(latest.committed_unix_us) / 1000;
         Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, gaps, headline, skeleton }))
     }

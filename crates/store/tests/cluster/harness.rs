@@ -335,6 +335,8 @@ impl Writer {
             spans: spans(&self.next.to_string(), 500),
             gaps: Vec::new(),
             triggers: Vec::new(),
+            as_of_unix_us: 0,
+            watched_until_unix_us: 0,
             headline: Headline { spans: 1, ..Default::default() },
             skeleton: self.next.to_le_bytes().into(),
         }
