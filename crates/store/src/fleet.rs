@@ -3,7 +3,8 @@
 //! [`Fleet`] is replicated, and changes only by [`Fleet::sync`] and [`Fleet::trigger`]. [`Dispatcher`] lives on the
 //! leader alone, and may be lost at any time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use backtrail_api::FleetHost;
 use backtrail_model::{
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub const EXPIRE_MS: u64 = 5 * 60_000;
 /// After this long it leaves the roster too.
 const FORGET_MS: u64 = 7 * 24 * 3_600_000;
-/// A full roster forgets its expired hosts at once, and lists no new host until there is room.
+/// A full roster makes room by forgetting departed hosts. Only live ones can keep a new host out.
 const MAX_HOSTS: usize = 100_000;
 /// Further manual triggers are not accepted.
 const MAX_PENDING: usize = 10_000;
@@ -59,7 +60,11 @@ struct Host {
 impl Host {
     fn entry(&self) -> RosterEntry {
         let lost_epochs = self.lost.iter().map(|(epoch, _)| *epoch).collect();
-        RosterEntry { info: self.info.clone(), lost_epochs, departed: self.deregistered || self.expired }
+        RosterEntry { info: self.info.clone(), lost_epochs, departed: self.has_departed() }
+    }
+
+    fn has_departed(&self) -> bool {
+        self.deregistered || self.expired
     }
 
     fn lost_counts(&self) -> Ledger {
@@ -72,6 +77,7 @@ impl Fleet {
         let second = self.clock_ms / 1000;
         self.clock_ms += unix_ms.saturating_sub(self.synced_unix_ms).min(LONGEST_STEP_MS);
         self.synced_unix_ms = unix_ms;
+        self.make_room(&sync.registered);
         sync.registered.iter().for_each(|info| self.register(info));
         sync.statuses.iter().for_each(|(host, epoch, status)| self.report(*host, *epoch, status));
         for id in &sync.departed {
@@ -143,19 +149,34 @@ impl Fleet {
     }
 
     fn expire(&mut self) {
-        let forget_ms = if self.hosts.len() >= MAX_HOSTS { EXPIRE_MS } else { FORGET_MS };
-        self.hosts.retain(|_, host| {
+        let mut over = Vec::new();
+        for (id, host) in &mut self.hosts {
             let silent_ms = self.clock_ms - host.heard_clock_ms;
             if silent_ms >= EXPIRE_MS && !host.expired {
                 host.expired = true;
                 self.roster_changes += 1;
             }
-            if silent_ms >= forget_ms {
-                self.forgotten = add(self.forgotten, add(host.lost_counts(), close(host.status.ledger)));
-                self.roster_changes += 1;
-            }
-            silent_ms < forget_ms
-        });
+            over.extend((silent_ms >= FORGET_MS).then_some(*id));
+        }
+        over.into_iter().for_each(|id| self.forget(id));
+    }
+
+    /// Forgets as many departed hosts as the arriving ones need places, those silent for longest first.
+    fn make_room(&mut self, arriving: &[HostInfo]) {
+        let arriving: BTreeSet<HostId> = arriving.iter().map(|info| HostId::of(&info.name)).collect();
+        let new = arriving.iter().filter(|id| !self.hosts.contains_key(id)).count();
+        let Some(lacking @ 1..) = (self.hosts.len() + new).checked_sub(MAX_HOSTS) else { return };
+        let departed = self.hosts.iter().filter(|(id, host)| host.has_departed() && !arriving.contains(id));
+        let mut departed: BinaryHeap<_> = departed.map(|(id, host)| Reverse((host.heard_clock_ms, *id))).collect();
+        std::iter::from_fn(|| departed.pop()).take(lacking).for_each(|Reverse((_, id))| self.forget(id));
+    }
+
+    /// Takes a host off the roster. Its counts stay in the ledger.
+    fn forget(&mut self, id: HostId) {
+        if let Some(host) = self.hosts.remove(&id) {
+            self.forgotten = add(self.forgotten, add(host.lost_counts(), close(host.status.ledger)));
+            self.roster_changes += 1;
+        }
     }
 
     pub fn has_room_for_trigger(&self) -> bool {
@@ -269,6 +290,7 @@ impl Dispatcher {
         self.synced_ms.insert(sync.coordinator.clone(), now_ms);
         self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < HANDOVER_MS);
         self.owners.retain(|sequence, _| fleet.pending.contains_key(sequence));
+        self.contested.retain(|id, _| fleet.hosts.contains_key(id));
         let hand_out = |&(trace, trigger): &(TraceId, Trigger)| {
             let (owner, since_ms) =
                 self.owners.entry(trigger.id.sequence).or_insert((sync.coordinator.clone(), now_ms));
@@ -370,6 +392,27 @@ mod tests {
         fleet.sync(&report(1, 2, 2, 2), 0);
         assert!(!fleet.view(0).hosts[0].entry.departed);
         assert_eq!(counts(&fleet), [2, 2, 0, 0]);
+    }
+
+    #[test]
+    fn a_full_roster_gives_the_places_of_departed_hosts_to_new_ones_and_keeps_their_counts() {
+        let name = |number: usize| Text::from(if number == 0 { "host".into() } else { number.to_string() });
+        let join = |fleet: &mut Fleet, numbers: std::ops::Range<usize>, unix_ms| {
+            let registered = numbers.map(|number| HostInfo { name: name(number), ..Default::default() }).collect();
+            fleet.sync(&Sync { registered, ..Default::default() }, unix_ms);
+        };
+        let is_listed = |fleet: &Fleet, number| fleet.host_name(HostId::of(&name(number))).is_some();
+        let mut fleet = Fleet::default();
+        join(&mut fleet, 0..1, 0);
+        fleet.sync(&report(0, 1, 2, 1), 0);
+        join(&mut fleet, 1..MAX_HOSTS + 1, 100);
+        assert!(!is_listed(&fleet, MAX_HOSTS), "a live host lost its place");
+
+        let departed = [5, 0].map(|number| HostId::of(&name(number))).into();
+        fleet.sync(&Sync { departed, ..Default::default() }, 200);
+        join(&mut fleet, MAX_HOSTS..MAX_HOSTS + 1, 300);
+        assert_eq!([0, 5, MAX_HOSTS].map(|number| is_listed(&fleet, number)), [false, true, true]);
+        assert_eq!((fleet.forgotten[0].fired, fleet.forgotten[0].pending()), (2, 0));
     }
 
     #[test]
