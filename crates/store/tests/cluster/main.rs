@@ -4,3 +4,4 @@ mod faults;
 mod harness;
 mod membership;
 mod service;
+mod upgrade;

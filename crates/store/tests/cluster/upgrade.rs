@@ -1,0 +1,88 @@
+//! Stores that released versions wrote open whole. `tests/stored/make.py` made them, and saved each version's answers.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, until};
+
+/// Whether `new` says all that `old` did. A later version may add fields.
+fn covers(new: &Value, old: &Value) -> bool {
+    match (new, old) {
+        (Value::Object(_), Value::Object(old)) => old.iter().all(|(key, old)| covers(&new[key], old)),
+        (Value::Array(new), Value::Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| covers(new, old))
+        }
+        _ => new == old,
+    }
+}
+
+/// What an old answer says for ever. A host's state and gauges change with time, so only its identity is kept.
+fn lasting(path: &str, answer: Value) -> Value {
+    if path != "fleet" {
+        return answer;
+    }
+    let identity = |host: &Value| serde_json::json!({"name": host["name"], "epoch": host["epoch"]});
+    serde_json::json!({"hosts": answer["hosts"].as_array().unwrap().iter().map(identity).collect::<Value>()})
+}
+
+async fn opens_whole(version: &str) {
+    // The nodes' addresses are part of the stored data, so test runs on one machine take turns.
+    let turn = File::create(std::env::temp_dir().join(format!("backtrail-upgrade-{version}.lock"))).unwrap();
+    turn.lock().unwrap();
+    let mut cluster = Cluster::plan(3, |config| config.retention = Duration::from_secs(100 * 365 * 86_400));
+    let archive = File::open(format!("{}/tests/stored/{version}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(cluster.dir.path()).unwrap();
+    let answers = std::fs::read(cluster.dir.path().join("answers.json")).unwrap();
+    let answers: BTreeMap<String, Value> = serde_json::from_slice(&answers).unwrap();
+    assert!(answers.keys().any(|path| path.ends_with("revision=2")) && answers.len() > 30);
+    let answers: Vec<_> = answers.into_iter().map(|(path, old)| (lasting(&path, old), path)).collect();
+    for (store, port) in cluster.stores.iter_mut().zip(7430..) {
+        (store.config.advertise, store.config.peers) = (Some(format!("127.{version}:{port}")), Vec::new());
+    }
+    let check = async |cluster: &Cluster, node| {
+        for (old, path) in &answers {
+            let url = format!("/api/v1/{path}");
+            until("the node answers", async || cluster.get(node, &url).await.0 != 503).await;
+            let new = cluster.get(node, &url).await.1;
+            assert!(
+                covers(&new, old),
+                "{path} from node {node}:\n{:.3000}\nwas\n{:.3000}",
+                new.to_string(),
+                old.to_string()
+            );
+        }
+    };
+
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    for node in 0..3 {
+        check(&cluster, node).await;
+        assert_eq!(cluster.metric(node, "index_rebuilds_total").await + cluster.metric(node, "repairs_total").await, 0);
+    }
+
+    // New entries follow the old ones, and an empty node is rebuilt from both.
+    let mut writer = cluster.writer();
+    writer.store(5).await;
+    cluster.crash(0).await;
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.stores[0].config.peers = cluster.addresses();
+    cluster.run(0);
+    cluster.settle().await;
+    cluster.check(&[0], &writer.stored).await;
+    for (old, path) in answers.iter().filter(|(_, path)| path.starts_with("traces/")) {
+        assert!(covers(&cluster.get(0, &format!("/api/v1/{path}")).await.1, old), "{path} after the rebuild");
+    }
+}
+
+#[tokio::test]
+async fn a_store_of_0_2_0_opens_whole() {
+    opens_whole("0.2.0").await;
+}
+
+#[tokio::test]
+async fn a_store_of_0_3_0_opens_whole() {
+    opens_whole("0.3.0").await;
+}
