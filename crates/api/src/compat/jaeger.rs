@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use super::model::Trace;
 use super::survey::{Found, Query, Skimmed, take_attributes};
+use super::viewable::NeverEmpty;
 use super::warned::Warned;
 use crate::error::Failure;
 use crate::params::{Params, now_unix_ns};
@@ -67,9 +68,13 @@ fn opening(errors: Value) -> Vec<u8> {
     json::open_with(&envelope(0, errors), "data")
 }
 
+fn render(opened: &Opened, caveat: Option<&str>) -> NeverEmpty<Warned<Trace>> {
+    NeverEmpty::new(opened, Warned::new(opened, caveat, Trace::new(opened)))
+}
+
 async fn trace(api: State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
     let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
-    let inner = Warned::new(&opened, None, Trace::new(&opened));
+    let inner = render(&opened, None);
     let render = Framed { before: opening(Value::Null), inner, after: ["]}"; 2] };
     Ok(api.respond(&opened, Window::default(), render, JSON).await?)
 }
@@ -107,7 +112,7 @@ async fn search(api: State<Api>, mut params: Params) -> Result<Response, Error> 
     };
     errors.extend(caveat.as_ref().map(|caveat| json!({"code": 503, "msg": caveat})));
     let errors = if errors.is_empty() { Value::Null } else { errors.into() };
-    let render = move |opened: &Opened| Warned::new(opened, caveat.as_deref(), Trace::new(opened));
+    let render = move |opened: &Opened| render(opened, caveat.as_deref());
     Ok(api.list(opening(errors), traces, render, "]}").await?)
 }
 

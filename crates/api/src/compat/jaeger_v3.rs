@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use super::jaeger::operations_asked;
 use super::survey::{Found, Query, Skimmed, take_attributes};
+use super::viewable::{NeverEmpty, Strict};
 use super::warned::Warned;
 use crate::Api;
 use crate::error::Failure;
@@ -48,8 +49,9 @@ impl IntoResponse for Error {
     }
 }
 
-fn render(opened: &Opened, caveat: Option<&str>) -> Warned<otlp::Json> {
-    Warned::new(opened, caveat, otlp::Json::new(opened.trace, Dialect::Otlp))
+fn render(opened: &Opened, caveat: Option<&str>) -> NeverEmpty<Warned<Strict<otlp::Json>>> {
+    let json = Strict::new(opened, otlp::Json::new(opened.trace, Dialect::Otlp));
+    NeverEmpty::new(opened, Warned::new(opened, caveat, json))
 }
 
 async fn trace(api: State<Api>, Path(id): Path<String>) -> Result<Response, Error> {

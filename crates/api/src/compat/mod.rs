@@ -5,6 +5,7 @@ mod jaeger_v3;
 mod model;
 mod survey;
 mod tempo;
+mod viewable;
 mod warned;
 
 use axum::Router;

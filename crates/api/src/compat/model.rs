@@ -103,7 +103,7 @@ struct Span<'a> {
     logs: Vec<Json>,
     #[serde(rename = "processID")]
     process_id: &'a str,
-    warnings: Vec<Json>,
+    warnings: Vec<String>,
 }
 
 /// Writes one trace: its spans, and then the processes that they name.
@@ -132,7 +132,9 @@ impl Trace {
         let (mut tags, mut warnings) = (Vec::new(), Vec::new());
         for pair in bytes_of(span, 9) {
             match split_pair(pair) {
-                (key, any) if key == WARNINGS.as_bytes() => warnings.extend(bytes_of(first(any, 5), 1).map(plain)),
+                (key, any) if key == WARNINGS.as_bytes() => {
+                    warnings.extend(bytes_of(first(any, 5), 1).map(|line| text(first(line, 1))));
+                }
                 _ => tags.push(Tag::of_pair(pair)),
             }
         }
@@ -150,7 +152,7 @@ impl Trace {
         ]));
         if head.duration_ns().is_none() {
             let (start, end) = (head.start_unix_ns, head.end_unix_ns);
-            warnings.push(format!("no duration is known: the span starts at {start} ns and ends at {end} ns").into());
+            warnings.push(format!("no duration is known: the span starts at {start} ns and ends at {end} ns"));
         }
 
         let reference =

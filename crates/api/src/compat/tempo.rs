@@ -11,11 +11,12 @@ use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Source, TraceId};
 use serde_json::json;
 
+use super::viewable::{NeverEmpty, Strict};
 use crate::Api;
 use crate::error::Failure;
 use crate::head::warnings;
 use crate::otlp::{Dialect, Json, Protobuf};
-use crate::reader::Wanted;
+use crate::reader::{Opened, Wanted};
 use crate::spans::{Framed, Render, Window};
 use crate::traces::JSON;
 
@@ -37,12 +38,16 @@ fn wants_protobuf(headers: &HeaderMap) -> bool {
     headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok()).is_some_and(|accept| accept.contains(PROTOBUF))
 }
 
+fn viewable<R>(opened: &Opened, format: R) -> NeverEmpty<Strict<R>> {
+    NeverEmpty::new(opened, Strict::new(opened, format))
+}
+
 async fn first_version(api: State<Api>, Path(id): Path<String>, headers: HeaderMap) -> Result<Response, Failure> {
     let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
     if wants_protobuf(&headers) {
-        return api.respond(&opened, Window::default(), Protobuf(opened.trace), PROTOBUF).await;
+        return api.respond(&opened, Window::default(), viewable(&opened, Protobuf(opened.trace)), PROTOBUF).await;
     }
-    let inner = Json::new(opened.trace, Dialect::Standard);
+    let inner = viewable(&opened, Json::new(opened.trace, Dialect::Standard));
     api.respond(&opened, Window::default(), Framed { before: b"{\"batches\":[".into(), inner, after: ["]}"; 2] }, JSON)
         .await
 }
@@ -58,13 +63,13 @@ async fn second_version(api: State<Api>, Path(id): Path<String>, headers: Header
             write_field(&mut before, 3, Value::Varint(1));
             write_field(&mut before, 4, Value::Bytes(message.as_bytes()));
         }
-        let inner = TraceField { trace: opened.trace, scratch: Vec::new() };
+        let inner = viewable(&opened, TraceField { trace: opened.trace, scratch: Vec::new() });
         return api.respond(&opened, Window::default(), Framed { before, inner, after: [""; 2] }, PROTOBUF).await;
     }
     let status =
         if message.is_empty() { String::new() } else { format!(r#""status":"PARTIAL","message":{},"#, json!(message)) };
     let before = format!(r#"{{"metrics":{{}},{status}"trace":{{"resourceSpans":["#).into_bytes();
-    let inner = Json::new(opened.trace, Dialect::Standard);
+    let inner = viewable(&opened, Json::new(opened.trace, Dialect::Standard));
     api.respond(&opened, Window::default(), Framed { before, inner, after: ["]}}"; 2] }, JSON).await
 }
 

@@ -32,7 +32,7 @@ pub(crate) fn write_resource_spans(
     let span_len = |span: &[u8]| field_len(trace.0.len()) + span.len();
     let optional_len = |bytes: &[u8]| if bytes.is_empty() { 0 } else { field_len(bytes.len()) };
     let spans_len: usize = spans.iter().map(|span| field_len(span_len(span))).sum();
-    let scope_spans_len = optional_len(&scope) + spans_len + optional_len(scope_url);
+    let scope_spans_len = field_len(scope.len()) + spans_len + optional_len(scope_url);
     let resource_len = resource.len() + more_resource.len();
 
     write_head(out, 1, field_len(resource_len) + field_len(scope_spans_len) + optional_len(resource_url));
@@ -40,7 +40,8 @@ pub(crate) fn write_resource_spans(
     out.extend_from_slice(&resource);
     out.extend_from_slice(more_resource);
     write_head(out, 2, scope_spans_len);
-    write_optional(out, 1, &scope);
+    // An empty scope is written too, since some readers take it for granted.
+    write_field(out, 1, Value::Bytes(&scope));
     for span in &spans {
         write_head(out, 2, span_len(span));
         write_field(out, 1, Value::Bytes(&trace.0));

@@ -114,3 +114,20 @@ fn merge<'a>(messages: impl Iterator<Item = Value<'a>>, lost: &mut bool) -> Vec<
     }
     merged
 }
+
+/// A tidy message with each NaN or infinite value as a string, for readers that turn values into plain JSON.
+pub(crate) fn non_finite_as_text(schema: &Schema, message: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(message.len());
+    for (number, value) in Fields::new(message) {
+        match (schema.field(number), value) {
+            (Some((_, Type::Double)), Value::Fixed64(bits)) if !f64::from_bits(bits).is_finite() => {
+                write_field(&mut out, 1, Value::Bytes(f64::from_bits(bits).to_string().as_bytes()));
+            }
+            (Some((_, Type::Message(inner) | Type::List(inner))), Value::Bytes(bytes)) => {
+                write_field(&mut out, number, Value::Bytes(&non_finite_as_text(inner, bytes)));
+            }
+            _ => write_field(&mut out, number, value),
+        }
+    }
+    out
+}

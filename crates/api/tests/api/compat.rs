@@ -1,7 +1,8 @@
 //! Jaeger's and Tempo's APIs.
 
-use backtrail_model::{GapReason, Seal};
-use opentelemetry_proto::tonic::trace::v1::TracesData;
+use backtrail_model::{GapReason, Seal, Source};
+use opentelemetry_proto::tonic::common::v1::any_value::Value::DoubleValue;
+use opentelemetry_proto::tonic::trace::v1::{Span, TracesData};
 use prost::Message;
 use serde_json::{Value, json};
 
@@ -107,14 +108,15 @@ struct TraceByIdResponse {
     message: String,
 }
 
+async fn tempo_protobuf(node: &Node, path: &str) -> bytes::Bytes {
+    let request = node.client.get(format!("{}/tempo/api/{path}", node.url)).header("accept", "application/protobuf");
+    request.send().await.unwrap().bytes().await.unwrap()
+}
+
 #[tokio::test]
 async fn tempo_marks_a_trace_with_gaps_as_partial() {
     let node = node().await;
-    let protobuf = async |path: &str| {
-        let request =
-            node.client.get(format!("{}/tempo/api/{path}", node.url)).header("accept", "application/protobuf");
-        request.send().await.unwrap().bytes().await.unwrap()
-    };
+    let protobuf = async |path: &str| tempo_protobuf(&node, path).await;
     for (trace, status, message) in [(1, 0, ""), (2, 1, WARNING)] {
         let response = TraceByIdResponse::decode(protobuf(&format!("v2/traces/{trace}?start=1&end=2")).await).unwrap();
         assert_eq!(
@@ -131,4 +133,54 @@ async fn tempo_marks_a_trace_with_gaps_as_partial() {
     assert!(node.ok("/tempo/api/v2/traces/1").await["status"].is_null());
     assert_eq!(node.fetch("/tempo/api/traces/3").await.status(), 404);
     assert_eq!(node.fetch("/tempo/api/echo").await.text().await.unwrap(), "echo");
+}
+
+/// Trace 1 has everything that OTLP allows and Grafana's data sources cannot take. Trace 2 has no spans.
+async fn awkward_node() -> Node {
+    let node = Node::start().await;
+    let odd = Span { attributes: vec![pair("ratio", DoubleValue(f64::NAN))], ..span(1, 0, "odd") };
+    let unended = Span { end_time_unix_nano: 0, ..span(2, 1, "unended") };
+    let bare = raw_group(Source::default(), [odd.encode_to_vec(), unended.encode_to_vec()]);
+    node.put(&[
+        seal(1, 0, vec![bare]),
+        Seal { gaps: vec![gap("host-9", GapReason::Crashed, 0)], ..seal(2, 0, vec![]) },
+    ]);
+    node
+}
+
+#[tokio::test]
+async fn tempo_sends_every_field_that_grafana_reads_without_a_check() {
+    let node = awkward_node().await;
+    for (trace, names) in [(1, &["odd", "unended"][..]), (2, &["no spans were collected"])] {
+        let first = TracesData::decode(tempo_protobuf(&node, &format!("traces/{trace}")).await).unwrap();
+        let second = TraceByIdResponse::decode(tempo_protobuf(&node, &format!("v2/traces/{trace}")).await).unwrap();
+        assert_eq!(second.trace.as_ref(), Some(&first));
+        for resource in &first.resource_spans {
+            assert!(!resource.resource.as_ref().unwrap().attributes.is_empty());
+            assert!(resource.scope_spans.iter().all(|scope| scope.scope.is_some()));
+        }
+        let spans = decoded_spans(first);
+        assert_eq!(spans.iter().map(|span| &span.name).collect::<Vec<_>>(), names);
+        for span in &spans {
+            assert!(span.status.is_some() && (START_NS..=span.end_time_unix_nano).contains(&span.start_time_unix_nano));
+        }
+        assert!(trace == 2 || spans[0].attributes == [text("ratio", "NaN")]);
+    }
+}
+
+#[tokio::test]
+async fn every_result_of_a_jaeger_search_has_a_span() {
+    let node = awkward_node().await;
+    let found = node.ok("/jaeger/api/traces").await;
+    assert_eq!(items(&found["data"]).map(|trace| items(&trace["spans"]).count()).collect::<Vec<_>>(), [1, 2]);
+    let (trace, stand_in) = (&found["data"][0], &found["data"][0]["spans"][0]);
+    assert_eq!(
+        (&stand_in["operationName"], &stand_in["warnings"]),
+        (&json!("no spans were collected"), &json!([WARNING]))
+    );
+    assert_eq!(trace["processes"][stand_in["processID"].as_str().unwrap()]["serviceName"], "backtrail");
+
+    let found = node.ok("/jaeger/api/v3/traces").await["result"]["resourceSpans"].take();
+    assert_eq!(spans_in(&found).len(), 3);
+    assert!(!found.to_string().contains("doubleValue"), "Grafana cannot parse \"NaN\" as a number");
 }
