@@ -1,5 +1,7 @@
 //! Many traces in one request.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
@@ -15,8 +17,9 @@ use crate::head::Head;
 use crate::json::{self, time_us};
 use crate::otlp::Protobuf;
 use crate::params::Params;
-use crate::reader::{Opened, ahead};
-use crate::spans::{self, Pieces, Window};
+use crate::reader::{Opened, Reader, ahead};
+use crate::send::{self, Client};
+use crate::spans::{Pieces, Window};
 use crate::traces::{JSON, wanted};
 use crate::{Api, Revision, Unavailable};
 
@@ -84,22 +87,28 @@ pub(crate) async fn traces(
 ) -> Result<Response, Failure> {
     let (traces, wanted) = (ids(&headers, &body)?, wanted(&mut params)?);
     params.finish()?;
-    let reader = api.reader();
+    let (reader, client) = (api.reader(), Arc::default());
+    let reservation = api.list_memory.reserve(&client, Reader::cache_bytes(traces.len())).await?;
     let found = reader.look_up(&traces, wanted).await;
     let opened = stream::iter(traces.into_iter().zip(found)).map(move |(trace, revisions)| {
         let reader = reader.clone();
         async move { reader.choose(trace, revisions?, wanted).await }
     });
-    let frames = opened.map(ahead).buffered(TRACES_AHEAD).then(move |opened| frames(api.clone(), opened)).flatten();
-    Ok((BINARY, spans::body(frames).await?).into_response())
+    let receiver = client.clone();
+    let frames = opened
+        .map(ahead)
+        .buffered(TRACES_AHEAD)
+        .then(move |opened| frames(api.clone(), receiver.clone(), opened))
+        .flatten();
+    Ok((BINARY, send::body(client, reservation, frames).await?).into_response())
 }
 
-async fn frames(api: Api, opened: Result<Opened, Failure>) -> Pieces {
+async fn frames(api: Api, client: Arc<Client>, opened: Result<Opened, Failure>) -> Pieces {
     let mut head = Vec::new();
     let pieces = match opened {
         Ok(opened) => {
             json::write(&mut head, &Head::of(&opened));
-            let pieces = spans::render(&opened, Window::default(), Protobuf(opened.trace), &api.giant_reads).await;
+            let pieces = api.render_listed(&client, &opened, Window::default(), Protobuf(opened.trace)).await;
             pieces.unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
         }
         Err(failure) => {

@@ -11,6 +11,7 @@ mod otlp;
 mod params;
 mod reader;
 mod search;
+mod send;
 mod spans;
 mod store;
 mod traces;
@@ -27,7 +28,6 @@ pub use forward::Config;
 use futures::future::OptionFuture;
 pub use reader::blocking;
 pub use store::{Absence, Commit, Fleet, FleetHost, Glance, Replica, Revision, Store, Stored, Unavailable};
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 /// One node's API. Clones share their state.
@@ -35,7 +35,10 @@ use tokio_util::sync::CancellationToken;
 pub struct Api {
     store: Arc<dyn Store>,
     index: Arc<search::Index>,
-    giant_reads: Arc<Semaphore>,
+    /// For the traces that are being sent.
+    trace_memory: Arc<send::Budget>,
+    /// For answers of many traces. These also wait for `trace_memory`, so one budget for both could deadlock.
+    list_memory: Arc<send::Budget>,
     history: Arc<fleet::History>,
     forwarder: Option<Arc<forward::Forwarder>>,
 }
@@ -47,7 +50,8 @@ impl Api {
         Ok(Self {
             index: search::Index::new(store.clone(), index_dir).into(),
             store,
-            giant_reads: Semaphore::new(spans::GIANT_READS).into(),
+            trace_memory: Arc::default(),
+            list_memory: Arc::default(),
             history: Arc::default(),
             forwarder: forward::Forwarder::new(config)?,
         })

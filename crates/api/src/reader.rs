@@ -26,6 +26,8 @@ const SHARED_BLOCK_BYTES: u32 = 128 << 10;
 /// The cache of one request starts again when it holds this many decompressed bytes.
 const CACHE_BYTES: usize = 32 << 20;
 const ENTRIES_AHEAD: usize = 3;
+/// The usual size of a large trace's entries.
+const CHUNK_BYTES: usize = 1 << 20;
 pub(crate) const NOTES_AT_ONCE: usize = 32;
 /// Stands in for a filter that cannot be read. It matches every term, so the trace is examined and not overlooked.
 pub(crate) const MATCH_ALL: Bytes = Bytes::from_static(&[0xff; FILTER_BLOCK]);
@@ -66,6 +68,11 @@ pub(crate) struct Opened {
 impl Reader {
     pub fn new(store: Arc<dyn Store>) -> Self {
         Self { store, cache: Arc::default() }
+    }
+
+    /// About the most memory that a reader's cache takes for so many traces.
+    pub fn cache_bytes(traces: usize) -> u64 {
+        (traces * SHARED_BLOCK_BYTES as usize).min(CACHE_BYTES) as u64
     }
 
     /// Asks one question of each shard's traces, and gives the answers in the traces' order.
@@ -216,6 +223,12 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
 impl Opened {
     pub fn revision(&self) -> usize {
         self.revisions.len()
+    }
+
+    /// About the memory of the entries that are loaded at once, and of their output, which is twice their size.
+    pub fn working_bytes(&self) -> u64 {
+        let chunks = Revision::entries_before_last(&self.revisions).take(ENTRIES_AHEAD).count();
+        3 * (self.seal.size() + chunks * CHUNK_BYTES) as u64
     }
 
     /// Every entry's content in order, a few being loaded ahead.

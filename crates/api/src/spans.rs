@@ -1,26 +1,20 @@
 //! A revision's span set, written out piece by piece in bounded memory.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::Body;
 use backtrail_model::Source;
 use backtrail_model::proto::SpanHead;
 use backtrail_pack::{Content, SpanSet};
-use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 
-use crate::Unavailable;
 use crate::reader::{Opened, offload};
+use crate::send::Client;
+use crate::{Api, Unavailable};
 
-/// An answer up to this size is sent whole, so that a failure can still change its status.
-const WHOLE_ANSWER_BYTES: usize = 1 << 20;
-/// Reading a trace takes up to 50 bytes a span, so only a few traces of more spans than this are read at a time.
-const GIANT_SPANS: u64 = 50_000;
-pub(crate) const GIANT_READS: usize = 8;
 /// The span set is sized in advance, up to this, since growing it takes half as much memory again.
 const MOST_SPANS_EXPECTED: u64 = 1 << 21;
-const GIANT_WAIT: Duration = Duration::from_secs(10);
+/// The most that the span set takes for each span.
+const SET_BYTES_PER_SPAN: u64 = 50;
 
 /// An output format.
 pub(crate) trait Render: Send + 'static {
@@ -67,12 +61,24 @@ pub(crate) struct Window {
     pub limit: Option<u64>,
 }
 
+impl Window {
+    /// How many spans are read to write these.
+    fn spans_read(&self, opened: &Opened) -> u64 {
+        let last_wanted = self.limit.filter(|_| self.span.is_none()).map(|limit| limit.saturating_add(self.offset));
+        opened.outline.spans.min(last_wanted.unwrap_or(u64::MAX))
+    }
+
+    /// About the most memory that [`render`] holds for these spans.
+    pub fn memory_bytes(&self, opened: &Opened) -> u64 {
+        self.spans_read(opened).saturating_mul(SET_BYTES_PER_SPAN).saturating_add(opened.working_bytes())
+    }
+}
+
 struct Writer<R> {
     set: SpanSet,
     window: Window,
     render: R,
     more: bool,
-    _permit: Option<OwnedSemaphorePermit>,
 }
 
 impl<R: Render> Writer<R> {
@@ -104,25 +110,11 @@ impl<R: Render> Writer<R> {
 pub(crate) type Pieces = BoxStream<'static, Result<Vec<u8>, Unavailable>>;
 
 /// The output for each of the revision's entries in turn. Nothing follows an error.
-pub(crate) async fn render<R: Render>(
-    opened: &Opened,
-    window: Window,
-    mut render: R,
-    giant_reads: &Arc<Semaphore>,
-) -> Result<Pieces, Unavailable> {
-    let last_wanted = window.limit.filter(|_| window.span.is_none()).map(|limit| limit.saturating_add(window.offset));
-    let expected = opened.outline.spans.min(last_wanted.unwrap_or(u64::MAX));
-    let permit = if expected > GIANT_SPANS {
-        let permit = tokio::time::timeout(GIANT_WAIT, giant_reads.clone().acquire_owned()).await;
-        let busy = || Unavailable(format!("this node is already sending {GIANT_READS} very large traces"));
-        Some(permit.ok().and_then(Result::ok).ok_or_else(busy)?)
-    } else {
-        None
-    };
+pub(crate) fn render<R: Render>(opened: &Opened, window: Window, mut render: R) -> Pieces {
     let mut out = Vec::new();
     render.open(&mut out);
-    let set = SpanSet::with_capacity(expected.min(MOST_SPANS_EXPECTED) as usize);
-    let writer = Writer { set, window, render, more: false, _permit: permit };
+    let set = SpanSet::with_capacity(window.spans_read(opened).min(MOST_SPANS_EXPECTED) as usize);
+    let writer = Writer { set, window, render, more: false };
     let pieces = stream::try_unfold(Some((opened.contents(), writer, out)), async |state| {
         let Some((mut contents, mut writer, mut out)) = state else { return Ok(None) };
         let content = if writer.more { None } else { contents.try_next().await? };
@@ -140,32 +132,19 @@ pub(crate) async fn render<R: Render>(
         let (writer, out) = offload(bytes, write).await;
         Ok(Some((out, Some((contents, writer, Vec::new())))))
     });
-    Ok(pieces.boxed())
+    pieces.boxed()
 }
 
-/// A response body that cannot be taken for whole unless it is.
-///
-/// A failure breaks the connection, but a proxy may hide that. So each piece's last byte is held back until the next
-/// piece is ready, and an answer that stops early stops inside a protobuf field or a frame.
-pub(crate) async fn body(
-    pieces: impl Stream<Item = Result<Vec<u8>, Unavailable>> + Send + 'static,
-) -> Result<Body, Unavailable> {
-    let (mut pieces, mut first) = (pieces.boxed(), Vec::new());
-    while first.len() <= WHOLE_ANSWER_BYTES {
-        match pieces.try_next().await? {
-            Some(piece) if first.is_empty() => first = piece,
-            Some(piece) => first.extend_from_slice(&piece),
-            None => return Ok(first.into()),
-        }
+impl Api {
+    /// As [`render`], for one trace in an answer of many. The pieces hold their memory until they are dropped.
+    pub(crate) async fn render_listed(
+        &self,
+        client: &Arc<Client>,
+        opened: &Opened,
+        window: Window,
+        format: impl Render,
+    ) -> Result<Pieces, Unavailable> {
+        let reservation = self.trace_memory.reserve(client, window.memory_bytes(opened)).await?;
+        Ok(render(opened, window, format).inspect(move |_| _ = &reservation).boxed())
     }
-    let pieces = stream::iter([Ok(first)]).chain(pieces);
-    let held_back = stream::try_unfold(Some((pieces, None)), async |state| {
-        let Some((mut pieces, held)) = state else { return Ok::<_, Unavailable>(None) };
-        let next = pieces.try_next().await.inspect_err(|error| tracing::warn!(%error, "an answer was cut short"))?;
-        let Some(mut piece) = next else { return Ok(Some((Vec::from_iter(held), None))) };
-        piece.splice(..0, held);
-        let held = piece.pop();
-        Ok(Some((piece, Some((pieces, held)))))
-    });
-    Ok(Body::from_stream(held_back.try_filter(|piece| std::future::ready(!piece.is_empty()))))
 }

@@ -42,7 +42,9 @@ impl Api {
         render: impl Render,
         content_type: &'static str,
     ) -> Result<Response, Failure> {
-        let body: Body = spans::body(spans::render(opened, window, render, &self.giant_reads).await?).await?;
+        let client = Arc::default();
+        let reservation = self.trace_memory.reserve(&client, window.memory_bytes(opened)).await?;
+        let body: Body = crate::send::body(client, reservation, spans::render(opened, window, render)).await?;
         let verdict = [
             ("backtrail-revision", opened.revision().to_string()),
             ("backtrail-latest-revision", opened.latest_revision.to_string()),

@@ -9,10 +9,12 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +25,11 @@ use crate::security::{HANDSHAKE_TIMEOUT, accept};
 const MAX_CONNECTIONS: usize = 4096;
 /// How long a connection may take over a request's headers, or stay idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a client may read nothing of an answer before its connection is closed.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The most that a connection buffers of an answer, and the most that waits unsent in the kernel. A small figure also
+/// shows a slow client's progress in small steps, so that it does not pass for stalled.
+const BUFFER_BYTES: u32 = 128 << 10;
 /// How long requests under way may run on after shutdown begins.
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -57,13 +64,17 @@ impl HttpServer {
 
 /// A failure here is the client's to see, so none is logged.
 async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, app: Router, watcher: Watcher) -> Option<()> {
+    SockRef::from(&socket).set_tcp_notsent_lowat(BUFFER_BYTES).ok();
     let stream = match tls {
         Some(tls) => Stream::Tls(Box::new(
             timeout(HANDSHAKE_TIMEOUT, tls.accept(crate::read_ahead::ReadAhead::new(socket))).await.ok()?.ok()?.into(),
         )),
         None => Stream::Plain(socket),
     };
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(STALL_TIMEOUT));
     let connection = (http1::Builder::new().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT))
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(app));
+        .max_buf_size(BUFFER_BYTES as usize)
+        .serve_connection(TokioIo::new(Box::pin(stream)), TowerToHyperService::new(app));
     watcher.watch(connection).await.ok()
 }

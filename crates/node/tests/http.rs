@@ -109,3 +109,20 @@ async fn off_loopback_only_the_api_token_over_https_reads_traces() {
     trusting(Role::Store).get(format!("http://127.0.0.1:{port}/ready")).send().await.unwrap_err();
     trusting(Role::Agent).get(format!("https://127.0.0.1:{port}/ready")).send().await.unwrap_err();
 }
+
+#[tokio::test]
+async fn a_client_that_stops_reading_is_disconnected() {
+    const LENGTH: usize = 64 << 20;
+    let app = Router::new().route("/large", any(async || vec![0u8; LENGTH]));
+    let node = Node::new(&on_loopback(), Role::Store).unwrap();
+    let address = node.serve_http(app, CancellationToken::new()).unwrap().address;
+    let request = Client::builder().no_proxy().build().unwrap().get(format!("http://{address}/large"));
+    let response = request.send().await.unwrap();
+    // The paused clock jumps ahead whenever the server is blocked. It jumps twice in case the kernel took more meanwhile.
+    tokio::time::pause();
+    for _ in 0..2 {
+        tokio::time::sleep(std::time::Duration::from_secs(40)).await;
+    }
+    tokio::time::resume();
+    assert!(response.bytes().await.is_err());
+}

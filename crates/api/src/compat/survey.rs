@@ -12,11 +12,11 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
 use crate::error::Failure;
 use crate::params::Params;
-use crate::reader::{Opened, Wanted, ahead};
+use crate::reader::{Opened, Reader, Wanted, ahead};
 use crate::search::{Bounds, MAX_LIMIT, Page, Terms};
-use crate::spans::{self, Render, Window};
+use crate::spans::{Render, Window};
 use crate::traces::JSON;
-use crate::{Api, Unavailable};
+use crate::{Api, Unavailable, send};
 
 const DEFAULT_LIMIT: usize = 100;
 /// Jaeger's search returns whole traces, and its page holds them all at once.
@@ -115,11 +115,13 @@ impl Api {
         render: impl Fn(&Opened) -> R + Send + 'static,
         after: &str,
     ) -> Result<Response, Failure> {
-        let (giant_reads, mut started) = (self.giant_reads.clone(), false);
+        let client = Arc::default();
+        let reservation = self.list_memory.reserve(&client, Reader::cache_bytes(traces.len())).await?;
+        let (api, receiver, mut started) = (self.clone(), client.clone(), false);
         let window = Window { limit: Some(SPANS_IN_SEARCH), ..Window::default() };
         let each = move |opened: Opened| {
-            let (render, giant_reads) = (render(&opened), giant_reads.clone());
-            async move { spans::render(&opened, window, render, &giant_reads).await?.try_concat().await }
+            let (render, api, receiver) = (render(&opened), api.clone(), receiver.clone());
+            async move { api.render_listed(&receiver, &opened, window, render).await?.try_concat().await }
         };
         let separate = move |trace: Vec<u8>| {
             let needs_comma = !trace.is_empty() && std::mem::replace(&mut started, true);
@@ -127,7 +129,7 @@ impl Api {
         };
         let traces = self.latest(traces).and_then(each).map_ok(separate);
         let pieces = stream::iter([Ok(before)]).chain(traces).chain(stream::iter([Ok(after.into())]));
-        Ok(([(header::CONTENT_TYPE, JSON)], spans::body(pieces).await?).into_response())
+        Ok(([(header::CONTENT_TYPE, JSON)], send::body(client, reservation, pieces).await?).into_response())
     }
 
     /// Calls `each` with the first spans of every trace that the query finds.

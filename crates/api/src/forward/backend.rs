@@ -5,6 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use backtrail_model::proto::{Fields, Value};
 use bytes::Bytes;
+use jiff::Timestamp;
+use jiff::fmt::rfc2822::DateTimeParser;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER};
 use reqwest::{Certificate, Client, StatusCode, Url};
 
@@ -13,6 +15,13 @@ use crate::traces::PROTOBUF;
 const REQUEST_LIMIT: Duration = Duration::from_secs(30);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
 const MAX_ANSWER_BYTES: usize = 64 << 10;
+/// The statuses after which OTLP allows a request to be sent again.
+const RETRYABLE: [StatusCode; 4] = [
+    StatusCode::TOO_MANY_REQUESTS,
+    StatusCode::BAD_GATEWAY,
+    StatusCode::SERVICE_UNAVAILABLE,
+    StatusCode::GATEWAY_TIMEOUT,
+];
 /// A request with one empty `ResourceSpans`.
 const NO_SPANS: &[u8] = &[0x0a, 0];
 
@@ -53,9 +62,9 @@ fn parse_header(text: &str) -> Result<(HeaderName, HeaderValue), String> {
 pub(super) enum Outcome {
     /// Taken, but for this many spans.
     Accepted { rejected_spans: u64, why: String },
-    /// Sending these bytes again cannot help.
-    Rejected(String),
-    /// The fault is not in the batch. A wrong address or token counts as such, since an operator can mend it.
+    /// OTLP forbids sending this request again. If `blames_data`, a part of it may still be taken.
+    Rejected { why: String, blames_data: bool },
+    /// The backend could not be reached, or asks for another try.
     Retry { why: String, after: Duration },
 }
 
@@ -87,18 +96,12 @@ impl Backend {
         Ok(Some(Self { client: client.build().context("cannot make the client for --forward-to")?, url }))
     }
 
-    /// A backend that also rejects a request with no spans rejects everything, which is no fault of the batch.
-    pub async fn send(&self, batch: Bytes) -> Outcome {
-        let outcome = self.post(batch).await;
-        let Outcome::Rejected(_) = outcome else { return outcome };
-        match self.post(Bytes::from_static(NO_SPANS)).await {
-            Outcome::Accepted { .. } => outcome,
-            Outcome::Rejected(why) => Outcome::Retry { why, after: Duration::ZERO },
-            retry => retry,
-        }
+    /// Sends no spans, to learn whether the backend takes any request at all.
+    pub async fn probe(&self) -> Outcome {
+        self.send(Bytes::from_static(NO_SPANS)).await
     }
 
-    async fn post(&self, batch: Bytes) -> Outcome {
+    pub async fn send(&self, batch: Bytes) -> Outcome {
         let mut response = match self.client.post(self.url.clone()).body(batch).send().await {
             Ok(response) => response,
             Err(error) => {
@@ -120,12 +123,20 @@ impl Backend {
         }
         let text: String = String::from_utf8_lossy(&answer).chars().filter(|c| !c.is_control()).take(200).collect();
         let why = format!("the backend answered {status}: {text}");
-        if [StatusCode::BAD_REQUEST, StatusCode::PAYLOAD_TOO_LARGE].contains(&status) {
-            return Outcome::Rejected(why);
+        if !RETRYABLE.contains(&status) {
+            let blames_data = [StatusCode::BAD_REQUEST, StatusCode::PAYLOAD_TOO_LARGE].contains(&status);
+            return Outcome::Rejected { why, blames_data };
         }
-        let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-        Outcome::Retry { why, after: Duration::from_secs(seconds.unwrap_or(0)).min(LONGEST_RETRY_AFTER) }
+        let after = response.headers().get(RETRY_AFTER).and_then(|value| retry_after(value.to_str().ok()?));
+        Outcome::Retry { why, after: after.unwrap_or_default().min(LONGEST_RETRY_AFTER) }
     }
+}
+
+/// `Retry-After` is a number of seconds or a date.
+fn retry_after(text: &str) -> Option<Duration> {
+    let until_date =
+        || DateTimeParser::new().parse_timestamp(text).ok()?.duration_since(Timestamp::now()).try_into().ok();
+    text.parse().ok().map(Duration::from_secs).or_else(until_date)
 }
 
 /// Reads an `ExportTraceServiceResponse`.
@@ -139,4 +150,11 @@ fn partial_success(answer: &[u8]) -> Outcome {
         });
     }
     Outcome::Accepted { rejected_spans, why }
+}
+
+#[test]
+fn retry_after_is_seconds_or_a_date() {
+    assert_eq!(retry_after("7"), Some(Duration::from_secs(7)));
+    assert!(retry_after("Fri, 01 Jan 2100 00:00:00 GMT").unwrap() > LONGEST_RETRY_AFTER);
+    assert_eq!([retry_after("Thu, 01 Jan 2015 00:00:00 GMT"), retry_after("soon")], [None; 2]);
 }

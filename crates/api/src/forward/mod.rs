@@ -24,7 +24,6 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use labelled::Labelled;
 use serde::Serialize;
 use serde_json::json;
-use tokio::sync::Semaphore;
 
 use crate::otlp::bytes_of;
 use crate::params::now_unix_ns;
@@ -62,14 +61,11 @@ impl Progress {
 pub(crate) struct Forwarder {
     backend: Backend,
     progress: Mutex<Progress>,
-    /// Apart from the API's, so that a backend that is down keeps nobody from reading.
-    giant_reads: Arc<Semaphore>,
 }
 
 impl Forwarder {
     pub fn new(config: Config) -> anyhow::Result<Option<Arc<Self>>> {
-        let giant_reads = Semaphore::new(spans::GIANT_READS).into();
-        Ok(Backend::new(config)?.map(|backend| Self { backend, progress: Mutex::default(), giant_reads }.into()))
+        Ok(Backend::new(config)?.map(|backend| Self { backend, progress: Mutex::default() }.into()))
     }
 
     fn progress(&self) -> MutexGuard<'_, Progress> {
@@ -184,7 +180,7 @@ impl Forwarder {
             let earlier = &opened.revisions[..opened.revision() - 1];
             let window =
                 Window { after_entries: earlier.iter().flat_map(Revision::entries).count(), ..Window::default() };
-            let mut pieces = spans::render(&opened, window, Labelled::of(&opened), &self.giant_reads).await?;
+            let mut pieces = spans::render(&opened, window, Labelled::of(&opened));
             while let Some(piece) = pieces.try_next().await? {
                 for resource_spans in each_field(&piece) {
                     if batch.len() + resource_spans.len() > BATCH_BYTES {
@@ -198,27 +194,50 @@ impl Forwarder {
         Ok(sent_some)
     }
 
-    /// Returns once the backend has taken the batch or refused it for good. A refused batch is halved until only the
-    /// spans at fault are lost.
+    /// Returns once the backend has taken the batch or refused it for good. A batch that is refused as bad data or as
+    /// too large is halved, until only the spans at fault are lost.
     async fn deliver(&self, batch: Bytes) {
         let (mut waiting, mut backoff) = (vec![batch], new_backoff());
         while let Some(batch) = waiting.pop().filter(|batch| !batch.is_empty()) {
             match self.backend.send(batch.clone()).await {
                 Outcome::Accepted { rejected_spans, why } => self.note_rejected(rejected_spans, why),
-                Outcome::Rejected(why) => match each_field(&batch).count() {
-                    1 => self.note_rejected(count_spans(&batch), why),
-                    count => {
+                Outcome::Rejected { .. } if self.wait_while_all_is_refused(&mut backoff).await => waiting.push(batch),
+                Outcome::Rejected { why, blames_data } => match each_field(&batch).count() {
+                    count @ 2.. if blames_data => {
                         let half: usize = each_field(&batch).take(count / 2).map(<[u8]>::len).sum();
                         waiting.extend([batch.slice(half..), batch.slice(..half)]);
                     }
+                    _ => self.note_rejected(count_spans(&batch), why),
                 },
                 Outcome::Retry { why, after } => {
-                    self.note_retry(why);
                     waiting.push(batch);
-                    tokio::time::sleep(backoff.next_delay().max(after)).await;
+                    self.pause(why, backoff.next_delay().max(after)).await;
                 }
             }
         }
+    }
+
+    /// Returns once the backend takes a request with no spans, and says whether it refused one first.
+    ///
+    /// Such a refusal is about the address, the token or the backend itself, and not about any trace. Carrying on would
+    /// throw away the whole backlog, so forwarding sends nothing but these probes until an operator has mended it.
+    async fn wait_while_all_is_refused(&self, backoff: &mut Backoff) -> bool {
+        let mut was_refused = false;
+        loop {
+            match self.backend.probe().await {
+                Outcome::Accepted { .. } => return was_refused,
+                Outcome::Rejected { why, .. } => {
+                    was_refused = true;
+                    self.pause(why, backoff.next_delay()).await;
+                }
+                Outcome::Retry { why, after } => self.pause(why, backoff.next_delay().max(after)).await,
+            }
+        }
+    }
+
+    async fn pause(&self, why: String, delay: Duration) {
+        self.note_retry(why);
+        tokio::time::sleep(delay).await;
     }
 
     fn note_retry(&self, why: String) {

@@ -16,6 +16,8 @@ use crate::support::*;
 #[derive(Default)]
 struct Backend {
     failing_with: Option<StatusCode>,
+    /// The name of every span that has arrived, taken or not.
+    arrived: Vec<String>,
     /// Each span's name, with its resource's attributes.
     taken: Vec<(String, Vec<KeyValue>)>,
 }
@@ -36,7 +38,11 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
                     .map(|span| (span.name.clone(), attributes.clone())),
             );
         }
-        let poisoned = spans.iter().any(|(name, _)| name == "poison").then_some(StatusCode::BAD_REQUEST);
+        // A span named after a status gets that answer the first time.
+        let is_new = |name: &String| !backend.arrived.contains(name);
+        let named = spans.iter().find_map(|(name, _)| name.parse().ok().filter(|_| is_new(name)));
+        let poisoned = spans.iter().any(|(name, _)| name == "poison").then_some(StatusCode::BAD_REQUEST).or(named);
+        backend.arrived.extend(spans.iter().map(|(name, _)| name.clone()));
         backend.failing_with.or(poisoned).unwrap_or_else(|| {
             backend.taken.append(&mut spans);
             StatusCode::OK
@@ -111,4 +117,28 @@ async fn a_large_trace_is_cut_into_requests_that_a_backend_takes() {
     // The backend refuses bodies over 2 MB.
     node.put(&[seal(1, 0, vec![group("h", "s", (1..=3000).map(large))])]);
     assert_eq!(taken(&backend, 3000).await.len(), 3000);
+}
+
+#[tokio::test]
+async fn only_what_otlp_calls_retryable_is_sent_again() {
+    let (node, _, backend) = start().await;
+    let statuses = ["401", "404", "408", "422", "429", "500", "501", "502", "503", "504"];
+    for (trace, status) in (1..).zip(statuses) {
+        let position = node.put(&[one(trace, 0, status)]);
+        until(async || node.ok("/api/v1/forwarding").await["revisions"] == position).await;
+    }
+    assert_eq!(taken(&backend, 4).await, ["429", "502", "503", "504"]);
+    assert_eq!(backend.lock().unwrap().arrived.len(), statuses.len() + 4);
+    assert_eq!(node.ok("/api/v1/forwarding").await["rejected_spans"], 6);
+}
+
+#[tokio::test]
+async fn a_backend_that_refuses_everything_gets_no_spans_until_it_is_mended() {
+    let (node, _, backend) = start().await;
+    backend.lock().unwrap().failing_with = Some(StatusCode::UNAUTHORIZED);
+    node.put(&[one(1, 0, "a")]);
+    until(async || node.ok("/api/v1/forwarding").await["retries"].as_u64() >= Some(3)).await;
+    assert_eq!(backend.lock().unwrap().arrived, ["a"]);
+    backend.lock().unwrap().failing_with = None;
+    assert_eq!(taken(&backend, 1).await, ["a"]);
 }
