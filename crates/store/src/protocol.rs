@@ -137,6 +137,8 @@ pub struct Status {
     pub disk: Disk,
     /// How many are in touch.
     pub coordinators: usize,
+    /// When each coordinator last called any node, in Unix microseconds.
+    pub coordinators_heard: Vec<(backtrail_model::Text, u64)>,
     /// Zero until the node is part of a cluster.
     pub layout_version: u64,
     /// Given if the caller's is older.

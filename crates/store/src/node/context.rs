@@ -153,6 +153,7 @@ impl Context {
             is_stopping: self.stopping.is_cancelled(),
             disk: self.disk(),
             coordinators: self.notes.coordinator_count(),
+            coordinators_heard: self.notes.coordinators_heard(),
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
             abandoned,

@@ -17,6 +17,8 @@ const GENERATION: usize = 1_800_000;
 const LONGEST_POLL: Duration = Duration::from_secs(1);
 /// A coordinator that has not called for this long is no longer asked.
 const GONE: Duration = Duration::from_secs(2);
+/// A coordinator that has stopped calling is listed as down for this long.
+const LISTED_US: u64 = 24 * 3_600_000_000;
 const ANSWER_PATIENCE: Duration = Duration::from_millis(300);
 /// A coordinator with this many queries waiting is not asked more.
 const MAX_QUERIES: usize = 65_536;
@@ -29,6 +31,8 @@ pub struct Notes {
     refusals: Mutex<[Refusals; 2]>,
     pub thresholds: Mutex<Vec<Threshold>>,
     coordinators: Mutex<HashMap<u64, Coordinator>>,
+    /// When each coordinator last called this node or a peer, in Unix microseconds.
+    heard: Mutex<BTreeMap<Text, u64>>,
     /// By the first of a run of queries.
     waiting: Mutex<BTreeMap<u64, mpsc::UnboundedSender<(u64, bool)>>>,
 }
@@ -79,11 +83,33 @@ impl Notes {
         names
     }
 
+    pub fn coordinators_heard(&self) -> Vec<(Text, u64)> {
+        self.heard.lock().iter().map(|(name, &unix_us)| (name.clone(), unix_us)).collect()
+    }
+
+    /// Keeps the later time of each coordinator, and forgets those that have long been silent.
+    pub fn merge_heard(&self, news: impl IntoIterator<Item = (Text, u64)>, now_unix_us: u64) {
+        let mut heard = self.heard.lock();
+        for (name, unix_us) in news {
+            let latest = heard.entry(name).or_default();
+            *latest = unix_us.min(now_unix_us).max(*latest);
+        }
+        heard.retain(|_, unix_us| now_unix_us.saturating_sub(*unix_us) < LISTED_US);
+    }
+
+    /// The coordinators that were once in touch and are no longer, each with the length of its silence.
+    pub fn down_coordinators(&self, now_unix_us: u64) -> Vec<(Text, Duration)> {
+        let silence = |(name, unix_us): (Text, u64)| (name, Duration::from_micros(now_unix_us.saturating_sub(unix_us)));
+        let in_touch = self.coordinators();
+        self.coordinators_heard().into_iter().filter(|(name, _)| !in_touch.contains(name)).map(silence).collect()
+    }
+
     pub fn coordinator_count(&self) -> usize {
         self.coordinators.lock().values().filter(|coordinator| coordinator.called.elapsed() < GONE).count()
     }
 
     pub async fn await_queries(&self, client: u64, name: Text) -> Vec<(u64, TraceId)> {
+        self.heard.lock().insert(name.clone(), crate::unix_us());
         let wake = {
             let (mut coordinators, called) = (self.coordinators.lock(), Instant::now());
             coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
@@ -130,4 +156,14 @@ impl Notes {
         timeout(ANSWER_PATIENCE, all).await.ok();
         collected
     }
+}
+
+#[test]
+fn a_silent_coordinator_is_listed_by_a_node_that_only_heard_of_it_until_a_day_has_passed() {
+    let (peer, restarted) = (Notes::default(), Notes::default());
+    peer.merge_heard([("c".into(), 5_000_000), ("c".into(), 1_000_000)], 9_000_000);
+    restarted.merge_heard(peer.coordinators_heard(), 9_000_000);
+    assert_eq!(restarted.down_coordinators(9_000_000), [("c".into(), Duration::from_secs(4))]);
+    restarted.merge_heard(peer.coordinators_heard(), 5_000_000 + LISTED_US);
+    assert_eq!(restarted.coordinators_heard(), []);
 }

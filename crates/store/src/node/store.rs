@@ -315,10 +315,13 @@ impl Store for Context {
             })
         });
         let coordinators = self.notes.coordinators().into_iter().map(|name| json!({ "name": name }));
+        let down = self.notes.down_coordinators(crate::unix_us()).into_iter();
+        let down = down.map(|(name, silence)| json!({ "name": name, "silent_ms": silence.as_millis() as u64 }));
         json!({
             "stores": stores.collect::<Vec<_>>(),
             "groups": groups.collect::<Vec<_>>(),
             "coordinators": coordinators.collect::<Vec<_>>(),
+            "down_coordinators": down.collect::<Vec<_>>(),
             "missing_replicas": self.missing_replicas(&layout),
             "leaderless_groups": self.leaderless_groups(&layout),
             "retention_seconds": self.retention.as_secs(),

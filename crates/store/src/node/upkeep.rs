@@ -30,7 +30,7 @@ const RECOVERY: Duration = Duration::from_secs(5);
 
 pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken) {
     let chores = async {
-        tokio::join!(context.tend_layout(), context.measure(), context.scrub(), async {
+        tokio::join!(context.tend_layout(), context.measure(), context.scrub(), context.hear_of_coordinators(), async {
             context.catch_up().await;
             tracing::info!("the store node is ready");
             node.set_ready(true);
@@ -159,6 +159,15 @@ impl Context {
         if disk.admits() != Some(Class::Slow) {
             let lowest_admitted = disk.admits().map_or("none", Class::name);
             throttled!(warn, disk.used, disk.capacity, lowest_admitted, "the disk is filling, so traces are refused");
+        }
+    }
+
+    /// Learns of coordinators from the other nodes, so that a dead one stays listed when this node restarts.
+    async fn hear_of_coordinators(&self) {
+        loop {
+            let news = self.view.live().into_iter().flat_map(|(_, status)| status.coordinators_heard.clone());
+            self.notes.merge_heard(news, crate::unix_us());
+            sleep(BEAT).await;
         }
     }
 
