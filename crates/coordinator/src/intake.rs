@@ -222,7 +222,7 @@ impl<'a> PieceReader<'a> {
         let is_entry = flags & flag::ENTRY != 0;
         let mut head = SpanHead::default();
         match record.body {
-            Body::Begin { start_unix_ns, parent_span, trail, operation } => {
+            Body::Begin { start_unix_ns, parent_span, trail, operation, .. } => {
                 let (source, service) = self.intake.source(record.header.source)?;
                 let trail = Trail::parse(trail);
                 let call = trail.map(|trail| CallId { span: trail.span, number: trail.number });

@@ -5,7 +5,7 @@
 //! ```text
 //! header  0 length of the whole record: u24    3 kind: u8    4 source: u24    7 flags: u8
 //!         8 trace ID: 16 bytes                24 visit: u64
-//! Begin   start_unix_ns: u64, parent span: u64, trail length: u8, trail, operation
+//! Begin   start_unix_ns: u64, parent span: u64, start_boot_ms: u32, trail length: u8, trail, operation
 //! Span    an OTLP `Span` message without its `trace_id` field
 //! Call    span: u64, number: u32, dialled length: u8, dialled, service
 //! Reply   number: u32, response trail
@@ -81,10 +81,12 @@ impl Header {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Body<'a> {
     /// `parent_span` is from the inbound `traceparent`, and zero where the trace began. `trail` is the inbound
-    /// `bt` value, if any.
+    /// `bt` value, if any. `start_boot_ms` is the start by the host's `CLOCK_BOOTTIME`, which no one can set, modulo
+    /// 2^32; zero means that the sender does not know it.
     Begin {
         start_unix_ns: u64,
         parent_span: u64,
+        start_boot_ms: u32,
         trail: &'a [u8],
         operation: &'a [u8],
     },
@@ -138,6 +140,7 @@ impl<'a> Record<'a> {
             kind::BEGIN => Body::Begin {
                 start_unix_ns: u64::from_le_bytes(take(rest)?),
                 parent_span: u64::from_le_bytes(take(rest)?),
+                start_boot_ms: u32::from_le_bytes(take(rest)?),
                 trail: take_short(rest)?,
                 operation: rest,
             },
@@ -165,9 +168,12 @@ impl<'a> Record<'a> {
             parts.iter().for_each(|part| out.extend_from_slice(part));
         };
         match self.body {
-            Body::Begin { start_unix_ns, parent_span, trail, operation } => {
+            Body::Begin { start_unix_ns, parent_span, start_boot_ms, trail, operation } => {
                 let (start, parent, trail) = (start_unix_ns.to_le_bytes(), parent_span.to_le_bytes(), short(trail));
-                write(kind::BEGIN, &[&start, &parent, &[trail.len() as u8], trail, operation]);
+                write(
+                    kind::BEGIN,
+                    &[&start, &parent, &start_boot_ms.to_le_bytes(), &[trail.len() as u8], trail, operation],
+                );
             }
             Body::Span(span) => write(kind::SPAN, &[span]),
             Body::Call { span, number, dialled, service } => {
@@ -222,7 +228,7 @@ mod tests {
     fn every_kind_round_trips_and_every_truncation_is_refused() {
         let header = Header { trace: 9.into(), visit: 3, source: 70_000, flags: 5 };
         for body in [
-            Body::Begin { start_unix_ns: 1, parent_span: 2, trail: b"trail", operation: b"GET /" },
+            Body::Begin { start_unix_ns: 1, parent_span: 2, start_boot_ms: 7, trail: b"trail", operation: b"GET /" },
             Body::Span(b"bytes"),
             Body::Call { span: 4, number: 5, dialled: b"host-1", service: b"rates" },
             Body::Reply { number: 5, trail: b"1" },

@@ -75,7 +75,13 @@ fn parse_line(line: &[u8]) -> Option<(u8, Body<'_>)> {
     Some(match kind {
         b"begin" => {
             let [role, start, parent, trail, operation] = words(rest)?;
-            let body = Body::Begin { start_unix_ns: decimal(start)?, parent_span: hex(parent)?, trail, operation };
+            let body = Body::Begin {
+                start_unix_ns: decimal(start)?,
+                parent_span: hex(parent)?,
+                start_boot_ms: 0,
+                trail,
+                operation,
+            };
             (flag::AUTOMATIC | choice(role, b"entry", b"inner", flag::ENTRY)?, body)
         }
         b"call" => {

@@ -1,4 +1,4 @@
-//! The ring file, version 1. Integers have the host's byte order.
+//! The ring file, version 2. Integers have the host's byte order.
 //!
 //! ```text
 //! 0        Header
@@ -20,7 +20,7 @@ use backtrail_model::Class;
 use crate::cursor::Cursor;
 
 /// The last byte is the version.
-pub const MAGIC: u64 = u64::from_le_bytes(*b"BTRING\x00\x01");
+pub const MAGIC: u64 = u64::from_le_bytes(*b"BTRING\x00\x02");
 pub const MIN_RING_BYTES: usize = 64 << 10;
 pub const MAX_RING_BYTES: usize = 1 << 30;
 
@@ -54,8 +54,6 @@ pub struct Header {
     pub crumb_epoch: AtomicU32,
     /// Reader: its name, padded with zeros.
     pub host_name: [AtomicU8; 256],
-    /// Writer: how far the wall clock was ahead of `CLOCK_BOOTTIME` when the ring was made, or zero if unknown.
-    pub clock_lead_ms: AtomicU64,
     /// Writer; cumulative.
     pub dropped: Line<[AtomicU64; COUNTERS]>,
     /// Reader: the part of `dropped` that it has accounted for.
@@ -73,7 +71,7 @@ pub struct Staged {
     pub consumed: [AtomicU64; CHUNKS],
 }
 
-const _: () = assert!(size_of::<Header>() <= SOURCES_OFFSET && std::mem::offset_of!(Header, dropped) == 384);
+const _: () = assert!(size_of::<Header>() <= SOURCES_OFFSET);
 
 /// Each chunk's first unit and number of units.
 const PLACES: [(u8, u8); CHUNKS] = {

@@ -18,8 +18,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub use fired::{Fired, Firing};
 pub use lane::Lane;
 pub use layout::{MAX_RING_BYTES, MIN_RING_BYTES};
-pub use mapping::prefetch;
-pub use reader::{Batch, RingId};
+pub use mapping::{boot_clock, prefetch};
+pub use reader::{Batch, RingId, Unreadable};
 pub use rings::{Drained, Rings};
 pub use writer::Writer;
 

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, OnceLock, PoisonError};
+use std::time::Duration;
 use std::{io, ptr};
 
 use libc::{c_int, c_void};
@@ -63,6 +64,12 @@ impl Mapping {
 
     pub fn is_intact(&self) -> bool {
         self.header().magic.load(Ordering::Acquire) == MAGIC
+    }
+
+    /// Whether the file is a ring of another version of the format.
+    pub fn is_other_version(&self) -> bool {
+        let magic = self.header().magic.load(Ordering::Acquire);
+        magic != MAGIC && magic << 8 == MAGIC << 8
     }
 
     pub fn ring_bytes(&self) -> usize {
@@ -170,15 +177,12 @@ pub fn prefetch<const LINES: usize>(start: *const u8) {
     }
 }
 
-/// How far the wall clock is ahead of the time since boot.
-pub fn clock_lead_ms() -> u64 {
-    let [wall_ms, boot_ms] = [libc::CLOCK_REALTIME, libc::CLOCK_BOOTTIME].map(|clock| {
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: the call only writes `time`.
-        unsafe { libc::clock_gettime(clock, &mut time) };
-        time.tv_sec as u64 * 1_000 + time.tv_nsec as u64 / 1_000_000
-    });
-    wall_ms.saturating_sub(boot_ms)
+/// The time since the host booted. Its processes all share this clock, and unlike the wall clock it cannot be set.
+pub fn boot_clock() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes `time`.
+    unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Makes this descriptor the ring's only reader, until it is closed. False if there is another.

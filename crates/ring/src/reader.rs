@@ -18,6 +18,14 @@ const MAX_PLAUSIBLE_DROPS: u64 = 1 << 40;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RingId(pub u64);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    #[error("the agent's user may not open it; make the rings' folder set-group-ID, with the agent in its group")]
+    Permission,
+    #[error("it has another format; build the application with the agent's version of the SDK")]
+    Version,
+}
+
 /// What one ring had that is new. Apply the records before the triggers.
 #[derive(Debug)]
 pub struct Batch<'a> {
@@ -34,8 +42,8 @@ pub struct Batch<'a> {
     pub corrupt: bool,
     /// The writer is gone, and this is the ring's last batch. It may come again after a restart.
     pub closed: bool,
-    /// How far the wall clock was ahead of the time since boot when the ring was made, or zero.
-    pub clock_lead_ms: u64,
+    /// Why none of the ring's records can be read, though its writer sees nothing wrong. It is then `corrupt` too.
+    pub unreadable: Option<Unreadable>,
 }
 
 /// The owned side of a [`Batch`], used again for each.
@@ -47,14 +55,14 @@ pub struct Harvest {
     pub corrupt: bool,
     /// Writers moved while the cursors were read, so a record may have overtaken an earlier one of another thread.
     pub raced: bool,
-    clock_lead_ms: u64,
+    pub unreadable: Option<Unreadable>,
 }
 
 impl Harvest {
     pub fn clear(&mut self) {
         self.records.clear();
         self.triggers.clear();
-        self.clock_lead_ms = 0;
+        self.unreadable = None;
         (self.dropped, self.corrupt, self.raced) = ([0; COUNTERS], false, false);
     }
 
@@ -72,7 +80,7 @@ impl Harvest {
             dropped_triggers: std::array::from_fn(|class| self.dropped[class]),
             corrupt: self.corrupt,
             closed,
-            clock_lead_ms: self.clock_lead_ms,
+            unreadable: self.unreadable,
         }
     }
 
@@ -164,7 +172,6 @@ impl Reader {
     pub fn read(&mut self, mapping: &Mapping, audit: bool, most_bytes: usize, harvest: &mut Harvest) {
         const LANE_BITS: u64 = (1 << LANES) - 1;
         let header = mapping.header();
-        harvest.clock_lead_ms = header.clock_lead_ms.load(Ordering::Relaxed);
         if !self.is_partway() {
             self.ends = self.consumed;
             let (moved, steady) = Self::snapshot(mapping, audit, &mut self.ends);

@@ -11,7 +11,7 @@ use backtrail_model::Epoch;
 
 use crate::RINGS_FOLDER;
 use crate::mapping::{Mapping, lock_for_reading};
-use crate::reader::{Batch, Harvest, Reader, RingId};
+use crate::reader::{Batch, Harvest, Reader, RingId, Unreadable};
 
 /// How often writers are checked for life, and idle chunks are parked.
 const AUDIT_INTERVAL: Duration = Duration::from_millis(250);
@@ -20,8 +20,6 @@ const AUDIT_INTERVAL: Duration = Duration::from_millis(250);
 const STAMP_TICK: Duration = Duration::from_millis(20);
 /// A writer replaces a ruined ring well within this time. Until then whatever it writes is lost.
 const RUIN_GRACE: Duration = Duration::from_secs(2);
-/// A half-made ring of this age was left by a process that died making it.
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 
 pub(crate) const RING_EXTENSION: &str = "ring";
 pub(crate) const UNFINISHED_EXTENSION: &str = "new";
@@ -42,6 +40,11 @@ pub(crate) fn writer_is_gone(file: &File) -> bool {
     file.try_lock_shared().is_ok()
 }
 
+/// Whether a half-made ring was left by a process that died making it. A writer locks its file before it sizes it.
+fn is_abandoned(path: &Path) -> bool {
+    open_ring(path).is_ok_and(|file| file.metadata().is_ok_and(|file| file.len() > 0) && writer_is_gone(&file))
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Drained {
     /// The bytes of records read.
@@ -57,8 +60,9 @@ pub struct Drained {
 
 enum State {
     Sound(Mapping, Box<Reader>),
-    /// Truncated, overwritten, of another version or not ours to open, since this time.
+    /// Truncated or overwritten, since this time.
     Ruined(Instant),
+    Unreadable(Unreadable),
 }
 
 struct Ring {
@@ -92,6 +96,7 @@ pub struct Rings {
     /// Until a listing has been made at or after this time, the folder may have changed unseen.
     unsettled_until: Option<Instant>,
     last_audit: Option<Instant>,
+    listings: u64,
 }
 
 impl Rings {
@@ -109,6 +114,7 @@ impl Rings {
             stamp: None,
             unsettled_until: None,
             last_audit: None,
+            listings: 0,
         };
         // Every staged drain is settled now, before its sequence number can be used again.
         rings.list(Instant::now())?;
@@ -122,6 +128,11 @@ impl Rings {
 
     pub fn is_empty(&self) -> bool {
         self.rings.is_empty()
+    }
+
+    /// How often the folder has been listed. It grows whenever the folder may have changed.
+    pub fn listings(&self) -> u64 {
+        self.listings
     }
 
     /// Whether the ring still exists. One that vanished while no agent was running never has a closing batch.
@@ -177,8 +188,11 @@ impl Rings {
                 State::Sound(_, reader) => reader.sources.as_slice(),
                 State::Ruined(since) => {
                     harvest.clear();
-                    // A ring that cannot be opened has a writer that sees nothing wrong, and goes on writing.
-                    harvest.corrupt = ring.file.is_none() || now.saturating_duration_since(*since) < RUIN_GRACE;
+                    harvest.corrupt = now.saturating_duration_since(*since) < RUIN_GRACE;
+                    &[]
+                }
+                State::Unreadable(reason) => {
+                    (harvest.corrupt, harvest.unreadable) = (true, Some(*reason));
                     &[]
                 }
             };
@@ -223,6 +237,7 @@ impl Rings {
     }
 
     fn list(&mut self, now: Instant) -> io::Result<()> {
+        self.listings += 1;
         for entry in fs::read_dir(&self.folder)? {
             let path = entry?.path();
             let id = path.file_stem().and_then(|stem| u64::from_str_radix(stem.to_str()?, 16).ok()).map(RingId);
@@ -231,11 +246,9 @@ impl Rings {
                 if let Some(ring) = self.attach(&path, now)? {
                     self.rings.insert(id, ring);
                 }
-            } else if path.extension().is_some_and(|extension| extension == UNFINISHED_EXTENSION) {
-                let age = fs::metadata(&path).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-                if age.is_some_and(|age| age > ABANDONED_AFTER) {
-                    let _ = fs::remove_file(&path);
-                }
+            } else if path.extension().is_some_and(|extension| extension == UNFINISHED_EXTENSION) && is_abandoned(&path)
+            {
+                let _ = fs::remove_file(&path);
             }
         }
         Ok(())
@@ -248,7 +261,7 @@ impl Rings {
             Ok(file) => file,
             Err(error) => {
                 return match error.raw_os_error() {
-                    Some(libc::EACCES) => ring(None, State::Ruined(now)),
+                    Some(libc::EACCES) => ring(None, State::Unreadable(Unreadable::Permission)),
                     Some(libc::ENOENT | libc::EISDIR | libc::ELOOP | libc::ENXIO) => Ok(None),
                     _ => Err(error),
                 };
@@ -262,6 +275,7 @@ impl Rings {
                 let reader = Reader::resume(&mapping, &self.host, self.epoch, self.committed_sequence);
                 ring(Some(file), State::Sound(mapping, Box::new(reader)))
             }
+            Ok(mapping) if mapping.is_other_version() => ring(Some(file), State::Unreadable(Unreadable::Version)),
             Err(error) if error.kind() != io::ErrorKind::InvalidData => Err(error),
             _ => ring(Some(file), State::Ruined(now)),
         }

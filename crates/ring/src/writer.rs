@@ -14,7 +14,7 @@ use backtrail_model::{Source, record};
 use crate::fired::{self, Firing};
 use crate::lane::Lane;
 use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, SOURCES_CAPACITY};
-use crate::mapping::{Mapping, clock_lead_ms, lock_for_reading};
+use crate::mapping::{Mapping, lock_for_reading};
 use crate::reader::{Harvest, Reader, RingId};
 use crate::rings::{UNFINISHED_EXTENSION, make_folder, ring_path};
 use crate::{RINGS_FOLDER, dead};
@@ -286,7 +286,6 @@ impl Upkeep {
             file.lock()?;
             let mapping = Mapping::create(&file, self.geometry)?;
             mapping.write_sources(&self.sources, 0);
-            mapping.header().clock_lead_ms.store(clock_lead_ms(), Ordering::Relaxed);
             mapping.header().magic.store(MAGIC, Ordering::Release);
             fs::rename(&unfinished, &path)?;
             Ok((file, Arc::new(mapping)))

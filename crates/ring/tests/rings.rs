@@ -5,11 +5,11 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use backtrail_model::record::{self, Body, Header, Record};
 use backtrail_model::{Class, Crumb, Epoch, HostId, Source};
-use backtrail_ring::{Firing, Lane, RINGS_FOLDER, Rings, Writer};
+use backtrail_ring::{Firing, Lane, RINGS_FOLDER, Rings, Unreadable, Writer};
 use rand::prelude::*;
 use tempfile::tempdir;
 
@@ -359,11 +359,30 @@ fn slices_free_room_as_they_go_and_end_with_the_triggers_and_losses_of_their_sna
 }
 
 #[test]
-fn a_ring_says_how_the_wall_clock_stood_when_it_was_made() {
+fn a_ring_of_another_version_is_reported_for_as_long_as_its_writer_lives() {
     let folder = tempdir().unwrap();
-    let (writer, mut lead_ms) = (writer(folder.path(), 64 << 10), 0);
-    assert!(fire(&writer, Class::Error, 1));
-    Agent::new(folder.path(), 1, 0).rings.drain(Instant::now(), 1, |batch| lead_ms = batch.clock_lead_ms);
-    let wall_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    assert!((wall_ms / 2..wall_ms).contains(&lead_ms), "{lead_ms}");
+    let _writer = writer(folder.path(), 64 << 10);
+    File::options().write(true).open(&ring_files(folder.path())[0]).unwrap().write_all_at(&[1], 7).unwrap();
+    let (mut rings, mut told) = (Agent::new(folder.path(), 1, 0).rings, Vec::new());
+    for hours in 0..2 {
+        let now = Instant::now() + Duration::from_secs(3600 * hours);
+        rings.drain(now, 1, |batch| told.push((batch.corrupt, batch.unreadable)));
+    }
+    assert_eq!(told, [(true, Some(Unreadable::Version)); 2]);
+}
+
+#[test]
+fn a_half_made_ring_is_removed_once_its_maker_is_dead_whatever_its_date() {
+    let folder = tempdir().unwrap();
+    fs::create_dir(folder.path().join(RINGS_FOLDER)).unwrap();
+    let (now, day) = (SystemTime::now(), Duration::from_secs(86_400));
+    let [(live, maker), (dead, _)] = [("1.new", now - day), ("2.new", now + day)].map(|(name, date)| {
+        let path = folder.path().join(RINGS_FOLDER).join(name);
+        let file = File::create(&path).unwrap();
+        file.set_len(1 << 16).and_then(|()| file.set_modified(date)).unwrap();
+        (path, file)
+    });
+    maker.lock().unwrap();
+    Agent::new(folder.path(), 1, 0);
+    assert_eq!([live.exists(), dead.exists()], [true, false]);
 }

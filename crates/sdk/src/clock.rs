@@ -1,4 +1,4 @@
-//! Wall-clock time from the processor's counter, which costs a fraction of `clock_gettime`.
+//! Wall-clock and boot time from the processor's counter, which costs a fraction of `clock_gettime`.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,11 +10,18 @@ pub struct Clock {
     scale: u64,
     /// Unix nanoseconds at tick zero.
     origin: AtomicU64,
+    /// Nanoseconds since boot at tick zero.
+    boot_origin: AtomicU64,
 }
 
 pub static CLOCK: LazyLock<Clock> = LazyLock::new(|| {
     let counter = quanta::Clock::new();
-    let clock = Clock { scale: counter.delta_as_nanos(0, 1 << 32), counter, origin: AtomicU64::new(0) };
+    let clock = Clock {
+        scale: counter.delta_as_nanos(0, 1 << 32),
+        counter,
+        origin: AtomicU64::new(0),
+        boot_origin: AtomicU64::new(0),
+    };
     clock.follow_system_time();
     clock
 });
@@ -30,13 +37,25 @@ impl Clock {
         ((u128::from(self.counter.raw()) * u128::from(self.scale)) >> 32) as u64
     }
 
-    /// Takes the tightest of a few readings, since the thread may be preempted within one.
+    /// The boot clock's reading at a time that `watch` gave, for a Begin record.
+    #[inline(always)]
+    pub fn boot_ms(&self, watch: Watch, unix_ns: u64) -> u32 {
+        (unix_ns.wrapping_sub(watch.origin).wrapping_add(self.boot_origin.load(Ordering::Relaxed)) / 1_000_000) as u32
+    }
+
     pub fn follow_system_time(&self) {
+        self.origin.store(self.origin_of(|| unix_ns(SystemTime::now())), Ordering::Relaxed);
+        self.boot_origin.store(self.origin_of(|| backtrail_ring::boot_clock().as_nanos() as u64), Ordering::Relaxed);
+    }
+
+    /// What another clock read at tick zero. It takes the tightest of a few readings, since the thread may be
+    /// preempted within one.
+    fn origin_of(&self, read_ns: impl Fn() -> u64) -> u64 {
         let readings = [(); 3].map(|()| {
-            let (before, system, after) = (self.since_zero_ns(), unix_ns(SystemTime::now()), self.since_zero_ns());
-            (after.wrapping_sub(before), system.wrapping_sub(after))
+            let (before, other, after) = (self.since_zero_ns(), read_ns(), self.since_zero_ns());
+            (after.wrapping_sub(before), other.wrapping_sub(after))
         });
-        self.origin.store(readings.into_iter().fold(readings[0], Ord::min).1, Ordering::Relaxed);
+        readings.into_iter().fold(readings[0], Ord::min).1
     }
 }
 

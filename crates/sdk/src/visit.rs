@@ -207,8 +207,10 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
     let mut draft = Local::with(|local| local.drafts.take(Draft::new));
     draft.begin(&visit, id, parent_span, operation, kind, flags | flag::TOP, start_unix_ns);
     let (of, trail_len, len) = (&*visit, trail.len() as u8, trail.len() + name.len());
-    let head = move || -> [u8; HEADER_LEN + 17] {
-        of.head(kind::BEGIN, flags, [&start_unix_ns.to_le_bytes(), &parent_span.to_le_bytes(), &[trail_len]], len)
+    let start_boot_ms = shared.clock.boot_ms(visit.watch, start_unix_ns);
+    let head = move || -> [u8; HEADER_LEN + 21] {
+        let (start, parent) = (start_unix_ns.to_le_bytes(), parent_span.to_le_bytes());
+        of.head(kind::BEGIN, flags, [&start, &parent, &start_boot_ms.to_le_bytes(), &[trail_len]], len)
     };
     Local::with(|local| shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail, name], 1));
     Span::new(Handle::new(visit), id, draft)

@@ -303,3 +303,16 @@ fn spans_that_outlive_their_recorder_and_the_default_recorder_are_harmless() {
     assert_eq!(nothing.attribute("k", 1).span("child").call(Peer::default()).traceparent().as_str(), "");
     assert_eq!((host.drain().records().len(), host.closed), (1, true));
 }
+
+#[test]
+fn a_visit_says_when_it_began_by_the_boot_clock() {
+    let mut host = Host::new("host");
+    let before_ms = backtrail_ring::boot_clock().as_millis() as u32;
+    drop(host.recorder.visit("GET /", Inbound::default()));
+    let took_ms = (backtrail_ring::boot_clock().as_millis() as u32).wrapping_sub(before_ms);
+    let Body::Begin { start_boot_ms, .. } = host.drain().records()[0].body else {
+        panic!("a visit starts with its Begin")
+    };
+    // The processor's counter drifts a little between its corrections.
+    assert!((-50..=took_ms as i32 + 50).contains(&(start_boot_ms.wrapping_sub(before_ms) as i32)));
+}

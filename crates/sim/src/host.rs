@@ -111,7 +111,6 @@ impl Host {
                 dropped_triggers: std::mem::take(&mut ring.dropped_triggers),
                 corrupt: false,
                 closed: ring.closed,
-                clock_lead_ms: ring.clock_lead_ms,
             };
             agent.ingest(now, &batch);
         }

@@ -13,7 +13,6 @@ pub struct Ring {
     pub dropped_records: u64,
     pub dropped_triggers: [u64; 3],
     pub closed: bool,
-    pub clock_lead_ms: u64,
 }
 
 /// The applications' side of one host.

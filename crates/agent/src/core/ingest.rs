@@ -20,7 +20,6 @@ impl Agent {
     pub fn ingest(&mut self, now: Now, batch: &Batch<'_>) {
         self.now = now;
         self.changes.any = true;
-        self.watch_clock_of(batch);
         let process = batch.feed.process();
         if let Feed::Exporter { delay_ms } = batch.feed {
             let known = self.totals.exporter.map(|(known, _)| known);
@@ -100,7 +99,7 @@ impl Agent {
                 Surroundings { memory: &mut pool.memory, evicted: &mut pool.evicted, keeper: &mut self.pins };
             let new_extent = pool.log.append(&mut around, run.hash, bytes, source, now_ms);
             if run.pinned {
-                self.pins.arrived(run.hash, &record, bytes.len(), new_extent, self.dating());
+                self.pins.arrived(run.hash, &record, bytes.len(), new_extent, self.now);
             }
         }
         self.refuse_given_up();

@@ -42,9 +42,9 @@ fn new_map<K, V>(key: ClusterKey) -> Map<K, V> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// A clock that never goes back, and that runs on while the agent restarts.
+    /// The boot clock, which the host's applications share. It never goes back, and runs on while the agent restarts.
     pub ms: u64,
-    /// The clock that this host's spans are stamped with.
+    /// The wall clock, which may be stepped. It dates triggers for people to read.
     pub unix_us: u64,
 }
 
@@ -88,8 +88,6 @@ pub struct Batch<'a> {
     pub corrupt: bool,
     /// The process has died. Saying so again does nothing.
     pub closed: bool,
-    /// [`Now::lead_ms`] when the process's ring was made, or zero.
-    pub clock_lead_ms: u64,
 }
 
 impl Batch<'_> {
@@ -104,7 +102,6 @@ impl Batch<'_> {
             dropped_triggers: [0; Class::ALL.len()],
             corrupt: false,
             closed: false,
-            clock_lead_ms: 0,
         }
     }
 }
@@ -239,7 +236,6 @@ impl Agent {
     /// leaves the rest to a deadline that is the present.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
-        self.watch_clock();
         if now.ms >= self.sweep_ms {
             self.sweep();
         }

@@ -37,7 +37,6 @@ impl Agent {
     /// Returns when to look at the pin again. A change in any link has every pin looked at.
     fn review(&mut self, hash: u64) -> Option<u64> {
         let (now_ms, late_ms) = (self.now.ms, (self.real_horizon_ms() / 4).min(LONGEST_LATE_MS));
-        let dating = self.dating();
         let pin = self.pins.get_mut(hash)?;
         let subscribed = self.links.live_subscriber(pin).is_some();
         pin.orphaned_ms = (!subscribed && pin.asked.is_some()).then(|| pin.orphaned_ms.unwrap_or(now_ms));
@@ -82,7 +81,7 @@ impl Agent {
             return self.links.starting_until_ms(now_ms);
         };
         let has_earlier = standing.is_some_and(|offered| usize::from(offered.link) == owner);
-        pin.read_up(&mut self.pool, dating);
+        pin.read_up(&mut self.pool, self.now);
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
             let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.crumbs[..].into() };

@@ -5,7 +5,7 @@ use backtrail_model::{Cause, Class, Crumb, Ticket, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::clock::Dating;
+use super::Now;
 use crate::pool::Pool;
 
 /// A pin lists at most this many other hosts. The coordinator finds any more in the records themselves.
@@ -172,7 +172,7 @@ impl Pin {
 
     /// Learns from the records that were there before the pin. Most pins never need it: their piece goes out whole,
     /// and the coordinator finds the crumbs in that.
-    pub fn read_up(&mut self, pool: &mut Pool, dating: Dating) {
+    pub fn read_up(&mut self, pool: &mut Pool, now: Now) {
         if !std::mem::take(&mut self.unread) {
             return;
         }
@@ -182,15 +182,15 @@ impl Pin {
             if place == 0 || pool.log.is_structural(extent) {
                 let came_ms = pool.log.extent_ms(extent);
                 let records = pool.log.read(&pool.memory, extent, self.trace);
-                records.for_each(|(record, _)| self.learn(&record, came_ms, dating));
+                records.for_each(|(record, _)| self.learn(&record, came_ms, now));
             }
         }
     }
 
     /// Learns the hosts and the time that a record names. It came at `came_ms`.
     #[inline]
-    pub fn learn(&mut self, record: &Record<'_>, came_ms: u64, dating: Dating) {
-        self.raise_age(dating.age_of(record, came_ms), dating.now.ms);
+    pub fn learn(&mut self, record: &Record<'_>, came_ms: u64, now: Now) {
+        self.raise_age(now.age_of(record, came_ms), now.ms);
         for crumb in record.crumbs() {
             if self.crumbs.len() < MOST_CRUMBS && !self.crumbs.contains(&crumb) {
                 self.crumbs.push(crumb);

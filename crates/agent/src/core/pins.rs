@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use backtrail_model::record::Record;
 use backtrail_model::{Class, ClusterKey, TraceId};
 
-use super::clock::Dating;
+use super::Now;
 use super::pin::{Part, Pin};
 use super::{Agent, Map, new_map};
 use crate::pool::log::Keeper;
@@ -151,10 +151,10 @@ impl Pins {
 
     /// A record of a pinned trace was appended.
     #[inline]
-    pub fn arrived(&mut self, hash: u64, record: &Record<'_>, len: usize, new_extent: Option<u64>, dating: Dating) {
+    pub fn arrived(&mut self, hash: u64, record: &Record<'_>, len: usize, new_extent: Option<u64>, now: Now) {
         let Some(pin) = self.all.get_mut(&hash) else { return };
         pin.parts.extend(new_extent.map(|extent| Part { extent: Some(extent), carried: 0 }));
-        pin.learn(record, dating.now.ms, dating);
+        pin.learn(record, now.ms, now);
         pin.version += 1;
         pin.unstored = true;
         pin.bytes += len as u64;

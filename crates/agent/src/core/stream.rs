@@ -121,7 +121,7 @@ impl Agent {
     /// Sends the subscription's next records if it is its turn, and otherwise the piece that it may be owed. That is
     /// empty unless there is credit for all of it. Returns its work.
     fn send_piece(&mut self, link: usize, hash: u64, is_turn: bool) -> usize {
-        let (loss_ms_ago, dating) = (self.loss_ms_ago(), self.dating());
+        let loss_ms_ago = self.loss_ms_ago();
         let Some(pin) = self.pins.get_mut(hash) else { return 0 };
         let Some(place) = pin.subscription(link) else { return 0 };
         let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
@@ -155,7 +155,7 @@ impl Agent {
                     }
                     subscription.offset = offset;
                     if pin.unread {
-                        age_ms = age_ms.max(Some(dating.age_of(&record, came_ms)));
+                        age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
                     }
                     let number = record.header.source;
                     if matches!(record.body, Body::Begin { .. } | Body::Span(_))
@@ -187,7 +187,7 @@ impl Agent {
         }
         age_ms.into_iter().for_each(|age_ms| pin.raise_age(age_ms, self.now.ms));
         if more {
-            pin.read_up(&mut self.pool, dating);
+            pin.read_up(&mut self.pool, self.now);
         }
         let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + records.len());
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);

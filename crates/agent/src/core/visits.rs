@@ -205,9 +205,9 @@ impl Agent {
 
     /// An exporter may send a Begin again. If that is older than the pool, its End may have gone to the last one.
     fn predates_pool(&mut self, trace: TraceId, visit: u64) -> bool {
-        let (dating, hash) = (self.dating(), self.settings.key.hash(trace));
+        let (now, hash) = (self.now, self.settings.key.hash(trace));
         let age_ms = find_in_visit(&mut self.pool, hash, trace, visit, |record| {
-            matches!(record.body, Body::Begin { .. }).then(|| dating.age_of(&record, dating.now.ms))
+            matches!(record.body, Body::Begin { .. }).then(|| now.age_of(&record, now.ms))
         });
         age_ms > Some(self.now.ms.saturating_sub(self.pool.created_ms))
     }

@@ -27,7 +27,7 @@ use sieve::Sieve;
 pub const MIN_POOL_BYTES: usize = 128 << 10;
 
 /// "BTPOOL" and the format's version.
-const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL05");
+const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL06");
 const MAGIC_AT: usize = 0;
 const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;
@@ -36,8 +36,6 @@ const CREATED_AT: usize = 32;
 const CHECKSUM_AT: usize = 40;
 const JOURNAL_CONTROL_AT: usize = 64;
 const PACKER_CONTROL_AT: usize = 72;
-/// Three words, for the wall clock.
-pub const CLOCK_AT: usize = 80;
 const LOG_CONTROL_AT: usize = 128;
 const HASHES_CONTROL_AT: usize = 256;
 const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;

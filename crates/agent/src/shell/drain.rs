@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Instant;
 
+use backtrail_node::throttled;
 use backtrail_ring::{Drained, RingId, Rings};
 
 use crate::{Agent, Batch, Feed, Now};
@@ -77,6 +78,9 @@ impl Drain {
         let (sequence, mut found) = (agent.receipt() + 1, false);
         let drained = self.rings.drain_slice(Instant::now(), sequence, SLICE_BYTES, |batch| {
             found = true;
+            if let Some(reason) = batch.unreadable {
+                throttled!(error, ring = format!("{:016x}", batch.ring.0), %reason, "an application's ring cannot be read");
+            }
             let batch = Batch {
                 feed: Feed::Process(batch.ring.0),
                 sources: batch.sources,
@@ -86,7 +90,6 @@ impl Drain {
                 dropped_triggers: batch.dropped_triggers,
                 corrupt: batch.corrupt,
                 closed: batch.closed,
-                clock_lead_ms: batch.clock_lead_ms,
             };
             agent.ingest(now, &batch);
         });

@@ -216,7 +216,11 @@ impl Rig {
     pub fn begin(&mut self, host: usize, parent_span: u64, trail: &str) -> u64 {
         let visit = self.visits.len() as u64 + 1;
         self.visits.insert(visit, (host, 0));
-        self.write(visit, 0, Body::Begin { start_unix_ns: 1, parent_span, trail: trail.as_bytes(), operation: b"op" });
+        self.write(
+            visit,
+            0,
+            Body::Begin { start_unix_ns: 1, parent_span, start_boot_ms: 0, trail: trail.as_bytes(), operation: b"op" },
+        );
         let mut span = Vec::new();
         write_field(&mut span, 2, Value::Bytes(&visit.to_be_bytes()));
         self.write(visit, flag::TOP, Body::Span(&span));

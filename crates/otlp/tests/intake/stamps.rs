@@ -26,7 +26,8 @@ async fn a_stamp_becomes_records_and_leaves_the_span() {
     let span = Span { trace_id: vec![], ..stripped(1) }.encode_to_vec();
     let kept: Vec<_> = records(&batch.records).map(|record| record.unwrap().0).collect();
     assert!(kept.iter().all(|record| record.header.visit == 0x2a));
-    let begin = Body::Begin { start_unix_ns: 1000, parent_span: 0xff, trail: b"", operation: b"GET /a b" };
+    let begin =
+        Body::Begin { start_unix_ns: 1000, parent_span: 0xff, start_boot_ms: 0, trail: b"", operation: b"GET /a b" };
     assert_eq!(
         kept.iter().map(|record| (record.header.flags & !flag::REPEATABLE, record.body)).collect::<Vec<_>>(),
         [

@@ -153,8 +153,7 @@ impl Applications {
         let (id, machine) = (self.new_id(), &mut self.hosts[host]);
         if machine.process.is_some() {
             let (service, exported) = (machine.service, self.workload.is_exported(machine.service));
-            let clock_lead_ms = machine.unix_us / MS;
-            machine.staging.rings.push(Ring { id, service, exported, clock_lead_ms, ..Ring::default() });
+            machine.staging.rings.push(Ring { id, service, exported, ..Ring::default() });
             machine.staging.crumb = None;
         }
     }
@@ -315,8 +314,13 @@ impl Applications {
             self.agenda.add(now + self.workload.open_limit, Event::StillOpen(visit));
         }
         if !loose {
-            let body =
-                Body::Begin { start_unix_ns: self.unix_ns(host, now), parent_span, trail: &trail, operation: b"work" };
+            let body = Body::Begin {
+                start_unix_ns: self.unix_ns(host, now),
+                parent_span,
+                start_boot_ms: (now / MS) as u32,
+                trail: &trail,
+                operation: b"work",
+            };
             self.write(visit, self.top_flags(visit), body, now, truth);
         }
         Some(host)

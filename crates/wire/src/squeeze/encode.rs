@@ -272,7 +272,7 @@ impl Pass<'_> {
         self.id::<24>(at + 8)?;
         match kind {
             kind::SPAN => self.span(body, end)?,
-            kind::BEGIN if bytes.len() > 16 => _ = self.repeat(body + 17 + usize::from(bytes[16]), end)?,
+            kind::BEGIN if bytes.len() > 20 => _ = self.repeat(body + 21 + usize::from(bytes[20]), end)?,
             kind::CALL if bytes.len() > 12 => {
                 self.id::<8>(body)?;
                 if !self.repeat(body + 12, end)? {

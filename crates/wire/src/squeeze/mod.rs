@@ -87,7 +87,13 @@ mod tests {
         let mut block = Vec::new();
         for _ in 0..20 {
             let header = Header { trace: random.random::<u128>().into(), visit: random.random(), source: 0, flags: 0 };
-            let begin = Body::Begin { start_unix_ns: 1, parent_span: 2, trail: b"trail", operation: b"GET /quote" };
+            let begin = Body::Begin {
+                start_unix_ns: 1,
+                parent_span: 2,
+                start_boot_ms: 3,
+                trail: b"trail",
+                operation: b"GET /quote",
+            };
             let call = Body::Call { span: 4, number: 5, dialled: b"host-1", service: b"rates" };
             [begin, call].into_iter().for_each(|body| Record { header, body }.append_to(&mut block));
             for _ in 0..4 {

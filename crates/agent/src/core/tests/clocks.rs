@@ -11,7 +11,13 @@ fn at(ms: u64, lead_ms: u64) -> Now {
 }
 
 fn begun(trace: u64, now: Now) -> Vec<u8> {
-    let body = Body::Begin { start_unix_ns: now.unix_us * 1_000, parent_span: 0, trail: b"", operation: b"GET /" };
+    let body = Body::Begin {
+        start_unix_ns: now.unix_us * 1_000,
+        parent_span: 0,
+        start_boot_ms: now.ms as u32,
+        trail: b"",
+        operation: b"GET /",
+    };
     record(trace, 1, flag::AUTOMATIC | flag::ENTRY, body)
 }
 
@@ -25,17 +31,31 @@ fn age_ms(rig: &mut Rig, trace: u64) -> u64 {
 }
 
 #[test]
-fn a_clock_that_is_set_back_while_no_agent_runs_makes_no_request_seem_younger() {
-    let (written, back) = (at(5_000, LEAD_MS), at(25_000, LEAD_MS - 12_000));
-    let kept = Rig::open(new_pool(at(1_000, LEAD_MS)).agent.into_memory(), back);
-    for (mut rig, clock_lead_ms) in [(kept, 0), (new_pool(back), LEAD_MS)] {
-        rig.ingest(Batch { records: &begun(1, written), clock_lead_ms, ..Batch::new(PROCESS) });
-        assert_eq!(age_ms(&mut rig, 1), 20_000);
-
-        rig.now = at(28_000, LEAD_MS - 12_000);
-        rig.ingest(Batch { records: &begun(2, at(27_900, LEAD_MS - 12_000)), clock_lead_ms, ..Batch::new(PROCESS) });
-        assert_eq!(age_ms(&mut rig, 2), 100, "later records are dated as usual");
+fn no_step_of_the_wall_clock_changes_the_age_of_a_request() {
+    // The second start lies just before the boot clock's stamp wraps.
+    for start_ms in [5_000, (1 << 32) - 10_000] {
+        for lead_ms in [LEAD_MS - 12_000, LEAD_MS + 86_400_000] {
+            let (written, stepped) = (at(start_ms, LEAD_MS), at(start_ms + 20_000, lead_ms));
+            let kept = Rig::open(new_pool(at(start_ms - 4_000, LEAD_MS)).agent.into_memory(), stepped);
+            for mut rig in [kept, new_pool(stepped)] {
+                rig.record(&[begun(1, written), begun(2, at(start_ms + 19_900, lead_ms))]);
+                rig.now = at(start_ms + 23_000, lead_ms - 500_000);
+                assert_eq!([age_ms(&mut rig, 1), age_ms(&mut rig, 2)], [23_000, 3_100]);
+            }
+        }
     }
+}
+
+#[test]
+fn a_sender_without_the_boot_clock_is_dated_by_the_wall_clock_but_never_after_its_arrival() {
+    let mut rig = new_pool(at(5_000, LEAD_MS));
+    for (trace, start_ms) in [(1, LEAD_MS + 3_000), (2, LEAD_MS + 60_000)] {
+        let start_unix_ns = start_ms * 1_000_000;
+        let body = Body::Begin { start_unix_ns, parent_span: 0, start_boot_ms: 0, trail: b"", operation: b"" };
+        rig.record(&[record(trace, 1, 0, body)]);
+    }
+    rig.now = at(6_000, LEAD_MS);
+    assert_eq!([age_ms(&mut rig, 1), age_ms(&mut rig, 2)], [3_000, 1_000]);
 }
 
 #[test]

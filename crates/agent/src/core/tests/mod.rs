@@ -51,7 +51,12 @@ fn record(trace: u64, visit: u64, flags: u8, body: Body<'_>) -> Vec<u8> {
 }
 
 fn begin(trace: u64, visit: u64, flags: u8) -> Vec<u8> {
-    record(trace, visit, flags, Body::Begin { start_unix_ns: 0, parent_span: 0, trail: b"", operation: b"GET /" })
+    record(
+        trace,
+        visit,
+        flags,
+        Body::Begin { start_unix_ns: 0, parent_span: 0, start_boot_ms: 0, trail: b"", operation: b"GET /" },
+    )
 }
 
 fn end(trace: u64, visit: u64) -> Vec<u8> {
