@@ -1,4 +1,4 @@
-//! The agent as a real process, fed by the real SDK.
+//! The agent as a real process, fed by the real SDK and over OTLP.
 
 mod support;
 
@@ -14,6 +14,7 @@ use backtrail_sdk::{Class, Inbound, Reason, Recorder, TraceId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
 use support::{AgentProcess, Seen, become_agent_if_asked, coordinator, eventually};
 
 const REASON: Reason<'_> = Reason { operation: "", error: "" };
@@ -145,4 +146,54 @@ fn the_rules_file_is_reloaded_and_a_bad_one_leaves_the_old_rules() {
         assert!(recorder.trigger(trace.into(), Class::Error, REASON));
         assert_eq!(leaks.recv().unwrap(), leaked);
     }
+}
+
+fn text(key: &str, text: &str) -> Value {
+    json!({"key": key, "value": {"stringValue": text}})
+}
+
+fn span(trace: u64, id: u64, attribute: Value) -> Value {
+    json!({"traceId": format!("{trace:032x}"), "spanId": format!("{id:016x}"), "kind": 2, "attributes": [attribute]})
+}
+
+/// A request from a pod with a resource of 1 KB, with each span in a scope of its own.
+fn from_pod(pod: u64, spans: impl IntoIterator<Item = Value>) -> Value {
+    let attributes = [text("service.instance.id", &pod.to_string()), text("k8s.pod.labels", &"x".repeat(1_000))];
+    let scopes = spans
+        .into_iter()
+        .enumerate()
+        .map(|(scope, span)| json!({"scope": {"name": scope.to_string()}, "spans": [span]}));
+    json!({"resourceSpans": [{"resource": {"attributes": attributes}, "scopeSpans": Vec::from_iter(scopes)}]})
+}
+
+#[test]
+fn a_failure_is_collected_whole_after_many_pods_have_come_and_gone() {
+    become_agent_if_asked();
+    let (folder, (sender, traces)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+        if let Seen::Trace(trace, stream, evicted) = event {
+            sender.send((trace, records(stream).count(), evicted)).unwrap();
+        }
+    });
+    let agent = AgentProcess::start(&["a_failure_is_collected"], folder.path(), coordinator, &["--pool-size=64MiB"]);
+    agent.wait_until_ready();
+    for pod in 1..=400 {
+        let status = |id| text("http.response.status_code", if (pod, id) == (400, 10) { "503" } else { "200" });
+        assert_eq!(agent.export(&from_pod(pod, (1..=10).map(|id| span(pod, id, status(id))))), json!({}));
+    }
+    assert_eq!(agent.metric("dropped_records_total"), 0.0);
+    assert_eq!(traces.recv_timeout(Duration::from_secs(60)), Ok((TraceId::from(400), 10, false)));
+}
+
+#[test]
+fn a_span_that_the_pool_cannot_take_is_reported_as_a_partial_success() {
+    become_agent_if_asked();
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let agent = AgentProcess::start(&["a_span_that_the_pool"], folder.path(), coordinator, &["--pool-size=64MiB"]);
+    agent.wait_until_ready();
+    let spans = [8 << 20, 10].map(|len| span(1, len, text("body", &"x".repeat(len as usize))));
+    let answer = &agent.export(&from_pod(1, spans))["partialSuccess"];
+    assert_eq!(answer["rejectedSpans"], "1");
+    assert!(answer["errorMessage"].as_str().unwrap().contains("--pool-size"), "{answer}");
+    assert_eq!(["otlp_accepted_spans_total", "otlp_rejected_spans_total"].map(|name| agent.metric(name)), [1.0; 2]);
 }

@@ -30,7 +30,7 @@ pub struct Tally {
 impl Tally {
     fn reject(&mut self, rejection: Rejection, spans: u64) {
         self.rejected += spans;
-        self.first_rejection.get_or_insert(rejection);
+        self.first_rejection = self.first_rejection.or((spans > 0).then_some(rejection));
     }
 }
 
@@ -132,9 +132,12 @@ impl Outlet {
                     // A batch of nothing but resends is sent too, so that its answer follows that of the originals.
                     let (taken, answer) = oneshot::channel();
                     permit.send(Batch { source: source.clone(), records: buffer, export_delay_ms, taken });
-                    buffer = answer.await.map_err(|_| Failure::Unavailable)?;
+                    let left_out;
+                    (buffer, left_out) = answer.await.map_err(|_| Failure::Unavailable)?;
                     buffer.clear();
-                    tally.accepted += accepted;
+                    tally.reject(Rejection::TooLargeForPool, left_out.too_large);
+                    tally.reject(Rejection::NoRoomForSource, left_out.without_source);
+                    tally.accepted += accepted - left_out.too_large - left_out.without_source;
                 }
             }
         }

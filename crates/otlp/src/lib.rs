@@ -56,14 +56,21 @@ pub struct Batch {
     pub records: Vec<u8>,
     /// How long the SDK that sent them may hold a span, with a margin for sending it.
     pub export_delay_ms: u32,
-    taken: oneshot::Sender<Vec<u8>>,
+    taken: oneshot::Sender<(Vec<u8>, LeftOut)>,
+}
+
+/// The spans of a batch that the pool could not take, by reason.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeftOut {
+    pub too_large: u64,
+    pub without_source: u64,
 }
 
 impl Batch {
-    /// Says that the records are in the pool. If a batch is dropped instead, its client is told to retry.
-    pub fn taken(self) {
+    /// Says that all other records are in the pool. If a batch is dropped instead, its client is told to retry.
+    pub fn taken(self, left_out: LeftOut) {
         // The buffer goes back for reuse. Its request may have been abandoned meanwhile.
-        let _ = self.taken.send(self.records);
+        let _ = self.taken.send((self.records, left_out));
     }
 }
 

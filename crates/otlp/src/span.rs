@@ -31,6 +31,10 @@ pub enum Rejection {
     TooLarge,
     #[error("its resource and scope are larger than 1 MiB")]
     SourceTooLarge,
+    #[error("it is too large for the agent's pool; raise --pool-size")]
+    TooLargeForPool,
+    #[error("the agent's pool has no room for its resource and scope; raise --pool-size")]
+    NoRoomForSource,
 }
 
 /// What [`append`] did.

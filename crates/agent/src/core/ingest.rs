@@ -2,6 +2,7 @@
 
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, records};
 use backtrail_model::{Cause, RefusalReason, TraceId};
+use backtrail_otlp::LeftOut;
 use backtrail_ring::Fired;
 
 use super::{Agent, Batch, Feed, Now};
@@ -17,7 +18,7 @@ struct Run {
 
 impl Agent {
     /// Takes in a batch. It survives a kill after the next [`Agent::commit`] or [`Agent::advance`].
-    pub fn ingest(&mut self, now: Now, batch: &Batch<'_>) {
+    pub fn ingest(&mut self, now: Now, batch: &Batch<'_>) -> LeftOut {
         self.now = now;
         self.changes.any = true;
         let process = batch.feed.process();
@@ -29,7 +30,8 @@ impl Agent {
             }
         }
         let numbers = self.translate(batch.feed, batch.sources);
-        let dropped = batch.dropped_records.saturating_add(self.take_records(process, &numbers, batch.records));
+        let (dropped, left_out) = self.take_records(process, &numbers, batch.records);
+        let dropped = batch.dropped_records.saturating_add(dropped);
         self.keep_translation(batch.feed, numbers);
         if dropped > 0 || batch.corrupt {
             self.totals.dropped_records = self.totals.dropped_records.saturating_add(dropped.max(1));
@@ -51,14 +53,21 @@ impl Agent {
         }
         if let Some(process) = process.filter(|_| batch.closed) {
             self.close_visits(process);
-            self.sources.disown(process);
+            self.sources.disown(process, now.ms);
         }
+        left_out
     }
 
-    /// Appends the records and fires the rules that they meet. Returns the number that could not be kept.
-    pub(super) fn take_records(&mut self, process: Option<u64>, numbers: &[Option<u32>], bytes: &[u8]) -> u64 {
+    /// Appends the records and fires the rules that they meet. Returns the number that could not be kept, and the spans among them.
+    pub(super) fn take_records(
+        &mut self,
+        process: Option<u64>,
+        numbers: &[Option<u32>],
+        bytes: &[u8],
+    ) -> (u64, LeftOut) {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
         let (mut run, mut dropped, mut loose, mut flagged) = (Run::default(), 0, false, Vec::new());
+        let mut left_out = LeftOut::default();
         self.warm_watches(bytes);
         for parsed in records(bytes) {
             let Ok((record @ Record { header, body }, bytes)) = parsed else {
@@ -88,6 +97,8 @@ impl Agent {
             }
             let Some(source) = source.filter(|_| bytes.len() <= longest) else {
                 dropped += 1;
+                let spans = if source.is_some() { &mut left_out.too_large } else { &mut left_out.without_source };
+                *spans += u64::from(matches!(body, Body::Span(_)));
                 self.note_left_out(header.trace);
                 continue;
             };
@@ -109,7 +120,7 @@ impl Agent {
         for (trace, (class, cause)) in flagged {
             self.fire(trace, class, self.now.unix_us, cause);
         }
-        dropped
+        (dropped, left_out)
     }
 
     #[inline]

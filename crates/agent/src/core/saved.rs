@@ -46,6 +46,7 @@ enum Entry<'a> {
         number: u32,
         process: Option<u64>,
         source: Cow<'a, Source>,
+        since_ms: u64,
     },
     SourceGone {
         number: u32,
@@ -101,6 +102,7 @@ impl Agent {
             number,
             process: held.process,
             source: Cow::Borrowed(&held.source),
+            since_ms: held.since_ms,
         })
     }
 
@@ -113,8 +115,8 @@ impl Agent {
             (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Unusable::Corrupt)?;
             match entry {
                 Entry::Totals { transaction, totals } => (committed, self.totals) = (transaction, totals.into_owned()),
-                Entry::Source { number, process, source } => {
-                    self.sources.restore(number, Some((process, source.into_owned())), now.ms)?;
+                Entry::Source { number, process, source, since_ms } => {
+                    self.sources.restore(number, Some((process, source.into_owned(), since_ms)), now.ms)?;
                 }
                 Entry::SourceGone { number } => self.sources.restore(number, None, now.ms)?,
                 Entry::Pin { trace, asked, pending } => {
@@ -127,16 +129,16 @@ impl Agent {
         for hashes in [&mut pool.evicted, &mut pool.stored, &mut pool.called] {
             hashes.recover(&pool.memory)?;
         }
-        let (visits, sources) = (&mut self.visits, &self.sources);
+        let (visits, sources) = (&mut self.visits, &mut self.sources);
         pool.log.recover(&mut pool.memory, key, committed, |header, kind, came_ms| {
             match kind {
                 kind::BEGIN => {
-                    visits.begin(header, sources.get(header.source).and_then(|held| held.process), came_ms);
+                    visits.begin(header, sources.named(header.source, came_ms).and_then(|held| held.process), came_ms);
                 }
                 kind::END => visits.end(header, came_ms),
                 _ => {}
             }
-            !matches!(kind, kind::BEGIN | kind::SPAN) || sources.get(header.source).is_some()
+            !matches!(kind, kind::BEGIN | kind::SPAN) || sources.reach(header.source, now.ms)
         })?;
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);

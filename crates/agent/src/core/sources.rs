@@ -1,19 +1,31 @@
-//! The pool's table of sources. A source stays while a record may name it or its process lives.
+//! The pool's table of sources, which records name by number.
+//!
+//! A source stays while its process lives or a pinned record names it. Any other source goes once its records have,
+//! or sooner if a new one needs its room, least recently used first. Records that outlive their source count as
+//! evicted: [`Sources::named`] does not find it, even after its number has been given to another.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use backtrail_model::proto::{Fields, Value, write_field};
+use backtrail_model::record::Body;
 use backtrail_model::{ClusterKey, Source, Text};
 
 use super::{Agent, Feed, Map, new_map};
 use crate::pool::Unusable;
+use crate::pool::log::LONGEST_OPEN_MS;
 
 /// A service or exporter is announced for this many horizons after its last record, which outlasts the memory of
 /// evicted traces.
 pub const LATELY_HORIZONS: u64 = 10;
+/// A coordinator takes no more numbers than this on one link.
+const MOST_NUMBERS: usize = 1 << 16;
+/// Making room reads every pinned record, so it frees this share of the budget at once.
+const SPARE_SHARE: usize = 8;
+/// For the same reason, it waits this long after it has found too much pinned.
+const RETRY_MS: u64 = 1_000;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Held {
     /// As its feed gave it, without the host.
     pub source: Arc<Source>,
@@ -21,12 +33,23 @@ pub struct Held {
     pub process: Option<u64>,
     /// Tells it from earlier sources of the same number. Never zero.
     pub generation: u32,
+    /// When it got its number.
+    pub since_ms: u64,
     pub used_ms: u64,
+}
+
+#[derive(Clone, Debug)]
+enum Slot {
+    Held(Held),
+    /// A record's arrival is known only to within [`LONGEST_OPEN_MS`], so a number rests that long between two sources.
+    Vacant {
+        since_ms: u64,
+    },
 }
 
 #[derive(Debug)]
 pub struct Sources {
-    table: Vec<Option<Held>>,
+    table: Vec<Slot>,
     numbers: Map<Option<u64>, Map<Arc<Source>, u32>>,
     /// For each live process, the pool's number for each of its own.
     translations: Map<u64, Vec<Option<u32>>>,
@@ -34,52 +57,92 @@ pub struct Sources {
     generation: u32,
     bytes: usize,
     budget: usize,
+    /// No search for room is made before this time.
+    retry_ms: u64,
     pub unsaved: Vec<u32>,
 }
 
-/// At least the length of the source's journal entry.
+/// More than the length of the source's journal entry, and enough that a full table uses under half of the numbers.
 fn charge(source: &Source) -> usize {
     let texts = [&source.host, &source.service, &source.resource_schema_url, &source.scope_schema_url];
-    48 + source.resource.len() + source.scope.len() + texts.iter().map(|text| text.len()).sum::<usize>()
+    128 + source.resource.len() + source.scope.len() + texts.iter().map(|text| text.len()).sum::<usize>()
 }
 
 impl Sources {
     pub fn new(key: ClusterKey, budget: usize) -> Self {
         let (numbers, translations) = (new_map(key), new_map(key));
-        Self { table: Vec::new(), numbers, translations, key, generation: 0, bytes: 0, budget, unsaved: Vec::new() }
+        Self {
+            table: Vec::new(),
+            numbers,
+            translations,
+            key,
+            generation: 0,
+            bytes: 0,
+            budget,
+            retry_ms: 0,
+            unsaved: Vec::new(),
+        }
     }
 
     #[inline]
     pub fn get(&self, number: u32) -> Option<&Held> {
-        self.table.get(number as usize)?.as_ref()
+        if let Slot::Held(held) = self.table.get(number as usize)? { Some(held) } else { None }
+    }
+
+    /// The source that a record in the pool names, unless it has been evicted. `came_ms` is the time of the record's
+    /// extent.
+    #[inline]
+    pub fn named(&self, number: u32, came_ms: u64) -> Option<&Held> {
+        self.get(number).filter(|held| held.since_ms < came_ms + LONGEST_OPEN_MS)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (u32, &Held)> {
+        (0..self.table.len() as u32).filter_map(|number| Some((number, self.get(number)?)))
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = u32> {
-        (0..self.table.len() as u32).filter(|&number| self.get(number).is_some())
+        self.iter().map(|(number, _)| number)
     }
 
     #[inline]
     pub fn mark_used(&mut self, number: u32, now_ms: u64) {
-        if let Some(held) = &mut self.table[number as usize] {
+        if let Slot::Held(held) = &mut self.table[number as usize] {
             held.used_ms = now_ms;
         }
     }
 
     pub fn services(&self) -> Vec<Text> {
-        let services: BTreeSet<&Text> = self.table.iter().flatten().map(|held| &held.source.service).collect();
+        let services: BTreeSet<&Text> = self.iter().map(|(_, held)| &held.source.service).collect();
         services.into_iter().cloned().collect()
     }
 
-    fn put(&mut self, number: u32, process: Option<u64>, source: Arc<Source>, used_ms: u64) {
+    /// Makes sure that the table has a slot for a number that the pool uses. False if no table has such a number.
+    pub fn reach(&mut self, number: u32, now_ms: u64) -> bool {
+        let len = number as usize + 1;
+        if (self.table.len() + 1..=MOST_NUMBERS).contains(&len) {
+            self.table.resize(len, Slot::Vacant { since_ms: now_ms });
+        }
+        len <= MOST_NUMBERS
+    }
+
+    fn free_number(&mut self, now_ms: u64) -> Option<u32> {
+        let has_rested =
+            |slot: &Slot| matches!(slot, Slot::Vacant { since_ms } if since_ms + LONGEST_OPEN_MS <= now_ms);
+        let number = self.table.iter().position(has_rested).unwrap_or(self.table.len()) as u32;
+        self.reach(number, now_ms).then_some(number)
+    }
+
+    fn put(&mut self, number: u32, process: Option<u64>, source: Arc<Source>, since_ms: u64, used_ms: u64) {
         self.bytes += charge(&source);
         self.generation = self.generation.wrapping_add(1).max(1);
         self.numbers.entry(process).or_insert_with(|| new_map(self.key)).insert(source.clone(), number);
-        self.table.resize_with(self.table.len().max(number as usize + 1), || None);
-        self.table[number as usize] = Some(Held { source, process, generation: self.generation, used_ms });
+        self.table[number as usize] =
+            Slot::Held(Held { source, process, generation: self.generation, since_ms, used_ms });
     }
 
-    fn take(&mut self, number: u32) -> Option<Held> {
-        let held = self.table.get_mut(number as usize)?.take()?;
+    fn take(&mut self, number: u32, now_ms: u64) -> Option<Held> {
+        let vacant = Slot::Vacant { since_ms: now_ms };
+        let Slot::Held(held) = std::mem::replace(&mut self.table[number as usize], vacant) else { return None };
         self.bytes -= charge(&held.source);
         if let Some(numbers) = self.numbers.get_mut(&held.process) {
             // A dead process's source may have a twin, which then has the place here.
@@ -93,31 +156,37 @@ impl Sources {
         Some(held)
     }
 
-    pub fn restore(&mut self, number: u32, held: Option<(Option<u64>, Source)>, now_ms: u64) -> Result<(), Unusable> {
-        if number as usize > self.budget {
+    /// Replays a journal entry: the number's process, source and `since_ms`, or that it is vacant.
+    pub fn restore(
+        &mut self,
+        number: u32,
+        held: Option<(Option<u64>, Source, u64)>,
+        now_ms: u64,
+    ) -> Result<(), Unusable> {
+        if !self.reach(number, now_ms) {
             return Err(Unusable::Corrupt);
         }
-        self.take(number);
-        if let Some((process, source)) = held {
-            self.put(number, process, Arc::new(source), now_ms);
+        self.take(number, now_ms);
+        if let Some((process, source, since_ms)) = held {
+            self.put(number, process, Arc::new(source), since_ms, now_ms);
         }
         Ok(())
     }
 
-    /// The process has died, so its sources may go once its records have.
-    pub fn disown(&mut self, process: u64) {
+    /// The process has died, so its sources may go.
+    pub fn disown(&mut self, process: u64, now_ms: u64) {
         self.translations.remove(&process);
         let numbers: Vec<u32> = self.numbers.get(&Some(process)).into_iter().flat_map(Map::values).copied().collect();
         for number in numbers {
-            let held = self.take(number).expect("the number was listed");
-            self.put(number, None, held.source, held.used_ms);
+            let held = self.take(number, now_ms).expect("the number was listed");
+            self.put(number, None, held.source, held.since_ms, held.used_ms);
             self.unsaved.push(number);
         }
     }
 
-    fn unused(&self, before_ms: u64) -> Vec<u32> {
-        let is_unused = |held: &Held| held.process.is_none() && held.used_ms < before_ms;
-        self.numbers().filter(|&number| self.get(number).is_some_and(is_unused)).collect()
+    /// The sources that no process owns and nothing has used since `before_ms`.
+    fn unused(&self, before_ms: u64) -> impl Iterator<Item = (u32, &Held)> {
+        self.iter().filter(move |(_, held)| held.process.is_none() && held.used_ms < before_ms)
     }
 }
 
@@ -148,24 +217,69 @@ impl Agent {
             self.sources.mark_used(number, self.now.ms);
             return Some(number);
         }
-        let fits = |sources: &Sources| sources.bytes + charge(source) <= sources.budget;
-        if !fits(&self.sources) {
-            self.forget_sources(self.now.ms);
+        if self.sources.bytes + charge(source) > self.sources.budget {
+            self.make_room(charge(source))?;
         }
-        if !fits(&self.sources) {
-            return None;
-        }
-        let table = &self.sources.table;
-        let number = table.iter().position(Option::is_none).unwrap_or(table.len()) as u32;
-        self.sources.put(number, process, Arc::new(source.clone()), self.now.ms);
+        let number = self.sources.free_number(self.now.ms)?;
+        self.sources.put(number, process, Arc::new(source.clone()), self.now.ms, self.now.ms);
         self.sources.unsaved.push(number);
         self.reports.info_stale = true;
         Some(number)
     }
 
+    /// Evicts sources so that `wanted` more bytes fit, or evicts none if that cannot be done.
+    #[cold]
+    fn make_room(&mut self, wanted: usize) -> Option<()> {
+        let (sources, now_ms) = (&self.sources, self.now.ms);
+        let (excess, spare) = (sources.bytes + wanted - sources.budget, sources.budget / SPARE_SHARE);
+        // Those of this instant may belong to the batch in hand.
+        let unused =
+            sources.unused(now_ms).map(|(number, held)| ((held.used_ms, held.since_ms), number, charge(&held.source)));
+        let mut victims: Vec<_> = unused.collect();
+        let are_enough = |victims: &[(_, u32, usize)]| victims.iter().map(|(.., bytes)| bytes).sum::<usize>() >= excess;
+        if now_ms < sources.retry_ms || !are_enough(&victims) {
+            return None;
+        }
+        let pinned = self.pinned_sources();
+        victims.retain(|&(_, number, _)| !pinned[number as usize]);
+        if !are_enough(&victims) {
+            self.sources.retry_ms = now_ms + RETRY_MS;
+            return None;
+        }
+        victims.sort_unstable();
+        let mut freed = 0;
+        for (_, number, bytes) in victims {
+            if freed >= excess + spare {
+                break;
+            }
+            self.forget_source(number);
+            freed += bytes;
+        }
+        Some(())
+    }
+
+    /// By number: whether a pinned record names the source.
+    fn pinned_sources(&mut self) -> Vec<bool> {
+        let mut pinned = vec![false; self.sources.table.len()];
+        for pin in self.pins.all.values() {
+            for extent in pin.parts.iter().filter_map(|part| part.extent) {
+                for (record, _) in self.pool.log.read(&self.pool.memory, extent, pin.trace) {
+                    if matches!(record.body, Body::Begin { .. } | Body::Span(_)) {
+                        pinned[record.header.source as usize] = true;
+                    }
+                }
+            }
+        }
+        pinned
+    }
+
     pub(super) fn expire_sources(&mut self) {
         let long_ago = self.now.ms.saturating_sub(LATELY_HORIZONS * self.settings.horizon_ms);
-        self.forget_sources(long_ago);
+        if self.sources.unused(long_ago).next().is_some() {
+            let unnamed = self.sources.unused(long_ago.min(self.pool.log.oldest_ms().unwrap_or(u64::MAX)));
+            let unnamed: Vec<u32> = unnamed.map(|(number, _)| number).collect();
+            unnamed.into_iter().for_each(|number| self.forget_source(number));
+        }
         if self.totals.exporter.take_if(|&mut (_, seen_ms)| seen_ms < long_ago).is_some()
             | self.totals.loose_ms.take_if(|seen_ms| *seen_ms < long_ago).is_some()
         {
@@ -173,16 +287,10 @@ impl Agent {
         }
     }
 
-    /// Forgets the sources that no process owns, no record names, and nothing has used since `before_ms`.
-    fn forget_sources(&mut self, before_ms: u64) {
-        if self.sources.unused(before_ms).is_empty() {
-            return;
-        }
-        for number in self.sources.unused(before_ms.min(self.pool.log.oldest_ms().unwrap_or(u64::MAX))) {
-            self.sources.take(number);
-            self.sources.unsaved.push(number);
-            self.reports.info_stale = true;
-        }
+    fn forget_source(&mut self, number: u32) {
+        self.sources.take(number, self.now.ms);
+        self.sources.unsaved.push(number);
+        self.reports.info_stale = true;
     }
 }
 

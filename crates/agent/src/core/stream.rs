@@ -143,6 +143,14 @@ impl Agent {
                     if offset <= subscription.offset {
                         continue;
                     }
+                    let number = record.header.source;
+                    let source = matches!(record.body, Body::Begin { .. } | Body::Span(_))
+                        .then(|| self.sources.named(number, came_ms));
+                    if let Some(None) = source {
+                        // A record is evicted with its source.
+                        (pin.evicted, subscription.offset) = (true, offset);
+                        continue;
+                    }
                     let before = records.len();
                     if redactor.is_empty() {
                         records.extend_from_slice(bytes)
@@ -157,9 +165,7 @@ impl Agent {
                     if pin.unread {
                         age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
                     }
-                    let number = record.header.source;
-                    if matches!(record.body, Body::Begin { .. } | Body::Span(_))
-                        && let Some(held) = self.sources.get(number)
+                    if let Some(held) = source.flatten()
                         && link.sources_sent.get(number as usize) != Some(&held.generation)
                     {
                         link.sources_sent.resize(link.sources_sent.len().max(number as usize + 1), 0);

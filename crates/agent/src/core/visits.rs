@@ -15,6 +15,8 @@ const LONGEST_HORIZONS: u64 = 24 * 60;
 const RESENT_MS: u64 = 5_000;
 /// A Begin is read at most this long after an End that another thread wrote.
 const OVERTAKEN_MS: u64 = 1_000;
+/// A search reads this many extents of spans alone in a row, so that a giant trace is not decompressed for it.
+const SPAN_EXTENTS: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Visit {
@@ -172,7 +174,7 @@ impl Agent {
             let age_ms = now_ms.saturating_sub(visit.since_ms);
             if visit.process.is_none() && !visit.ended && !visit.checked && age_ms >= half_ms.min(RESENT_MS) {
                 visit.checked = true;
-                let is_end = |record: Record<'_>| matches!(record.body, Body::End { .. }).then_some(());
+                let is_end = |record: Record<'_>, _| matches!(record.body, Body::End { .. }).then_some(());
                 if find_in_visit(pool, key.hash(trace), trace, visit.id, is_end).is_some() {
                     forgotten.push(trace);
                     return false;
@@ -192,7 +194,7 @@ impl Agent {
             keep
         });
         for (trace, visit) in hung {
-            if visit.process.is_none() && self.predates_pool(trace, visit.id) {
+            if visit.process.is_none() && self.predates_pool(trace, visit.id) || self.is_responding(trace, visit.id) {
                 continue;
             }
             let cause = self.describe(trace, visit.id, "still_open");
@@ -203,10 +205,18 @@ impl Agent {
         forgotten.into_iter().for_each(|trace| self.pins.touch(self.settings.key.hash(trace)));
     }
 
+    /// A visit that has begun its response, like an event stream, is open on purpose.
+    fn is_responding(&mut self, trace: TraceId, visit: u64) -> bool {
+        let begins_response = |record: Record<'_>, _| {
+            matches!(record.body, Body::Span(span) if backtrail_rules::begins_response(span)).then_some(())
+        };
+        find_in_visit(&mut self.pool, self.settings.key.hash(trace), trace, visit, begins_response).is_some()
+    }
+
     /// An exporter may send a Begin again. If that is older than the pool, its End may have gone to the last one.
     fn predates_pool(&mut self, trace: TraceId, visit: u64) -> bool {
         let (now, hash) = (self.now, self.settings.key.hash(trace));
-        let age_ms = find_in_visit(&mut self.pool, hash, trace, visit, |record| {
+        let age_ms = find_in_visit(&mut self.pool, hash, trace, visit, |record, _| {
             matches!(record.body, Body::Begin { .. }).then(|| now.age_of(&record, now.ms))
         });
         age_ms > Some(self.now.ms.saturating_sub(self.pool.created_ms))
@@ -214,9 +224,9 @@ impl Agent {
 
     /// Names the visit's service and operation, if its Begin is still here.
     fn describe(&mut self, trace: TraceId, visit: u64, rule: &str) -> Cause {
-        let named = find_in_visit(&mut self.pool, self.settings.key.hash(trace), trace, visit, |record| {
+        let named = find_in_visit(&mut self.pool, self.settings.key.hash(trace), trace, visit, |record, came_ms| {
             let Body::Begin { operation, .. } = record.body else { return None };
-            let service = self.sources.get(record.header.source)?.source.service.chars().take(128).collect();
+            let service = self.sources.named(record.header.source, came_ms)?.source.service.chars().take(128).collect();
             Some((service, String::from_utf8_lossy(operation).chars().take(128).collect()))
         });
         let (service, operation) = named.unwrap_or_default();
@@ -224,17 +234,24 @@ impl Agent {
     }
 }
 
-/// Searches a visit's records, oldest first. It may pass over spans.
+/// Searches a visit's records, oldest first, each with the time of its extent. It may pass over spans of a large trace.
 fn find_in_visit<T>(
     pool: &mut Pool,
     hash: u64,
     trace: TraceId,
     visit: u64,
-    pick: impl Fn(Record<'_>) -> Option<T>,
+    pick: impl Fn(Record<'_>, u64) -> Option<T>,
 ) -> Option<T> {
-    let extents: Vec<u64> = pool.log.extents(hash).filter(|&extent| pool.log.is_structural(extent)).collect();
-    extents.into_iter().rev().find_map(|extent| {
+    let mut extents: Vec<u64> = pool.log.extents(hash).collect();
+    extents.reverse();
+    let mut spans_left = 0_usize;
+    extents.retain(|&extent| {
+        spans_left = if pool.log.is_structural(extent) { 1 + SPAN_EXTENTS } else { spans_left.saturating_sub(1) };
+        spans_left > 0
+    });
+    extents.into_iter().find_map(|extent| {
+        let came_ms = pool.log.extent_ms(extent);
         let records = pool.log.read(&pool.memory, extent, trace).map(|(record, _)| record);
-        records.filter(|record| record.header.visit == visit).find_map(&pick)
+        records.filter(|record| record.header.visit == visit).find_map(|record| pick(record, came_ms))
     })
 }

@@ -63,10 +63,11 @@ impl Host {
 
     pub fn take_export(&mut self, now: Now, export: backtrail_otlp::Batch) {
         let batch = Batch::new(Feed::Exporter { delay_ms: export.export_delay_ms });
-        self.agent
+        let left_out = self
+            .agent
             .ingest(now, &Batch { sources: std::slice::from_ref(&export.source), records: &export.records, ..batch });
         self.agent.commit();
-        export.taken();
+        export.taken(left_out);
     }
 
     /// Returns the time of the next turn.

@@ -42,6 +42,7 @@ pub fn become_agent_if_asked() {
 pub struct AgentProcess {
     pub child: Child,
     http: SocketAddr,
+    otlp: SocketAddr,
 }
 
 impl AgentProcess {
@@ -49,23 +50,31 @@ impl AgentProcess {
     pub fn start(arguments: &[&str], data_dir: &Path, coordinator: SocketAddr, flags: &[&str]) -> Self {
         // On 127.0.0.1 any outgoing connection could take the port before the agent binds it.
         let address = Ipv4Addr::from(rand::random_range(0x7f01_0000..0x7fff_0000_u32));
-        let http = TcpListener::bind((address, 0)).unwrap().local_addr().unwrap();
+        let [http, otlp] =
+            [(); 2].map(|()| TcpListener::bind((address, 0)).unwrap()).map(|port| port.local_addr().unwrap());
         let (data_dir, flags) = (data_dir.display(), flags.join("\n"));
         let flags = format!(
             "--name=host\n--http={http}\n--data-dir={data_dir}\n--coordinators={coordinator}\n\
-             --otlp-grpc=127.0.0.1:0\n--otlp-http=127.0.0.1:0\n{flags}"
+             --otlp-grpc=127.0.0.1:0\n--otlp-http={otlp}\n{flags}"
         );
         let mut command = Command::new(std::env::current_exe().unwrap());
-        Self { child: command.args(arguments).env(FLAGS_VARIABLE, flags).stdout(Stdio::null()).spawn().unwrap(), http }
+        Self {
+            child: command.args(arguments).env(FLAGS_VARIABLE, flags).stdout(Stdio::null()).spawn().unwrap(),
+            http,
+            otlp,
+        }
     }
 
     /// The status and body, or `None` if the agent does not answer.
     pub fn request(&self, method: &str, path: &str) -> Option<(u16, String)> {
-        let (mut socket, mut response) = (TcpStream::connect(self.http).ok()?, String::new());
-        let request = format!("{method} {path} HTTP/1.0\r\nhost: {}\r\ncontent-length: 0\r\n\r\n", self.http);
-        socket.write_all(request.as_bytes()).ok()?;
-        socket.read_to_string(&mut response).ok()?;
-        Some((response.get(9..12)?.parse().ok()?, response.split_once("\r\n\r\n")?.1.to_owned()))
+        exchange(self.http, method, path, "")
+    }
+
+    /// The body of the answer to an OTLP/JSON request, which must be 200.
+    pub fn export(&self, request: &serde_json::Value) -> serde_json::Value {
+        let (status, body) = exchange(self.otlp, "POST", "/v1/traces", &request.to_string()).unwrap();
+        assert_eq!(status, 200, "{body}");
+        serde_json::from_str(&body).unwrap()
     }
 
     pub fn wait_until_ready(&self) {
@@ -78,6 +87,14 @@ impl AgentProcess {
         let lines = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(&name));
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
     }
+}
+
+fn exchange(address: SocketAddr, method: &str, path: &str, body: &str) -> Option<(u16, String)> {
+    let (mut socket, mut response) = (TcpStream::connect(address).ok()?, String::new());
+    let headers = format!("host: {address}\r\ncontent-type: application/json\r\ncontent-length: {}", body.len());
+    socket.write_all(format!("{method} {path} HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes()).ok()?;
+    socket.read_to_string(&mut response).ok()?;
+    Some((response.get(9..12)?.parse().ok()?, response.split_once("\r\n\r\n")?.1.to_owned()))
 }
 
 impl Drop for AgentProcess {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use backtrail_model::record::{Body, Header, records};
 use backtrail_model::{Crumb, Epoch, HostId, Source};
-use backtrail_otlp::{Batch, Config, Counters, Intake};
+use backtrail_otlp::{Batch, Config, Counters, Intake, LeftOut};
 use bytes::Bytes;
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Full};
@@ -69,7 +69,7 @@ impl Harness {
             while let Some(batch) = batches.recv().await {
                 let (source, records) = (batch.source.clone(), batch.records.clone());
                 taken.lock().unwrap().push(Taken { source, records, export_delay_ms: batch.export_delay_ms });
-                batch.taken();
+                batch.taken(LeftOut::default());
             }
         });
         harness

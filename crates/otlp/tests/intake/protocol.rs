@@ -1,5 +1,6 @@
 //! Transports, status codes and limits.
 
+use backtrail_otlp::LeftOut;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -161,7 +162,7 @@ async fn a_request_is_acknowledged_only_when_the_agent_has_taken_it() {
         };
         assert!(tokio::time::timeout(Duration::from_millis(100), &mut answer).await.is_err());
         if takes {
-            batch.taken()
+            batch.taken(LeftOut::default())
         } else {
             drop(batch)
         }
@@ -177,7 +178,7 @@ async fn requests_past_the_memory_budget_are_told_to_retry() {
     let ((first, second), third) = tokio::join!(held, async {
         let waiting = [batches.recv().await.unwrap(), batches.recv().await.unwrap()];
         let third = intake.post(&[PROTOBUF], body.clone()).await;
-        waiting.into_iter().for_each(|batch| batch.taken());
+        waiting.into_iter().for_each(|batch| batch.taken(LeftOut::default()));
         third
     });
     assert_eq!([first.status, second.status, third.status], [200, 200, 503]);

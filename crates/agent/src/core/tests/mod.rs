@@ -3,6 +3,7 @@
 mod clocks;
 mod kills;
 mod offers;
+mod pods;
 mod room;
 mod streams;
 mod visits;

@@ -23,7 +23,7 @@ use super::index::Index;
 use super::{Memory, Region};
 
 /// A block takes no records after this long, so that its times stand for theirs.
-const LONGEST_OPEN_MS: u64 = 1_000;
+pub const LONGEST_OPEN_MS: u64 = 1_000;
 /// Records that fill all the hot slots within this time are a flood: none would still be hot when it is asked for.
 const FLOOD_LAP_MS: u64 = 15;
 const FETCHED_AHEAD: usize = 2 << 10;

@@ -1,0 +1,79 @@
+//! A full table of sources, on a host so quiet that the pool evicts nothing.
+
+use backtrail_otlp::LeftOut;
+
+use super::*;
+
+/// Its table holds about 60 pods.
+const POOL_BYTES: usize = 4 << 20;
+
+fn pod(number: u64) -> Source {
+    Source { resource: vec![0; 1_000], ..source(&format!("pod-{number}")) }
+}
+
+impl Rig {
+    /// A pod exports one span of the trace with its own number.
+    fn export(&mut self, number: u64) -> LeftOut {
+        let batch = Batch::new(Feed::Exporter { delay_ms: 0 });
+        let left_out =
+            self.agent.ingest(self.now, &Batch { sources: &[pod(number)], records: &span(number, 0, 50), ..batch });
+        self.advance();
+        left_out
+    }
+
+    /// The services of the trace's spans, as a coordinator would read them, and whether any was evicted.
+    fn services_of(&mut self, trace: u64) -> (Vec<Text>, bool) {
+        let (stream, evicted) = self.pull(0, trace);
+        self.release(0, trace, Outcome::Closed);
+        let service = |number| {
+            self.sent.iter().rev().find_map(|(_, message)| match message {
+                ToCoordinator::Source { number: defined, source } if *defined == number => Some(source.service.clone()),
+                _ => None,
+            })
+        };
+        (records(&stream).map(|record| service(record.unwrap().0.header.source).unwrap()).collect(), evicted)
+    }
+}
+
+#[test]
+fn new_pods_are_always_kept_and_an_old_span_is_its_own_pods_or_evicted() {
+    for interval_ms in [1, 7, 400] {
+        let mut rig = Rig::new(POOL_BYTES);
+        for number in 1..=1_000 {
+            rig.wait(interval_ms);
+            assert_eq!(rig.export(number), LeftOut::default());
+            if number % 333 == 0 {
+                rig = rig.restart();
+                assert_eq!(rig.agent.replaced(), None);
+            }
+        }
+        for number in 1..=1_000 {
+            match rig.services_of(number) {
+                (services, false) => assert_eq!(services, [pod(number).service]),
+                (services, true) => assert!(services.is_empty() && number < 960, "pod {number}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn pinned_and_live_sources_stay_and_the_room_comes_back_with_their_release() {
+    let mut rig = Rig::new(POOL_BYTES);
+    rig.record(&[span(5_000, 0, 50)]);
+    let mut kept = 0;
+    while rig.export(kept + 1) == LeftOut::default() {
+        kept += 1;
+        rig.ask(0, kept, Class::Error);
+        rig.wait(1);
+    }
+    assert_eq!(rig.export(6_000), LeftOut { without_source: 1, too_large: 0 });
+    rig.pieces();
+    for number in 1..=kept {
+        rig.release(0, number, Outcome::Closed);
+        assert_eq!(rig.services_of(number), (vec![pod(number).service], false));
+    }
+    rig.wait(1_000);
+    assert_eq!(rig.export(7_000), LeftOut::default());
+    assert_eq!(rig.services_of(7_000), (vec![pod(7_000).service], false));
+    assert_eq!(rig.services_of(5_000), (vec!["rates".into()], false));
+}
