@@ -3,6 +3,7 @@
 //! `cargo bench -p backtrail-agent --bench cost -- --rate 9000`. It first fills the pool and the memory of evicted
 //! traces several times over, so that the measured time evicts throughout. It checks every trace that it flags.
 
+#[allow(dead_code)]
 #[path = "../tests/support/mod.rs"]
 mod support;
 

@@ -71,7 +71,7 @@ pub(crate) struct Rule {
     operation: Pattern,
     pub failed: Option<bool>,
     #[serde(default, rename = "min_duration", deserialize_with = "duration_ns")]
-    min_duration_ns: Option<u64>,
+    pub min_duration_ns: Option<u64>,
     #[serde(default, deserialize_with = "attributes")]
     attributes: Vec<(String, Pattern)>,
     #[serde(default, deserialize_with = "share")]

@@ -19,8 +19,9 @@ const LONGEST_REPORT_INTERVAL_MS: u64 = 10_000;
 /// The samples behind a threshold count for half after this long, so that a worse informed one can replace it.
 const THRESHOLD_HALF_LIFE_MS: u64 = 600_000;
 const FORGET_IDLE_MS: u64 = 86_400_000;
-/// An idle operation goes this soon where others lack room. Its threshold comes back with its next report.
-const FORGET_CROWDED_MS: u64 = 30_000;
+/// While others lack room, an idle operation is forgotten sooner: without a threshold, and with one.
+const FORGET_UNJUDGED_MS: u64 = 30_000;
+const FORGET_JUDGED_MS: u64 = 600_000;
 const COUNTED_TOGETHER: usize = 256;
 const RECENT_TRACES: usize = 256;
 const FAILED_RULE: &str = "failed";
@@ -52,15 +53,15 @@ struct Operation {
 }
 
 impl Operation {
-    /// Counts a duration, and says whether it is over the threshold.
+    /// Counts a duration, and returns the threshold if it is over it.
     #[inline]
-    fn time(&mut self, duration_ns: u64, now_ms: u64) -> bool {
+    fn time(&mut self, duration_ns: u64, now_ms: u64) -> Option<u64> {
         self.latest.push(bucket::reported(duration_ns, self.slow_ns));
         if self.latest.len() == COUNTED_TOGETHER {
             self.count_latest();
         }
         self.seen_ms = now_ms;
-        self.slow_ns.is_some_and(|slow_ns| duration_ns > slow_ns)
+        self.slow_ns.filter(|&slow_ns| duration_ns > slow_ns)
     }
 
     fn count_latest(&mut self) {
@@ -123,26 +124,28 @@ impl Judge {
         }
         let head = LazyCell::new(|| SpanHead::scan(span));
         let is_request = header.flags & REQUEST == REQUEST;
-        let is_slow = is_request && self.time_request(&SpanHead::scan_timing(span), source, now_ms);
+        let passed_ns = is_request.then(|| self.time_request(&SpanHead::scan_timing(span), source, now_ms)).flatten();
         let failed = LazyCell::new(|| header.flags & flag::FAILED != 0 || has_failed(span));
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
             return None;
         }
-        let (class, rule) = if is_request && *failed && fires(BuiltIn::Failed) {
-            (Class::Error, FAILED_RULE)
-        } else {
-            let rule = self.rules.iter().find(|rule| {
-                rule.may_match(header, source)
-                    && rule.failed.is_none_or(|wanted| wanted == *failed)
-                    && rule.matches(span, &head, source)
-            });
-            let slow = || {
-                (is_slow && fires(BuiltIn::Slow) && !routine::is_prompt_probe(span, &head))
-                    .then_some((Class::Slow, "slow"))
+        let (class, rule, threshold_ns) =
+            if is_request && *failed && fires(BuiltIn::Failed) {
+                (Class::Error, FAILED_RULE, None)
+            } else {
+                let rule = self.rules.iter().find(|rule| {
+                    rule.may_match(header, source)
+                        && rule.failed.is_none_or(|wanted| wanted == *failed)
+                        && rule.matches(span, &head, source)
+                });
+                let slow =
+                    || {
+                        (passed_ns.is_some() && fires(BuiltIn::Slow) && !routine::is_prompt_probe(span, &head))
+                            .then_some((Class::Slow, "slow", passed_ns))
+                    };
+                rule.map(|rule| (rule.class(), rule.name.as_str(), rule.min_duration_ns)).or_else(slow)?
             };
-            rule.map(|rule| (rule.class(), rule.name.as_str())).or_else(slow)?
-        };
         if header.flags & flag::TOP == 0 {
             let recent = &mut self.recent[usize::from(header.trace.shed_rank()) % RECENT_TRACES];
             if recent.is_some_and(|(trace, fired)| trace == header.trace && fired >= class) {
@@ -150,7 +153,7 @@ impl Judge {
             }
             *recent = Some((header.trace, class));
         }
-        Some((class, self.cause(rule, span, source)))
+        Some((class, Cause { threshold_ns, ..self.cause(rule, span, source) }))
     }
 
     /// Describes a trigger that `span` fired.
@@ -164,9 +167,9 @@ impl Judge {
         }
     }
 
-    /// Counts a request's duration, and says whether it is over the threshold.
-    fn time_request(&mut self, head: &SpanHead<'_>, source: &Source, now_ms: u64) -> bool {
-        let Some(duration_ns) = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS) else { return false };
+    /// Counts a request's duration, and returns the threshold if it is over it.
+    fn time_request(&mut self, head: &SpanHead<'_>, source: &Source, now_ms: u64) -> Option<u64> {
+        let duration_ns = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS)?;
         if let Ok(name) = str::from_utf8(head.name)
             && let Some(operation) = self.operations.get_mut(&source.service, name)
         {
@@ -176,7 +179,7 @@ impl Judge {
         let (service, name) = (operations::name(source.service.as_bytes()), operations::name(head.name));
         // Even without room: the next report is what forgets idle operations.
         self.has_samples = true;
-        self.operations.entry(service, name).is_some_and(|operation| operation.time(duration_ns, now_ms))
+        self.operations.entry(service, name)?.time(duration_ns, now_ms)
     }
 
     /// Whether any duration is still to be reported.
@@ -201,7 +204,11 @@ impl Judge {
             self.has_samples |= !operation.unreported.is_empty();
         }
         self.operations.retain(|operation, is_full| {
-            let limit = if is_full { FORGET_CROWDED_MS } else { FORGET_IDLE_MS };
+            let limit = match (is_full, operation.slow_ns) {
+                (true, None) => FORGET_UNJUDGED_MS,
+                (true, Some(_)) => FORGET_JUDGED_MS,
+                (false, _) => FORGET_IDLE_MS,
+            };
             now_ms.saturating_sub(operation.seen_ms) < limit
         });
         sketches

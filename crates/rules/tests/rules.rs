@@ -93,14 +93,18 @@ fn a_health_probe_is_slow_only_if_it_also_takes_a_tenth_of_a_second() {
         let fires = |judge: &mut Judge, duration_ns| {
             judge
                 .span(&header(1, REQUEST), &[span(name, duration_ns), extra.clone()].concat(), &source("s"), 0)
-                .is_some()
+                .map(|(_, cause)| cause.threshold_ns)
         };
         fires(&mut judge, 100_000);
         judge.set_thresholds(
             vec![Threshold { service: "s".into(), operation: name.into(), slow_ns: 200_000, samples: 200 }],
             0,
         );
-        assert_eq!([fires(&mut judge, 300_000), fires(&mut judge, 100_000_000)], [!is_probe, true], "{name}");
+        assert_eq!(
+            [fires(&mut judge, 300_000), fires(&mut judge, 100_000_000)],
+            [!is_probe, true].map(|fires| fires.then_some(Some(200_000))),
+            "{name}"
+        );
     }
 }
 
@@ -117,7 +121,7 @@ fn services_that_are_gone_make_room_for_new_ones() {
     }
     judge.take_sketches(0);
     let mut reported = Vec::new();
-    for now_ms in [60_000, 61_000] {
+    for now_ms in [600_000, 601_000] {
         judge.span(&header(1, REQUEST), &span("run", 5), &source("new"), now_ms);
         if judge.has_samples() {
             reported.extend(judge.take_sketches(now_ms).into_iter().map(|sketch| sketch.service));

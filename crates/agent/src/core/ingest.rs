@@ -30,8 +30,9 @@ impl Agent {
             }
         }
         let numbers = self.translate(batch.feed, batch.sources);
-        let (dropped, left_out) = self.take_records(process, &numbers, batch.records);
-        let dropped = batch.dropped_records.saturating_add(dropped);
+        let (left_out, malformed) = self.take_records(process, &numbers, batch.records);
+        // Nothing tells which traces these records were of.
+        let dropped = batch.dropped_records.saturating_add(malformed.into());
         self.keep_translation(batch.feed, numbers);
         if dropped > 0 || batch.corrupt {
             self.totals.dropped_records = self.totals.dropped_records.saturating_add(dropped.max(1));
@@ -58,20 +59,21 @@ impl Agent {
         left_out
     }
 
-    /// Appends the records and fires the rules that they meet. Returns the number that could not be kept, and the spans among them.
+    /// Appends the records and fires the rules that they meet. Returns the spans that could not be kept, and whether
+    /// a malformed record ended the batch.
     pub(super) fn take_records(
         &mut self,
         process: Option<u64>,
         numbers: &[Option<u32>],
         bytes: &[u8],
-    ) -> (u64, LeftOut) {
+    ) -> (LeftOut, bool) {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
-        let (mut run, mut dropped, mut loose, mut flagged) = (Run::default(), 0, false, Vec::new());
+        let (mut run, mut malformed, mut loose, mut flagged) = (Run::default(), false, false, Vec::new());
         let mut left_out = LeftOut::default();
         self.warm_watches(bytes);
         for parsed in records(bytes) {
             let Ok((record @ Record { header, body }, bytes)) = parsed else {
-                dropped += 1;
+                malformed = true;
                 break;
             };
             let source = match body {
@@ -96,7 +98,6 @@ impl Agent {
                 _ => {}
             }
             let Some(source) = source.filter(|_| bytes.len() <= longest) else {
-                dropped += 1;
                 let spans = if source.is_some() { &mut left_out.too_large } else { &mut left_out.without_source };
                 *spans += u64::from(matches!(body, Body::Span(_)));
                 self.note_left_out(header.trace);
@@ -120,7 +121,7 @@ impl Agent {
         for (trace, (class, cause)) in flagged {
             self.fire(trace, class, self.now.unix_us, cause);
         }
-        (dropped, left_out)
+        (left_out, malformed)
     }
 
     #[inline]
@@ -130,8 +131,10 @@ impl Agent {
     }
 
     /// A record that the pool cannot take counts as evicted at once, so that its trace is never called complete.
+    /// Other traces are not in doubt.
     #[cold]
     fn note_left_out(&mut self, trace: TraceId) {
+        self.totals.dropped_records = self.totals.dropped_records.saturating_add(1);
         let (hash, pool) = (self.settings.key.hash(trace), &mut self.pool);
         if !pool.evicted.contains(&pool.memory, hash) {
             pool.evicted.extend(&mut pool.memory, [hash], self.now.ms);
