@@ -23,6 +23,11 @@ impl Gap {
     pub fn names(&self, host: &str) -> bool {
         self.host.as_deref() == Some(host)
     }
+
+    /// Nothing is known to be missing there, and the host could not confirm that.
+    pub fn is_doubt(&self) -> bool {
+        self.reason == "unverified"
+    }
 }
 
 /// A trace without its spans. Where there is none, `revision` is zero and `state` says why.

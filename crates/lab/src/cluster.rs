@@ -90,6 +90,10 @@ pub fn product() -> Result<PathBuf> {
     Ok(path)
 }
 
+pub fn free_address() -> Result<String> {
+    Ok(std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string())
+}
+
 /// The end of a node that the lab started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Death {

@@ -14,6 +14,7 @@ pub mod replay;
 mod report;
 pub mod run;
 pub mod scenario;
+pub mod slow_disk;
 mod truth;
 mod usage;
 mod verdict;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use backtrail_lab::{machines, replay, run};
+use backtrail_lab::{machines, replay, run, slow_disk};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,6 +27,9 @@ enum Command {
     /// Play the applications that `run` is going to kill
     #[command(hide = true)]
     Play { part: PathBuf },
+    /// Run a store node on a disk that can be made slow
+    #[command(hide = true)]
+    SlowDisk(slow_disk::Args),
 }
 
 /// Tells whether the command found nothing wrong. A signal drops the work, which cleans up after itself.
@@ -40,6 +43,7 @@ async fn execute(command: Command) -> Result<bool> {
             Command::Machine(args) => machines::run(*args).await,
             Command::Credentials { dir } => machines::credentials::write(&dir).map(|()| true),
             Command::Play { part } => run::play(&part).await.map(|()| true),
+            Command::SlowDisk(args) => slow_disk::run(args).map(|()| true),
         }
     };
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

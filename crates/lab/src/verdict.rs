@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::check::audit::{Audit, Audited};
 use crate::check::expectations::Evidence;
+use crate::check::gates::Storm;
 use crate::check::misses::Misses;
 use crate::check::sweep::Limits;
 use crate::check::{Circumstances, Harm, Promise, deadlines, ledger};
@@ -132,6 +133,12 @@ impl Trial {
         let mut report = Report::new(setting, &audit, &audited, accounts, misses, &timeline);
         Evidence { report: &report, audit: &audit, audited: &audited, timeline: &timeline }
             .check(&expects, &mut findings);
+        if report.setting.timed {
+            report.gate_readings = report.setting.gate.readings(&Storm::of(&report, &audit, &audited));
+        }
+        for reading in report.gate_readings.iter().filter(|reading| !reading.holds()) {
+            findings.add(Promise::Scenario, "gate not met", reading.to_string());
+        }
         report.set_findings(findings);
         eprintln!("Judged {:.1} s after the load.", since(&subject, ended_s));
         println!("{report}");

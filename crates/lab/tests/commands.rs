@@ -108,3 +108,13 @@ fn a_run_across_machines_survives_the_loss_of_two() {
     assert!(report["gaps"]["unreachable"].as_u64() > Some(0) && report["checked"]["spans"].as_u64() > Some(10_000));
     assert!(report["misses"]["causes"]["host_harmed"].as_u64() > Some(0));
 }
+
+#[test]
+fn a_slow_disk_holds_up_each_sync() {
+    let dir = tempfile::tempdir().unwrap();
+    let control = dir.path().join("control");
+    std::fs::write(&control, "0 300").unwrap();
+    let start = std::time::Instant::now();
+    assert!(lab("slow-disk").arg(&control).args(["--", "sync"]).arg(&control).status().unwrap().success());
+    assert!(start.elapsed().as_millis() >= 300);
+}

@@ -15,6 +15,11 @@ const AT_ONCE: usize = 6;
 fn short(scenario: &str) -> &'static str {
     match scenario {
         "steady" | "soak" | "storm-unthinned" => "--hosts 8 --rps 300 --seconds 4 --flagged 0.05",
+        "burst" | "storm-twice" => "--hosts 6 --rps 300 --seconds 5 --flagged 0.1",
+        // Each kind of slowness is played at least once.
+        "coordinator-slow-at-peak" | "store-recovers" => "--hosts 6 --rps 40 --seconds 5 --slowness cpu",
+        "coordinator-flapping" | "host-slow" => "--hosts 6 --rps 40 --seconds 5 --slowness loss",
+        "store-slow-at-peak" | "store-flapping" => "--hosts 6 --rps 40 --seconds 5 --slowness disk",
         "walk" => "--hosts 12 --rps 200 --seconds 2",
         "overload-all" => "--hosts 6 --rps 10 --seconds 4",
         "giant" => "--hosts 6 --rps 20 --seconds 5",

@@ -37,14 +37,24 @@ pub struct Outcome {
     pub spans: u32,
     pub ended_ms: u32,
     pub is_harmed: bool,
-    /// Its first trigger was fired on a host that was never struck.
-    pub has_safe_trigger: bool,
+    /// Its first trigger on a live host; [`NEVER`] if it has none.
+    pub live_trigger_ms: u32,
     /// One of its triggers cannot have been lost with its host.
     pub is_owed: bool,
     /// Its spans or its refusal were read back. Otherwise its fate is known only from the store's index.
     pub is_read: bool,
     /// When the store says that it committed the first revision; [`NEVER`] if it was not asked.
     pub stamped_ms: u32,
+    /// The first or else the latest revision, if that was found whole; otherwise zero.
+    pub whole_revision: u32,
+    /// When that revision was seen or, for a later one, committed; [`NEVER`] if that is not known.
+    pub whole_ms: u32,
+}
+
+impl Outcome {
+    pub fn has_live_trigger(&self) -> bool {
+        self.live_trigger_ms != NEVER
+    }
 }
 
 #[derive(Debug, Default)]
@@ -195,7 +205,7 @@ impl Audit {
                 continue;
             }
             audited.findings.extend(lasting.into_iter().chain(passing));
-            self.count(&mut audited, key, case, fate, latest.as_ref().unwrap_or(first));
+            self.count(&mut audited, key, case, fate, [first, latest.as_ref().unwrap_or(first)]);
             let reasons: std::collections::BTreeSet<_> = first.head.gaps.iter().map(|gap| &gap.reason).collect();
             reasons.into_iter().for_each(|reason| *audited.gaps.entry(reason.clone()).or_default() += 1);
             audited.compared_on_every_store += u64::from(compare && fate == Fate::Stored);
@@ -203,19 +213,22 @@ impl Audit {
         Ok((audited, unsettled))
     }
 
-    fn count(&self, audited: &mut Audited, key: Key, case: &Case<'_>, fate: Fate, latest: &Revision<'_>) {
+    fn count(&self, audited: &mut Audited, key: Key, case: &Case<'_>, fate: Fate, revisions: [&Revision<'_>; 2]) {
+        let latest = revisions[1];
         audited.unflagged_stored += u64::from(case.triggers.is_empty() && matches!(fate, Fate::Stored | Fate::Expired));
         if let Some(reason) = latest.head.reason.as_ref().filter(|_| fate == Fate::Refused) {
             *audited.refusals.entry(reason.clone()).or_default() += 1;
         }
         audited.later_revisions += u64::from(latest.head.revision > 1);
         audited.spans_checked += latest.tally.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>();
-        audited.outcomes.extend(self.outcome(key, case, fate).map(|outcome| Outcome { is_read: true, ..outcome }));
+        let whole_revision = revisions.iter().find(|one| case.is_whole(one)).map_or(0, |one| one.head.revision);
+        let whole_ms = if whole_revision == 1 { self.watched.sighting(key).readable_ms } else { NEVER };
+        let read = |outcome| Outcome { is_read: true, whole_revision, whole_ms, ..outcome };
+        audited.outcomes.extend(self.outcome(key, case, fate).map(read));
     }
 
     /// `None` for a request that was not flagged.
     pub(super) fn outcome(&self, key: Key, case: &Case<'_>, fate: Fate) -> Option<Outcome> {
-        let first = case.triggers.iter().min_by_key(|trigger| trigger.at_us)?;
         Some(Outcome {
             key,
             fate,
@@ -223,10 +236,12 @@ impl Audit {
             spans: case.request.spans() as u32,
             ended_ms: case.ended_ms(),
             is_harmed: case.is_harmed(),
-            has_safe_trigger: !self.circumstances.harms.contains_key(&first.host),
+            live_trigger_ms: case.live_trigger_ms(),
             is_owed: case.is_owed(),
             is_read: false,
             stamped_ms: NEVER,
+            whole_revision: 0,
+            whole_ms: NEVER,
         })
     }
 

@@ -20,7 +20,7 @@ use crate::truth::{NEVER, Page};
 
 /// So many of the requests that missed their deadline are read back before any other, and explained.
 pub const MAX_SUSPECTS: usize = 500;
-/// The store is asked when it committed so many of the requests: those whose pins are in doubt, and those seen last.
+/// The store is asked when it committed so many of the requests: those whose pins or later revisions are in doubt, and those seen last.
 const MAX_STAMPED: usize = 100_000;
 const MAX_UNFLAGGED_CHECKED: u64 = 4_000_000;
 const LOOKUPS_AT_ONCE: usize = 24;
@@ -56,7 +56,7 @@ impl Audit {
             let may_be_refused = self.circumstances.refuses && sighting.readable_ms == NEVER;
             let has_gap = !self.circumstances.harms.is_empty()
                 && sighting.readable_ms.saturating_sub(sighting.fired_ms) <= DEADLINE_MS;
-            let excuses = [may_be_refused, has_gap, !outcome.has_safe_trigger, outcome.is_harmed];
+            let excuses = [may_be_refused, has_gap, !outcome.has_live_trigger(), outcome.is_harmed];
             (excuses, mix(outcome.key.bits(), 0), outcome.key)
         };
         let mut misses: Vec<_> = outcomes.iter().filter(|outcome| self.is_miss(outcome)).map(rank).collect();
@@ -132,13 +132,22 @@ impl Audit {
         if stored.len() > MAX_STAMPED {
             stored.select_nth_unstable_by_key(MAX_STAMPED, |outcome| {
                 let sighting = self.watched.sighting(outcome.key);
-                Reverse((unsure.contains(&outcome.key), sighting.readable_ms.saturating_sub(sighting.fired_ms)))
+                let is_whole_later = outcome.whole_revision > 1 && sighting.complete_ms == NEVER;
+                Reverse((
+                    is_whole_later || unsure.contains(&outcome.key),
+                    sighting.readable_ms.saturating_sub(sighting.fired_ms),
+                ))
             });
             stored.truncate(MAX_STAMPED);
         }
         let keys: Vec<Key> = stored.iter().map(|outcome| outcome.key).collect();
         for (outcome, stamps) in stored.into_iter().zip(self.stamps(&keys).await?) {
-            outcome.stamped_ms = stamps.first().map_or(NEVER, |first| self.subject.clock.ms_at(first.stored_at));
+            let committed_ms =
+                |place| stamps.get(place).map_or(NEVER, |at: &Stamp| self.subject.clock.ms_at(at.stored_at));
+            outcome.stamped_ms = committed_ms(0);
+            if outcome.whole_revision > 1 {
+                outcome.whole_ms = committed_ms(outcome.whole_revision as usize - 1);
+            }
         }
         Ok(())
     }

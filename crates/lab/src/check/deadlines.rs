@@ -7,7 +7,7 @@ use crate::truth::NEVER;
 use crate::watch::{PinProbe, Sighting};
 
 pub const DEADLINE_MS: u32 = 10_000;
-const PIN_DEADLINE_MS: u32 = 2_000;
+pub const PIN_DEADLINE_MS: u32 = 2_000;
 const RAN_ON_MS: u32 = 5_000;
 
 /// The request went on for long after its trigger, and not because a host died under it.
@@ -26,6 +26,18 @@ pub fn complete_after_ms(outcome: &Outcome, sighting: Sighting) -> u32 {
     if sighting.complete_ms == NEVER { NEVER } else { sighting.complete_ms.saturating_sub(from_ms) }
 }
 
+/// As [`complete_after_ms`], or sooner if it was found whole. `None` for a stored trace that was neither complete in
+/// time nor read back.
+pub fn whole_after_ms(outcome: &Outcome, sighting: Sighting) -> Option<u32> {
+    let complete_ms = complete_after_ms(outcome, sighting);
+    let whole_ms = match outcome.whole_ms {
+        NEVER => NEVER,
+        ms => ms.saturating_sub(counted_from_ms(outcome, sighting)),
+    };
+    let is_on_time = sighting.readable_ms.saturating_sub(counted_from_ms(outcome, sighting)) <= DEADLINE_MS;
+    (outcome.is_read || complete_ms <= DEADLINE_MS || !is_on_time).then_some(complete_ms.min(whole_ms))
+}
+
 /// The time from a trigger to its pin on one host.
 pub struct PinTime<'a> {
     probe: &'a PinProbe,
@@ -38,17 +50,18 @@ pub fn pins<'a>(audit: &'a Audit, audited: &'a Audited) -> impl Iterator<Item = 
     audit.watched.pins.iter().filter_map(|probe| {
         let outcome =
             audited.outcomes[audited.outcomes.binary_search_by_key(&probe.key, |outcome| outcome.key).ok()?];
-        let (request, fired_ms) =
-            (audit.subject.schedule.request(probe.key), audit.watched.sighting(probe.key).fired_ms);
+        let (request, fired_ms) = (audit.subject.schedule.request(probe.key), outcome.live_trigger_ms);
         let began_ms =
             audit.watched.book.began_ms(probe.key, |visit| request.visits[visit as usize].process == probe.host)?;
-        let is_owed = outcome.fate == Fate::Stored && outcome.has_safe_trigger && began_ms <= fired_ms;
+        let is_owed = outcome.fate == Fate::Stored && outcome.has_live_trigger() && began_ms <= fired_ms;
         let stamped_ms = if outcome.stamped_ms == NEVER { 0 } else { outcome.stamped_ms };
         let missing_ms = probe.last_missing_ms(stamped_ms.saturating_sub(audit.circumstances.skew_ms));
         let is_telling = missing_ms.is_some() || !probe.is_overdue && probe.pinned_ms != NEVER;
         let at_least_ms = missing_ms.unwrap_or_default().saturating_sub(fired_ms);
         let at_most_ms = if probe.pinned_ms == NEVER { at_least_ms } else { probe.pinned_ms.saturating_sub(fired_ms) };
-        let is_live = !audit.circumstances.harms.contains_key(&probe.host);
+        let harm = audit.circumstances.harm(probe.host);
+        let is_live =
+            !(harm.silent || harm.loses_data()) || !harm.overlaps(began_ms, fired_ms.saturating_add(at_most_ms));
         (is_owed && is_telling && is_live).then_some(PinTime { probe, at_least_ms, at_most_ms })
     })
 }
@@ -74,12 +87,17 @@ pub fn check(audit: &Audit, audited: &Audited, delays: bool, findings: &mut Find
         );
         findings.add(Promise::Pinned, "not pinned in 2 s", detail);
     }
-    let can_complete = audit.circumstances.harms.is_empty() && !audit.circumstances.evicts;
-    for outcome in audited.outcomes.iter().filter(|o| !delays && o.fate == Fate::Stored && o.has_safe_trigger) {
+    for outcome in audited.outcomes.iter().filter(|o| !delays && o.fate == Fate::Stored && o.has_live_trigger()) {
         let sighting = audit.watched.sighting(outcome.key);
-        let kind = if sighting.readable_ms.saturating_sub(sighting.fired_ms) > DEADLINE_MS {
+        let can_be_whole = !outcome.is_harmed && !audit.circumstances.evicts && outcome.ended_ms != NEVER;
+        let kind = if sighting.readable_ms.saturating_sub(outcome.live_trigger_ms) > DEADLINE_MS {
             "not readable in 10 s"
-        } else if can_complete && outcome.ended_ms != NEVER && complete_after_ms(outcome, sighting) > DEADLINE_MS {
+        } else if can_be_whole && whole_after_ms(outcome, sighting).is_some_and(|ms| ms > DEADLINE_MS) {
+            "not whole in 10 s"
+        } else if can_be_whole
+            && audit.circumstances.leaves_no_doubt()
+            && complete_after_ms(outcome, sighting) > DEADLINE_MS
+        {
             "not complete in 10 s"
         } else {
             continue;

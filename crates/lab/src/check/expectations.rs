@@ -1,6 +1,6 @@
 //! What a scenario must show beyond the promises.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_model::Class;
 use backtrail_node::Role;
@@ -11,6 +11,7 @@ use crate::player::USUAL_RING_BYTES;
 use crate::report::{Report, StreamReport};
 use crate::scenario::Expect;
 use crate::usage::{LAB, ROLES, Timeline};
+use crate::watch::Work;
 
 /// Two polls, by which two equal waits can differ.
 const POLLING_ERROR_MS: u32 = 40;
@@ -120,6 +121,21 @@ impl Evidence<'_> {
                     format!("{}: {} MiB, then {}", ROLES[role], middle >> 20, last >> 20),
                 )
             }),
+            Expect::SharesAgain(Role::Store) => {
+                let leaders = &self.audit.watched.tier.leaders;
+                let led = |node: &String| leaders.iter().filter(|&leader| leader == node).count();
+                let nodes = BTreeSet::from_iter(leaders);
+                let least = nodes.iter().map(|node| led(node)).min().filter(|_| nodes.len() == report.setting.stores);
+                let holds = least.is_some_and(|least| 2 * least * report.setting.stores >= leaders.len());
+                unless(holds, format!("shards led: {:?}", Vec::from_iter(nodes.into_iter().map(led))))
+            }
+            Expect::SharesAgain(_) => {
+                let lately = |seconds: &Vec<Work>| seconds.iter().rev().take(3).map(|work| work.stored).sum();
+                let stored: Vec<u64> = report.by_coordinator.iter().map(lately).collect();
+                let holds = stored[0] > 0 && 2 * stored[0] * stored.len() as u64 >= stored.iter().sum();
+                unless(holds, format!("stored in the last 3 s: {stored:?}"))
+            }
+            Expect::PoolsEvict => unless(report.pools.evicting > 0, "none does".into()),
             Expect::Expired => {
                 let left = self.audited.outcomes.iter().filter(|outcome| outcome.fate != Fate::Expired).count();
                 unless(left == 0, format!("{left} traces have not"))
@@ -156,5 +172,7 @@ fn is_about_speed(expect: &Expect) -> bool {
             | BytesPerTrace(..)
             | MemoryGrowthBelow(..)
             | FlatMemory
+            | SharesAgain(_)
+            | PoolsEvict
     )
 }

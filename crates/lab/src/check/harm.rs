@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::truth::NEVER;
 
+/// How long after a host's return it may still be called unreachable, while its agent dials again.
+pub const RECONNECT_MS: u32 = 10_000;
+
 /// The sum of what befell one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Harm {
@@ -11,6 +14,8 @@ pub struct Harm {
     pub until_ms: u32,
     /// Its agent could not be reached.
     pub silent: bool,
+    /// Its agent was slow, and may have answered too late.
+    pub slow: bool,
     /// Its application died, so its last facts may be missing too.
     pub application_died: bool,
     /// Its pool was lost, with its pending triggers.
@@ -24,6 +29,7 @@ impl Harm {
         from_ms: NEVER,
         until_ms: 0,
         silent: false,
+        slow: false,
         application_died: false,
         pool_lost: false,
         ring_lost: false,
@@ -32,6 +38,11 @@ impl Harm {
 
     pub fn is_gone(&self) -> bool {
         self.silent && self.until_ms == NEVER
+    }
+
+    /// The harm went on at some time between these two, or its agent may still have been dialling again.
+    pub fn overlaps(&self, from_ms: u32, until_ms: u32) -> bool {
+        self.from_ms <= until_ms && from_ms <= self.until_ms.saturating_add(RECONNECT_MS)
     }
 
     /// Its spans and triggers may never reach the store.
@@ -64,6 +75,11 @@ impl Circumstances {
         self.harms.get(&host).copied().unwrap_or(Harm::NONE)
     }
 
+    /// Every host can say at any time that it holds nothing more of a request.
+    pub fn leaves_no_doubt(&self) -> bool {
+        self.harms.is_empty() && !self.evicts
+    }
+
     /// Adds harm that begins at `from_ms` and lasts until [`Self::mend`].
     pub fn strike(&mut self, host: u32, from_ms: u32, new: Harm) {
         let harm = self.harms.entry(host).or_insert(Harm::NONE);
@@ -71,6 +87,7 @@ impl Circumstances {
             from_ms: harm.from_ms.min(from_ms),
             until_ms: NEVER,
             silent: harm.silent || new.silent,
+            slow: harm.slow || new.slow,
             application_died: harm.application_died || new.application_died,
             pool_lost: harm.pool_lost || new.pool_lost,
             ring_lost: harm.ring_lost || new.ring_lost,

@@ -3,13 +3,13 @@
 //! The lab cannot see when a revision was sealed. It knows only that this was after the first trigger, so it holds a
 //! revision to everything that began before then, and to every call of a visit that the revision has in full.
 
+use super::deadlines::DEADLINE_MS;
+use super::harm::RECONNECT_MS;
 use super::{Circumstances, Finding, Harm, Promise, Tally};
 use crate::api::{Gap, Head};
 use crate::load::{Cast, Hop, Process, Request, host_number};
 use crate::truth::{NEVER, TriggerFact, VisitFact};
 
-/// How long after a host's return it may still be called unreachable, while its agent dials again.
-const RECONNECT_MS: u32 = 10_000;
 /// More silent hosts than this may share one gap.
 const STRANGERS_LISTED: usize = 32;
 const MAX_GAPS_SHOWN: usize = 16;
@@ -83,6 +83,19 @@ impl<'a> Case<'a> {
         !self.circumstances.harms.is_empty() && self.places().any(|place| overlaps(self.harm(place)))
     }
 
+    /// The first trigger on a host that was unharmed from then until the trace was due; [`NEVER`] if there is none.
+    pub fn live_trigger_ms(&self) -> u32 {
+        let is_live = |fact: &&TriggerFact| {
+            !self.circumstances.harm(fact.host).overlaps(fact.at_ms(), fact.at_ms() + DEADLINE_MS)
+        };
+        self.triggers.iter().filter(is_live).map(TriggerFact::at_ms).min().unwrap_or(NEVER)
+    }
+
+    /// The revision has every span of the request, and no gap but `unverified`.
+    pub fn is_whole(&self, revision: &Revision<'_>) -> bool {
+        self.places().all(|place| self.has_all_of(revision, place)) && revision.head.gaps.iter().all(Gap::is_doubt)
+    }
+
     /// One of its triggers cannot have been lost with its host.
     pub fn is_owed(&self) -> bool {
         self.triggers.iter().any(|trigger| !self.circumstances.harm(trigger.host).loses_data())
@@ -140,7 +153,7 @@ impl<'a> Case<'a> {
             let lacks = |fact: VisitFact| revision.tally.visits[place].spans < fact.spans;
             self.facts[place].is_some_and(|fact| is_over(fact) && lacks(fact)) && !harm.loses_data() && !evicted
         };
-        let undisturbed = self.circumstances.harms.is_empty() && !self.circumstances.evicts;
+        let undisturbed = self.circumstances.leaves_no_doubt();
         let crashed = |gap: &Gap| gap.reason == "crashed";
         let problem = if let Some(place) = self.places().find(is_owed) {
             Some(("spans of a live host never stored", self.describe(revision, place)))
@@ -196,7 +209,7 @@ impl<'a> Case<'a> {
         )
     }
 
-    fn is_whole(&self, revision: &Revision<'_>, place: usize) -> bool {
+    fn has_all_of(&self, revision: &Revision<'_>, place: usize) -> bool {
         revision.tally.visits[place].spans == self.request.visits[place].spans
     }
 
@@ -219,12 +232,12 @@ impl<'a> Case<'a> {
 
     /// A visit that the revision lacks, in whole or in part, without saying so.
     fn undeclared(&self, revision: &Revision<'_>, place: usize, cut_ms: u32) -> Option<Finding> {
-        if self.is_whole(revision, place) {
+        if self.has_all_of(revision, place) {
             return None;
         }
         let (plan, gaps) = (self.request.visits[place], &revision.head.gaps);
         let is_absent = |place: usize| revision.tally.visits[place].spans == 0;
-        let caller_is_whole = place == 0 || self.is_whole(revision, plan.parent as usize);
+        let caller_is_whole = place == 0 || self.has_all_of(revision, plan.parent as usize);
         let may_be_later = is_absent(place) && self.facts[place].is_none_or(|fact| fact.began_ms >= cut_ms);
         // A call that is matched to one visit leaves no sign of a delivery that has not begun yet.
         if may_be_later && (!caller_is_whole || self.deliveries(place).any(|other| !is_absent(other as usize))) {
@@ -255,7 +268,7 @@ impl<'a> Case<'a> {
         let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
         let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
         let is_starved = self.circumstances.may_starve && host.is_some();
-        let is_away = |harm: &Harm| harm.silent && self.began_ms() <= harm.until_ms.saturating_add(RECONNECT_MS);
+        let is_away = |harm: &Harm| (harm.silent || harm.slow) && harm.overlaps(self.began_ms(), NEVER);
         let was_silent = is_starved || is_away(&harm);
         let lost_records = harm.ring_lost || self.circumstances.evicts;
         match gap.reason.as_str() {
@@ -265,7 +278,7 @@ impl<'a> Case<'a> {
             "running" => {
                 on_host.any(|place| harm.loses_data() || self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms))
             }
-            "unanswered" => self.places().any(|place| !self.is_whole(revision, place) || self.harm(place).ring_lost),
+            "unanswered" => self.places().any(|place| !self.has_all_of(revision, place) || self.harm(place).ring_lost),
             "unverified"
                 if gap.host.is_none()
                     && self.circumstances.harms.values().filter(|harm| is_away(harm)).count() > STRANGERS_LISTED =>

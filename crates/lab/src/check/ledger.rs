@@ -125,7 +125,8 @@ fn compare(ledger: &Ledger, fired: [(u64, u64); 3], audit: &Audit, audited: &Aud
         // A host that is gone for good leaves its last report standing until it expires.
         let may_pend = if harms().any(|harm| harm.is_gone()) { doubtful } else { 0 };
         require(counts.pending <= may_pend, "triggers still pending", format!("at most {may_pend} {class:?} may pend"));
-        let is_refused = |o: &&super::audit::Outcome| o.fate == Fate::Refused && o.class == class && o.has_safe_trigger;
+        let is_refused =
+            |o: &&super::audit::Outcome| o.fate == Fate::Refused && o.class == class && o.has_live_trigger();
         let refused = audited.outcomes.iter().filter(is_refused).count() as u64;
         require(counts.refused >= refused, "refusals not counted", format!("{refused} {class:?} traces were refused"));
         let may_refuse = audit.circumstances.refuses || harms().any(|harm| harm.loses_data());

@@ -9,7 +9,7 @@ use super::layout::Address;
 use super::programme;
 use crate::load::Topology;
 use crate::run::share;
-use crate::scenario::{self, STORM_SHARE, Scenario};
+use crate::scenario::{self, Gate, STORM_SHARE, Scenario};
 use crate::verdict::Checking;
 
 #[derive(Debug, clap::Args)]
@@ -51,6 +51,11 @@ pub struct Args {
     #[arg(long, value_name = "NAME", value_parser = scenario::parser(programme::can_play))]
     #[arg(conflicts_with_all = ["phases", "storm", "giant_spans"])]
     pub scenario: Option<&'static Scenario>,
+
+    /// The figures that the run must reach, for the faults that you inject [default: the scenario's; for the phases
+    /// healthy, or giants if it has any, or none in an overload]
+    #[arg(long)]
+    pub gate: Option<Gate>,
 
     /// The length of the scenario's load [default: its own]
     #[arg(long, value_name = "N", requires = "scenario", value_parser = value_parser!(u32).range(1..=86_400))]

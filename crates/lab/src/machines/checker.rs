@@ -76,6 +76,7 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
         store_medium: format!("{} of each store machine", args.dir.display()),
         tls: true,
         timed: !args.checking.untimed,
+        gate: programme.scenario.gate,
         faults,
     };
     let (timeline, checking) = (usage.into_iter().collect(), args.checking);

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use super::Args;
 use crate::load::{Mix, Shape, Stream};
-use crate::scenario::{self, Act, PEAK_SHARE, REAL_RPS_PER_HOST, STORM_SHARE, Scenario, Size, Step, Who};
+use crate::scenario::{self, Act, Gate, PEAK_SHARE, REAL_RPS_PER_HOST, STORM_SHARE, Scenario, Size, Step, Who};
 
 /// After the last request begins: time for it to end, even if every call behind it is lost.
 const TAIL_S: f64 = 12.0;
@@ -41,8 +41,14 @@ impl Programme {
         ensure!(args.phases.len() == 3, "--phases takes three numbers of seconds");
         let is_overload = args.storm > STORM_SHARE;
         let seconds = args.phases.iter().copied().map(f64::from).sum();
-        let of_phases = Scenario { seconds, refuses: is_overload, delays: is_overload, ..PHASES };
+        let gate = match (is_overload, args.giant_spans) {
+            (true, _) => Gate::None,
+            (false, 0) => Gate::Healthy,
+            (false, _) => Gate::Giants,
+        };
+        let of_phases = Scenario { seconds, gate, refuses: is_overload, delays: is_overload, ..PHASES };
         let scenario = args.scenario.copied().unwrap_or(of_phases);
+        let scenario = args.gate.map_or(scenario, |gate| scenario.with_gate(gate));
         let size = scenario.size(args.hosts, args.rps, args.seconds, args.flagged)?;
         let streams = if args.scenario.is_some() { (scenario.streams)(&size) } else { phases(args, size.rps) };
         Ok(Self {

@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::api::Pool;
 use crate::check::audit::{Audit, Audited, Fate, Outcome};
 use crate::check::deadlines::{self, DEADLINE_MS};
+use crate::check::gates::{Gate, Reading};
 use crate::check::ledger::Accounts;
 use crate::check::misses::Misses;
 use crate::check::{Findings, Promise};
@@ -45,6 +46,7 @@ pub struct Setting {
     pub tls: bool,
     /// Deadlines and rates were judged as well as answers.
     pub timed: bool,
+    pub gate: Gate,
     /// Each fault, and when it struck.
     pub faults: Vec<String>,
 }
@@ -56,7 +58,13 @@ pub struct Figures {
     pub stored: u64,
     pub refused: u64,
     pub missed: u64,
+    pub refused_with_live_trigger: u64,
     pub complete_in_10s: Option<f64>,
+    pub whole_in_10s: Option<f64>,
+    pub not_whole_in_10s: u64,
+    pub never_whole: u64,
+    /// Stored in time with gaps, and not read back. They are left out of `whole_in_10s`.
+    pub wholeness_unknown: u64,
     pub stored_p50_ms: Option<u32>,
     pub stored_p99_ms: Option<u32>,
     pub stored_max_ms: Option<u32>,
@@ -173,6 +181,8 @@ pub struct Report {
     pub cost: Cost,
     pub violations: BTreeMap<&'static str, u64>,
     pub problems: Vec<Problem>,
+    /// The figures of the gate, in a timed run.
+    pub gate_readings: Vec<Reading>,
     pub by_class: BTreeMap<Class, Figures>,
     pub by_size: BTreeMap<&'static str, Figures>,
     pub by_stream: Vec<StreamReport>,
@@ -258,9 +268,16 @@ impl Figures {
             figures.flagged += 1;
             figures.stored += u64::from(matches!(outcome.fate, Fate::Stored | Fate::Expired));
             figures.refused += u64::from(outcome.fate == Fate::Refused);
+            figures.refused_with_live_trigger += u64::from(outcome.fate == Fate::Refused && outcome.has_live_trigger());
             let sighting = audit.watched.sighting(outcome.key);
+            let may_be_whole = outcome.whole_revision > 0 || !outcome.is_read && outcome.fate == Fate::Stored;
+            figures.never_whole += u64::from(!may_be_whole);
             if deadlines::ran_on(outcome, sighting) == ran_on {
                 timed += 1;
+                match deadlines::whole_after_ms(outcome, sighting) {
+                    Some(ms) => figures.not_whole_in_10s += u64::from(ms > DEADLINE_MS),
+                    None => figures.wholeness_unknown += 1,
+                }
                 in_time += u64::from(deadlines::complete_after_ms(outcome, sighting) <= DEADLINE_MS);
                 let stamped =
                     (outcome.stamped_ms != NEVER).then(|| outcome.stamped_ms.saturating_sub(sighting.fired_ms));
@@ -274,7 +291,9 @@ impl Figures {
         }
         let [stored_p50_ms, stored_p99_ms, stored_max_ms] = [0.5, 0.99, 1.0].map(|share| percentile(&mut waits, share));
         let complete_in_10s = (timed > 0).then(|| in_time as f64 / timed as f64);
+        let judged = timed - figures.wholeness_unknown;
         Self {
+            whole_in_10s: (judged > 0).then(|| (judged - figures.not_whole_in_10s) as f64 / judged as f64),
             missed: timed - in_time,
             complete_in_10s,
             stored_p50_ms,
@@ -371,6 +390,7 @@ impl Report {
             cost: Cost::of(seconds),
             violations: BTreeMap::new(),
             problems: Vec::new(),
+            gate_readings: Vec::new(),
             by_class: Class::ALL
                 .map(|class| (class, those(&|o| o.class == class)))
                 .into_iter()

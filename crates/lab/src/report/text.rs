@@ -14,11 +14,12 @@ fn or_dash(value: Option<impl fmt::Display>) -> String {
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let share = or_dash(self.complete_in_10s.map(|share| format!("{:.3}%", (share * 1e5).floor() / 1e3)));
+        let percent = |share: f64| format!("{:.3}%", (share * 1e5).floor() / 1e3);
+        let [whole, share] = [self.whole_in_10s, self.complete_in_10s].map(|share| or_dash(share.map(percent)));
         let [p50, p99, max] = [self.stored_p50_ms, self.stored_p99_ms, self.stored_max_ms].map(or_dash);
         write!(
             f,
-            "{} flagged, {} refused, {} missed, {share} complete in 10 s; ",
+            "{} flagged, {} refused, {} missed, {whole} whole and {share} complete in 10 s; ",
             self.flagged, self.refused, self.missed
         )?;
         write!(
@@ -117,6 +118,14 @@ impl fmt::Display for Report {
         let (spans, unflagged, pins, reads) = (checked.spans, checked.unflagged_requests, checked.pins, checked.reads);
         write!(f, "checked   {:.1}% of the flagged traces: {spans} spans; ", 100.0 * checked.share_of_flagged)?;
         writeln!(f, "{unflagged} unflagged requests, {pins} pins, {reads} reads under load")?;
+        for reading in &self.gate_readings {
+            writeln!(
+                f,
+                "gate      {:?} {}: {reading}",
+                self.setting.gate,
+                if reading.holds() { "holds" } else { "FAILS" }
+            )?;
+        }
         for Problem { promise, kind, count, examples } in &self.problems {
             writeln!(f, "VIOLATION {promise}: {kind} ({count})")?;
             examples.iter().try_for_each(|example| writeln!(f, "          {example}"))?;

@@ -2,9 +2,10 @@
 
 mod cores;
 mod files;
+mod network;
 mod refusals;
-mod relay;
 mod saboteur;
+mod slowness;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,16 +19,15 @@ use tokio::sync::mpsc::unbounded_channel;
 
 use self::cores::Cores;
 use self::saboteur::{APPLICATIONS, Saboteur};
-use crate::api::Api;
-use crate::cluster::{Node, Site, eventually};
+use self::slowness::Slowness;
+use crate::cluster::{Node, Site, eventually, free_address};
 use crate::load::{Stream, Topology, host_number};
 use crate::part::{CHECKER, Part, Script};
 use crate::player::USUAL_RING_BYTES;
-use crate::random::Random;
 use crate::report::Setting;
 use crate::scenario::{self, Expect, Scenario, Size, Who};
 use crate::truth::Clock;
-use crate::usage::{Meter, await_warmth};
+use crate::usage::await_warmth;
 use crate::verdict::{Checking, Trial};
 use crate::watch::{Stores, Subject, Watcher};
 
@@ -55,6 +55,10 @@ pub struct Args {
     /// The share of those requests that is flagged; 0.05 makes a storm unthinned [default: the scenario's]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     flagged: Option<f64>,
+
+    /// What makes a node slow, in the scenarios that have one
+    #[arg(long, value_name = "KIND", default_value = "bandwidth")]
+    slowness: Slowness,
 
     /// Decides the traffic [default: a fresh one]
     #[arg(long, value_name = "N")]
@@ -138,6 +142,7 @@ pub async fn run(args: Args) -> Result<bool> {
         pool_size: args.pool_size.map_or_else(|| parse::size(scenario.pool_size), Ok).map_err(anyhow::Error::msg)?,
         tls: args.up_flags.iter().any(|flag| flag == "--tls"),
         timed: !args.checking.untimed,
+        gate: scenario.gate,
         ..Setting::default()
     };
     let has_faults = !scenario.steps.is_empty();
@@ -169,21 +174,9 @@ impl Run<'_> {
     }
 
     async fn saboteur<'s>(&self, site: &'s mut Site) -> Result<Saboteur<'s>> {
-        let (manifest, meter) = (site.up(self.up_flags()).await?, Meter::default());
-        manifest.nodes.iter().for_each(|node| node.meter(&meter));
-        let [agents, coordinators, stores] = Role::ALL.map(|role| manifest.with_role(role));
-        let mut saboteur = Saboteur {
-            site,
-            nodes: [agents, coordinators, stores, Vec::new()],
-            victims: self.size.victims.clone(),
-            api: Api::new(reqwest::Client::builder(), None)?,
-            meter,
-            random: Random::new(self.setting.seed),
-            relay: None,
-            circumstances: self.scenario.circumstances(),
-            history: Vec::new(),
-            ended: Vec::new(),
-        };
+        let manifest = site.up(self.up_flags()).await?;
+        let mut saboteur =
+            Saboteur::new(site, &manifest, self.scenario, &self.size, self.setting.seed, self.args.slowness)?;
         saboteur.prepare(self.scenario.steps).await?;
         Ok(saboteur)
     }
@@ -204,7 +197,7 @@ impl Run<'_> {
     fn part(&self, agents: &[Node], own_address: String) -> Result<Part> {
         let is_apart = self.scenario.steps.iter().any(|step| step.2 == Who::Applications);
         let place = |host| if is_apart && self.size.victims.contains(&host) { VICTIMS } else { CHECKER };
-        let victims_address = is_apart.then(saboteur::free_address).transpose()?;
+        let victims_address = is_apart.then(free_address).transpose()?;
         let streams = (self.scenario.streams)(&self.size);
         let peak_rps = Stream::peak_per_s(&streams);
         let script = Script {
@@ -286,6 +279,7 @@ impl Run<'_> {
         tokio::try_join!(played, struck)?;
         let ended_s = clock.us() as f64 / 1e6;
         let watched = watcher.finish(self.setting.timed).await?;
+        saboteur.release_all(clock);
         let disk_kept = self.await_expiry(&saboteur.nodes[Role::Store as usize]).await;
         let died = self.unexpected_deaths(&saboteur);
         let dead_stores = saboteur.nodes[Role::Store as usize].iter().filter(|store| !store.is_running());

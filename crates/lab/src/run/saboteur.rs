@@ -1,6 +1,7 @@
 //! Carries out a scenario's steps on the lab's own cluster, and keeps account of the harm.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -8,17 +9,21 @@ use backtrail_node::Role;
 use rustix::process::Signal;
 
 use super::files;
-use super::relay::Relay;
+use super::network::{Conditions, Network};
+use super::slowness::{Brakes, Slowness};
 use crate::api::Api;
 use crate::check::{Circumstances, Harm};
-use crate::cluster::{Node, Site, eventually, product};
+use crate::cluster::{Manifest, Node, Site, eventually, free_address, product};
 use crate::random::Random;
-use crate::scenario::{Act, Step, Who};
+use crate::scenario::{Act, Scenario, Size, Step, Who};
+use crate::slow_disk;
 use crate::truth::Clock;
 use crate::usage::Meter;
 use crate::watch::Stores;
 
 const PATIENCE: Duration = Duration::from_secs(90);
+/// Time for every agent to dial a coordinator that has started again.
+const REDIAL: Duration = Duration::from_secs(3);
 
 pub struct Saboteur<'a> {
     pub site: &'a mut Site,
@@ -28,7 +33,8 @@ pub struct Saboteur<'a> {
     pub api: Api,
     pub meter: Meter,
     pub random: Random,
-    pub relay: Option<Relay>,
+    network: Network,
+    brakes: Brakes,
     pub circumstances: Circumstances,
     pub history: Vec<String>,
     /// The processes that were ended on purpose.
@@ -37,17 +43,66 @@ pub struct Saboteur<'a> {
 
 pub const APPLICATIONS: usize = 3;
 
-pub fn free_address() -> Result<String> {
-    Ok(std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string())
-}
-
 fn data_dir(node: &Node) -> Result<PathBuf> {
     node.data_dir.clone().with_context(|| format!("{} has no data directory", node.name))
 }
 
-impl Saboteur<'_> {
-    /// Takes the steps from before the load.
+/// The role, and the places among its nodes.
+fn places(who: Who, nodes: &[Vec<Node>], victims: &[u32]) -> (usize, Vec<usize>) {
+    match who {
+        Who::Agents => (Role::Agent as usize, victims.iter().map(|&host| host as usize).collect()),
+        Who::Applications => (APPLICATIONS, vec![0]),
+        Who::One(role, place) => (role as usize, vec![place]),
+        Who::Every(role) => (role as usize, (0..nodes[role as usize].len()).collect()),
+    }
+}
+
+fn is_on_network(act: Act, slowness: Slowness) -> bool {
+    act == Act::CutOff || act == Act::Measure && matches!(slowness, Slowness::Bandwidth | Slowness::Loss)
+}
+
+impl<'a> Saboteur<'a> {
+    pub fn new(
+        site: &'a mut Site,
+        manifest: &Manifest,
+        scenario: &Scenario,
+        size: &Size,
+        seed: u64,
+        slowness: Slowness,
+    ) -> Result<Self> {
+        let [agents, coordinators, stores] = Role::ALL.map(|role| manifest.with_role(role));
+        let nodes = [agents, coordinators, stores, Vec::new()];
+        let mut relayed = Vec::new();
+        for step in scenario.steps.iter().filter(|step| is_on_network(step.1, slowness)) {
+            let (role, places) = places(step.2, &nodes, &size.victims);
+            relayed.extend(places.into_iter().map(|place| (nodes[role][place].name.clone(), nodes[role][place].pid)));
+        }
+        let network = Network::new(relayed);
+        Ok(Self {
+            brakes: Brakes::new(slowness, network.clone(), &site.dir),
+            site,
+            nodes,
+            victims: size.victims.clone(),
+            api: Api::new(reqwest::Client::builder(), None)?,
+            meter: Meter::default(),
+            random: Random::new(seed),
+            network,
+            circumstances: scenario.circumstances(),
+            history: Vec::new(),
+            ended: Vec::new(),
+        })
+    }
+
+    /// Sets up what the steps need, and takes those from before the load.
     pub async fn prepare(&mut self, steps: &[Step]) -> Result<()> {
+        let slowness = self.brakes.slowness;
+        if steps.iter().any(|step| is_on_network(step.1, slowness)) {
+            self.insert_relays().await?;
+        }
+        if let Some(step) = steps.iter().find(|step| step.1 == Act::Measure && slowness == Slowness::Disk) {
+            self.insert_slow_disks(step.2).await?;
+        }
+        self.nodes.iter().flatten().for_each(|node| node.meter(&self.meter));
         for &Step(_, act, who) in steps.iter().filter(|step| step.0 < 0.0) {
             self.act(act, who, &Stores::default()).await?;
         }
@@ -58,19 +113,26 @@ impl Saboteur<'_> {
         for &Step(at, act, who) in steps.iter().filter(|step| step.0 >= 0.0) {
             clock.reach(at * seconds).await;
             let from_ms = clock.ms();
-            self.act(act, who, stores).await.with_context(|| format!("{act:?} {who:?}"))?;
+            let note = self.act(act, who, stores).await.with_context(|| format!("{act:?} {who:?}"))?;
             self.account(act, who, from_ms, clock.ms());
             let hosts = if matches!(who, Who::Agents | Who::Applications) { &self.victims[..] } else { &[] };
             let hosts = if (1..6).contains(&hosts.len()) { format!(" of hosts {hosts:?}") } else { String::new() };
-            self.history.push(format!("{from_ms} to {} ms: {act:?} {who:?}{hosts}", clock.ms()));
+            self.history.push(format!("{from_ms} to {} ms: {act:?} {who:?}{hosts}{note}", clock.ms()));
         }
         Ok(())
+    }
+
+    /// Ends every slowness, so that reading back is quick.
+    pub fn release_all(&mut self, clock: Clock) {
+        self.nodes.iter().flatten().for_each(|node| self.brakes.release(node));
+        self.circumstances.harms.values_mut().filter(|harm| harm.slow).for_each(|harm| harm.until_ms = clock.ms());
     }
 
     fn account(&mut self, act: Act, who: Who, from_ms: u32, until_ms: u32) {
         let harm = match (who, act) {
             (Who::One(..) | Who::Every(_), _) => return self.circumstances.collection_harmed = true,
             (Who::Agents, Act::Kill | Act::Stop | Act::Pause | Act::CutOff) => Harm::SILENT,
+            (Who::Agents, Act::Slow) => Harm { slow: true, ..Harm::NONE },
             (Who::Agents, Act::Wipe) => Harm { pool_lost: true, ..Harm::NONE },
             (Who::Agents, Act::CorruptRings | Act::TruncateRings) => Harm { ring_lost: true, ..Harm::NONE },
             (Who::Agents, Act::Start | Act::Resume | Act::Reconnect) => {
@@ -82,19 +144,17 @@ impl Saboteur<'_> {
         self.victims.iter().for_each(|&host| self.circumstances.strike(host, from_ms, harm));
     }
 
-    async fn act(&mut self, act: Act, who: Who, stores: &Stores) -> Result<()> {
-        let (role, places): (usize, Vec<usize>) = match who {
-            Who::Agents => (Role::Agent as usize, self.victims.iter().map(|&host| host as usize).collect()),
-            Who::Applications => (APPLICATIONS, vec![0]),
-            Who::One(role, place) => (role as usize, vec![place]),
-            Who::Every(role) => (role as usize, (0..self.nodes[role as usize].len()).collect()),
-        };
+    /// Returns a note for the report.
+    async fn act(&mut self, act: Act, who: Who, stores: &Stores) -> Result<String> {
+        let ((role, places), mut note) = (places(who, &self.nodes, &self.victims), String::new());
         let mut nodes: Vec<Node> = places.iter().map(|&place| self.nodes[role][place].clone()).collect();
         match act {
             Act::Kill => self.end(&nodes, Signal::KILL).await?,
             Act::Stop => self.end(&nodes, Signal::TERM).await?,
-            Act::Relay => self.relay(&mut nodes).await?,
-            Act::CutOff | Act::Reconnect => self.relay.as_ref().context("no relay")?.set_open(act == Act::Reconnect),
+            Act::Slow | Act::Limit => {
+                let share = if act == Act::Slow { 1.0 / 3.0 } else { 1.0 };
+                note = nodes.iter().map(|node| self.brakes.slow(node, share)).collect::<Result<_>>()?;
+            }
             _ => {
                 for node in &mut nodes {
                     self.act_on(act, node, stores).await?;
@@ -102,7 +162,7 @@ impl Saboteur<'_> {
             }
         }
         places.into_iter().zip(nodes).for_each(|(place, node)| self.nodes[role][place] = node);
-        Ok(())
+        Ok(note)
     }
 
     async fn act_on(&mut self, act: Act, node: &mut Node, stores: &Stores) -> Result<()> {
@@ -126,7 +186,20 @@ impl Saboteur<'_> {
                 let is_whole = eventually(PATIENCE, || self.api.has_all_replicas(&node.http)).await;
                 ensure!(is_whole, "replicas are still missing after {PATIENCE:?}");
             }
-            Act::Kill | Act::Stop | Act::Relay | Act::CutOff | Act::Reconnect => unreachable!("done for all at once"),
+            Act::Respell => {
+                let addresses = node.flag("--coordinators").unwrap_or_default().replace("127.0.0.1", "localhost");
+                node.set_flag("--coordinators", &addresses);
+                self.restart(node).await?;
+            }
+            Act::CutOff => {
+                // The network gives no name to a node that it does not strike.
+                let cut_from =
+                    self.nodes.iter().flatten().map(|node| node.name.clone()).chain([String::new()]).collect();
+                self.brakes.set(node, Conditions { cut_from, ..Conditions::default() })?
+            }
+            Act::Measure => self.brakes.measure(node)?,
+            Act::Reconnect | Act::Recover => self.brakes.release(node),
+            Act::Kill | Act::Stop | Act::Slow | Act::Limit => unreachable!("done for all at once"),
         }
         Ok(())
     }
@@ -134,7 +207,14 @@ impl Saboteur<'_> {
     pub fn start(&mut self, node: &mut Node) -> Result<()> {
         self.site.start(node)?;
         node.meter(&self.meter);
+        self.network.interface(&node.name).inspect(|interface| interface.pid.store(node.pid, Ordering::Relaxed));
         Ok(())
+    }
+
+    async fn restart(&mut self, node: &mut Node) -> Result<()> {
+        self.end(std::slice::from_ref(node), Signal::KILL).await?;
+        self.start(node)?;
+        self.await_ready(node).await
     }
 
     async fn await_ready(&self, node: &Node) -> Result<()> {
@@ -151,18 +231,44 @@ impl Saboteur<'_> {
         Ok(())
     }
 
-    async fn relay(&mut self, agents: &mut [Node]) -> Result<()> {
-        let relay =
-            Relay::start(self.nodes[Role::Coordinator as usize].iter().flat_map(|node| node.flag("--listen"))).await?;
-        self.end(agents, Signal::KILL).await?;
-        for agent in agents.iter_mut() {
-            agent.set_flag("--coordinators", &relay.addresses.join(","));
-            self.start(agent)?;
+    /// Moves every coordinator and store node behind a relay.
+    async fn insert_relays(&mut self) -> Result<()> {
+        for role in [Role::Store, Role::Coordinator] {
+            let mut nodes = self.nodes[role as usize].clone();
+            self.end(&nodes, Signal::KILL).await?;
+            for node in &mut nodes {
+                // Another loopback address has the same port free, and no other process can be handed it meanwhile.
+                let public = node.flag("--listen").context("no --listen")?.to_owned();
+                let hidden = public.replace("127.0.0.1", "127.0.0.2");
+                self.network.relay(&node.name, &public, &hidden)?;
+                node.set_flag("--listen", &hidden);
+                self.start(node)?;
+            }
+            self.nodes[role as usize] = nodes;
         }
-        self.relay = Some(relay);
-        for agent in agents {
-            self.await_ready(agent).await?;
+        self.await_all_ready().await
+    }
+
+    async fn insert_slow_disks(&mut self, who: Who) -> Result<()> {
+        let (role, places) = places(who, &self.nodes, &self.victims);
+        ensure!(role == Role::Store as usize, "only a store node has a disk");
+        for place in places {
+            let mut node = self.nodes[role][place].clone();
+            node.command = slow_disk::wrap(&self.brakes.disk_control(&node), &node.command)?;
+            self.restart(&mut node).await?;
+            self.nodes[role][place] = node;
         }
+        self.await_all_ready().await
+    }
+
+    /// After a restart of the tier, the load waits until it is as it was, so that only the scenario's faults count.
+    async fn await_all_ready(&self) -> Result<()> {
+        for node in self.nodes.iter().flatten() {
+            self.await_ready(node).await?;
+        }
+        let store = &self.nodes[Role::Store as usize][0].http;
+        ensure!(eventually(PATIENCE, || self.api.has_all_replicas(store)).await, "the store did not recover");
+        tokio::time::sleep(REDIAL).await;
         Ok(())
     }
 

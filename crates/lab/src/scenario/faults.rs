@@ -5,7 +5,7 @@ use backtrail_node::Role::{self, Coordinator, Store};
 use super::Act::*;
 use super::Expect::*;
 use super::Who::{Agents, Applications, Every, One};
-use super::{STORM, Scenario, Size, Step};
+use super::{Gate, STORM, Scenario, Size, Step};
 use crate::load::{Shape, Stream};
 
 /// The storm, and requests through the victims that are sure to be in flight or untriggered when the fault strikes.
@@ -50,7 +50,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "host-cut-off",
         about: "A host serves requests, but cannot reach the coordinators for half the run",
-        steps: &[Step(-1.0, Relay, Agents), Step(0.3, CutOff, Agents), Step(0.8, Reconnect, Agents)],
+        steps: &[Step(0.3, CutOff, Agents), Step(0.8, Reconnect, Agents)],
         expects: SILENCE,
         ..HOST
     },
@@ -110,6 +110,15 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "coordinator-killed",
         about: "A coordinator is killed at the peak, and stays dead",
         steps: &[Step(0.5, Kill, One(Coordinator, 0))],
+        gate: Gate::OneNode,
+        ..NODE
+    },
+    Scenario {
+        name: "coordinator-cut-off",
+        about: "One of three coordinators is cut off from the hosts and the store in the middle of the storm",
+        coordinators: 3,
+        steps: &[Step(0.3, CutOff, One(Coordinator, 0)), Step(1.0, Reconnect, One(Coordinator, 0))],
+        gate: Gate::OneNode,
         ..NODE
     },
     Scenario {
@@ -120,9 +129,9 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "coordinator-split",
-        about: "Half the hosts disagree with the rest about which coordinator owns each trace",
+        about: "Half the hosts know the coordinators by other addresses than the rest do",
         victims: |hosts| hosts / 2,
-        steps: &[Step(-1.0, Relay, Agents)],
+        steps: &[Step(-1.0, Respell, Agents)],
         ..NODE
     },
     Scenario {

@@ -3,7 +3,7 @@
 use backtrail_node::Role;
 
 use super::Expect::*;
-use super::{PEAK_SHARE, REAL_RPS_PER_HOST, STORM, STORM_SHARE, Scenario, Size};
+use super::{Gate, PEAK_SHARE, REAL_RPS_PER_HOST, STORM, STORM_SHARE, Scenario, Size};
 use crate::load::{Mix, Shape, Stream};
 
 const WHOLE: (f64, f64) = (0.0, 1.0);
@@ -68,7 +68,7 @@ pub const SCENARIOS: &[Scenario] = &[
         pool_size: "64MiB",
         ..STORM
     },
-    STORM,
+    Scenario { gate: Gate::Healthy, ..STORM },
     Scenario {
         name: "storm-unthinned",
         about: "The storm amid all of a real host's unflagged requests, with pools that evict them",

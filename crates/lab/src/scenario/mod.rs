@@ -3,12 +3,14 @@
 mod faults;
 mod hidden;
 mod loads;
+mod slow;
 
 use anyhow::{Context, Result, ensure};
 use backtrail_node::Role;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 
 use crate::check::Circumstances;
+pub use crate::check::gates::Gate;
 use crate::load::{Mix, Shape, Stream, Topology};
 
 /// The share of a fleet's requests that an incident flags, and that a normal peak does.
@@ -51,12 +53,18 @@ pub enum Act {
     Remove,
     /// The lab expects no more answers from this store node.
     Forget,
-    /// Restarts agents so that they reach the coordinators through a relay. Its addresses also give their traces
-    /// other owners than the rest of the fleet does.
-    Relay,
-    /// Makes the relay pass nothing on, and pass everything on again.
+    /// Restarts agents with other spellings of the coordinators' addresses than the rest of the fleet has.
+    Respell,
+    /// The node reaches no other, and then all again.
     CutOff,
     Reconnect,
+    /// A node's usual rate is the one between two of these steps.
+    Measure,
+    /// Makes the node slow in the run's chosen way.
+    Slow,
+    /// Holds the node to its usual rate.
+    Limit,
+    Recover,
     CorruptRings,
     TruncateRings,
 }
@@ -95,6 +103,10 @@ pub enum Expect {
     FlatMemory,
     /// Every trace has expired, and the store nodes' disks are nearly empty again.
     Expired,
+    /// The node that was slow has at least half of an even share of the work again at the end of the load.
+    SharesAgain(Role),
+    /// Some pools are full, and evict.
+    PoolsEvict,
 }
 
 /// A scenario's size, from its defaults and the command line.
@@ -144,6 +156,8 @@ pub struct Scenario {
     pub victims: fn(u32) -> u32,
     pub steps: &'static [Step],
     pub expects: &'static [Expect],
+    /// The figures that a timed run must reach.
+    pub gate: Gate,
     /// The fewest.
     pub coordinators: u32,
     pub stores: u32,
@@ -174,6 +188,15 @@ impl Scenario {
         })
     }
 
+    /// Two gates let traces other than errors be late, and one of them lets those be refused.
+    pub const fn with_gate(self, gate: Gate) -> Self {
+        match gate {
+            Gate::SlowAndDead => Self { gate, refuses: true, delays: true, ..self },
+            Gate::Burst => Self { gate, delays: true, ..self },
+            _ => Self { gate, ..self },
+        }
+    }
+
     /// Before any fault.
     pub(crate) fn circumstances(&self) -> Circumstances {
         let Self { evicts, refuses, fires_on_crash, retention_s, .. } = *self;
@@ -200,6 +223,7 @@ pub(crate) const STORM: Scenario = Scenario {
     victims: |_| 0,
     steps: &[],
     expects: &[],
+    gate: Gate::None,
     coordinators: 2,
     stores: 3,
     coordinator_cores: |_| None,
@@ -213,7 +237,7 @@ pub(crate) const STORM: Scenario = Scenario {
 };
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {
-    [loads::SCENARIOS, faults::SCENARIOS, hidden::SCENARIOS].into_iter().flatten()
+    [loads::SCENARIOS, faults::SCENARIOS, slow::SCENARIOS, hidden::SCENARIOS].into_iter().flatten()
 }
 
 /// Reads the name of one of the scenarios that are `offered`.

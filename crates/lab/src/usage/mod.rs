@@ -1,6 +1,6 @@
 //! What each role costs, read from the kernel once a second.
 
-mod sockets;
+pub mod sockets;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -116,7 +116,7 @@ impl Meter {
         });
         let last = std::mem::take(connections);
         for connection in sockets::connections().unwrap_or_default() {
-            if let Some(&role) = ports.get(&connection.local_port) {
+            if let Some(&role) = ports.get(&connection.local_port).filter(|_| !connection.is_relayed) {
                 usage.network[role] += connection.bytes.saturating_sub(*last.get(&connection.cookie).unwrap_or(&0));
                 connections.insert(connection.cookie, connection.bytes);
             }

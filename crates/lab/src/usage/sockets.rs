@@ -1,19 +1,23 @@
 //! The kernel's byte counts for TCP connections, read through `sock_diag` netlink as `ss` reads them.
 
 use std::io;
+use std::os::fd::OwnedFd;
 
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink, recv, send, socket};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const REQUEST: u16 = 0x1;
 const REQUEST_AND_DUMP: u16 = 0x301;
 const INET_DIAG_INFO: u8 = 2;
 /// Every TCP state but `TIME_WAIT` and `LISTEN`.
 const STATES: u32 = !(1 << 6 | 1 << 10);
 const MESSAGE_HEADER: usize = 16;
-/// The size of `inet_diag_msg`, and the places of the local port and the cookie in it.
+/// The size of `inet_diag_msg`, and the places of some fields in it.
 const DIAG_MESSAGE: usize = 72;
 const LOCAL_PORT: usize = 4;
+const LOCAL_ADDRESS: usize = 8;
 const COOKIE: usize = 44;
+const INODE: usize = 68;
 /// In `tcp_info`.
 const BYTES_ACKED: usize = 120;
 const BYTES_RECEIVED: usize = 128;
@@ -22,6 +26,8 @@ pub struct Connection {
     /// Unique to the connection.
     pub cookie: u64,
     pub local_port: u16,
+    /// It was accepted at 127.0.0.2, behind a relay that counts the same bytes.
+    pub is_relayed: bool,
     /// Payload in both directions, without TCP and IP headers.
     pub bytes: u64,
 }
@@ -30,17 +36,35 @@ fn field<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> {
     bytes.get(at..)?.first_chunk().copied()
 }
 
-/// Every IPv4 connection of this machine.
-pub fn connections() -> io::Result<Vec<Connection>> {
+/// `id` is the start of an `inet_diag_sockid`.
+fn ask(flags: u16, id: &[u8]) -> io::Result<OwnedFd> {
     let socket = socket(AddressFamily::NETLINK, SocketType::DGRAM, Some(netlink::SOCK_DIAG))?;
     let mut request = [0; 72];
     request[..4].copy_from_slice(&72u32.to_ne_bytes());
     request[4..6].copy_from_slice(&SOCK_DIAG_BY_FAMILY.to_ne_bytes());
-    request[6..8].copy_from_slice(&REQUEST_AND_DUMP.to_ne_bytes());
+    request[6..8].copy_from_slice(&flags.to_ne_bytes());
     request[16..19].copy_from_slice(&[2, 6, 1 << (INET_DIAG_INFO - 1)]); // IPv4, TCP, with `tcp_info`
     request[20..24].copy_from_slice(&STATES.to_ne_bytes());
+    request[24..24 + id.len()].copy_from_slice(id);
+    request[64..].fill(0xff); // Any cookie
     send(&socket, &request, SendFlags::empty())?;
+    Ok(socket)
+}
 
+/// The inode of the socket that joins two ports of 127.0.0.1.
+pub fn inode(local_port: u16, remote_port: u16) -> io::Result<u32> {
+    let loopback = (0x7f00_0001u128 << 96).to_be_bytes();
+    let id = [&local_port.to_be_bytes()[..], &remote_port.to_be_bytes(), &loopback, &loopback].concat();
+    let mut answer = [0; 4096];
+    recv(ask(REQUEST, &id)?, &mut answer[..], RecvFlags::empty())?;
+    let is_found = field(&answer, 4) == Some(SOCK_DIAG_BY_FAMILY.to_ne_bytes());
+    let inode = field(&answer, MESSAGE_HEADER + INODE).filter(|_| is_found);
+    inode.map(u32::from_ne_bytes).ok_or(io::ErrorKind::NotConnected.into())
+}
+
+/// Every IPv4 connection of this machine.
+pub fn connections() -> io::Result<Vec<Connection>> {
+    let socket = ask(REQUEST_AND_DUMP, &[])?;
     let (mut found, mut buffer) = (Vec::new(), vec![0; 64 << 10]);
     loop {
         let (len, _) = recv(&socket, &mut buffer[..], RecvFlags::empty())?;
@@ -65,6 +89,7 @@ fn connection(message: &[u8]) -> Option<Connection> {
     Some(Connection {
         cookie: u64::from_ne_bytes(field(message, COOKIE)?),
         local_port: u16::from_be_bytes(field(message, LOCAL_PORT)?),
+        is_relayed: field(message, LOCAL_ADDRESS)? == [127, 0, 0, 2],
         bytes: count(BYTES_ACKED)? + count(BYTES_RECEIVED)?,
     })
 }

@@ -19,13 +19,14 @@ use super::readers::{self, Reads};
 use super::tier::{self, Tier};
 use crate::api::{Api, Status};
 use crate::check::deadlines::DEADLINE_MS;
+use crate::check::gates::HARMED_DEADLINE_MS;
 use crate::load::{Key, Load, Shape, Stream};
 use crate::random::mix;
 use crate::truth::{Book, Facts, NEVER, TriggerFact};
 
 const TICK_MS: u32 = 20;
 const FINELY_POLLED_PER_S: f64 = 1000.0;
-const COARSE_AGES_MS: [u32; 4] = [2500, 7500, 9000, 9700];
+const COARSE_AGES_MS: [u32; 5] = [2500, 7500, HARMED_DEADLINE_MS + 1, 9000, 9700];
 /// A request that plans to take this long is polled on, since its deadline counts from its end.
 const LONG_REQUEST_US: u64 = 2_000_000;
 /// What a call between machines may add to that plan.
@@ -48,6 +49,8 @@ pub struct Sighting {
     pub complete_ms: u32,
     /// When the last poll was sent that found it absent or incomplete; zero if none did.
     pub lacking_ms: u32,
+    /// When the last poll was sent that found it absent; zero if none did.
+    pub absent_ms: u32,
     /// When the last poll was sent that got an answer.
     pub asked_ms: u32,
     is_overdue: bool,
@@ -59,6 +62,7 @@ impl Sighting {
         readable_ms: NEVER,
         complete_ms: NEVER,
         lacking_ms: 0,
+        absent_ms: 0,
         asked_ms: NEVER,
         is_overdue: false,
     };
@@ -298,6 +302,9 @@ impl Poller {
             match status.complete {
                 true => sighting.complete_ms = at_ms,
                 false => sighting.lacking_ms = asked_ms,
+            }
+            if !status.readable && sighting.readable_ms == NEVER {
+                sighting.absent_ms = asked_ms;
             }
             if status.readable && sighting.readable_ms == NEVER {
                 sighting.readable_ms = at_ms;

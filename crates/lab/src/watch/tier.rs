@@ -27,6 +27,8 @@ pub struct Tier {
     pub seconds: Vec<Work>,
     pub by_coordinator: Vec<Vec<Work>>,
     pub pools: Vec<Pool>,
+    /// Each shard's leader at the end of the load.
+    pub leaders: Vec<String>,
 }
 
 fn of(metrics: &Metrics, name: &str) -> f64 {
@@ -76,5 +78,6 @@ pub async fn run(subject: Arc<Subject>) -> Tier {
         }
     }
     let pools = subject.stores.ask(|store| async move { subject.store_api.pools(&store).await }).await;
-    Tier { seconds, by_coordinator, pools: pools.unwrap_or_default() }
+    let leaders = subject.shards().await.into_iter().filter_map(|nodes| nodes.into_iter().next()).collect();
+    Tier { seconds, by_coordinator, pools: pools.unwrap_or_default(), leaders }
 }

@@ -1,0 +1,188 @@
+//! The figures that a storm must reach, healthy and under each kind of fault.
+
+use std::fmt;
+
+use backtrail_model::Class;
+use serde::Serialize;
+
+use super::audit::{Audit, Audited, Outcome};
+use super::deadlines::PIN_DEADLINE_MS;
+use crate::load::Shape;
+use crate::report::{Figures, Report};
+use crate::truth::NEVER;
+
+/// A trace that a harmed host served must be readable this long after a trigger on a live host.
+pub const HARMED_DEADLINE_MS: u32 = 8_500;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Gate {
+    /// All complete in 10 s; p99 1.5 s
+    Healthy,
+    /// All complete in 10 s; p99 2 s; each giant request in 6 s
+    Giants,
+    /// A coordinator is slow or lost, or a store node is lost or has a slow disk or a lossy link: all in 10 s; p99 2 s
+    OneNode,
+    /// The same, and reads in 0.2 s
+    SlowStore,
+    /// On other hosts all whole in 10 s and p99 2.5 s; none refused
+    SlowHost,
+    /// The same, and every other trace with a trigger on a live host readable in 8.5 s
+    HostsLost,
+    /// All errors complete in 10 s
+    SlowAndDead,
+    /// None refused, all whole in the end, and all errors in 10 s
+    Burst,
+    /// Only the promises
+    #[default]
+    None,
+}
+
+/// One figure of a gate.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Reading {
+    pub name: &'static str,
+    /// `None` if the run did not measure it, which fails the gate.
+    pub measured: Option<f64>,
+    pub at_most: f64,
+}
+
+impl Reading {
+    pub fn holds(&self) -> bool {
+        self.measured.is_some_and(|measured| measured <= self.at_most)
+    }
+}
+
+impl fmt::Display for Reading {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let measured = self.measured.map_or("not measured".into(), |measured| measured.to_string());
+        write!(f, "{}: {measured}, against at most {}", self.name, self.at_most)
+    }
+}
+
+/// What the gates ask of a run, beyond its report's plain figures.
+#[derive(Clone, Debug, Default)]
+pub struct Storm {
+    pub all: Figures,
+    pub errors: Figures,
+    pub unharmed: Figures,
+    pub ran_on: Figures,
+    pub triggers_refused: u64,
+    pub pin_missing_max_ms: Option<u32>,
+    pub read_p99_ms: Option<f64>,
+    pub slowest_giant_ms: Option<u32>,
+    pub harmed_and_late: u64,
+}
+
+impl Storm {
+    pub fn of(report: &Report, audit: &Audit, audited: &Audited) -> Self {
+        let seen = |outcome: &Outcome| audit.watched.sighting(outcome.key);
+        let streams = &audit.subject.schedule.streams;
+        let giants = audited.outcomes.iter().filter(|o| matches!(streams[o.key.stream()].shape, Shape::Giant { .. }));
+        let is_late = |outcome: &&Outcome| {
+            let stamped_ms = if outcome.stamped_ms == NEVER { 0 } else { outcome.stamped_ms };
+            let absent_ms = if seen(outcome).readable_ms == NEVER { NEVER } else { seen(outcome).absent_ms };
+            absent_ms.max(stamped_ms) > outcome.live_trigger_ms.saturating_add(HARMED_DEADLINE_MS)
+        };
+        Self {
+            all: report.figures.clone(),
+            errors: report.by_class.get(&Class::Error).cloned().unwrap_or_default(),
+            unharmed: report.on_unharmed_hosts.clone(),
+            ran_on: report.ran_on.clone(),
+            triggers_refused: report.accounts.ledger.values().map(|counts| counts.refused).sum(),
+            pin_missing_max_ms: report.pin_missing_max_ms,
+            read_p99_ms: report.read_p99_ms,
+            slowest_giant_ms: giants.map(|o| seen(o).complete_ms.saturating_sub(seen(o).fired_ms)).max(),
+            harmed_and_late: audited.outcomes.iter().filter(|outcome| outcome.is_harmed).filter(is_late).count() as u64,
+        }
+    }
+}
+
+impl Gate {
+    pub fn readings(self, storm: &Storm) -> Vec<Reading> {
+        let none = |name, count: u64| Reading { name, measured: Some(count as f64), at_most: 0.0 };
+        let time = |name, ms: Option<u32>, at_most: u32| Reading {
+            name,
+            measured: ms.map(f64::from),
+            at_most: at_most.into(),
+        };
+        let all_in_time = none("traces not complete in 10 s", storm.all.missed + storm.ran_on.missed);
+        let p99 = |at_most| time("p99 wait, ms", storm.all.stored_p99_ms, at_most);
+        let errors = none("errors not complete in 10 s", storm.errors.missed);
+        let refused = none("traces refused", storm.all.refused);
+        let unharmed = [
+            none("traces on unharmed hosts not whole in 10 s", storm.unharmed.not_whole_in_10s),
+            time("p99 wait on unharmed hosts, ms", storm.unharmed.stored_p99_ms, 2500),
+        ];
+        let mut readings = match self {
+            Self::Healthy => vec![all_in_time, p99(1500)],
+            Self::Giants => vec![all_in_time, p99(2000), time("slowest giant, ms", storm.slowest_giant_ms, 6000)],
+            Self::OneNode => vec![all_in_time, p99(2000)],
+            Self::SlowStore => {
+                let reads = Reading { name: "p99 read, ms", measured: storm.read_p99_ms, at_most: 200.0 };
+                vec![all_in_time, p99(2000), reads]
+            }
+            Self::SlowHost => [&unharmed[..], &[refused]].concat(),
+            Self::HostsLost => {
+                let others = none("other traces with a live trigger not readable in 8.5 s", storm.harmed_and_late);
+                [
+                    &unharmed[..],
+                    &[others, none("traces with a live trigger refused", storm.all.refused_with_live_trigger)],
+                ]
+                .concat()
+            }
+            Self::SlowAndDead => vec![errors],
+            Self::Burst => {
+                let triggers = none("triggers refused", storm.triggers_refused);
+                vec![refused, triggers, none("traces never whole", storm.all.never_whole), errors]
+            }
+            Self::None => return Vec::new(),
+        };
+        readings.push(time("slowest pin on a live host, ms", storm.pin_missing_max_ms, PIN_DEADLINE_MS));
+        readings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::{Gate::*, *};
+
+    /// The gates that a flawless storm fails after this change.
+    fn failed(change: fn(&mut Storm)) -> Vec<Gate> {
+        let quick = || Figures { stored_p99_ms: Some(1500), ..Figures::default() };
+        let mut storm = Storm {
+            all: quick(),
+            unharmed: quick(),
+            pin_missing_max_ms: Some(2000),
+            read_p99_ms: Some(200.0),
+            slowest_giant_ms: Some(6000),
+            ..Storm::default()
+        };
+        change(&mut storm);
+        Gate::value_variants()
+            .iter()
+            .copied()
+            .filter(|gate| !gate.readings(&storm).iter().all(Reading::holds))
+            .collect()
+    }
+
+    #[test]
+    fn each_figure_fails_the_gates_that_ask_for_it() {
+        assert_eq!(failed(|_| {}), []);
+        assert_eq!(failed(|storm| storm.all.missed = 1), [Healthy, Giants, OneNode, SlowStore]);
+        assert_eq!(failed(|storm| storm.all.stored_p99_ms = Some(1501)), [Healthy]);
+        assert_eq!(failed(|storm| storm.all.stored_p99_ms = Some(2001)), [Healthy, Giants, OneNode, SlowStore]);
+        assert_eq!(failed(|storm| storm.slowest_giant_ms = Some(6001)), [Giants]);
+        assert_eq!(failed(|storm| storm.read_p99_ms = Option::None), [SlowStore]);
+        assert_eq!(failed(|storm| storm.unharmed.not_whole_in_10s = 1), [SlowHost, HostsLost]);
+        assert_eq!(failed(|storm| storm.unharmed.stored_p99_ms = Some(2501)), [SlowHost, HostsLost]);
+        assert_eq!(failed(|storm| storm.harmed_and_late = 1), [HostsLost]);
+        assert_eq!(failed(|storm| storm.all.refused_with_live_trigger = 1), [HostsLost]);
+        assert_eq!(failed(|storm| storm.all.refused = 1), [SlowHost, Burst]);
+        assert_eq!(failed(|storm| storm.errors.missed = 1), [SlowAndDead, Burst]);
+        assert_eq!(failed(|storm| storm.all.never_whole = 1), [Burst]);
+        assert_eq!(failed(|storm| storm.pin_missing_max_ms = Some(2001)).len(), 8);
+    }
+}
