@@ -46,7 +46,6 @@ pub struct Api {
 impl Api {
     /// `index_dir` holds the search index, which is rebuilt from the store's commits wherever it is missing.
     pub fn new(store: Arc<dyn Store>, config: Config, index_dir: &Path) -> anyhow::Result<Self> {
-        std::fs::create_dir_all(index_dir)?;
         Ok(Self {
             index: search::Index::new(store.clone(), index_dir).into(),
             store,

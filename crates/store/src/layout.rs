@@ -1,10 +1,12 @@
 //! Which store nodes there are, and which of them should hold each group.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::raft::Group;
+use crate::space::Space;
 
 pub const REPLICAS: usize = 3;
 
@@ -12,7 +14,7 @@ pub const REPLICAS: usize = 3;
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     Active,
-    /// Silent for too long. It keeps only the places that no other node can take.
+    /// Silent for too long. It keeps only the places that no other node has room for.
     Lost,
     /// An operator removed it.
     Leaving,
@@ -30,7 +32,8 @@ pub struct Layout {
 impl Layout {
     pub fn founding(addresses: &[String], shards: u32) -> Self {
         let empty = Self { version: 0, members: BTreeMap::new(), places: vec![Vec::new(); shards as usize + 1] };
-        empty.with_members(addresses.iter().map(|address| (address.clone(), Standing::Active)).collect())
+        let members = addresses.iter().map(|address| (address.clone(), Standing::Active)).collect();
+        empty.with_members(members, &Space::empty(addresses, empty.places.len()))
     }
 
     pub fn shards(&self) -> u32 {
@@ -41,31 +44,35 @@ impl Layout {
         self.shards()
     }
 
-    /// The next layout: as even as it can be, with as few replicas moved as that allows.
-    pub fn with_members(&self, members: BTreeMap<String, Standing>) -> Self {
+    /// The next layout: as even as the disks allow, with as few bytes moved as that takes. It may place every replica as
+    /// this one does.
+    pub fn with_members(&self, members: BTreeMap<String, Standing>, space: &Space) -> Self {
         let having = |standing| members.iter().filter(move |(_, has)| **has == standing).map(|(address, _)| address);
         let active: Vec<&String> = having(Standing::Active).collect();
         let mut places = self.places.clone();
         places.iter_mut().for_each(|nodes| nodes.retain(|node| active.contains(&node)));
-        let load = |places: &[Vec<String>], node: &String| places.iter().filter(|nodes| nodes.contains(node)).count();
-        let idlest = |places: &[Vec<String>], group: usize| {
-            active.iter().copied().filter(|node| !places[group].contains(node)).min_by_key(|node| load(places, node))
+        let idlest_with_room = |places: &[Vec<String>], group: usize| {
+            let able =
+                active.iter().filter(|node| !places[group].contains(node) && space.has_room(places, node, group));
+            able.min_by_key(|node| (load(places, node), space.lacking(node, group))).map(|node| String::clone(node))
         };
-        for group in 0..places.len() {
-            while let Some(node) = idlest(&places, group).filter(|_| places[group].len() < REPLICAS) {
-                places[group].push(node.clone());
+        // The fleet's group is small, and every shard depends on it.
+        for group in [places.len() - 1].into_iter().chain(0..places.len() - 1) {
+            while let Some(node) = idlest_with_room(&places, group).filter(|_| places[group].len() < REPLICAS) {
+                places[group].push(node);
             }
         }
-        let best_move = |places: &[Vec<String>]| {
-            let moves = (0..places.len()).filter_map(|group| {
-                let from = (0..places[group].len()).max_by_key(|&seat| load(places, &places[group][seat]))?;
-                let to = idlest(places, group)?;
-                Some((load(places, &places[group][from]).saturating_sub(load(places, to)), group, from, to))
-            });
-            moves.max().filter(|(gain, ..)| *gain > 1)
-        };
-        while let Some((_, group, from, to)) = best_move(&places) {
-            places[group][from] = to.clone();
+        for group in 0..places.len() {
+            for seat in 0..places[group].len() {
+                if space.needs_relief(&places, &places[group][seat])
+                    && let Some(node) = idlest_with_room(&places, group)
+                {
+                    places[group][seat] = node;
+                }
+            }
+        }
+        while let Some((group, seat, to)) = most_evening_move(&places, &active, space) {
+            places[group][seat] = to.clone();
         }
         let mut leads = BTreeMap::<String, usize>::new();
         for (nodes, before) in places.iter_mut().zip(&self.places) {
@@ -80,20 +87,147 @@ impl Layout {
     }
 }
 
+/// The fleet's group counts for less than a shard, so that shards are spread evenly wherever it lies.
+fn weight(places: &[Vec<String>], group: usize) -> usize {
+    if group + 1 == places.len() { 1 } else { 2 }
+}
+
+fn load(places: &[Vec<String>], node: &String) -> usize {
+    (0..places.len()).filter(|&group| places[group].contains(node)).map(|group| weight(places, group)).sum()
+}
+
+/// A group, a seat in it and that seat's new node. Of moves that gain as much, it is the one that copies the least.
+fn most_evening_move<'a>(
+    places: &[Vec<String>],
+    active: &[&'a String],
+    space: &Space,
+) -> Option<(usize, usize, &'a String)> {
+    let loads: BTreeMap<_, _> = active.iter().map(|node| (*node, load(places, node))).collect();
+    let mut moves = Vec::new();
+    for (group, nodes) in places.iter().enumerate() {
+        for (seat, from) in nodes.iter().enumerate() {
+            for to in active.iter().filter(|to| loads[from] > loads[*to] + weight(places, group) && !nodes.contains(to))
+            {
+                moves.push((Reverse(loads[from] - loads[to]), space.lacking(to, group), group, seat, *to));
+            }
+        }
+    }
+    moves.sort();
+    let mut moves = moves.into_iter().map(|(_, _, group, seat, to)| (group, seat, to));
+    moves.find(|&(group, seat, to)| space.may_even_out(places, &places[group][seat], to, group))
+}
+
 #[cfg(test)]
 mod tests {
+    use backtrail_model::Class;
+
     use super::*;
+    use crate::space::{Disk, Usage};
 
     fn addresses(count: usize) -> Vec<String> {
         (0..count).map(|node| format!("store-{node}:7430")).collect()
     }
 
     fn with(layout: &Layout, address: &str, standing: Standing) -> Layout {
-        layout.with_members(layout.members.clone().into_iter().chain([(address.into(), standing)]).collect())
+        let members = layout.members.clone().into_iter().chain([(address.into(), standing)]).collect();
+        layout.with_members(members, &Space::empty(&addresses(12), 13))
     }
 
     fn load(layout: &Layout, node: &String) -> usize {
-        layout.places.iter().filter(|nodes| nodes.contains(node)).count()
+        count(&layout.places, node)
+    }
+
+    fn count(places: &[Vec<String>], node: &String) -> usize {
+        places.iter().filter(|nodes| nodes.contains(node)).count()
+    }
+
+    /// Nodes with disks, which copy what the layout gives them and erase what it takes a step later.
+    struct Disks {
+        layout: Layout,
+        shard_bytes: u64,
+        capacities: Vec<u64>,
+        /// The layout that the disks have followed so far.
+        held: Vec<Vec<String>>,
+        /// The most that a node used while it copied a shard, in percent.
+        peak: u64,
+        copied_shards: usize,
+    }
+
+    impl Disks {
+        /// Four nodes of nine shards each.
+        fn filled_to(percent: u64) -> Self {
+            let layout = Layout::founding(&addresses(4), 12);
+            let (held, capacities) = (layout.places.clone(), vec![900; 4]);
+            Self { layout, shard_bytes: percent, capacities, held, peak: 0, copied_shards: 0 }
+        }
+
+        fn usage(&self, node: usize) -> Usage {
+            let address = &addresses(node + 1)[node];
+            let bytes = |nodes: &Vec<String>| u64::from(nodes.contains(address)) * self.shard_bytes;
+            let log_bytes: Vec<_> = self.held[..12].iter().map(bytes).collect();
+            let disk = Disk { used: log_bytes.iter().sum(), capacity: self.capacities[node] };
+            Usage { disk, log_bytes, is_crowded: disk.admits() != Some(Class::Slow) }
+        }
+
+        /// Follows the layout until it stops changing, and returns the number of shards on each node.
+        fn settle(&mut self, lost: Option<usize>) -> Vec<usize> {
+            let nodes = addresses(self.capacities.len());
+            let live = || (0..nodes.len()).filter(|&node| Some(node) != lost);
+            let standing = |node| if Some(node) == lost { Standing::Lost } else { Standing::Active };
+            let members: BTreeMap<_, _> = nodes.iter().cloned().zip((0..).map(standing)).collect();
+            for _ in 0..20 {
+                let space = Space::new(live().map(|node| (nodes[node].clone(), self.usage(node))), 13);
+                let before = self.held.clone();
+                self.layout = self.layout.with_members(members.clone(), &space);
+                for (node, group) in live().flat_map(|node| (0..12).map(move |group| (node, group))) {
+                    if self.layout.places[group].contains(&nodes[node]) && !self.held[group].contains(&nodes[node]) {
+                        self.held[group].push(nodes[node].clone());
+                        self.peak = self.peak.max(self.usage(node).disk.used * 100 / self.capacities[node]);
+                        self.copied_shards += 1;
+                    }
+                }
+                for (held, placed) in self.held.iter_mut().zip(&self.layout.places) {
+                    held.retain(|node| placed.contains(node) || lost.is_some_and(|lost| *node == nodes[lost]));
+                }
+                if self.held == before {
+                    return nodes.iter().map(|node| count(&self.layout.places[..12], node)).collect();
+                }
+            }
+            panic!("replicas keep moving");
+        }
+    }
+
+    #[test]
+    fn a_rebuild_stops_short_of_refusals_and_is_undone_without_copying_when_the_node_is_back() {
+        for (percent, while_lost) in [(40, [12, 12, 12, 0]), (66, [10, 10, 10, 6]), (78, [9, 9, 9, 9])] {
+            let mut disks = Disks::filled_to(percent);
+            assert_eq!(disks.settle(Some(3)), while_lost);
+            let rebuilt = disks.copied_shards;
+            assert_eq!(disks.settle(None), [9; 4], "from {percent}%");
+            assert_eq!(disks.copied_shards, rebuilt);
+            assert!(disks.peak <= 75, "{percent}% became {}%", disks.peak);
+        }
+    }
+
+    #[test]
+    fn disks_that_filled_while_a_node_was_lost_even_out_when_it_is_back_empty() {
+        let mut disks = Disks::filled_to(66);
+        disks.settle(Some(3));
+        disks.held.iter_mut().for_each(|held| held.retain(|node| *node != addresses(4)[3]));
+        disks.shard_bytes = 84;
+        assert_eq!(disks.settle(None), [9; 4]);
+    }
+
+    #[test]
+    fn a_node_that_loses_its_room_sheds_replicas_only_to_nodes_that_have_room() {
+        for (percent, capacity, shards) in [(40, 0, 0), (40, 300, 5), (66, 0, 6)] {
+            let mut disks = Disks::filled_to(percent);
+            disks.capacities[3] = capacity;
+            assert_eq!(disks.settle(None)[3], shards, "from {percent}%");
+            assert!(disks.peak <= 75, "{percent}% became {}%", disks.peak);
+            disks.capacities[3] = 900;
+            assert_eq!(disks.settle(None), [9; 4]);
+        }
     }
 
     #[test]

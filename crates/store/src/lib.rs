@@ -4,7 +4,7 @@
 //! there until it expires. The leader decides which of a pack's seals win before it proposes the entry, so the index
 //! is only a cache of the log. One more group keeps the fleet's state and the placement of every group.
 //!
-//! [`shard`], [`fleet`], `layout`, `hearing` and `steering` hold the decisions, and do no I/O.
+//! [`shard`], [`fleet`], `layout`, `space`, `hearing` and `steering` hold the decisions, and do no I/O.
 
 pub mod admin;
 mod beat;
@@ -23,6 +23,7 @@ mod raft;
 mod replica;
 mod rpc;
 pub mod shard;
+mod space;
 mod steering;
 mod view;
 

@@ -12,6 +12,7 @@ use crate::disk::log::Base;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
 use crate::raft::{Group, LogId, Types, Vote};
+use crate::space::Disk;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -161,6 +162,7 @@ impl Status {
 pub struct ReplicaStatus {
     pub testimony: Testimony,
     pub applied: Option<u64>,
+    pub log_bytes: u64,
     /// It has heard from the other voters, and takes part in Raft.
     pub is_running: bool,
     /// Given by the leader alone.
@@ -171,23 +173,8 @@ pub struct ReplicaStatus {
 pub struct Lead {
     /// The number of members that have what was committed a moment ago.
     pub current: usize,
-    /// The lowest class for which every replica's disk has room.
+    /// The lowest class for which a majority of the voters have room.
     pub admits: Option<Class>,
     /// The membership in the testimony is committed, and is the one that the layout asks for.
     pub is_settled: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Disk {
-    pub used: u64,
-    /// What the node uses and what it still may.
-    pub capacity: u64,
-}
-
-impl Disk {
-    /// The lowest class that there is room for.
-    pub fn admits(self) -> Option<Class> {
-        let fits = |percent| u128::from(self.used) * 100 < u128::from(self.capacity) * percent;
-        Class::ALL.into_iter().zip([80, 95, 98]).find(|&(_, percent)| fits(percent)).map(|(class, _)| class)
-    }
 }

@@ -12,6 +12,8 @@ pub struct Seat {
     pub rank: Option<usize>,
     pub role: Option<Role>,
     pub health: Health,
+    /// It could lead well: its disk has room.
+    pub is_fit: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +24,7 @@ pub enum Role {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
-    /// Its process has ended, or it has been silent for long.
+    /// Its process has ended, it has been silent for long, or it has no room for what it lacks.
     Gone,
     Silent,
     Behind,
@@ -60,7 +62,10 @@ pub fn next_step(me: u64, seats: &[Seat]) -> Option<Step> {
     };
 
     // Two live voters commit just as three do with one gone, and either can then restart without hearing from it.
-    let demote = || change(None, Some(voters().find(|seat| seat.health == Health::Gone && seat.id != me)?));
+    let demote = || {
+        let gone = voters().find(|seat| seat.health == Health::Gone && seat.id != me && count >= REPLICAS)?;
+        change(None, Some(gone))
+    };
     // A third voter adds to a quorum's chances even while it is behind. Any other must have caught up.
     let promote = || {
         let least = if count == REPLICAS - 1 { Health::Behind } else { Health::Current };
@@ -77,7 +82,11 @@ pub fn next_step(me: u64, seats: &[Seat]) -> Option<Step> {
     let remove =
         || having(Some(Role::Learner)).find(|seat| seat.rank.is_none()).map(|seat| Step::RemoveLearner(seat.id));
     let hand_over = || {
-        let heir = voters().find(|seat| seat.rank == Some(0) && seat.id != me && seat.health == Health::Steady)?;
+        let heirs = || voters().filter(|seat| seat.id != me && seat.is_fit && seat.rank.is_some());
+        let heir = match voters().any(|seat| seat.id == me && seat.is_fit) {
+            true => heirs().find(|seat| seat.rank == Some(0) && seat.health == Health::Steady)?,
+            false => heirs().filter(|seat| seat.health >= Health::Current).min_by_key(|seat| seat.rank)?,
+        };
         Some(Step::HandOver(heir.id))
     };
     demote().or_else(promote).or_else(add).or_else(retire).or_else(remove).or_else(hand_over)
@@ -92,7 +101,8 @@ mod tests {
 
     /// Node 0 leads. Each seat is (rank, role, health).
     fn step(seats: &[(Option<usize>, Option<Role>, Health)]) -> Option<Step> {
-        let seats = seats.iter().zip(0..).map(|(&(rank, role, health), id)| Seat { id, rank, role, health });
+        let seats =
+            seats.iter().zip(0..).map(|(&(rank, role, health), id)| Seat { id, rank, role, health, is_fit: true });
         next_step(0, &seats.collect::<Vec<_>>())
     }
 

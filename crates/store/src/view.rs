@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
+use backtrail_model::Class;
 use backtrail_node::{Metrics, throttled};
 use bytes::Bytes;
 use futures::future::{Either, select};
@@ -55,6 +56,8 @@ pub struct Seen {
     pub status: Option<Arc<Status>>,
     /// When that status was asked for, or else when this process learned of the node.
     pub asked: Instant,
+    /// When its disk last had room for every class, or else when this process learned of the node.
+    pub had_room: Instant,
     /// Since when nothing has listened at the address.
     pub refused: Option<Instant>,
     /// At least one poll has ended.
@@ -151,7 +154,8 @@ impl View {
         if let Some(peer) = peers.get(address) {
             return peer.clone();
         }
-        let seen = Seen { status: None, asked: Instant::now(), refused: None, was_tried: false, is_down: false }.into();
+        let (asked, had_room) = (Instant::now(), Instant::now());
+        let seen = Seen { status: None, asked, had_room, refused: None, was_tried: false, is_down: false }.into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, &self.readers_dialer));
         let (control, bulk) = (Link::new(address, &self.dialer), Bulk::new(address, &self.dialer));
         let peer = Arc::new(Peer { address: address.into(), control, bulk, questions, extents, seen });
@@ -311,8 +315,15 @@ impl View {
                 if peer.seen().is_down {
                     tracing::info!(store = peer.address, "a store node answers again");
                 }
-                *peer.seen.lock() =
-                    Seen { is_down: false, status: Some(status.into()), asked, refused: None, was_tried: true };
+                let had_room = if status.disk.admits() == Some(Class::Slow) { asked } else { peer.seen().had_room };
+                *peer.seen.lock() = Seen {
+                    is_down: false,
+                    status: Some(status.into()),
+                    asked,
+                    had_room,
+                    refused: None,
+                    was_tried: true,
+                };
             }
             failure => {
                 let error = failure.err();

@@ -1,6 +1,7 @@
 //! The program as its users run it: real processes, sockets and disks.
 
 mod deploying;
+mod disks;
 mod local;
 mod oncall;
 mod support;

@@ -14,6 +14,7 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 use super::record::{self, FIRST_READ, PACK_OFFSET, PAGE, Records};
 use super::segment::{self, Segment};
@@ -61,6 +62,8 @@ pub(super) struct Shared {
     pub state: Mutex<State>,
     /// Held while segments are rewritten or removed.
     pub files: Mutex<()>,
+    /// Cancelled once a write has failed.
+    pub failed: CancellationToken,
     /// The lock on the data folder, held for as long as anything may write.
     _lock: Arc<File>,
 }
@@ -175,7 +178,8 @@ impl Log {
         }
         let known = state.segments.iter().map(|segment| segment.committed).chain([mark]).flatten();
         state.committed = known.filter_map(|id| state.shared_with(id)).max().max(state.purged);
-        let shared = Arc::new(Shared { dir: dir.into(), state: state.into(), files: Mutex::new(()), _lock: lock });
+        let (files, failed) = <_>::default();
+        let shared = Arc::new(Shared { dir: dir.into(), state: state.into(), files, failed, _lock: lock });
         Ok(Self { jobs: writer::start(shared.clone(), limits)?, shared })
     }
 
@@ -296,6 +300,11 @@ impl Log {
 
     pub async fn flush(&self) -> io::Result<()> {
         self.run(|done| Job::Append(Vec::new(), done)).await
+    }
+
+    /// Returns once a write has failed. The log then takes nothing more, and has to be opened again.
+    pub async fn failure(&self) {
+        self.shared.failed.cancelled().await;
     }
 
     /// Writes what is queued, and then nothing more.

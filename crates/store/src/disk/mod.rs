@@ -17,6 +17,9 @@ use std::path::Path;
 
 pub use record::pack_buffer;
 
+/// Enough for a vote, a table and a few small entries.
+const PROBE_BYTES: usize = 64 << 10;
+
 /// Makes a folder that only its owner can enter, durably.
 pub fn create_dir(dir: &Path) -> io::Result<()> {
     if dir.is_dir() {
@@ -34,6 +37,15 @@ pub fn remove(path: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
     }
+}
+
+/// Finds out by trying whether files can be written in a folder. Free space does not tell of quotas, of a lack of
+/// inodes, or of a file system that has become read-only.
+pub fn check_writable(dir: &Path) -> io::Result<()> {
+    create_dir(dir)?;
+    let path = dir.join("probe");
+    let written = std::fs::write(&path, vec![0; PROBE_BYTES]);
+    written.and(remove(&path))
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {

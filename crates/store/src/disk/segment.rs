@@ -108,7 +108,9 @@ impl Segment {
         file.set_len(self.len())?;
         file.sync_data()?;
         self.is_closed = true;
-        small::save(&table_path(dir, self.first), self)
+        // A segment without a table is scanned when it is loaded, so a log also opens on a full disk.
+        small::save(&table_path(dir, self.first), self).ok();
+        Ok(())
     }
 }
 

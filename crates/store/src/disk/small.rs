@@ -50,7 +50,8 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     };
     let copy = [first, second].into_iter().find(is_intact).ok_or_else(damaged)?;
     if first != second {
-        replace(path, &copy.repeat(2))?;
+        // The good copy serves while the disk has no room for the mended file.
+        replace(path, &copy.repeat(2)).ok();
     }
     match copy[8..].split_first().ok_or_else(damaged)? {
         (&VERSION, value) => postcard::from_bytes(value).map(Some).map_err(|_| damaged()),

@@ -33,11 +33,18 @@ pub enum Job {
     Close(Done),
 }
 
-/// The thread ends on [`Job::Close`], or when the sender is dropped.
+/// The thread ends on [`Job::Close`], when the sender is dropped, or when a write fails. Jobs that are left are dropped.
 pub(super) fn start(shared: Arc<Shared>, limits: Limits) -> io::Result<mpsc::Sender<Job>> {
     let (jobs, queue) = mpsc::channel();
+    let (dir, failed) = (shared.dir.clone(), shared.failed.clone());
     let writer = Writer { shared, limits, records: Records::default(), open: None, mark: None };
-    std::thread::Builder::new().name("log-writer".into()).spawn(move || writer.run(&queue))?;
+    std::thread::Builder::new().name("log-writer".into()).spawn(move || match writer.run(&queue) {
+        Ok(closed) => closed.into_iter().for_each(|done| done()),
+        Err(error) => {
+            throttled!(error, dir = %dir.display(), %error, "cannot write the log");
+            failed.cancel();
+        }
+    })?;
     Ok(jobs)
 }
 
@@ -65,7 +72,9 @@ struct Open {
 }
 
 impl Writer {
-    fn run(mut self, queue: &mpsc::Receiver<Job>) {
+    /// Returns what to call once the log is closed. It stops at the first write that fails: what the files hold is then
+    /// as uncertain as after a crash, so only opening the log again can find out.
+    fn run(mut self, queue: &mpsc::Receiver<Job>) -> io::Result<Option<Done>> {
         let (mut ticked, mut held) = (Instant::now(), None);
         loop {
             let patience = if self.open.is_some() { TICK } else { IDLE_TICK };
@@ -84,41 +93,29 @@ impl Writer {
                     }
                     let mut rest = &entries[..];
                     while !rest.is_empty() {
-                        rest = &rest[self.persist(|writer| writer.append(rest))..];
+                        rest = &rest[self.append(rest)?..];
                     }
                     waiting.into_iter().for_each(|done| done());
                 }
                 Ok(Job::Vote(vote, done)) => {
-                    self.persist(|writer| small::save(&writer.shared.dir.join("vote"), &vote));
+                    small::save(&self.shared.dir.join("vote"), &vote)?;
                     done();
                 }
                 Ok(Job::Truncate(index, done)) => {
-                    self.persist(|writer| writer.truncate(index));
+                    self.truncate(index)?;
                     done();
                 }
                 Ok(Job::Close(done)) => {
                     self.tick();
-                    drop(self);
-                    return done();
+                    return Ok(Some(done));
                 }
                 Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Disconnected) => return Ok(None),
             }
             if ticked.elapsed() >= TICK {
                 ticked = Instant::now();
                 self.tick();
             }
-        }
-    }
-
-    /// Tries until it works. Meanwhile this replica acknowledges nothing, and the others carry the group.
-    fn persist<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> io::Result<T>) -> T {
-        loop {
-            match attempt(self) {
-                Ok(value) => return value,
-                Err(error) => throttled!(error, dir = %self.shared.dir.display(), %error, "cannot write the log"),
-            }
-            std::thread::sleep(TICK);
         }
     }
 

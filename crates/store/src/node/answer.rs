@@ -191,6 +191,10 @@ impl Context {
         if is_up(&address) && left < REPLICAS {
             return Ok(Err(format!("that would leave fewer than {REPLICAS} live nodes: start its replacement first")));
         }
-        replica.propose(&Note::Layout(layout.with_members(members))).await.map(Ok)
+        let next = layout.with_members(members, &self.space(&layout));
+        if is_up(&address) && next.places.iter().zip(&layout.places).any(|(next, now)| next.len() < now.len()) {
+            return Ok(Err("the other nodes have no room for its replicas: add a node or disk space first".into()));
+        }
+        replica.propose(&Note::Layout(next)).await.map(Ok)
     }
 }

@@ -8,22 +8,24 @@ use std::time::{Duration, Instant};
 
 use backtrail_api::{Api, Unavailable};
 use backtrail_model::ClusterKey;
-use backtrail_node::Node;
+use backtrail_node::{Node, throttled};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::Metrics;
 use super::notes::Notes;
+use crate::beat::{self, BEAT};
 use crate::fleet::Dispatcher;
 use crate::gathering::Gathering;
 use crate::layout::Layout;
-use crate::protocol::{Disk, Status};
+use crate::protocol::Status;
 use crate::raft::{Group, node_id};
 use crate::replica::{CatchUp, Replica};
 use crate::rpc::Dialer;
+use crate::space::Disk;
 use crate::view::View;
-use crate::{Config, unavailable};
+use crate::{Config, blocking, disk, unavailable};
 
 const INDEX_CACHE_BYTES: u64 = 64 << 20;
 /// Left free on the file system, for votes, index merges and writes that are under way.
@@ -50,6 +52,8 @@ pub struct Context {
     replicas: RwLock<BTreeMap<Group, Arc<Replica>>>,
     /// The bytes in the data folder beside the logs, as last measured.
     pub other_bytes: Mutex<u64>,
+    /// The groups whose folders take no writes.
+    unwritable: Mutex<BTreeSet<Group>>,
     /// The nodes that an operator has declared gone, until they answer again.
     pub abandoned: Mutex<BTreeSet<u64>>,
     /// Held while the layout is founded or changed.
@@ -84,6 +88,7 @@ impl Context {
             index_cache: lsm_tree::Cache::with_capacity_bytes(INDEX_CACHE_BYTES).into(),
             replicas: <_>::default(),
             other_bytes: <_>::default(),
+            unwritable: <_>::default(),
             abandoned: <_>::default(),
             changing_layout: <_>::default(),
             registering: <_>::default(),
@@ -139,7 +144,22 @@ impl Context {
         let logs = self.replicas().iter().map(|replica| replica.log.disk_bytes()).sum::<u64>();
         let used = logs + *self.other_bytes.lock();
         let free = rustix::fs::fstatvfs(&*self.lock).map_or(0, |stat| stat.f_bavail.saturating_mul(stat.f_frsize));
-        Disk { used, capacity: used.saturating_add(free).saturating_sub(RESERVE_BYTES).min(self.max_disk) }
+        let capacity = used.saturating_add(free).saturating_sub(RESERVE_BYTES).min(self.max_disk);
+        Disk { used, capacity: if self.unwritable.lock().is_empty() { capacity } else { 0 } }
+    }
+
+    /// Returns once the group's folder takes writes, and says whether it had to wait. Meanwhile the node reports a
+    /// capacity of zero.
+    pub async fn wait_until_writable(&self, group: Group) -> bool {
+        loop {
+            let dir = self.group_dir(group);
+            let Err(error) = blocking(move || disk::check_writable(&dir)).await else {
+                return self.unwritable.lock().remove(&group);
+            };
+            self.unwritable.lock().insert(group);
+            throttled!(error, %error, "the disk takes no writes, so the other store nodes go on without this one");
+            beat::next(BEAT * 4).await;
+        }
     }
 
     pub fn status(&self, known_version: u64) -> Status {

@@ -13,7 +13,10 @@ use super::{CLUSTER_FILE, Cluster, Context};
 use crate::beat::{self, BEAT};
 use crate::disk::{self, small};
 use crate::layout::{Layout, Standing};
+use crate::protocol::Status;
 use crate::raft::{Group, Note, entry_len, node_id};
+use crate::space::{Space, Usage};
+use crate::view::Peer;
 use crate::{blocking, unavailable};
 
 /// Between two measurements of the data folder a node rests this many times as long as one took, within bounds.
@@ -98,7 +101,8 @@ impl Context {
         live.iter().for_each(|(_, status)| _ = abandoned.remove(&node_id(&status.address)));
     }
 
-    /// As the leader of the fleet's group: takes in new nodes, and moves the replicas of lost ones.
+    /// As the leader of the fleet's group: takes in new nodes, and moves replicas from lost or crowded nodes to those
+    /// that have room. It plans again at each beat, since room comes and goes.
     async fn follow_members(&self, may_give_up: bool) -> Result<(), backtrail_api::Unavailable> {
         let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
         replica.leadership()?;
@@ -120,11 +124,23 @@ impl Context {
         if members.get(&self.address) == Some(&Standing::Lost) {
             return Err(unavailable("this node does not reach its own address"));
         }
-        if members != layout.members {
-            tracing::info!(?members, "the store nodes have changed");
-            replica.propose(&Note::Layout(layout.with_members(members))).await?;
+        let next = layout.with_members(members, &self.space(&layout));
+        if (&next.members, &next.places) != (&layout.members, &layout.places) {
+            tracing::info!(members = ?next.members, "the layout has changed");
+            replica.propose(&Note::Layout(next)).await?;
         }
         Ok(())
+    }
+
+    /// The disks of the nodes that answer. One that is still opening its logs has not counted its bytes, and is left out.
+    pub(super) fn space(&self, layout: &Layout) -> Space {
+        let usage = |(peer, status): (Arc<Peer>, Arc<Status>)| {
+            let has_counted = status.replicas.iter().all(Option::is_some) || status.disk.is_full();
+            let log_bytes = status.replicas.iter().map(|one| one.as_ref().map_or(0, |one| one.log_bytes)).collect();
+            let is_crowded = peer.seen().had_room.elapsed() > self.rebuild_after;
+            has_counted.then(|| (status.address.clone(), Usage { disk: status.disk, log_bytes, is_crowded }))
+        };
+        Space::new(self.view.live().into_iter().filter_map(usage), layout.places.len())
     }
 
     /// A group without a leader counts each of its nodes that does not take part.
@@ -158,7 +174,7 @@ impl Context {
         }
         if disk.admits() != Some(Class::Slow) {
             let lowest_admitted = disk.admits().map_or("none", Class::name);
-            throttled!(warn, disk.used, disk.capacity, lowest_admitted, "the disk is filling, so traces are refused");
+            throttled!(warn, disk.used, disk.capacity, lowest_admitted, "the disk is filling");
         }
     }
 

@@ -65,6 +65,9 @@ impl Replica {
     }
 
     pub async fn propose_as(&self, leader: Leader, command: Command) -> Result<(), Unavailable> {
+        if !command.pack.is_empty() && self.context.disk().is_full() {
+            return Err(self.problem("has a full disk"));
+        }
         let (responder, applied) = ProgressResponder::complete_only();
         let write = self.raft()?.write(command).with_leader(leader).responder(responder);
         self.while_open(write.into_future()).await?.map_err(|error| self.problem(error))?;
@@ -91,12 +94,18 @@ impl Replica {
         Ok(id)
     }
 
-    /// The lowest class for which this node, and each other member that answers, has room.
+    /// The lowest class for which a majority of the voters have room. A silent voter counts as having room until it
+    /// loses its vote, so that a short silence delays traces and refuses none.
     pub(super) fn admits(&self) -> Option<Class> {
         let (context, membership) = (&self.context, self.log.membership_at(u64::MAX));
-        let others = membership.nodes().filter(|(id, _)| **id != context.id);
-        let disks = others.filter_map(|(_, node)| Some(context.view.peer(&node.addr).fresh()?.disk));
-        disks.chain([context.disk()]).try_fold(Class::Slow, |lowest, disk| Some(lowest.max(disk.admits()?)))
+        let admits = |id: &u64| match membership.get_node(id) {
+            Some(_) if *id == context.id => context.disk().admits(),
+            node => context.view.peer(&node?.addr).fresh().map_or(Some(Class::Slow), |status| status.disk.admits()),
+        };
+        let has_room = |voters: &BTreeSet<u64>, class| {
+            2 * voters.iter().filter_map(admits).filter(|lowest| *lowest <= class).count() > voters.len()
+        };
+        Class::ALL.into_iter().find(|&class| membership.get_joint_config().iter().all(|voters| has_room(voters, class)))
     }
 
     pub(super) fn lead(&self) -> Option<Lead> {
@@ -118,7 +127,8 @@ impl Replica {
             let (id, rank) = (node_id(address), places.iter().position(|place| place == address));
             let role = if membership.voter_ids().any(|voter| voter == id) { Role::Voter } else { Role::Learner };
             let health = if id == self.context.id { Health::Steady } else { self.health(address, lately) };
-            (address.clone(), Seat { id, rank, role: membership.get_node(&id).map(|_| role), health })
+            let is_fit = self.context.view.peer(address).fresh().is_none_or(|status| !status.disk.is_full());
+            (address.clone(), Seat { id, rank, role: membership.get_node(&id).map(|_| role), health, is_fit })
         };
         membership.nodes().map(|(_, node)| &node.addr).chain(&places).map(seat).collect()
     }
@@ -130,14 +140,16 @@ impl Replica {
             return Health::Gone;
         }
         let status = seen.fresh().filter(|status| !status.is_stopping);
-        match status.and_then(|status| Some((status.uptime_ms, status.replica(self.group)?))) {
+        let health = match status.and_then(|status| Some((status.uptime_ms, status.replica(self.group)?))) {
             Some((_, replica)) if !replica.is_running => Health::Silent,
             Some((_, replica)) if replica.applied < lately => Health::Behind,
             // A leader that has just fallen silent still has a status that counts, and must not be given the lead back.
             Some((uptime_ms, _)) if uptime_ms < STEADY_UPTIME_MS || peer.is_late() => Health::Current,
             Some(_) => Health::Steady,
             None => Health::Silent,
-        }
+        };
+        let cannot_catch_up = health < Health::Current && status.is_some_and(|status| status.disk.is_full());
+        if cannot_catch_up { Health::Gone } else { health }
     }
 
     /// Frees the memory of entries that are applied and, if this replica leads, that every live follower has.
@@ -250,8 +262,10 @@ impl Replica {
         self.leadership().ok()?;
         let heirs = self.seats().into_values().filter(|seat| seat.id != self.context.id);
         let heirs = heirs.filter(|seat| seat.role == Some(Role::Voter) && seat.health >= Health::Current);
-        let (heir, raft) =
-            (heirs.min_by_key(|seat| seat.id.wrapping_mul(u64::from(self.group) + 1))?, self.raft().ok()?);
+        let (heir, raft) = (
+            heirs.min_by_key(|seat| (!seat.is_fit, seat.id.wrapping_mul(u64::from(self.group) + 1)))?,
+            self.raft().ok()?,
+        );
         raft.trigger().transfer_leader(heir.id).await.ok()?;
         raft.wait(Some(STEP_PATIENCE)).current_leader(heir.id, "handing over").await.ok().map(drop)
     }

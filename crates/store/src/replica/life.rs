@@ -52,12 +52,12 @@ enum End {
 /// is not a member.
 pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) -> anyhow::Result<()> {
     loop {
-        let opening = context.clone();
-        let replica = blocking(move || Replica::open(opening, group)).await;
+        let Some(replica) = stop.run_until_cancelled(open(&context, group)).await else { return Ok(()) };
         let replica = replica.with_context(|| format!("cannot open {}", context.group_dir(group).display()))?;
         context.set_replica(group, Some(replica.clone()));
         let disk_work = TaskTracker::new();
         let end = tokio::select! {
+            () = replica.log.failure() => End::Reopen,
             end = replica.live() => end.unwrap_or_else(|error| {
                 throttled!(error, group, error = format!("{error:#}"), "a replica failed, and starts again");
                 End::Reopen
@@ -74,9 +74,27 @@ pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) 
         replica.log.close().await;
         disk_work.close();
         disk_work.wait().await;
-        blocking(move || replica.finish(&end)).await.with_context(|| format!("cannot close group {group}"))?;
+        if let Err(error) = blocking(move || replica.finish(&end)).await {
+            throttled!(error, group, %error, "cannot tidy the files of a replica that has closed");
+        }
         if stop.run_until_cancelled(sleep(BEAT)).await.is_none() {
             return Ok(());
+        }
+    }
+}
+
+/// A replica that needs to write before it can open, as a new one does, waits for a disk that takes no writes.
+async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replica>> {
+    let attempt = || {
+        let context = context.clone();
+        blocking(move || Replica::open(context, group))
+    };
+    loop {
+        match attempt().await {
+            Err(_) if context.wait_until_writable(group).await => {}
+            // Room may have appeared between the failure and the check.
+            Err(_) => return attempt().await,
+            replica => return replica,
         }
     }
 }
@@ -118,7 +136,7 @@ impl Replica {
     fn finish(&self, end: &End) -> io::Result<()> {
         let index_dir = index_dir(&self.context, self.group);
         match end {
-            End::Stop | End::Reopen => self.save_index().or_else(|_| disk::remove(&index_dir)),
+            End::Stop | End::Reopen => self.save_index().or_else(|_| remove_index(&self.context, self.group)),
             End::Reindex => {
                 tracing::warn!(group = self.group, "the index is damaged; rebuilding it from the log");
                 self.context.metrics.index_rebuilds.inc();
@@ -135,6 +153,7 @@ impl Replica {
     async fn live(self: &Arc<Self>) -> anyhow::Result<End> {
         let opened = Instant::now();
         self.replay().await?;
+        self.context.wait_until_writable(self.group).await;
         self.hear(opened).await?;
         let raft = self.start_raft().await?;
         let steering = async {
@@ -345,12 +364,18 @@ fn index_dir(context: &Context, group: Group) -> PathBuf {
     context.group_dir(group).join("index")
 }
 
+/// Removes an index that has failed, unless the failure may be that of a disk that takes no writes.
+fn remove_index(context: &Context, group: Group) -> io::Result<()> {
+    disk::check_writable(&context.group_dir(group))?;
+    disk::remove(&index_dir(context, group))
+}
+
 fn open_index(context: &Context, group: Group) -> io::Result<(Index, Progress)> {
     let dir = index_dir(context, group);
     Index::open(&dir, context.index_cache.clone()).or_else(|error| {
+        remove_index(context, group)?;
         tracing::warn!(group, %error, "the index is damaged; rebuilding it from the log");
         context.metrics.index_rebuilds.inc();
-        disk::remove(&dir)?;
         Index::open(&dir, context.index_cache.clone())
     })
 }

@@ -82,7 +82,8 @@ impl Replica {
 
     pub fn status(&self) -> ReplicaStatus {
         let (lead, is_running) = (self.lead(), self.raft.get().is_some());
-        ReplicaStatus { testimony: self.log.testimony(), applied: self.applied().index(), is_running, lead }
+        let (testimony, log_bytes) = (self.log.testimony(), self.log.disk_bytes());
+        ReplicaStatus { testimony, applied: self.applied().index(), log_bytes, is_running, lead }
     }
 
     /// Whether this node is in the group, by the newest membership in its log.

@@ -25,6 +25,7 @@ use super::{CatchUp, Replica, storage};
 use crate::protocol::{Appended, Inner, RaftRequest, Request};
 use crate::raft::{Command, Entry, Group, LogId, Types, Vote};
 use crate::rpc::Message;
+use crate::space::Disk;
 use crate::view::{Peer, View};
 
 const SMALL_PATIENCE: Duration = Duration::from_secs(1);
@@ -43,6 +44,7 @@ pub struct Network {
 }
 
 pub struct Client {
+    view: Arc<View>,
     peer: Arc<Peer>,
     group: Group,
     is_deaf: Arc<AtomicBool>,
@@ -54,6 +56,7 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, _: u64, node: &BasicNode) -> Client {
         Client {
+            view: self.view.clone(),
             peer: self.view.peer(&node.addr),
             group: self.group,
             is_deaf: self.is_deaf.clone(),
@@ -78,6 +81,18 @@ fn is_catching_up(request: &AppendEntriesRequest<Types>) -> bool {
         && commands().map(|command| command.pack.len()).sum::<usize>() > UNPACED_BYTES
 }
 
+/// Whether a follower with this disk has to do without the entries.
+///
+/// A full disk takes no packs. The exception is those that the group cannot commit without it: their leader admits no
+/// more, and they would block the expiry that makes room.
+fn lacks_room(disk: Disk, request: &AppendEntriesRequest<Types>, view: &View, group: Group) -> bool {
+    let is_needed = || {
+        request.entries.first().map(|first| first.log_id) > request.leader_commit
+            && view.lead(group).is_some_and(|lead| lead.admits.is_none())
+    };
+    disk.is_full() && request.entries.iter().filter_map(Command::of).any(|it| !it.pack.is_empty()) && !is_needed()
+}
+
 impl Client {
     async fn call<T: DeserializeOwned>(
         &self,
@@ -100,6 +115,9 @@ impl Client {
         request: AppendEntriesRequest<Types>,
         may_overtake: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if self.peer.fresh().is_some_and(|status| lacks_room(status.disk, &request, &self.view, self.group)) {
+            return Err(Unreachable::new(&crate::unavailable("the follower has a full disk")).into());
+        }
         if !is_catching_up(&request) {
             return self.append_now(request, may_overtake).await;
         }
@@ -200,6 +218,11 @@ impl Replica {
             RaftRequest::Append(mut request) => {
                 let mut beside = beside.into_iter();
                 packs(&mut request.entries).zip(&mut beside).for_each(|(place, pack)| *place = pack);
+                if !request.entries.is_empty()
+                    && lacks_room(self.context.disk(), &request, &self.context.view, self.group)
+                {
+                    return Err(self.problem("has a full disk"));
+                }
                 if beside.next().is_some() {
                     let waiting = timeout(OVERTAKEN_PATIENCE, self.wait_until_appended(request.prev_log_id));
                     waiting.await.map_err(|_| self.problem("still lacks the entries before these"))?;

@@ -66,13 +66,17 @@ impl Cluster {
 
     pub async fn start(count: usize, settings: fn(&mut Config)) -> Self {
         let mut cluster = Self::plan(count, settings);
-        for node in 0..count {
-            backtrail_store::bootstrap(&cluster.data(node), &cluster.address(node), &cluster.addresses(), SHARDS)
-                .unwrap();
-            cluster.run(node);
-        }
-        cluster.settle().await;
+        cluster.found(SHARDS).await;
         cluster
+    }
+
+    /// Bootstraps and starts the planned nodes.
+    pub async fn found(&mut self, shards: u32) {
+        for node in 0..self.stores.len() {
+            backtrail_store::bootstrap(&self.data(node), &self.address(node), &self.addresses(), shards).unwrap();
+            self.run(node);
+        }
+        self.settle().await;
     }
 
     pub fn add(&mut self) -> usize {

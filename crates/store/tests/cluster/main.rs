@@ -4,4 +4,5 @@ mod faults;
 mod harness;
 mod membership;
 mod service;
+mod space;
 mod upgrade;

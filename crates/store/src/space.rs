@@ -1,0 +1,129 @@
+//! How full the nodes' disks are, and how full they would be if replicas moved.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::Class;
+use serde::{Deserialize, Serialize};
+
+/// From these shares of its capacity, a disk has no room for slow traces, for errors, and for anything.
+const REFUSING: [f64; 3] = [0.80, 0.95, 0.98];
+/// A node is given replicas up to this share of its capacity. The gap to the first refusal is room to grow, and keeps a
+/// replica that left a crowded node from moving back.
+const ROOMY: f64 = 0.75;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Disk {
+    pub used: u64,
+    /// What the node uses and what it still may. It is zero while the disk takes no writes.
+    pub capacity: u64,
+}
+
+impl Disk {
+    /// The lowest class that there is room for.
+    pub fn admits(self) -> Option<Class> {
+        let fits = |share| (self.used as f64) < self.capacity as f64 * share;
+        Class::ALL.into_iter().zip(REFUSING).find(|&(_, share)| fits(share)).map(|(class, _)| class)
+    }
+
+    pub fn is_full(self) -> bool {
+        self.admits().is_none()
+    }
+}
+
+/// What a node that answers holds.
+#[derive(Clone, Debug, Default)]
+pub struct Usage {
+    pub disk: Disk,
+    /// For each group, the bytes of its log.
+    pub log_bytes: Vec<u64>,
+    /// It has lacked room for slow traces for as long as a silent node is waited for.
+    pub is_crowded: bool,
+}
+
+/// Which moves the disks allow. `places` are a layout's, with the moves that have been chosen so far.
+#[derive(Debug, Default)]
+pub struct Space {
+    nodes: BTreeMap<String, Node>,
+    /// For each group, the bytes that a whole replica takes.
+    sizes: Vec<f64>,
+}
+
+#[derive(Debug)]
+struct Node {
+    capacity: f64,
+    /// For each group, the bytes of its log and its share of the indexes.
+    held: Vec<f64>,
+    is_crowded: bool,
+}
+
+impl Space {
+    /// A node that is left out has no room.
+    pub fn new(nodes: impl IntoIterator<Item = (String, Usage)>, groups: usize) -> Self {
+        let nodes: Vec<_> = nodes.into_iter().collect();
+        let used: f64 = nodes.iter().map(|(_, usage)| usage.disk.used as f64).sum();
+        let logs: f64 = nodes.iter().flat_map(|(_, usage)| &usage.log_bytes).map(|&bytes| bytes as f64).sum();
+        let node = |usage: Usage| {
+            let held = |group| usage.log_bytes.get(group).map_or(0.0, |&bytes| bytes as f64 * used / logs.max(1.0));
+            Node {
+                capacity: usage.disk.capacity as f64,
+                held: (0..groups).map(held).collect(),
+                is_crowded: usage.is_crowded,
+            }
+        };
+        let nodes: BTreeMap<_, _> = nodes.into_iter().map(|(address, usage)| (address, node(usage))).collect();
+        let size = |group| nodes.values().map(|node: &Node| node.held[group]).fold(0.0, f64::max);
+        Self { sizes: (0..groups).map(size).collect(), nodes }
+    }
+
+    /// Nodes that hold nothing yet.
+    pub fn empty(addresses: &[String], groups: usize) -> Self {
+        let usage = Usage { disk: Disk { used: 0, capacity: u64::MAX }, ..Usage::default() };
+        Self::new(addresses.iter().map(|address| (address.clone(), usage.clone())), groups)
+    }
+
+    /// The share of its capacity that a node uses with a whole replica of each group that it `keeps`, and with what it
+    /// has now of each other group that it `leaves`.
+    fn fill(&self, address: &str, keeps: impl Fn(usize) -> bool, leaves: bool) -> f64 {
+        let Some(node) = self.nodes.get(address).filter(|node| node.capacity > 0.0) else { return f64::INFINITY };
+        let bytes = |group| match keeps(group) {
+            true => self.sizes[group],
+            false if leaves => node.held[group],
+            false => 0.0,
+        };
+        (0..self.sizes.len()).map(bytes).sum::<f64>() / node.capacity
+    }
+
+    /// How full the node is once the moves are over.
+    fn settled_fill(&self, places: &[Vec<String>], address: &String) -> f64 {
+        self.fill(address, |group| places[group].contains(address), false)
+    }
+
+    /// How full the node can get if it also takes the group. Replicas that leave it count until they are erased.
+    fn peak_fill(&self, places: &[Vec<String>], address: &String, added: usize) -> f64 {
+        self.fill(address, |group| group == added || places[group].contains(address), true)
+    }
+
+    /// The bytes that have to be copied to give the node the group.
+    pub fn lacking(&self, address: &String, group: usize) -> u64 {
+        (self.sizes[group] - self.nodes.get(address).map_or(0.0, |node| node.held[group])) as u64
+    }
+
+    pub fn has_room(&self, places: &[Vec<String>], address: &String, group: usize) -> bool {
+        self.peak_fill(places, address, group) <= ROOMY
+    }
+
+    /// Whether a replica may move for the sake of an even layout. Where most disks are past [`ROOMY`] already, it may
+    /// bring its new node closer to the cluster's mean, if that node stays emptier than the old one was.
+    pub fn may_even_out(&self, places: &[Vec<String>], from: &String, to: &String, group: usize) -> bool {
+        let (before, after) = (self.settled_fill(places, to), self.peak_fill(places, to, group));
+        let usable = || self.nodes.iter().filter(|(address, _)| self.settled_fill(places, address) < REFUSING[2]);
+        let bytes: f64 = usable().map(|(address, node)| self.settled_fill(places, address) * node.capacity).sum();
+        let mean = bytes / usable().map(|(_, node)| node.capacity).sum::<f64>();
+        after <= ROOMY || (before.midpoint(after) <= mean && after < self.settled_fill(places, from))
+    }
+
+    /// Whether the node is crowded, and would still be after the moves.
+    pub fn needs_relief(&self, places: &[Vec<String>], address: &String) -> bool {
+        self.nodes.get(address).is_some_and(|node| node.is_crowded) && self.settled_fill(places, address) >= REFUSING[0]
+    }
+}

@@ -1,0 +1,78 @@
+//! Disks that fill up.
+
+use std::time::Duration;
+
+use backtrail_model::{Class, Seal};
+use backtrail_store::admin::Action;
+use backtrail_wire::store::SealResult;
+use serde_json::Value;
+
+use crate::harness::{Cluster, SHARDS, Writer, spans, until};
+
+async fn describe(cluster: &Cluster, node: usize) -> Value {
+    let stores = cluster.get(0, "/api/v1/cluster").await.1["stores"].clone();
+    stores.as_array().unwrap().iter().find(|store| store["address"] == cluster.address(node)).unwrap().clone()
+}
+
+/// Slow traces are the first that a lack of room refuses. They go to each shard in turn.
+async fn store_slow_traces(writer: &mut Writer, count: usize, shards: u32) {
+    for shard in (0..shards).cycle().take(count) {
+        let seal = std::iter::repeat_with(|| writer.seal()).find(|seal| seal.trace.shard(shards) == shard).unwrap();
+        let seal = Seal { class: Class::Slow, ..seal };
+        let name = seal.attempt.ticket.0.to_string();
+        writer.stored.insert(seal.trace, name.clone());
+        assert_eq!(writer.commit(Seal { spans: spans(&name, 100_000), ..seal }).await, SealResult::Committed);
+    }
+}
+
+async fn restart_with_disk(cluster: &mut Cluster, node: usize, bytes: Option<u64>) {
+    cluster.stop(node).await;
+    cluster.stores[node].config.max_disk = bytes;
+    cluster.run(node);
+}
+
+#[tokio::test]
+async fn one_full_node_of_three_refuses_nothing_and_catches_up_when_it_has_room() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    restart_with_disk(&mut cluster, 2, Some(1 << 20)).await;
+    cluster.settle().await;
+    let mut writer = cluster.writer();
+    store_slow_traces(&mut writer, 30, SHARDS).await;
+    until("the full node is left behind", async || cluster.metric(0, "missing_replicas").await >= 3).await;
+    until("it leads nothing", async || describe(&cluster, 2).await["leads"] == 0).await;
+    assert!(cluster.metric(2, "disk_used_bytes").await < 3 << 19, "it went on taking packs");
+    cluster.check(&[2], &writer.stored).await;
+
+    restart_with_disk(&mut cluster, 2, None).await;
+    cluster.settle().await;
+    cluster.crash(0).await;
+    cluster.crash(1).await;
+    cluster.check(&[2], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
+    const DISK: u64 = 8 << 20;
+    let mut cluster = Cluster::plan(4, |config| {
+        (config.max_disk, config.rebuild_after) = (Some(DISK), Duration::from_secs(1));
+    });
+    cluster.found(4).await;
+    // Each node holds three of the four shards, and the last would take it past 80%.
+    let mut writer = cluster.writer();
+    while cluster.metric(0, "disk_used_bytes").await < DISK * 62 / 100 {
+        store_slow_traces(&mut writer, 4, 4).await;
+    }
+    let refusal = cluster.admin(Action::Remove { address: cluster.address(3) }).await.unwrap_err();
+    assert!(refusal.to_string().contains("no room"), "{refusal}");
+
+    cluster.crash(3).await;
+    until("the node is given up", async || describe(&cluster, 3).await["standing"] == "lost").await;
+    assert_eq!(describe(&cluster, 3).await["replicas"], 3, "its shards wait for room");
+    store_slow_traces(&mut writer, 4, 4).await;
+
+    let added = cluster.add();
+    cluster.run(added);
+    until("the new node takes them", async || describe(&cluster, 3).await["replicas"] == 0).await;
+    cluster.settle().await;
+    cluster.check(&[added], &writer.stored).await;
+}
