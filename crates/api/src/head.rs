@@ -57,7 +57,7 @@ struct ShownCause {
 impl ShownCause {
     fn of(evidence: &Evidence) -> Self {
         let cause = Outline::cause(&evidence.headline, &evidence.triggers);
-        let rule = Outline::main_trigger(&evidence.triggers).map(|trigger| trigger.cause.rule.clone());
+        let rule = TriggerNote::main(&evidence.triggers).map(|trigger| trigger.cause.rule.clone());
         Self { basis: cause.basis, site: cause.site.into(), error: cause.error, rule: rule.unwrap_or_default() }
     }
 }

@@ -104,6 +104,13 @@ pub struct TriggerNote {
     pub cause: Cause,
 }
 
+impl TriggerNote {
+    /// The trigger that a trace was kept for: its first one of the highest class.
+    pub fn main(triggers: &[Self]) -> Option<&Self> {
+        triggers.iter().rev().max_by_key(|trigger| trigger.class)
+    }
+}
+
 /// A revision in one line. It describes the whole revision, earlier ones included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Headline {

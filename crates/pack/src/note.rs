@@ -73,16 +73,11 @@ impl Outline {
         self.start_unix_ns.saturating_add(self.active_ns)
     }
 
-    /// The trigger that a trace was kept for: its first one of the highest class.
-    pub fn main_trigger(triggers: &[TriggerNote]) -> Option<&TriggerNote> {
-        triggers.iter().rev().max_by_key(|trigger| trigger.class)
-    }
-
-    /// What went wrong: the headline's cause, or else that of the [main trigger](Self::main_trigger). Where the
+    /// What went wrong: the headline's cause, or else that of the [main trigger](TriggerNote::main). Where the
     /// trigger names no service or operation, the headline's stand in.
     pub fn cause(headline: &Headline, triggers: &[TriggerNote]) -> RootCause {
         headline.cause.clone().unwrap_or_else(|| {
-            let cause = Self::main_trigger(triggers).map(|trigger| trigger.cause.clone()).unwrap_or_default();
+            let cause = TriggerNote::main(triggers).map(|trigger| trigger.cause.clone()).unwrap_or_default();
             let service = if cause.service.is_empty() { headline.service.clone() } else { cause.service };
             let operation = if cause.operation.is_empty() { headline.operation.clone() } else { cause.operation };
             RootCause {

@@ -5,6 +5,7 @@
 
 mod attribute;
 mod bucket;
+mod callee;
 mod failure;
 mod file;
 mod judge;
@@ -14,10 +15,11 @@ mod pattern;
 mod redact;
 mod routine;
 
+pub use callee::Callee;
 pub use failure::{failure, failure_label, has_failed};
 pub use file::{Rules, RulesError};
 pub use judge::Judge;
 pub use merger::{Merger, MergerConfig};
-pub use operations::OTHER_OPERATIONS;
+pub use operations::{OTHER_OPERATIONS, name};
 pub use redact::Redactor;
 pub use routine::begins_response;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use backtrail_model::proto::Value;
-use backtrail_model::{Source, TraceId};
+use backtrail_model::{Source, TraceId, TriggerNote};
 use backtrail_pack::{Outline, Verdict};
 
 use crate::head::warnings;
@@ -23,8 +23,7 @@ pub(super) struct Labelled {
 impl Labelled {
     pub fn of(opened: &Opened) -> Self {
         let (evidence, outline, mut attributes) = (&opened.evidence, &opened.outline, Vec::new());
-        let rule =
-            Outline::main_trigger(&evidence.triggers).map(|trigger| trigger.cause.rule.clone()).unwrap_or_default();
+        let rule = TriggerNote::main(&evidence.triggers).map(|trigger| trigger.cause.rule.clone()).unwrap_or_default();
         let gaps = text_array(warnings(&evidence.gaps).take(GAPS_SHOWN).map(|(_, line)| line));
         let text = |text: &'static str| (1, Value::Bytes(text.as_bytes()));
         let always = [

@@ -1,0 +1,138 @@
+//! Makes the digest of one piece, on its agent.
+
+use backtrail_model::proto::SpanHead;
+use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag};
+use backtrail_model::{Source, Text};
+use backtrail_rules::{Callee, Redactor, failure, name};
+
+use crate::node::{Failure, Node, role};
+use crate::{Call, Digest, NARROW, WIDE};
+
+/// OTLP's span kinds.
+const INTERNAL: u8 = 1;
+const CLIENT: u8 = 3;
+const CONSUMER: u8 = 5;
+
+/// Keep one for each thread: it reuses its buffers.
+#[derive(Debug, Default)]
+pub struct Builder {
+    /// Its nodes are in the order of their records.
+    digest: Digest,
+    /// The spans that made requests since the last reduction.
+    callers: Vec<u64>,
+    begins: usize,
+    ends: usize,
+    has_loose_spans: bool,
+}
+
+impl Builder {
+    /// Adds one record of the piece. `source` is read only for a Begin or a Span.
+    pub fn add(&mut self, record: &Record<'_>, source: &Source, redactor: &Redactor) {
+        let header = record.header;
+        match record.body {
+            Body::Begin { start_unix_ns, parent_span, trail, operation, .. } => {
+                self.begins += 1;
+                // An entry that a trail led to can only be a consumer.
+                let is_consumer = header.flags & flag::ENTRY != 0 && !trail.is_empty();
+                let kind = if is_consumer { CONSUMER } else { 0 };
+                let head =
+                    SpanHead { parent: parent_span, name: operation, kind, start_unix_ns, ..SpanHead::default() };
+                self.add_node(header.flags | flag::TOP, &head, source, None);
+            }
+            Body::Span(span) => {
+                self.has_loose_spans |= header.visit == LOOSE_VISIT;
+                let head = SpanHead::scan_timing(span);
+                if head.id != 0 {
+                    self.add_node(header.flags, &head, source, failure_of(span, &head, header.flags, redactor));
+                }
+            }
+            Body::Call { span, number, dialled, service, .. } if header.flags & flag::MESSAGE == 0 => {
+                let callee: Text = name(if service.is_empty() { dialled } else { service });
+                self.digest.calls.push(Call { key: call_key(header.visit, number), span, callee });
+                self.callers.push(span);
+            }
+            Body::Call { .. } => {}
+            Body::Reply { number, .. } => self.digest.replies.push(call_key(header.visit, number)),
+            Body::End { .. } => self.ends += 1,
+        }
+        if self.digest.is_full() {
+            self.reduce(WIDE);
+        }
+    }
+
+    /// The digest of the records added since the last call.
+    pub fn take(&mut self) -> Digest {
+        // Other pieces can change the own time of a whole visit's spans only through its calls.
+        let is_whole = self.begins == 1 && self.ends == 1 && !self.has_loose_spans;
+        self.reduce(if is_whole { 1 } else { NARROW });
+        (self.begins, self.ends, self.has_loose_spans) = (0, 0, false);
+        let Digest { nodes, calls, replies } = &mut self.digest;
+        Digest { nodes: drained(nodes), calls: drained(calls), replies: drained(replies) }
+    }
+
+    fn add_node(&mut self, flags: u8, head: &SpanHead<'_>, source: &Source, failure: Option<Box<Failure>>) {
+        let mut roles = match head.kind {
+            CLIENT => role::CLIENT | role::CALLS,
+            CONSUMER => role::CONSUMER | role::QUEUED,
+            _ => 0,
+        };
+        roles |= if flags & flag::TOP == 0 { 0 } else { role::TOP };
+        roles |= if flags & flag::ENTRY == 0 { 0 } else { role::ENTRY };
+        let duration_ns = head.duration_ns().unwrap_or(0);
+
+        self.digest.nodes.push(Node {
+            id: head.id,
+            parent: head.parent,
+            host: source.host.clone(),
+            service: name(source.service.as_bytes()),
+            name: name(head.name),
+            roles,
+            start_unix_ns: head.start_unix_ns,
+            duration_ns,
+            own_ns: duration_ns,
+            failure,
+        });
+    }
+
+    fn reduce(&mut self, width: usize) {
+        let nodes = &mut self.digest.nodes;
+        for node in nodes.iter_mut().filter(|node| self.callers.contains(&node.id)) {
+            node.roles |= role::CALLS;
+        }
+        self.callers.clear();
+
+        nodes.sort_unstable_by(|a, b| a.key().cmp(&b.key()));
+        nodes.dedup_by(|repeat, kept| {
+            let is_same = repeat.key() == kept.key();
+            if is_same {
+                kept.absorb(std::mem::take(repeat));
+            }
+            is_same
+        });
+        self.digest.reduce(width);
+    }
+}
+
+/// Reads past the span's head only if it has failed, or is of a kind that can fail by its status code alone.
+fn failure_of(span: &[u8], head: &SpanHead<'_>, flags: u8, redactor: &Redactor) -> Option<Box<Failure>> {
+    let is_inner = head.kind <= INTERNAL && flags & flag::TOP == 0;
+    // ASGI's `http send` span repeats the response's status, so it reports a failure and never causes one.
+    if is_inner && (flags & flag::FAILED == 0 || head.name.ends_with(b"http send")) {
+        return None;
+    }
+    let label = failure(span, redactor)?;
+    let callee = (head.kind == CLIENT).then(|| Callee::of(span, redactor));
+    let (callee, is_answered) = callee.map(|callee| (callee.name, callee.has_answered)).unwrap_or_default();
+    Some(Box::new(Failure { label, callee, is_answered }))
+}
+
+fn call_key(visit: u64, number: u32) -> u32 {
+    ((visit.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32).wrapping_add(number)
+}
+
+/// Moves the items to a vector of their exact size, and keeps the buffer.
+fn drained<T>(buffer: &mut Vec<T>) -> Vec<T> {
+    let mut items = Vec::with_capacity(buffer.len());
+    items.append(buffer);
+    items
+}

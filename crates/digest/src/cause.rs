@@ -1,0 +1,169 @@
+//! Follows a failure down from the request to where it began.
+
+use std::cmp::Reverse;
+
+use backtrail_model::{Basis, Class, Gap, GapReason, RootCause, Site, Text, TriggerNote};
+
+use crate::Digest;
+use crate::node::{self, Failure, Node, role};
+
+/// The label that an agent's `crash` trigger has too.
+const DIED: &str = "the process died";
+
+/// A settled digest in which the visits that crashed count as failed.
+pub struct Inquiry<'a> {
+    digest: &'a Digest,
+    gaps: &'a [Gap],
+}
+
+impl<'a> Inquiry<'a> {
+    pub fn new(digest: &'a mut Digest, gaps: &'a [Gap]) -> Self {
+        for node in digest.nodes.iter_mut().filter(|node| node.is_running()) {
+            if gaps.iter().any(|gap| gap.reason == GapReason::Crashed && gap.host.as_ref() == Some(&node.host)) {
+                node.failure = Some(Failure { label: DIED.into(), callee: Text::default(), is_answered: None }.into());
+            }
+        }
+        Self { digest, gaps }
+    }
+
+    pub fn nodes(&self) -> &'a [Node] {
+        &self.digest.nodes
+    }
+
+    /// The origin of the failure that the trace was kept for, if there is one.
+    pub fn failure(&self, title: &'a Node, trigger: Option<&TriggerNote>) -> Option<RootCause> {
+        let mut origin = self.flagged_failure(title, trigger)?;
+        // Spans may name each other as parents, so the walk is bounded.
+        for _ in self.nodes() {
+            let Some(next) = failed_child(self.nodes(), origin).or_else(|| self.failed_dependency(origin)) else {
+                break;
+            };
+            origin = next;
+        }
+        let error = origin.failure.as_ref()?.label.clone();
+        Some(match self.missing_callee(origin) {
+            Some(site) => RootCause { basis: Basis::Missing, site, error },
+            None => RootCause {
+                basis: if origin.is_running() { Basis::Missing } else { Basis::Failure },
+                site: origin.site(),
+                error,
+            },
+        })
+    }
+
+    /// The cause of a trace that was only slow: the span with the longest wait, or the callee that it waited for in vain.
+    pub fn wait(&self, longest: &Node) -> RootCause {
+        let (basis, site) =
+            self.missing_callee(longest).map_or((Basis::Wait, longest.site()), |site| (Basis::Missing, site));
+        RootCause { basis, site, error: Text::default() }
+    }
+
+    /// The request's own failure, or else the one that fired the trigger, or else that of any visit. A request that
+    /// was kept for being slow, and succeeded, has handled every failure below it.
+    fn flagged_failure(&self, title: &'a Node, trigger: Option<&TriggerNote>) -> Option<&'a Node> {
+        if title.failure.is_some() {
+            // A client may use one trace ID for several requests, and the trace is listed at the time of the last.
+            let is_request =
+                |node: &&Node| node.is(role::ENTRY) && !node.is(role::CONSUMER) && node.parent == title.parent;
+            return self
+                .nodes()
+                .iter()
+                .filter(is_request)
+                .filter(|node| node.failure.is_some())
+                .max_by_key(|node| node.start_unix_ns)
+                .or(Some(title));
+        }
+        let class = trigger.map_or(Class::Manual, |trigger| trigger.class);
+        let is_handled = |node: &Node| !node.is(role::CONSUMER) && title.parent == 0 && !title.is_running();
+        let rank = |node: &&Node| {
+            let has_fired = trigger.is_some_and(|trigger| node.has_fired(trigger));
+            let counts = match class {
+                Class::Error => has_fired || node.is(role::TOP),
+                Class::Manual => node.is(role::TOP) && !is_handled(node),
+                Class::Slow => node.is_running(),
+            };
+            (counts && node.failure.is_some()).then_some((has_fired, node.duration_ns))
+        };
+        self.nodes().iter().filter(|node| rank(node).is_some()).max_by_key(rank)
+    }
+
+    /// Many frameworks put a span that never fails between a server span and its calls. So a visit that gives only a
+    /// status code is explained by a call to another service that failed in the second half of that visit.
+    fn failed_dependency(&self, visit: &Node) -> Option<&'a Node> {
+        let label = &visit.failure.as_ref()?.label;
+        let is_bare = label.is_empty() || label.starts_with("HTTP ") || label.starts_with("gRPC ");
+        let middle_unix_ns = visit.end_unix_ns() - visit.duration_ns / 2;
+        let explains = |call: &&Node| {
+            call.failure.is_some()
+                && call.is(role::CALLS)
+                && !call.is(role::TOP)
+                && call.is_part_of(visit)
+                && call.end_unix_ns() >= middle_unix_ns
+                && (failed_child(self.nodes(), call).is_some() || self.missing_callee(call).is_some())
+        };
+        decisive(self.nodes().iter().filter(explains)).filter(|_| is_bare && visit.is(role::TOP) && !visit.is_running())
+    }
+
+    /// The service that this span called, if it gave no answer or its spans are lost. The site's span is the caller's.
+    fn missing_callee(&self, caller: &Node) -> Option<Site> {
+        let is_lost = |gap: &&Gap| !matches!(gap.reason, GapReason::Running | GapReason::Unverified);
+        // A host's own losses are also placed under its spans, and say nothing about a callee.
+        let gaps =
+            self.gaps.iter().filter(is_lost).filter(|gap| gap.reason != GapReason::Evicted || caller.is(role::CLIENT));
+        let gap = gaps.filter(|_| !caller.is_running()).find(|gap| gap.parent_span == caller.id);
+        let call = self.digest.unanswered(caller.id).max();
+        let failure = caller.failure.as_deref();
+        if gap.is_none() && failure.and_then(|failure| failure.is_answered).unwrap_or(call.is_none()) {
+            return None;
+        }
+        // Only a client span's child is sure to be the visit that it called.
+        let children = &self.nodes()[node::children(self.nodes(), caller.id)];
+        if let Some(callee) = children.iter().find(|child| caller.is(role::CLIENT) && child.is(role::TOP)) {
+            return Some(Site { span: caller.id, ..callee.site() });
+        }
+        let host = gap.and_then(|gap| gap.host.clone()).unwrap_or_default();
+        let names = [call.map(|call| &call.callee), failure.map(|failure| &failure.callee), Some(&host)];
+        let service = names.into_iter().flatten().find(|name| !name.is_empty())?.clone();
+        Some(Site { service, operation: caller.name.clone(), host, span: caller.id })
+    }
+}
+
+impl Node {
+    pub fn has_fired(&self, trigger: &TriggerNote) -> bool {
+        self.service == trigger.cause.service && self.name == trigger.cause.operation
+    }
+}
+
+/// The child whose failure became its parent's. A consumer's failure never does.
+fn failed_child<'a>(nodes: &'a [Node], parent: &Node) -> Option<&'a Node> {
+    let children = nodes[node::children(nodes, parent.id)].iter();
+    decisive(children.filter(|child| child.failure.is_some() && !child.is(role::CONSUMER) && child.id != parent.id))
+}
+
+/// Of failures in turn, such as retries, the last one decides. Of failures that ran side by side the first to end
+/// decides, since the others are usually cancelled because of it.
+fn decisive<'a>(failures: impl Iterator<Item = &'a Node> + Clone) -> Option<&'a Node> {
+    // A visit that crashed has no end, and nothing else in its parent can have been later.
+    let last = failures.clone().max_by_key(|node| (node.is_running(), node.end_unix_ns()))?;
+    let beside = failures.filter(|node| !last.is_running() && node.end_unix_ns() > last.start_unix_ns);
+    Some(beside.min_by_key(|node| node.end_unix_ns()).unwrap_or(last))
+}
+
+/// For each failed node, how soon a reduction should keep it: first the chain that starts at the title, then the
+/// chains that start at the longest failures.
+pub fn failure_ranks(nodes: &[Node]) -> Vec<Option<usize>> {
+    let mut starts: Vec<&Node> = nodes.iter().filter(|node| node.failure.is_some()).collect();
+    let title = nodes.iter().min_by_key(|node| node.title_rank());
+    starts.sort_by_key(|&node| (Some(node) != title, Reverse(node.duration_ns)));
+    let (mut ranks, mut next_rank) = (vec![None; nodes.len()], 0..);
+    for start in starts {
+        for link in std::iter::successors(Some(start), |link| failed_child(nodes, link)) {
+            let rank = &mut ranks[nodes.partition_point(|node| node.key() < link.key())];
+            if rank.is_some() {
+                break;
+            }
+            *rank = next_rank.next();
+        }
+    }
+    ranks
+}

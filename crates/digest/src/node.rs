@@ -1,0 +1,151 @@
+//! The spans that a digest keeps, and the time that each one spent itself.
+
+use backtrail_model::{Site, Text};
+use serde::{Deserialize, Serialize};
+
+/// The bits of [`Node::roles`].
+pub mod role {
+    /// The span covers its visit, or is a stock SDK's span that may.
+    pub const TOP: u8 = 1;
+    /// Its visit is the request's entry, or cannot be told from one.
+    pub const ENTRY: u8 = 2;
+    /// It handles a message, so its parent did not wait for it.
+    pub const CONSUMER: u8 = 4;
+    /// It is a consumer, or part of a consumer's visit.
+    pub const QUEUED: u8 = 8;
+    /// It is a client span.
+    pub const CLIENT: u8 = 16;
+    /// It made a call, so another piece may account for its time.
+    pub const CALLS: u8 = 32;
+    /// A reduction found its parent.
+    pub const PLACED: u8 = 64;
+}
+
+/// One span, or one visit that has begun and whose own span has not been seen.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Node {
+    /// Zero for a visit that has only begun.
+    pub id: u64,
+    pub parent: u64,
+    pub host: Text,
+    pub service: Text,
+    pub name: Text,
+    pub roles: u8,
+    /// On its host's clock; zero where it is unknown.
+    pub start_unix_ns: u64,
+    pub duration_ns: u64,
+    /// At least the time that none of its children accounts for. It falls as more children become known.
+    pub own_ns: u64,
+    pub failure: Option<Box<Failure>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Failure {
+    pub label: Text,
+    /// For a client span, the service or address that it names.
+    pub callee: Text,
+    /// For a client span, whether an answer came, if its attributes say.
+    pub is_answered: Option<bool>,
+}
+
+impl Node {
+    /// Equal keys mean the same span. Siblings are neighbours in this order.
+    pub fn key(&self) -> (u64, u64, u64, u64, &str, &str, &str) {
+        (self.parent, self.id, self.start_unix_ns, self.duration_ns, &self.host, &self.service, &self.name)
+    }
+
+    /// Adds what another copy of the same span knows.
+    pub fn absorb(&mut self, other: Self) {
+        self.roles |= other.roles;
+        self.own_ns = self.own_ns.min(other.own_ns);
+        self.failure = self.failure.take().max(other.failure);
+    }
+
+    pub fn is(&self, roles: u8) -> bool {
+        self.roles & roles != 0
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.id == 0
+    }
+
+    pub fn end_unix_ns(&self) -> u64 {
+        self.start_unix_ns.saturating_add(self.duration_ns)
+    }
+
+    pub fn shares_process_with(&self, other: &Self) -> bool {
+        self.host == other.host && self.service == other.service
+    }
+
+    /// Whether it ran in a visit's process and during that visit. The spans between the two may have been dropped.
+    pub fn is_part_of(&self, visit: &Self) -> bool {
+        self.shares_process_with(visit)
+            && self.start_unix_ns >= visit.start_unix_ns
+            && (visit.is_running() || self.end_unix_ns() <= visit.end_unix_ns())
+    }
+
+    pub fn site(&self) -> Site {
+        Site { service: self.service.clone(), operation: self.name.clone(), host: self.host.clone(), span: self.id }
+    }
+
+    /// The least names the trace: a root, then an entry, then any visit, each before a queue's consumer. Among equals
+    /// an ended span comes first, and then the earliest.
+    pub fn title_rank(&self) -> impl Ord + use<> {
+        let roles = (!self.is(role::TOP), self.is(role::CONSUMER), !self.is(role::ENTRY));
+        (self.parent != 0, roles, self.is_running(), self.start_unix_ns.wrapping_sub(1))
+    }
+
+    /// The part of `parent` that this child accounts for, as offsets from the parent's start.
+    fn within(&self, parent: &Self) -> (u64, u64) {
+        let mut from = i128::from(self.start_unix_ns) - i128::from(parent.start_unix_ns);
+        if self.host != parent.host {
+            // The clocks may differ, so the child is moved as little as it takes to lie inside its parent.
+            from = from.clamp(0, parent.duration_ns.saturating_sub(self.duration_ns).into());
+        }
+        let clip = |offset: i128| offset.clamp(0, parent.duration_ns.into()) as u64;
+        (clip(from), clip(from + i128::from(self.duration_ns)))
+    }
+}
+
+/// The places of a span's children among nodes that are sorted by key.
+pub fn children(nodes: &[Node], id: u64) -> std::ops::Range<usize> {
+    let first = nodes.partition_point(|node| node.parent < id);
+    first..if id == 0 { first } else { first + nodes[first..].partition_point(|node| node.parent == id) }
+}
+
+/// Drops each running visit whose own span is there, marks the spans of queue tasks, and takes
+/// each child's time off its parent's own.
+pub fn settle(nodes: &mut Vec<Node>) {
+    let mut place = 0;
+    while let Some(node) = nodes.get(place) {
+        let mut siblings = nodes[place..].iter().take_while(|next| next.parent == node.parent);
+        if node.is_running()
+            && siblings.any(|next| !next.is_running() && next.is(role::TOP) && next.shares_process_with(node))
+        {
+            nodes.remove(place);
+        } else {
+            place += 1;
+        }
+    }
+    for place in 0..nodes.len() {
+        if nodes[place].is(role::CONSUMER) {
+            let task = nodes[place].clone();
+            nodes.iter_mut().filter(|node| node.is_part_of(&task)).for_each(|node| node.roles |= role::QUEUED);
+        }
+    }
+    let mut stretches = Vec::new();
+    for place in 0..nodes.len() {
+        let (parent, children) = (&nodes[place], children(nodes, nodes[place].id));
+        let awaited = nodes[children.clone()].iter().filter(|child| !child.is(role::CONSUMER) && child.id != parent.id);
+        stretches.clear();
+        stretches.extend(awaited.map(|child| child.within(parent)));
+        stretches.sort_unstable();
+        let (mut own_ns, mut covered_to) = (parent.duration_ns, 0);
+        for &(from, to) in &stretches {
+            own_ns -= to.saturating_sub(from.max(covered_to));
+            covered_to = covered_to.max(to);
+        }
+        nodes[place].own_ns = parent.own_ns.min(own_ns);
+        nodes[children].iter_mut().for_each(|child| child.roles |= role::PLACED);
+    }
+}

@@ -1,0 +1,287 @@
+//! Each trace gets its true headline, from either sort of SDK and however its records are split into pieces.
+
+mod trace;
+
+use backtrail_digest::{Builder, Digest};
+use backtrail_model::{Basis, Cause, Class, Gap, GapReason, Headline, TriggerNote};
+use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use trace::*;
+
+const SEEDS: u64 = 200;
+
+struct Case {
+    tree: Tree,
+    gaps: Vec<Gap>,
+    trigger: TriggerNote,
+    /// For each sort of SDK to try, whether it is a stock one.
+    sdks: &'static [bool],
+}
+
+fn kept(class: Class, service: &str, operation: &str, tree: Tree) -> Case {
+    let cause = Cause { service: service.into(), operation: operation.into(), ..Cause::default() };
+    let trigger =
+        TriggerNote { host: format!("{service}-1").into(), class, unix_us: (START_NS + 9000 * MS) / 1000, cause };
+    Case { tree, gaps: Vec::new(), trigger, sdks: &[false, true] }
+}
+
+/// A request of 50 ms that ends in HTTP 500.
+fn failed_quote(children: impl IntoIterator<Item = Tree>) -> Case {
+    kept(Class::Error, "gateway", "quote", server("gateway", "quote", 0, 50).http_500().over(children))
+}
+
+impl Case {
+    fn gap(mut self, host: &str, reason: GapReason, parent_span: u64) -> Self {
+        self.gaps.push(Gap { host: Some(host.into()), reason, cause: None, detail: "".into(), parent_span });
+        self
+    }
+
+    fn counted_only(self) -> Self {
+        Self { sdks: &[false], ..self }
+    }
+
+    #[track_caller]
+    fn gives<T: PartialEq + std::fmt::Debug>(&self, expected: T, read: impl Fn(Headline) -> T) -> &Self {
+        for &is_stock in self.sdks {
+            let visits = self.tree.visits(is_stock);
+            for seed in 0..SEEDS {
+                let headline = merged(&visits, seed).finish(&self.gaps, std::slice::from_ref(&self.trigger));
+                assert_eq!(read(headline), expected, "seed {seed}, stock SDK: {is_stock}");
+            }
+        }
+        self
+    }
+
+    #[track_caller]
+    fn blames(&self, basis: Basis, what: &str) -> &Self {
+        let shown = |headline: Headline| {
+            headline
+                .cause
+                .map(|cause| (cause.basis, format!("{} {}: {}", cause.site.service, cause.site.operation, cause.error)))
+        };
+        self.gives(Some((basis, what.into())), shown)
+    }
+
+    #[track_caller]
+    fn is_listed_as(&self, title: &str, duration_ms: u64, response_ms: Option<u64>) -> &Self {
+        let shown = |it: Headline| {
+            (format!("{} {}", it.service, it.operation), it.duration_ns / MS, it.response_ns.map(|ns| ns / MS))
+        };
+        self.gives((title.into(), duration_ms, response_ms), shown)
+    }
+}
+
+fn http_send(at_ms: u64) -> Tree {
+    inner("GET /rates http send", at_ms, at_ms + 1).http_500()
+}
+
+#[test]
+fn the_cause_is_where_the_failure_began_and_never_the_span_that_sent_the_response() {
+    let sql = client("SELECT tariffs", 5, 9).failed("no such table: tariffs");
+    let rates = server("rates", "GET /rates", 3, 20).http_500().over([sql, http_send(12), http_send(14)]);
+    failed_quote([call(rates).http_500(), http_send(40)])
+        .blames(Basis::Failure, "rates SELECT tariffs: no such table")
+        .gives(("rates-1".into(), id("SELECT tariffs", 5)), |it| {
+            it.cause.map(|it| (it.site.host, it.site.span)).unwrap()
+        });
+    failed_quote([http_send(40)]).blames(Basis::Failure, "gateway quote: HTTP 500");
+}
+
+#[test]
+fn a_status_code_with_no_error_status_is_a_failure() {
+    let rates = server("rates", "lookup", 3, 20).with("rpc.grpc.status_code", "13");
+    failed_quote([call(rates).with("rpc.grpc.status_code", "13")]).blames(Basis::Failure, "rates lookup: gRPC 13");
+}
+
+#[test]
+fn a_handled_failure_is_not_the_cause() {
+    let cache = |from_ms| {
+        inner("cache", from_ms, from_ms + 6).over([client("GET key", from_ms + 1, from_ms + 5).failed("timeout")])
+    };
+    failed_quote([client("INSERT", 2, 9).failed("deadlock"), cache(40)])
+        .blames(Basis::Failure, "gateway INSERT: deadlock");
+    failed_quote([cache(40)]).blames(Basis::Failure, "gateway quote: HTTP 500");
+
+    // A stock SDK's inner service fires the first trigger, though its caller got by without it.
+    let optional = inner("suggest", 1, 12).over([call(server("ads", "pick", 3, 9).http_500()).http_500()]);
+    let tree = failed_quote([optional, client("INSERT", 20, 40).failed("deadlock")]).tree;
+    kept(Class::Error, "ads", "pick", tree).blames(Basis::Failure, "gateway INSERT: deadlock");
+}
+
+#[test]
+fn the_last_retry_decides_and_the_first_of_parallel_failures() {
+    failed_quote([client("try", 1, 9).failed("busy"), client("try", 20, 30).failed("full")])
+        .blames(Basis::Failure, "gateway try: full");
+    failed_quote([client("left", 1, 30).failed("cancelled"), client("right", 2, 29).failed("full")])
+        .blames(Basis::Failure, "gateway right: full");
+}
+
+#[test]
+fn a_failure_is_followed_through_a_framework_span_that_never_fails() {
+    let handler = inner("handler", 1, 49).over([call(server("rates", "lookup", 5, 44).failed("no tariff")).http_500()]);
+    failed_quote([handler]).blames(Basis::Failure, "rates lookup: no tariff");
+}
+
+#[test]
+fn a_killed_service_is_the_cause_and_not_its_caller() {
+    let refused = || client("GET", 2, 4).failed("connection refused").with("http.method", "GET");
+    failed_quote([refused().unanswered_by("rates"), http_send(40)])
+        .counted_only()
+        .blames(Basis::Missing, "rates GET: connection refused")
+        .gives(id("GET", 2), |it| it.cause.unwrap().site.span);
+    failed_quote([refused().with("http.url", "http://user:secret@rates:8000/a?b")])
+        .blames(Basis::Missing, "rates:8000 GET: connection refused");
+    failed_quote([client("GET", 2, 4).failed("reset")])
+        .gap("rates-1", GapReason::Unreachable, id("GET", 2))
+        .blames(Basis::Missing, "rates-1 GET: reset");
+
+    let dying = server("rates", "lookup", 3, 9).never_ends().over([inner("parse", 4, 5)]);
+    failed_quote([call(dying).unanswered_by("rates").failed("reset")])
+        .gap("rates-1", GapReason::Crashed, id("call rates", 2))
+        .counted_only()
+        .blames(Basis::Missing, "rates lookup: the process died");
+}
+
+#[test]
+fn a_deadline_names_the_service_that_did_not_answer_and_the_call_that_gave_up() {
+    let call = client("Rates/Lookup", 2, 40).failed("").with("rpc.grpc.status_code", "4").unanswered_by("");
+    failed_quote([call.over([server("rates", "lookup", 3, 900)]), http_send(45)])
+        .blames(Basis::Missing, "rates lookup: gRPC 4")
+        .gives(id("Rates/Lookup", 2), |it| it.cause.unwrap().site.span)
+        .is_listed_as("gateway quote", 900, Some(50));
+}
+
+#[test]
+fn a_call_that_was_answered_with_an_error_from_outside_the_fleet_is_a_failure() {
+    let mut bank = call(server("bank", "pay", 3, 20).lost()).http_500();
+    bank = bank.with("http.method", "POST").with("server.address", "bank.example");
+    failed_quote([bank]).blames(Basis::Failure, "gateway call bank: HTTP 500");
+}
+
+#[test]
+fn a_queue_task_sets_the_duration_and_has_the_wait() {
+    let task = server("mailer", "send mail", 60, 4060).kind(SpanKind::Consumer).over([client("SMTP", 70, 4050)]);
+    let publish = inner("publish", 40, 42).kind(SpanKind::Producer).over([task]);
+    let tree = server("gateway", "order", 0, 49).over([client("INSERT", 2, 38), publish]);
+    kept(Class::Slow, "mailer", "send mail", tree)
+        .is_listed_as("gateway order", 4060, Some(49))
+        .blames(Basis::Wait, "mailer SMTP: ")
+        .gives(3980 * MS, |it| it.longest_wait.unwrap().duration_ns);
+}
+
+#[test]
+fn a_slow_request_does_not_wait_for_its_queue_task() {
+    let task = server("mailer", "send mail", 60, 4060).kind(SpanKind::Consumer).over([client("SMTP", 70, 4050)]);
+    let tree = server("gateway", "order", 0, 49).over([client("INSERT", 2, 38), inner("publish", 40, 42).over([task])]);
+    kept(Class::Slow, "gateway", "order", tree).blames(Basis::Wait, "gateway INSERT: ");
+}
+
+#[test]
+fn a_failed_queue_task_is_the_cause_only_of_its_own_trigger() {
+    let task = || {
+        server("mailer", "send", 20, 45)
+            .kind(SpanKind::Consumer)
+            .failed("")
+            .over([client("SMTP", 21, 44).failed("bounced")])
+    };
+    kept(Class::Error, "mailer", "send", server("gateway", "order", 0, 9).over([task()]))
+        .blames(Basis::Failure, "mailer SMTP: bounced");
+    failed_quote([task()]).blames(Basis::Failure, "gateway quote: HTTP 500");
+}
+
+#[test]
+fn the_longest_wait_is_found_deep_in_a_chain_of_hosts_whose_clocks_differ() {
+    let services = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let cache = client("GET key", 41, 45).failed("miss");
+    let mut tree = server("db", "query", 40, 960).over([cache, inner("lock", 50, 950)]);
+    for (depth, service) in (1..).zip(services) {
+        let (from_ms, skew_ms) = (40 - depth * 4, (depth as i64 % 3 - 1) * 180_000);
+        tree = server(service, "serve", from_ms, 960 + depth * 4)
+            .over([inner("check", from_ms, from_ms + 1), call(tree)])
+            .skewed(skew_ms);
+    }
+    kept(Class::Slow, "h", "serve", tree).blames(Basis::Wait, "db lock: ").is_listed_as("h serve", 984, Some(984));
+}
+
+#[test]
+fn a_slow_network_is_the_callers_wait() {
+    let tree =
+        server("gateway", "quote", 0, 900).over([client("GET", 1, 890).over([server("rates", "lookup", 880, 885)])]);
+    kept(Class::Slow, "gateway", "quote", tree).blames(Basis::Wait, "gateway GET: ");
+}
+
+#[test]
+fn a_trace_without_its_entry_has_a_title_and_its_true_duration() {
+    let visits =
+        [call(server("auth", "check", 2, 4)), call(server("rates", "lookup", 7, 21).over([inner("scan", 8, 20)]))];
+    kept(Class::Manual, "", "", server("gateway", "quote", 0, 30).lost().over(visits))
+        .gap("gateway-1", GapReason::Unreachable, 0)
+        .is_listed_as("auth check", 19, None)
+        .blames(Basis::Wait, "rates scan: ");
+}
+
+#[test]
+fn a_request_that_is_still_running_lasts_until_its_trigger_and_blames_no_finished_span() {
+    kept(Class::Slow, "gateway", "quote", server("gateway", "quote", 0, 0).never_ends().over([inner("parse", 1, 2)]))
+        .counted_only()
+        .is_listed_as("gateway quote", 9000, None)
+        .gives(None, |it| it.cause);
+}
+
+#[test]
+fn an_applications_own_trigger_is_not_explained_by_a_handled_failure() {
+    let tree = server("gateway", "quote", 0, 50).over([client("GET key", 1, 5).failed("miss")]);
+    kept(Class::Error, "gateway", "quote", tree).gives(None, |it| it.cause);
+}
+
+#[test]
+fn the_last_request_under_a_reused_trace_id_gives_the_cause() {
+    let later = server("gateway", "quote", 7_200_000, 7_200_050).failed("out of memory");
+    let case = failed_quote([]);
+    let visits: Vec<Visit> = [&case.tree, &later].iter().flat_map(|tree| tree.visits(false)).collect();
+    let headline = merged(&visits, 0).finish(&[], &[case.trigger]);
+    assert_eq!((headline.start_unix_ns, headline.cause.unwrap().error.as_str()), (START_NS, "out of memory"));
+}
+
+#[test]
+fn a_giant_has_a_small_digest_and_its_true_cause() {
+    let shard = |number: u64| {
+        let spans = (0..300).map(|at| client("read", 10 + at, 11 + at).failed("stale"));
+        call(server("shard", &format!("scan {number}"), 2 + number % 7, 400 + number).over(spans))
+    };
+    let guilty = server("index", "merge", 900, 940).http_500().over([client("write", 901, 939).failed("disk full")]);
+    let tree = server("gateway", "quote", 0, 999).http_500().over((0..300).map(shard).chain([call(guilty).http_500()]));
+    let visits = tree.visits(false);
+    assert!(visits.iter().all(|visit| piece(&mut Builder::default(), &visit.source, &visit.records).len() < 800));
+    for seed in 0..3 {
+        let digest = merged(&visits, seed).compacted();
+        assert!(postcard::to_stdvec(&digest).unwrap().len() < 2500);
+        assert_eq!(digest.finish(&[], &[failed_quote([]).trigger]).cause.unwrap().error, "disk full", "seed {seed}");
+    }
+}
+
+#[test]
+fn a_healthy_visit_takes_tens_of_bytes() {
+    let spans = (0..40).map(|at| inner("parse", 10 + at, 11 + at));
+    let visits =
+        server("gateway", "quote", 0, 99).over([call(server("rates", "lookup", 2, 50).over(spans))]).visits(false);
+    assert!(piece(&mut Builder::default(), &visits[0].source, &visits[0].records).len() < 100);
+}
+
+#[test]
+fn a_damaged_digest_never_panics() {
+    let case = failed_quote([call(server("rates", "lookup", 3, 20).http_500()).http_500(), inner("parse", 30, 40)]);
+    let (intact, random) =
+        (postcard::to_stdvec(&merged(&case.tree.visits(false), 0)).unwrap(), &mut StdRng::seed_from_u64(1));
+    let mut finished = 0;
+    for _ in 0..20_000 {
+        let mut bytes = intact.clone();
+        (0..3).for_each(|_| bytes[random.random_range(0..intact.len())] = random.random());
+        if let Ok(digest) = postcard::from_bytes::<Digest>(&bytes) {
+            digest.compacted().finish(&[], std::slice::from_ref(&case.trigger));
+            finished += 1;
+        }
+    }
+    assert!(finished > 1000);
+}
