@@ -1,10 +1,8 @@
-//! Reading and inflating request bodies, within one budget for all the requests in progress.
+//! Reading request bodies, within one budget for all the requests in progress.
 
-use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flate2::bufread::MultiGzDecoder;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -19,8 +17,8 @@ pub const GRPC_PREFIX_LEN: usize = 5;
 const BUDGET: usize = 2 * MAX_LEN + (16 << 20);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
-/// The agent gets a turn after each step of inflation.
-const INFLATE_STEP: usize = 256 << 10;
+/// Converting more than this would hold up the agent for milliseconds, so another thread does it.
+const MAX_INLINE_LEN: usize = 1 << 20;
 
 pub struct Budget(Arc<Semaphore>);
 
@@ -45,6 +43,11 @@ impl Budget {
         Ok(Held { bytes: Vec::new(), share: self.share(len)? })
     }
 
+    /// Lets the buffer grow by `len` bytes more.
+    pub fn charge(&self, held: &mut Held, len: usize) -> Result<(), Failure> {
+        self.share(len).map(|share| held.share.merge(share))
+    }
+
     /// Reads a whole body. `grpc` says that it begins with gRPC's prefix.
     pub async fn read(&self, body: &mut Incoming, grpc: bool) -> Result<Held, Failure> {
         let limit = MAX_LEN + if grpc { GRPC_PREFIX_LEN } else { 0 };
@@ -60,7 +63,7 @@ impl Budget {
                 declared = declared.max((held.bytes.len() + data.len()) as u64);
                 if declared <= limit as u64 {
                     // Only bytes that have arrived are charged: untouched capacity takes no memory.
-                    held.share.merge(self.share(data.len())?);
+                    self.charge(&mut held, data.len())?;
                     held.bytes.reserve(declared as usize - held.bytes.len());
                     held.bytes.extend_from_slice(&data);
                 }
@@ -71,33 +74,27 @@ impl Budget {
         Ok(held)
     }
 
-    pub async fn inflate(&self, gzip: &[u8]) -> Result<Held, Failure> {
-        // A gzip stream ends with its inflated length. If that is too large the stream is either too large or
-        // corrupt, so its content need not be kept to tell which.
-        let declared = gzip.last_chunk().map_or(0, |&len| u32::from_le_bytes(len) as usize);
-        let mut held = self.hold(0)?;
-        let mut decoder = MultiGzDecoder::new(gzip);
-        let keep = declared <= MAX_LEN;
-        held.bytes.reserve(if keep { declared } else { 0 });
-        let mut total = 0;
-        while !gzip.is_empty() {
-            let step = decoder.by_ref().take(INFLATE_STEP as u64).read_to_end(&mut held.bytes);
-            let len = step.map_err(|_| Failure::BadGzip)?;
-            total += len;
-            if total > MAX_LEN {
-                return Err(Failure::TooLarge);
-            }
-            if keep {
-                held.share.merge(self.share(len)?);
-            } else {
-                held.bytes.clear();
-            }
-            if len < INFLATE_STEP {
-                break;
-            }
-            tokio::task::yield_now().await;
+    /// Makes at most `len` bytes from `input`, by work that cannot be done in steps.
+    pub async fn convert(
+        &self,
+        input: Held,
+        len: usize,
+        work: impl FnOnce(&[u8]) -> Result<Vec<u8>, Failure> + Send + 'static,
+    ) -> Result<Held, Failure> {
+        if len > MAX_LEN {
+            return Err(Failure::TooLarge);
         }
-        if keep { Ok(held) } else { Err(Failure::BadGzip) }
+        let output = self.hold(len)?;
+        let convert = move || {
+            // The whole of both moves in, so that their shares last as long as their bytes.
+            let (input, mut output) = (input, output);
+            output.bytes = work(&input.bytes)?;
+            Ok(output)
+        };
+        if len <= MAX_INLINE_LEN {
+            return convert();
+        }
+        tokio::task::spawn_blocking(convert).await.map_err(|_| Failure::Unavailable)?
     }
 }
 

@@ -2,6 +2,7 @@
 
 use hyper::StatusCode;
 
+use crate::compression::ACCEPTED;
 use crate::schema::MAX_DEPTH;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -10,15 +11,15 @@ pub enum Failure {
     Malformed,
     #[error("the request is not valid OTLP/JSON: {0}")]
     BadJson(String),
-    #[error("the request is not valid gzip")]
-    BadGzip,
+    #[error("the request is not compressed as its headers say")]
+    BadCompression,
     #[error("the request nests more than {MAX_DEPTH} messages")]
     TooDeep,
     #[error("the request is larger than 64 MiB; export smaller batches")]
     TooLarge,
     #[error("Content-Type must be application/x-protobuf, application/json or application/grpc")]
     ContentType,
-    #[error("the only compression accepted is gzip")]
+    #[error("the compressions accepted are {ACCEPTED}")]
     Compression,
     #[error("Backtrail takes traces only, at /v1/traces; set OTEL_METRICS_EXPORTER and OTEL_LOGS_EXPORTER to none")]
     NotFound,
@@ -41,7 +42,7 @@ impl Failure {
         const UNIMPLEMENTED: u16 = 12;
         const UNAVAILABLE: u16 = 14;
         match self {
-            Self::Malformed | Self::BadJson(_) | Self::BadGzip | Self::TooDeep => {
+            Self::Malformed | Self::BadJson(_) | Self::BadCompression | Self::TooDeep => {
                 (StatusCode::BAD_REQUEST, INVALID_ARGUMENT)
             }
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, RESOURCE_EXHAUSTED),

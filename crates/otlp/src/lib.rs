@@ -1,11 +1,12 @@
 //! OTLP intake for the agent: gRPC and HTTP servers that turn spans into records without decoding them.
 //!
-//! A request goes through `server` (routing), `body` (reading and inflating), `json` if it is JSON, `export`
+//! A request goes through `server` (routing), `body` (reading), `compression`, `json` if it is JSON, `export`
 //! (batches) and `span` (one record), and is answered only when the agent has taken all its records. Nothing runs
 //! while no client is sending.
 
 mod body;
 mod canonical;
+mod compression;
 mod export;
 mod failure;
 mod json;

@@ -10,6 +10,7 @@ use hyper::HeaderMap;
 use hyper::header::{ALLOW, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use serde_json::json;
 
+use crate::compression;
 use crate::export::Tally;
 use crate::failure::Failure;
 
@@ -38,7 +39,7 @@ impl Encoding {
         let mut response = Response::new(body);
         response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
         if self == Self::Grpc {
-            response.headers_mut().insert("grpc-accept-encoding", HeaderValue::from_static("gzip"));
+            response.headers_mut().insert("grpc-accept-encoding", HeaderValue::from_static(compression::ACCEPTED));
         }
         response
     }

@@ -13,11 +13,13 @@ use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use crate::body::{self, Budget, GRPC_PREFIX_LEN, Held};
+use crate::body::{self, Budget, GRPC_PREFIX_LEN};
+use crate::compression::Compression;
 use crate::export::{Outlet, Tally};
 use crate::failure::Failure;
 use crate::reply::{Encoding, Response};
@@ -33,9 +35,9 @@ const WINDOW: u32 = 2 << 20;
 const MAX_FRAME: u32 = 256 << 10;
 /// Longer than exporters keep an idle connection, so that it is they who close it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A connection that is quiet for this long is probed, and closed if its client is gone.
+const KEEPALIVE: Duration = Duration::from_secs(60);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
-/// More JSON than this would hold up the agent for milliseconds, so another thread reads it.
-const MAX_INLINE_JSON: usize = 1 << 20;
 
 pub struct Server {
     crumb: Crumb,
@@ -71,6 +73,9 @@ impl Server {
     /// A connection that fails concerns only its client, which sends again whatever was not answered.
     async fn connection(self: Arc<Self>, stream: TcpStream, shutdown: CancellationToken) {
         let _ = stream.set_nodelay(true);
+        // No timeout runs until the first bytes have shown the protocol, so a pod that vanished before sending them
+        // would hold its slot for good.
+        let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE));
         let service = hyper::service::service_fn(move |request| {
             let server = self.clone();
             async move { Ok::<_, Infallible>(server.answer(request).await) }
@@ -134,43 +139,26 @@ impl Server {
         tally: &mut Tally,
     ) -> Result<(), Failure> {
         let grpc = encoding == Encoding::Grpc;
-        let compression = head.headers.get(if grpc { "grpc-encoding" } else { CONTENT_ENCODING.as_str() });
-        let mut gzip = match compression.map(|name| name.as_bytes().to_ascii_lowercase()).as_deref() {
-            None | Some(b"" | b"identity") => false,
-            Some(b"gzip" | b"x-gzip") => true,
-            Some(_) => return Err(Failure::Compression),
-        };
+        let name = head.headers.get(if grpc { "grpc-encoding" } else { CONTENT_ENCODING.as_str() });
+        let mut compression = Compression::named(name.map_or(&[], |name| name.as_bytes()))?;
         let mut held = self.budget.read(body, grpc).await?;
         let mut start = 0;
         if grpc {
             let (&[compressed, len @ ..], message) =
                 held.bytes.split_first_chunk::<GRPC_PREFIX_LEN>().ok_or(Failure::Malformed)?;
-            if u32::from_be_bytes(len) as usize != message.len() || compressed > u8::from(gzip) {
+            if u32::from_be_bytes(len) as usize != message.len() || compressed > u8::from(compression.is_some()) {
                 return Err(Failure::Malformed);
             }
-            (gzip, start) = (compressed == 1, GRPC_PREFIX_LEN);
+            (compression, start) = (compression.filter(|_| compressed == 1), GRPC_PREFIX_LEN);
         }
-        if gzip {
-            (held, start) = (self.budget.inflate(&held.bytes[start..]).await?, 0);
+        if let Some(compression) = compression {
+            (held, start) = (compression.undo(held, start, &self.budget).await?, 0);
         }
         if encoding == Encoding::Json {
-            held = self.transcode(held).await?;
+            // Protobuf is never longer than its JSON.
+            let len = held.bytes.len();
+            held = self.budget.convert(held, len, json::to_protobuf).await?;
         }
         self.outlet.export(&held.bytes[start..], tally).await
-    }
-
-    async fn transcode(&self, json: Held) -> Result<Held, Failure> {
-        let len = json.bytes.len();
-        // Protobuf is never longer than its JSON.
-        let mut protobuf = self.budget.hold(len)?;
-        let transcode = move || {
-            let json = json;
-            protobuf.bytes = json::to_protobuf(&json.bytes)?;
-            Ok(protobuf)
-        };
-        if len <= MAX_INLINE_JSON {
-            return transcode();
-        }
-        tokio::task::spawn_blocking(transcode).await.map_err(|_| Failure::Unavailable)?
     }
 }

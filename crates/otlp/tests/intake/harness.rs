@@ -120,8 +120,12 @@ impl Harness {
 
     /// Returns the gRPC code and the response's message.
     pub async fn call(&self, path: &str, message: &[u8], compressed: bool) -> (u32, Bytes) {
+        self.call_with("gzip", path, message, compressed).await
+    }
+
+    pub async fn call_with(&self, encoding: &str, path: &str, message: &[u8], compressed: bool) -> (u32, Bytes) {
         let framed = [&[compressed.into()], &(message.len() as u32).to_be_bytes()[..], message].concat();
-        let headers = [("content-type", "application/grpc"), ("grpc-encoding", "gzip")];
+        let headers = [("content-type", "application/grpc"), ("grpc-encoding", encoding)];
         let answer = self.send("POST", path, &headers, Full::from(framed).boxed()).await;
         assert_eq!(answer.status, 200);
         let code = answer.headers["grpc-status"].to_str().unwrap().parse().unwrap();

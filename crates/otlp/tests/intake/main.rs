@@ -1,5 +1,6 @@
 //! The intake over real sockets, with prost as an independent encoder and a stand-in for the agent.
 
+mod compression;
 mod fidelity;
 mod harness;
 mod protocol;
