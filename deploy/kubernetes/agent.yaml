@@ -36,7 +36,8 @@ spec:
             - {name: otlp-grpc, containerPort: 4317}
             - {name: otlp-http, containerPort: 4318}
           readinessProbe: {httpGet: {path: /ready, port: https, scheme: HTTPS}, periodSeconds: 2}
-          resources: {requests: {cpu: 100m, memory: 512Mi}}
+          # The default pool of 432 MiB, a sixth of that for its indexes, 144 MiB of OTLP requests, and the program.
+          resources: {requests: {cpu: 100m, memory: 704Mi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
@@ -50,5 +51,7 @@ kind: Service
 metadata: {name: otlp}
 spec:
   internalTrafficPolicy: Local
+  # An agent that reaches no coordinator is unready, which halts a rollout, but it still records.
+  publishNotReadyAddresses: true
   selector: {app: backtrail-agent}
   ports: [{name: otlp-grpc, port: 4317}, {name: otlp-http, port: 4318}]

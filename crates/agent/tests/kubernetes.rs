@@ -1,0 +1,20 @@
+//! The DaemonSet agrees with what the agent does by default.
+
+use clap::{Args, Command, FromArgMatches};
+
+const MANIFEST: &str = include_str!("../../../deploy/kubernetes/agent.yaml");
+
+#[test]
+fn the_memory_request_covers_the_default_pool_as_the_manual_reckons_it() {
+    let flags = backtrail_agent::Config::augment_args(Command::new("agent")).get_matches_from(["agent"]);
+    let pool_mib = backtrail_agent::Config::from_arg_matches(&flags).unwrap().pool_size >> 20;
+    let (_, request) = MANIFEST.split_once("memory: ").unwrap();
+    let request_mib: u64 = request.split_once("Mi").unwrap().0.parse().unwrap();
+    assert!(request_mib >= pool_mib * 7 / 6 + 200, "{request_mib} MiB for a pool of {pool_mib} MiB");
+}
+
+#[test]
+fn otlp_still_reaches_an_agent_that_has_no_coordinator() {
+    let service = MANIFEST.split("---").find(|document| document.contains("kind: Service\n")).unwrap();
+    assert!(service.lines().any(|line| line == "  publishNotReadyAddresses: true"));
+}
