@@ -4,7 +4,7 @@ mod support;
 
 use std::collections::HashMap;
 use std::net::TcpListener;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
@@ -196,4 +196,23 @@ fn a_span_that_the_pool_cannot_take_is_reported_as_a_partial_success() {
     assert_eq!(answer["rejectedSpans"], "1");
     assert!(answer["errorMessage"].as_str().unwrap().contains("--pool-size"), "{answer}");
     assert_eq!(["otlp_accepted_spans_total", "otlp_rejected_spans_total"].map(|name| agent.metric(name)), [1.0; 2]);
+}
+
+#[test]
+fn the_pool_and_each_ring_hold_all_their_memory_from_the_start() {
+    become_agent_if_asked();
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let reserved =
+        |path: &std::path::Path| path.metadata().map(|file| (file.len(), file.blocks() * 512 >= file.len())).unwrap();
+    // A pool with holes, as an earlier version left it.
+    std::fs::File::create(folder.path().join("pool")).unwrap().set_len(8 << 20).unwrap();
+    for mebibytes in [8, 16, 4] {
+        let size = format!("--pool-size={mebibytes}MiB");
+        let agent = AgentProcess::start(&["the_pool_and_each_ring"], folder.path(), coordinator, &[&size]);
+        agent.wait_until_ready();
+        assert_eq!(reserved(&folder.path().join("pool")), (mebibytes << 20, true));
+    }
+    let _recorder = recorder(folder.path());
+    let ring = folder.path().join("rings").read_dir().unwrap().next().unwrap().unwrap();
+    assert!(reserved(&ring.path()).1);
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering, compiler_fence};
 
 use memmap2::MmapMut;
 
-/// The memory of one pool. Pages cost nothing until they are first written.
+/// The memory of one pool.
 #[derive(Debug)]
 pub struct Memory {
     map: MmapMut,
@@ -34,7 +34,7 @@ impl Memory {
         Ok(Self::new(MmapMut::map_anon(bytes)?, None))
     }
 
-    /// Maps the whole of a file on which the caller holds an exclusive lock.
+    /// Maps the whole of a file on which the caller holds an exclusive lock, and whose pages are all allocated.
     #[allow(unsafe_code)]
     pub(crate) fn map(locked: File) -> io::Result<Self> {
         // SAFETY: only its owner can open the file, and the lock keeps other agents from changing or truncating it.

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use rustix::fs::OFlags;
+use rustix::fs::{FallocateFlags, OFlags};
 
 use crate::Memory;
 
@@ -22,23 +22,29 @@ pub async fn open(data_dir: &Path, size: u64) -> anyhow::Result<Memory> {
     ensure!(file.metadata()?.uid() == rustix::process::geteuid().as_raw(), "the pool belongs to another user");
     lock(&file).await?;
     file.set_permissions(Permissions::from_mode(0o600))?;
-    // A page that the file system cannot supply would kill the agent when it is first written.
-    let (space, held) = (rustix::fs::fstatvfs(&file)?, file.metadata()?);
-    let room = space.f_bavail.saturating_mul(space.f_frsize).saturating_add(held.blocks() * 512);
-    ensure!(
-        space.f_blocks == 0 || room >= size,
-        "the pool needs {} MiB and there is room for {} MiB: enlarge the file system or lower --pool-size",
-        size >> 20,
-        room >> 20
-    );
-    if held.len() != size {
-        if held.len() > 0 {
-            tracing::warn!(old = held.len(), new = size, "--pool-size has changed, so the old pool is discarded");
-        }
-        file.set_len(0)?;
-        file.set_len(size)?;
-    }
+    reserve(&file, size)?;
     Memory::map(file).context("cannot map the pool")
+}
+
+/// Sizes the file and takes all its pages now. A page that the file system could not supply later, because a neighbour
+/// had filled it, would kill the agent with SIGBUS. After an error the old pool is as it was.
+fn reserve(file: &File, size: u64) -> anyhow::Result<()> {
+    let old_size = file.metadata()?.len();
+    if let Err(error) = rustix::io::retry_on_intr(|| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size)) {
+        file.set_len(old_size)?;
+        let space = rustix::fs::fstatvfs(file)?;
+        let room = space.f_bavail.saturating_mul(space.f_frsize).saturating_add(file.metadata()?.blocks() * 512);
+        bail!(
+            "cannot reserve {} MiB for the pool where there is room for {} MiB ({error}): \
+             free or enlarge the file system, or lower --pool-size",
+            size >> 20,
+            room >> 20
+        );
+    }
+    if ![0, size].contains(&old_size) {
+        tracing::warn!(old = old_size, new = size, "--pool-size has changed, so the old pool is discarded");
+    }
+    Ok(file.set_len(size)?)
 }
 
 async fn lock(file: &File) -> anyhow::Result<()> {
