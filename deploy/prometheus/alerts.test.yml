@@ -38,6 +38,7 @@ tests:
       - {series: 'backtrail_store_disk_capacity_bytes', values: 100+0x30}
       - {series: 'backtrail_store_repairs_total', values: 0+0x9 1+0x20}
       - {series: 'backtrail_store_failed_repairs_total', values: 0+0x30}
+      - {series: 'backtrail_store_disagrees{subject="clock"}', values: 1+0x30}
       - {series: 'up{job="backtrail-stores"}', values: 0+0x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -54,6 +55,7 @@ tests:
           - {labels: '{alertname="BacktrailShardStalled"}', value: 1}
           - {labels: '{alertname="BacktrailDiskFilling"}', value: 1}
           - {labels: '{alertname="BacktrailDiskDamaged"}', value: 1}
+          - {labels: '{alertname="BacktrailStoreDisagrees"}', value: 1}
           - {labels: '{alertname="BacktrailNodeDown"}', value: 1}
 
   - name: pending triggers page when no coordinator is left to report anything

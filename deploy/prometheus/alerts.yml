@@ -65,6 +65,11 @@ groups:
         expr: increase(backtrail_store_repairs_total[1h]) + increase(backtrail_store_failed_repairs_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} found damaged data on its disk."}
+      - alert: BacktrailStoreDisagrees
+        expr: backtrail_store_disagrees == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The {{ $labels.subject }} of {{ $labels.instance }} differs from the other store nodes'."}
       - alert: BacktrailNodeDown
         expr: up{job=~"backtrail.*"} == 0
         for: 5m

@@ -11,7 +11,6 @@ use serde_json::{Value, json};
 
 use crate::error::Failure;
 use crate::json::time_ns;
-use crate::params::now_unix_ns;
 use crate::{Api, Fleet, FleetHost};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -90,7 +89,7 @@ pub(crate) async fn sample_ledger(api: &Api) {
             if history.len() == SAMPLES {
                 history.pop_front();
             }
-            history.push_back((now_unix_ns(), total(&fleet)));
+            history.push_back((api.now_unix_ns(), total(&fleet)));
         }
         tokio::time::sleep(SAMPLE_INTERVAL).await;
     }

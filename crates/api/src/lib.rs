@@ -78,9 +78,13 @@ impl Api {
     }
 
     /// Adds forwarding's metrics to the node's, if it is on.
+    fn now_unix_ns(&self) -> u64 {
+        self.store.now_unix_us().saturating_mul(1000)
+    }
+
     pub fn export_metrics(&self, metrics: &Metrics) {
         if let Some(forwarder) = self.forwarder.clone() {
-            forwarder.export(metrics);
+            forwarder.export(metrics, Arc::downgrade(&self.store));
         }
     }
 

@@ -1,34 +1,39 @@
 //! Query parameters, with errors that name the parameter and say what it takes.
 
 use std::str::FromStr;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
+use crate::Api;
 use crate::error::Failure;
 
 /// The parameters that have not been taken yet. Empty ones, which forms send, are left out.
-pub(crate) struct Params(Vec<(String, String)>);
+pub(crate) struct Params {
+    pairs: Vec<(String, String)>,
+    /// The store whose time a "duration ago" counts from.
+    api: Api,
+}
 
-impl<S: Sync> FromRequestParts<S> for Params {
+impl FromRequestParts<Api> for Params {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, Failure> {
         let Query::<Vec<(String, String)>>(mut pairs) = Query::try_from_uri(&parts.uri).map_err(Failure::bad)?;
         pairs.retain(|(_, value)| !value.is_empty());
-        Ok(Self(pairs))
+        Ok(Self { pairs, api: api.clone() })
     }
 }
 
 impl Params {
     pub fn rename(&mut self, new_name: impl Fn(&str) -> String) {
-        self.0.iter_mut().for_each(|(name, _)| *name = new_name(name));
+        self.pairs.iter_mut().for_each(|(name, _)| *name = new_name(name));
     }
 
     pub fn all(&mut self, name: &str) -> Vec<String> {
-        self.0.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
+        self.pairs.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
     }
 
     pub fn text(&mut self, name: &str) -> Result<Option<String>, Failure> {
@@ -66,19 +71,20 @@ impl Params {
     }
 
     pub fn time_ns(&mut self, name: &str) -> Result<Option<u64>, Failure> {
+        let api = self.api.clone();
         self.take(name, "a time such as 2027-01-05T02:40:00Z, or a duration ago such as 15m", |text| {
             // The plus sign of an offset arrives as a space unless the client escaped it.
             let time = text.parse::<jiff::Timestamp>().or_else(|_| text.replace(' ', "+").parse());
             match time {
                 Ok(time) => Some(time.as_nanosecond().clamp(0, u64::MAX.into()) as u64),
-                Err(_) => Some(now_unix_ns().saturating_sub(duration_ns(text)?)),
+                Err(_) => Some(api.now_unix_ns().saturating_sub(duration_ns(text)?)),
             }
         })
     }
 
     /// Refuses what is left, since a misspelt filter would otherwise match everything.
     pub fn finish(self) -> Result<(), Failure> {
-        self.0.first().map_or(Ok(()), |(name, _)| Err(Failure::bad(format!("{name:?} is not a parameter here"))))
+        self.pairs.first().map_or(Ok(()), |(name, _)| Err(Failure::bad(format!("{name:?} is not a parameter here"))))
     }
 }
 
@@ -88,8 +94,4 @@ fn duration_ns(text: &str) -> Option<u64> {
 
 fn saturating_ns(duration: Duration) -> u64 {
     duration.as_nanos().try_into().unwrap_or(u64::MAX)
-}
-
-pub(crate) fn now_unix_ns() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, saturating_ns)
 }

@@ -120,6 +120,9 @@ pub trait Store: Send + Sync + 'static {
     /// The number of shards, which never changes.
     fn shards(&self) -> u32;
 
+    /// The time that the store nodes agree on, by which commits are dated. This node's own clock may be wrong.
+    fn now_unix_us(&self) -> u64;
+
     /// For each of these traces of one shard, its revisions from the first. Any replica may give revisions that it
     /// has, but only one known to be current may say that there are none.
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>>;

@@ -33,7 +33,7 @@ pub struct Config {
     #[arg(value_parser = parse::peer_address)]
     pub peers: Vec<String>,
 
-    /// How long a trace is kept after it was stored; the same on every store node
+    /// How long a trace is kept after it was stored. The value that most store nodes have is used
     #[arg(long, env = "BACKTRAIL_RETENTION", value_name = "DURATION", default_value = "72h")]
     #[arg(value_parser = at_least_a_second)]
     pub retention: Duration,
@@ -51,6 +51,9 @@ pub struct Config {
     /// or 1 with six --peers or more]
     #[arg(long, env = "BACKTRAIL_THREADS", value_name = "COUNT")]
     pub threads: Option<std::num::NonZeroUsize>,
+
+    #[arg(skip)]
+    pub wall_clock: crate::WallClock,
 
     #[command(flatten)]
     pub api: backtrail_api::Config,

@@ -4,9 +4,10 @@
 //! there until it expires. The leader decides which of a pack's seals win before it proposes the entry, so the index
 //! is only a cache of the log. One more group keeps the fleet's state and the placement of every group.
 //!
-//! [`shard`], [`fleet`], `layout`, `space`, `hearing` and `steering` hold the decisions, and do no I/O.
+//! [`shard`], [`fleet`], `agreement`, `layout`, `space`, `hearing` and `steering` hold the decisions, and do no I/O.
 
 pub mod admin;
+mod agreement;
 mod beat;
 mod bulk;
 mod client;
@@ -29,10 +30,11 @@ mod view;
 
 pub use client::StoreClient;
 pub use config::{Config, DEFAULT_SHARDS};
-pub use node::{bootstrap, run};
+pub use node::{WallClock, bootstrap, run};
 
 use backtrail_api::{Unavailable, blocking};
 
+/// This machine's own clock, which may be wrong. It sets timetables and gives the node's opinion, and dates nothing.
 fn unix_us() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64)
 }

@@ -1,5 +1,7 @@
 //! What store nodes are asked, by coordinators and by each other. Each request's comment names its answer.
 
+use std::time::Duration;
+
 use backtrail_model::{Class, HostId, Refusal, Text, Threshold, TraceId};
 use backtrail_pack::Extent;
 use backtrail_wire::store::Sync;
@@ -12,6 +14,7 @@ use crate::disk::log::Base;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
 use crate::raft::{Group, LogId, Types, Vote};
+use crate::shard::Horizon;
 use crate::space::Disk;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -134,6 +137,9 @@ pub struct Status {
     pub name: String,
     pub address: String,
     pub uptime_ms: u64,
+    /// The node's own clock and setting.
+    pub unix_us: u64,
+    pub retention: Duration,
     pub is_stopping: bool,
     pub disk: Disk,
     /// How many are in touch.
@@ -163,6 +169,8 @@ pub struct ReplicaStatus {
     pub testimony: Testimony,
     pub applied: Option<u64>,
     pub log_bytes: u64,
+    /// The latest that the replica knows to be committed.
+    pub horizon: Horizon,
     /// It has heard from the other voters, and takes part in Raft.
     pub is_running: bool,
     /// Given by the leader alone.

@@ -10,6 +10,7 @@ use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
+use crate::shard::Horizon;
 
 openraft::declare_raft_types!(pub Types: D = Command, R = ());
 
@@ -29,7 +30,7 @@ pub fn node_id(address: &str) -> u64 {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Command {
-    /// On the leader's clock.
+    /// The time that the store nodes agreed on, or zero for an entry that needs no date.
     pub unix_us: u64,
     /// An encoded [`Note`].
     pub note: Bytes,
@@ -37,8 +38,8 @@ pub struct Command {
 }
 
 impl Command {
-    pub fn new(note: &Note, pack: Bytes) -> Self {
-        Self { unix_us: crate::unix_us(), note: crate::encode(note).into(), pack }
+    pub fn new(note: &Note, pack: Bytes, unix_us: u64) -> Self {
+        Self { unix_us, note: crate::encode(note).into(), pack }
     }
 
     pub fn of(entry: &Entry) -> Option<&Self> {
@@ -52,7 +53,8 @@ impl fmt::Display for Command {
     }
 }
 
-/// What a command does. The first two go to a shard, and the rest to the fleet's group.
+/// What a command does. `Written`, `Forwarded` and `Expire` go to a shard, and the rest to the fleet's group. Logs hold
+/// each variant by its place in this list, so a new one goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
     /// The places of the pack's entries that are written. The others lost, were refused or are repeats.
@@ -64,6 +66,7 @@ pub enum Note {
         sequence: u64,
     },
     Layout(Layout),
+    Expire(Horizon),
 }
 
 /// About the memory that an entry takes.

@@ -66,16 +66,23 @@ impl Catalog for MemoryCatalog {
     }
 }
 
-/// What has expired: whatever was written before this time, or at this position or a lower one.
-#[derive(Clone, Copy, Debug, Default)]
+/// What has expired: whatever was written at this position or a lower one.
+///
+/// It is a position and not a time, so that it can never apply to what is written after it was decided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Horizon {
-    pub unix_us: u64,
     pub position: u64,
+    /// The index may drop expired keys from before this time. Their traces then read as `unknown`, not as `expired`.
+    pub forget_before_us: u64,
 }
 
 impl Horizon {
     fn keeps(self, placed: &Placed) -> bool {
-        placed.unix_us >= self.unix_us && placed.stored.position > self.position
+        placed.stored.position > self.position
+    }
+
+    pub fn forgets(self, placed: &Placed) -> bool {
+        !self.keeps(placed) && placed.unix_us < self.forget_before_us
     }
 }
 
@@ -273,7 +280,7 @@ mod tests {
         let mut shard = Shard::default();
         shard.write(&[seal(1, 0, 0)], ALL);
         shard.write(&[seal(2, 1, 0)], ALL);
-        shard.horizon.unix_us = 2;
+        shard.horizon.position = 1;
         assert_eq!(shard.read(), None);
         assert_eq!(shard.write(&[seal(3, 2, 0), seal(3, 0, 0)], ALL), [Conflict, Committed]);
         assert_eq!(shard.read().unwrap(), [[3]]);

@@ -58,6 +58,8 @@ pub struct Seen {
     pub asked: Instant,
     /// When its disk last had room for every class, or else when this process learned of the node.
     pub had_room: Instant,
+    /// When that status arrived.
+    pub answered: Instant,
     /// Since when nothing has listened at the address.
     pub refused: Option<Instant>,
     /// At least one poll has ended.
@@ -155,7 +157,9 @@ impl View {
             return peer.clone();
         }
         let (asked, had_room) = (Instant::now(), Instant::now());
-        let seen = Seen { status: None, asked, had_room, refused: None, was_tried: false, is_down: false }.into();
+        let seen =
+            Seen { status: None, asked, answered: asked, had_room, refused: None, was_tried: false, is_down: false }
+                .into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, &self.readers_dialer));
         let (control, bulk) = (Link::new(address, &self.dialer), Bulk::new(address, &self.dialer));
         let peer = Arc::new(Peer { address: address.into(), control, bulk, questions, extents, seen });
@@ -321,6 +325,7 @@ impl View {
                     status: Some(status.into()),
                     asked,
                     had_room,
+                    answered: Instant::now(),
                     refused: None,
                     was_tried: true,
                 };

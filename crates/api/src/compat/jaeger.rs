@@ -16,7 +16,7 @@ use super::survey::{Found, Query, Skimmed, take_attributes};
 use super::viewable::NeverEmpty;
 use super::warned::Warned;
 use crate::error::Failure;
-use crate::params::{Params, now_unix_ns};
+use crate::params::Params;
 use crate::reader::{Opened, Wanted};
 use crate::search::{Bounds, MAX_LIMIT, Terms};
 use crate::spans::{Framed, Window};
@@ -141,7 +141,7 @@ async fn operations(api: State<Api>, params: Params) -> Result<Json<Value>, Erro
 
 async fn dependencies(api: State<Api>, mut params: Params) -> Result<Json<Value>, Error> {
     let to_ns = |ms: u64| ms.saturating_mul(1_000_000);
-    let end = params.number("endTs")?.map_or_else(now_unix_ns, to_ns);
+    let end = params.number("endTs")?.map_or_else(|| api.now_unix_ns(), to_ns);
     let start = end.saturating_sub(to_ns(params.number("lookback")?.unwrap_or(DAY_MS)));
     let service = params.text("service")?;
     let bounds = Bounds { start_unix_ns: start..=end, ..Bounds::default() };

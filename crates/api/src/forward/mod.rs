@@ -7,7 +7,7 @@ mod backend;
 mod labelled;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -26,10 +26,9 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::otlp::bytes_of;
-use crate::params::now_unix_ns;
 use crate::reader::ahead;
 use crate::spans::{self, Window};
-use crate::{Api, Commit, Replica, Revision, Unavailable};
+use crate::{Api, Commit, Replica, Revision, Store, Unavailable};
 
 /// Requests stay well under the 4 MiB that many backends allow, unless a single span is larger.
 const BATCH_BYTES: usize = 1 << 20;
@@ -52,9 +51,9 @@ struct Progress {
 }
 
 impl Progress {
-    fn lag_ms(&self) -> u64 {
+    fn lag_ms(&self, now_unix_us: u64) -> u64 {
         let oldest = self.waiting_since_unix_us.values().min();
-        oldest.map_or(0, |oldest| (now_unix_ns() / 1000).saturating_sub(*oldest) / 1000)
+        oldest.map_or(0, |oldest| now_unix_us.saturating_sub(*oldest) / 1000)
     }
 }
 
@@ -72,7 +71,7 @@ impl Forwarder {
         self.progress.lock().expect("no holder panics")
     }
 
-    pub fn export(self: Arc<Self>, metrics: &Metrics) {
+    pub fn export(self: Arc<Self>, metrics: &Metrics, store: Weak<dyn Store>) {
         let revisions = metrics.counter("forwarded_revisions_total", "Revisions that this node has forwarded.");
         let rejected = metrics.counter("forward_rejected_spans_total", "Spans that the backend refused for good.");
         let retries = metrics.counter("forward_retries_total", "Failed attempts to forward, each tried again.");
@@ -82,7 +81,7 @@ impl Forwarder {
             Metrics::advance(&revisions, progress.revisions);
             Metrics::advance(&rejected, progress.rejected_spans);
             Metrics::advance(&retries, progress.retries);
-            lag.set(progress.lag_ms() as f64 / 1000.0);
+            lag.set(progress.lag_ms(store.upgrade().map_or(0, |store| store.now_unix_us())) as f64 / 1000.0);
         });
     }
 
@@ -280,6 +279,6 @@ pub(crate) async fn status(api: State<Api>) -> Json<serde_json::Value> {
     };
     let mut status = json!(progress);
     status["enabled"] = true.into();
-    status["lag_ms"] = progress.lag_ms().into();
+    status["lag_ms"] = progress.lag_ms(api.store.now_unix_us()).into();
     Json(status)
 }

@@ -97,6 +97,10 @@ impl State {
 
 #[async_trait]
 impl Store for Memory {
+    fn now_unix_us(&self) -> u64 {
+        std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+    }
+
     fn shards(&self) -> u32 {
         SHARDS
     }

@@ -1,6 +1,7 @@
 //! `backtrail status`: the nodes and the ledger.
 
 use std::io::Write;
+use std::time::Duration;
 
 use backtrail_model::Class;
 use bytesize::ByteSize;
@@ -30,6 +31,7 @@ struct Cluster {
     coordinators: Vec<Coordinator>,
     missing_replicas: u64,
     leaderless_groups: u64,
+    retention_seconds: u64,
 }
 
 #[derive(Deserialize)]
@@ -50,9 +52,31 @@ struct Store {
     disk_capacity_bytes: Option<u64>,
     /// The lowest class that its disk has room for.
     admits: Option<String>,
+    /// The subjects on which the other nodes outvote it.
+    #[serde(default)]
+    disagrees: Vec<String>,
+    clock_offset_ms: Option<i64>,
+    retention_seconds: Option<u64>,
 }
 
 impl Store {
+    /// A line for each subject on which the node is outvoted.
+    fn warnings(&self, cluster: &Cluster) -> String {
+        let seconds = |seconds: u64| humantime::format_duration(Duration::from_secs(seconds));
+        let offset_ms = self.clock_offset_ms.unwrap_or_default();
+        let warning = |subject: &String| {
+            let problem = if subject == "clock" {
+                let way = if offset_ms > 0 { "ahead of" } else { "behind" };
+                format!("a clock {} {way} the others'", seconds((offset_ms.unsigned_abs() + 500) / 1000))
+            } else {
+                let own = seconds(self.retention_seconds.unwrap_or_default());
+                format!("--retention {own}, and the cluster uses {}", seconds(cluster.retention_seconds))
+            };
+            format!("WARNING: {} has {problem}\n", harmless(self.name.as_ref().unwrap_or(&self.address)))
+        };
+        self.disagrees.iter().map(warning).collect()
+    }
+
     fn state(&self) -> &'static str {
         match self.admits.as_deref() {
             _ if self.standing.eq_ignore_ascii_case("leaving") => {
@@ -127,6 +151,7 @@ fn nodes(cluster: &Cluster) -> String {
             (count(cluster.missing_replicas, "replica"), count(cluster.leaderless_groups, "group"));
         lines += &format!("WARNING: {replicas} missing, {groups} unable to store\n");
     }
+    lines.extend(cluster.stores.iter().map(|store| store.warnings(cluster)));
     let coordinators: Vec<_> = cluster.coordinators.iter().map(|coordinator| harmless(&coordinator.name)).collect();
     let names = if coordinators.is_empty() { "NONE, so nothing is collected".into() } else { coordinators.join(", ") };
     format!("{lines}\nCoordinators: {names}\n")

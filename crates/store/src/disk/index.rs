@@ -6,7 +6,6 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use lsm_tree::compaction::filter::Context;
@@ -17,7 +16,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::shard::{Catalog, Key, Placed};
+use crate::shard::{Catalog, Horizon, Key, Placed};
 
 /// Longer than every other key, and after them all.
 const PROGRESS_KEY: &[u8] = &[0xff; 37];
@@ -28,6 +27,7 @@ pub struct Progress {
     /// Every entry below this position is indexed.
     pub next: u64,
     pub forwarded: u64,
+    pub horizon: Horizon,
 }
 
 pub struct Index {
@@ -55,7 +55,9 @@ impl Index {
         let config = config.filter_block_partitioning_policy(paged()).index_block_partitioning_policy(paged());
         let tree = config.open().map_err(io::Error::other)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX))?.unwrap_or_default();
+        // Versions before 0.4.0 wrote no horizon. Two zeros after their value are the default one, and are otherwise unread.
+        let padded = |value: Slice| Slice::from([&value[..], &[0, 0]].concat());
+        let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((Self { tree, sequence, forget, unsaved: RwLock::default() }, progress))
     }
 
@@ -68,9 +70,9 @@ impl Index {
         unsaved.newest.len() + unsaved.saving.len()
     }
 
-    /// Writes what is in memory, and merges tables. Merging drops keys from before `forget_unix_us`.
-    pub fn save(&self, progress: Progress, forget_unix_us: u64) -> io::Result<()> {
-        self.forget.0.store(forget_unix_us, Relaxed);
+    /// Writes what is in memory, and merges tables. Merging drops the keys that the horizon lets go.
+    pub fn save(&self, progress: Progress) -> io::Result<()> {
+        *self.forget.0.lock().expect("no holder panics") = progress.horizon;
         let saving = {
             let Unsaved { newest, saving } = &mut *self.unsaved.write();
             // Keys are left over in `saving` only if the last save failed.
@@ -154,9 +156,9 @@ fn check_manifest(dir: &Path) -> io::Result<()> {
     if rest.starts_with(&xxh3_128(&manifest).to_le_bytes()) { Ok(()) } else { Err(damaged()) }
 }
 
-/// Drops the keys written before a time, in µs.
+/// Drops the keys that a horizon forgets.
 #[derive(Clone, Default)]
-struct Forget(Arc<AtomicU64>);
+struct Forget(Arc<std::sync::Mutex<Horizon>>);
 
 impl Factory for Forget {
     fn name(&self) -> &str {
@@ -170,7 +172,7 @@ impl Factory for Forget {
 
 impl CompactionFilter for Forget {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let is_old = |placed: Placed| placed.unix_us < self.0.load(Relaxed);
+        let is_old = |placed: Placed| self.0.lock().expect("no holder panics").forgets(&placed);
         let is_old = item.key() != &PROGRESS_KEY && postcard::from_bytes(&item.value()?).is_ok_and(is_old);
         Ok(if is_old { Verdict::Destroy } else { Verdict::Keep })
     }
@@ -194,7 +196,7 @@ mod tests {
     }
 
     /// Saves and reopens the index `rounds` times, overwriting some keys in each.
-    fn fill(dir: &Path, rounds: u64, forget_unix_us: u64) -> MemoryCatalog {
+    fn fill(dir: &Path, rounds: u64, horizon: Horizon) -> MemoryCatalog {
         let (mut model, mut random) = (MemoryCatalog::new(), StdRng::seed_from_u64(1));
         for round in 0..rounds {
             let (index, progress) = open(dir).unwrap();
@@ -203,18 +205,21 @@ mod tests {
                 (0..50).map(|_| (Key::Revision(random.random_range(0..400).into(), 1), placed(round))).collect();
             model.extend(new.clone());
             index.insert(new);
-            index.save(Progress { next: round + 1, forwarded: 0 }, forget_unix_us).unwrap();
+            index.save(Progress { next: round + 1, forwarded: 0, horizon }).unwrap();
         }
         model
     }
 
     #[test]
     fn the_newest_value_survives_merges_and_restarts_and_old_keys_are_forgotten() {
-        let dir = tempfile::tempdir().unwrap();
-        let model = fill(&dir.path().join("index"), 30, 5);
-        let (index, _) = open(&dir.path().join("index")).unwrap();
-        for (key, placed) in model {
-            assert_eq!(index.get(key).unwrap(), Some(placed).filter(|placed| placed.unix_us >= 5));
+        // A key goes only if it is both old and expired.
+        for (position, forget_before_us) in [(20, 5), (4, 20)] {
+            let dir = tempfile::tempdir().unwrap();
+            let model = fill(&dir.path().join("index"), 30, Horizon { position, forget_before_us });
+            let (index, _) = open(&dir.path().join("index")).unwrap();
+            for (key, placed) in model {
+                assert_eq!(index.get(key).unwrap(), Some(placed).filter(|placed| placed.unix_us >= 5));
+            }
         }
     }
 
@@ -222,7 +227,7 @@ mod tests {
     fn a_flipped_bit_in_any_file_gives_an_error_or_the_right_answer() {
         let dir = tempfile::tempdir().unwrap();
         let (dir, mut random) = (dir.path().join("index"), StdRng::seed_from_u64(2));
-        let model = fill(&dir, 2, 0);
+        let model = fill(&dir, 2, Horizon::default());
         drop(open(&dir).unwrap());
         let files = [&dir, &dir.join("tables")].map(|dir| std::fs::read_dir(dir).unwrap());
         let files = files.into_iter().flatten().map(|file| file.unwrap().path()).filter(|path| path.is_file());

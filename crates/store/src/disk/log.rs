@@ -34,7 +34,7 @@ const READ_BYTES: u64 = 2 << 20;
 pub struct Base {
     pub last: Option<LogId>,
     pub membership: Membership,
-    /// The fleet's state. A shard's is empty, since the entries have expired.
+    /// The fleet's state, or a shard's horizon.
     pub state: Bytes,
 }
 
@@ -53,7 +53,7 @@ pub enum ReadError {
 }
 
 pub struct Log {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     jobs: mpsc::Sender<Job>,
 }
 
@@ -103,7 +103,7 @@ impl State {
         (place < self.recent.len()).then(|| self.recent.range(place..).map(|(entry, _)| entry))
     }
 
-    fn segment(&self, index: u64) -> Option<&Segment> {
+    pub fn segment(&self, index: u64) -> Option<&Segment> {
         let segment = self.segments.get(self.segments.partition_point(|segment| segment.next() <= index));
         segment.filter(|segment| segment.first <= index)
     }
@@ -268,11 +268,11 @@ impl Log {
             .map_or(Duration::ZERO, |(_, since)| since.elapsed())
     }
 
-    /// The last committed entry of the oldest closed segments that hold nothing from `unix_us` or later.
-    pub fn last_before(&self, unix_us: u64) -> Option<LogId> {
+    /// The last entry of the closed, committed segments that hold nothing after `position`.
+    pub fn last_closed(&self, position: u64) -> Option<LogId> {
         let state = self.shared.state.lock();
         let is_over = |segment: &&Segment| {
-            segment.is_closed && segment.newest_unix_us < unix_us && segment.next() <= state.committed.next_index()
+            segment.is_closed && segment.next() - 1 <= position && segment.next() <= state.committed.next_index()
         };
         state.segments.iter().take_while(is_over).last().map(|segment| segment.log_id(segment.next() - 1))
     }

@@ -86,3 +86,19 @@ async fn a_bad_record_is_cut_off_if_it_may_be_torn_and_otherwise_kept_for_repair
     log.repair(&entries[1]).unwrap();
     assert_eq!(log.read(0..4).unwrap(), entries[..4]);
 }
+
+#[tokio::test]
+async fn the_old_entries_end_at_the_first_young_one_and_a_date_from_the_future_holds_none_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = open(dir.path());
+    for (unix_us, index) in [0, 10, 0, 9999, 20, 40, 5, 9999, 0].into_iter().zip(0..) {
+        let command = Command { unix_us, note: "note".into(), pack: vec![0; 12_000].into() };
+        log.append(vec![Entry { log_id: log_id(1, 1, index), payload: EntryPayload::Normal(command) }], || {});
+        log.flush().await.unwrap();
+    }
+    log.set_committed(Some(log_id(1, 1, 3)));
+    assert_eq!(log.last_older(0, 50, 100), Some(2), "only committed entries expire");
+    log.set_committed(log.last());
+    assert_eq!([10, 11, 21, 41].map(|before_us| log.last_older(0, before_us, 100)), [None, Some(2), Some(4), Some(6)]);
+    assert_eq!((log.last_older(6, 50, 100), log.last_older(0, 10_000, 20_000)), (None, Some(8)));
+}

@@ -1,5 +1,6 @@
 //! What a store node keeps on disk.
 
+mod dates;
 mod direct;
 pub mod index;
 pub mod log;

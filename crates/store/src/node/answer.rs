@@ -13,10 +13,10 @@ use foldhash::HashSet;
 use super::Context;
 use crate::layout::{REPLICAS, Standing};
 use crate::protocol::{Inner, Request};
-use crate::raft::{Command, Note, node_id};
+use crate::raft::{Note, node_id};
 use crate::rpc::Message;
 use crate::shard::History;
-use crate::{blocking, unavailable, unix_us};
+use crate::{blocking, unavailable};
 
 const RELAY_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -111,7 +111,7 @@ impl Context {
             Inner::Fleet => {
                 let replica = self.fleet_replica()?;
                 replica.barrier().await?;
-                plain(replica.fleet.lock().fleet.view(unix_us() / 1000))
+                plain(replica.fleet.lock().fleet.view(self.now_us() / 1000))
             }
             Inner::Bootstrap { founders, shards } => plain(self.bootstrap(founders, shards).await?),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
@@ -136,7 +136,7 @@ impl Context {
         let block = self.read(shard, latest.seal.position, location.block).await?;
         let content = blocking(move || Content::read(&block, location.slot)).await.map_err(unavailable)?;
         let Evidence { gaps, triggers, headline, skeleton, .. } = content.evidence.unwrap_or_default();
-        let age_ms = unix_us().saturating_sub(latest.committed_unix_us) / 1000;
+        let age_ms = self.now_us().saturating_sub(latest.committed_unix_us) / 1000;
         Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, gaps, headline, skeleton }))
     }
 
@@ -146,14 +146,15 @@ impl Context {
             self.syncs.join((), self.notes.coordinator_count(), async |all| all).await;
         }
         let leader = replica.leadership()?;
-        let propose = |sync| replica.propose_as(leader, Command::new(&Note::Sync(sync), Bytes::new()));
+        let propose = async |sync| replica.propose_as(leader, replica.command(&Note::Sync(sync), Bytes::new())?).await;
+        let unix_ms = self.now_us() / 1000;
         if replica.fleet.lock().fleet.has_new_pool(&sync) {
             let _registering = self.registering.lock().await;
             // The log may still hold a registration whose request was given up. An empty sync is applied after it.
             propose(Box::default()).await?;
             self.dispatcher.lock().screen(&replica.fleet.lock().fleet, &mut sync);
             propose(sync.clone()).await?;
-        } else if replica.fleet.lock().fleet.is_news(&sync, unix_us() / 1000) {
+        } else if replica.fleet.lock().fleet.is_news(&sync, unix_ms) {
             propose(sync.clone()).await?;
         }
         let now_ms = self.started.elapsed().as_millis() as u64;

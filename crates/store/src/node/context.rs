@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use super::WallClock;
 use super::metrics::Metrics;
 use super::notes::Notes;
 use crate::beat::{self, BEAT};
@@ -39,7 +40,11 @@ pub struct Context {
     pub key: ClusterKey,
     pub data_dir: PathBuf,
     pub lock: Arc<File>,
+    /// This node's own setting and clock, which are only its opinion.
     pub retention: Duration,
+    pub(super) wall_clock: WallClock,
+    /// The last time that the nodes agreed on, and when that was.
+    pub(super) confirmed_time: Mutex<Option<(u64, Instant)>>,
     pub rebuild_after: Duration,
     max_disk: u64,
     pub started: Instant,
@@ -61,7 +66,7 @@ pub struct Context {
     /// Held while a sync with a new pool is screened and committed.
     pub registering: tokio::sync::Mutex<()>,
     pub dispatcher: Mutex<Dispatcher>,
-    pub catch_up: Arc<CatchUp>,
+    pub catch_up: CatchUp,
     pub syncs: Gathering<(), ()>,
     pub notes: Notes,
     pub api: Mutex<Option<Api>>,
@@ -78,7 +83,9 @@ impl Context {
             key: node.cluster_key,
             data_dir: config.data_dir.clone(),
             lock,
-            retention: config.retention.min(Duration::from_micros(u64::MAX / 4)),
+            retention: config.retention,
+            wall_clock: config.wall_clock.clone(),
+            confirmed_time: <_>::default(),
             rebuild_after: config.rebuild_after,
             max_disk: config.max_disk.unwrap_or(u64::MAX),
             started: Instant::now(),
@@ -170,6 +177,8 @@ impl Context {
             name: self.name.clone(),
             address: self.address.clone(),
             uptime_ms: self.started.elapsed().as_millis() as u64,
+            unix_us: self.wall_clock.unix_us(),
+            retention: self.retention,
             is_stopping: self.stopping.is_cancelled(),
             disk: self.disk(),
             coordinators: self.notes.coordinator_count(),

@@ -2,7 +2,7 @@
 
 use std::sync::Weak;
 
-use backtrail_node::prometheus::{Histogram, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
+use backtrail_node::prometheus::{Gauge, Histogram, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
 use openraft::LogIdOptionExt;
 
 use super::Context;
@@ -23,6 +23,8 @@ pub struct Metrics {
     pub disk_used: IntGauge,
     pub disk_capacity: IntGauge,
     pub admits: IntGaugeVec,
+    pub clock_offset: Gauge,
+    pub disagrees: IntGaugeVec,
 }
 
 impl Metrics {
@@ -44,6 +46,9 @@ impl Metrics {
             nodes_down: metrics.gauge("nodes_down", "Store nodes that do not answer this one."),
             disk_used: metrics.gauge("disk_used_bytes", "Bytes in the data folder."),
             disk_capacity: metrics.gauge("disk_capacity_bytes", "Bytes that the data folder may grow to."),
+            clock_offset: metrics
+                .float_gauge("clock_offset_seconds", "How far this node's clock is ahead of the others'."),
+            disagrees: metrics.gauge_vec("disagrees", "1 while this node is outvoted on the subject.", &["subject"]),
             admits: metrics.gauge_vec("disk_admits", "1 while this node's disk has room for the class.", &["class"]),
         }
     }

@@ -1,6 +1,7 @@
 //! A store node.
 
 mod answer;
+mod clock;
 mod context;
 mod metrics;
 mod notes;
@@ -17,6 +18,7 @@ use anyhow::{Context as _, bail, ensure};
 use axum::http::StatusCode;
 use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
+pub use clock::WallClock;
 pub use context::Context;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};

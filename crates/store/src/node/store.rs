@@ -168,6 +168,10 @@ impl Store for Context {
         self.view.layout().map_or(1, |layout| layout.shards())
     }
 
+    fn now_unix_us(&self) -> u64 {
+        self.now_us()
+    }
+
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
         let all_known = |histories: Vec<History>| histories.into_iter().map(History::revisions).map(Ok).collect();
         if self.view.leader(shard).is_some()
@@ -281,10 +285,13 @@ impl Store for Context {
 
     async fn cluster(&self) -> serde_json::Value {
         let Ok(layout) = self.layout() else { return json!({}) };
+        let poll = self.poll_clocks();
         let stores = layout.members.iter().map(|(address, standing)| {
             let seen = self.view.peer(address).seen();
             let (fresh, places) = (seen.fresh(), layout.places.iter().filter(|nodes| nodes.contains(address)));
             let replicas = fresh.iter().flat_map(|status| status.replicas.iter().flatten());
+            let dissent = poll.dissent(address).filter(|_| fresh.is_some());
+            let subjects = dissent.iter().flat_map(|dissent| dissent.subjects());
             json!({
                 "name": seen.status.as_ref().map(|status| &status.name),
                 "address": address,
@@ -295,6 +302,9 @@ impl Store for Context {
                 "waiting": replicas.filter(|replica| !replica.is_running).count(),
                 "disk_used_bytes": fresh.map(|status| status.disk.used),
                 "disk_capacity_bytes": fresh.map(|status| status.disk.capacity),
+                "clock_offset_ms": dissent.map(|dissent| dissent.clock_offset_us / 1000),
+                "retention_seconds": fresh.map(|status| status.retention.as_secs()),
+                "disagrees": subjects.filter_map(|(name, disagrees)| disagrees.then_some(name)).collect::<Vec<_>>(),
                 "admits": fresh.and_then(|status| status.disk.admits()).map(Class::name),
             })
         });
@@ -324,7 +334,7 @@ impl Store for Context {
             "down_coordinators": down.collect::<Vec<_>>(),
             "missing_replicas": self.missing_replicas(&layout),
             "leaderless_groups": self.leaderless_groups(&layout),
-            "retention_seconds": self.retention.as_secs(),
+            "retention_seconds": poll.agreement.retention.as_secs(),
         })
     }
 }

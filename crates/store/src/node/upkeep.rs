@@ -90,6 +90,7 @@ impl Context {
             let following = self.follow_members(leading_since.elapsed() > RECOVERY);
             tokio::time::timeout(Duration::from_secs(2), following).await.ok();
             self.set_gauges(&layout);
+            self.report_dissent();
             beat::next(BEAT).await;
         }
     }

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::Replica;
-use crate::raft::{Command, Note};
+use crate::raft::Note;
 use crate::shard::{Decision, decide};
 
 /// A leader whose own disk is this far behind takes no more packs for now.
@@ -97,7 +97,7 @@ impl Replica {
         } else {
             let is_first = |place: &&u32| matches!(entries[**place as usize].part, Part::Seal { base: 0, .. });
             let (traces, bytes) = (decision.written.iter().filter(is_first).count(), pack.len());
-            self.propose_as(leader, Command::new(&Note::Written(decision.written), pack)).await?;
+            self.propose_as(leader, self.command(&Note::Written(decision.written), pack)?).await?;
             metrics.traces.inc_by(traces as u64);
             metrics.pack_bytes.inc_by(bytes as u64);
             metrics.commit_seconds.observe(started.elapsed().as_secs_f64());

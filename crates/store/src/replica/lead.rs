@@ -61,7 +61,7 @@ impl Replica {
 
     /// Returns once the note is applied here.
     pub async fn propose(&self, note: &Note) -> Result<(), Unavailable> {
-        self.propose_as(self.leadership()?, Command::new(note, Bytes::new())).await
+        self.propose_as(self.leadership()?, self.command(note, Bytes::new())?).await
     }
 
     pub async fn propose_as(&self, leader: Leader, command: Command) -> Result<(), Unavailable> {

@@ -23,8 +23,8 @@ use crate::disk::index::{Index, Progress};
 use crate::disk::log::{Limits, Log};
 use crate::hearing::{Finding, judge};
 use crate::node::Context;
-use crate::raft::{Group, LogId, Membership, Vote, founding_entry, log_id, node_id};
-use crate::{blocking, disk, unix_us};
+use crate::raft::{Group, Membership, Vote, founding_entry, log_id, node_id};
+use crate::{blocking, disk};
 
 const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
 const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
@@ -33,10 +33,6 @@ const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
 const SAVE_KEYS: usize = 24_000;
 const SAVE_LOG_BYTES: u64 = 48 << 20;
 const SAVE_TIME: Duration = Duration::from_secs(30);
-/// An expired trace is called `expired` for as long again as it was kept, and at least this long.
-const REMEMBER_EXPIRED: Duration = Duration::from_secs(3600);
-/// Expired packs stay on disk for this long, for reads that are under way.
-const READ_GRACE: Duration = Duration::from_secs(2);
 /// A replica is erased once the group has done without it for this long.
 const ERASE_AFTER: Duration = Duration::from_secs(3);
 
@@ -117,6 +113,7 @@ impl Replica {
             index,
             fleet: <_>::default(),
             forwarded: progress.forwarded.into(),
+            expiring: <_>::default(),
             unsaved_bytes: <_>::default(),
             applied: <_>::default(),
             appended: <_>::default(),
@@ -129,6 +126,7 @@ impl Replica {
             index_damaged: <_>::default(),
             closing: <_>::default(),
         };
+        replica.expiring.advance(progress.horizon);
         replica.restore(base.last.max(indexed), &base.state)?;
         Ok(replica.into())
     }
@@ -166,6 +164,7 @@ impl Replica {
         tokio::select! {
             end = self.tend(raft, opened) => end,
             end = steering => end,
+            end = self.expire() => end,
         }
     }
 
@@ -261,12 +260,7 @@ impl Replica {
             ..Default::default()
         };
         let (context, storage) = (&self.context, Storage(self.clone()));
-        let network = Network {
-            view: context.view.clone(),
-            group: self.group,
-            is_deaf: self.leading.is_deaf.clone(),
-            catch_up: context.catch_up.clone(),
-        };
+        let network = Network { group: self.group, is_deaf: self.leading.is_deaf.clone(), context: context.clone() };
         let raft = Raft::new(context.id, config.validate()?.into(), network, storage.clone(), storage).await?;
         Ok(self.raft.get_or_init(|| raft))
     }
@@ -310,12 +304,6 @@ impl Replica {
         }
     }
 
-    /// The last entry of the segments that can go: a shard's expired ones, or the fleet's closed ones.
-    pub(super) fn spent(&self) -> Option<LogId> {
-        let expired_us = self.horizon().unix_us.saturating_sub(READ_GRACE.as_micros() as u64);
-        self.log.last_before(if self.index.is_some() { expired_us } else { u64::MAX })
-    }
-
     /// The group's membership, if this replica has entries and the group is whole without it.
     fn membership_without_me(&self) -> Option<Membership> {
         let context = &self.context;
@@ -354,9 +342,11 @@ impl Replica {
     fn save_index(&self) -> io::Result<()> {
         let Some(index) = &self.index else { return Ok(()) };
         self.unsaved_bytes.store(0, Relaxed);
-        let progress = Progress { next: self.applied().next_index(), forwarded: self.forwarded.load(Relaxed) };
-        let remembered = self.context.retention.saturating_add(self.context.retention.max(REMEMBER_EXPIRED));
-        index.save(progress, unix_us().saturating_sub(remembered.as_micros() as u64))
+        index.save(Progress {
+            next: self.applied().next_index(),
+            forwarded: self.forwarded.load(Relaxed),
+            horizon: self.horizon(),
+        })
     }
 }
 

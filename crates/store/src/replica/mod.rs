@@ -1,6 +1,7 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
 mod catch_up;
+mod expiry;
 mod heads;
 mod ingest;
 mod lead;
@@ -37,7 +38,7 @@ use crate::protocol::{Inner, ReplicaStatus, Request};
 use crate::raft::{Command, Entry, Group, LogId, Note, Types};
 use crate::rpc::Message;
 use crate::shard::{self, History, Horizon, Key, Placed};
-use crate::{blocking, unavailable, unix_us};
+use crate::{blocking, unavailable};
 
 type Raft = openraft::Raft<Types, storage::Storage>;
 
@@ -49,6 +50,7 @@ pub struct Replica {
     index: Option<Index>,
     pub fleet: Mutex<FleetState>,
     pub forwarded: AtomicU64,
+    expiring: expiry::Expiring,
     /// The bytes of pack heads applied since the index was last saved, which a restart would read again.
     unsaved_bytes: AtomicU64,
     applied: watch::Sender<Option<LogId>>,
@@ -83,7 +85,14 @@ impl Replica {
     pub fn status(&self) -> ReplicaStatus {
         let (lead, is_running) = (self.lead(), self.raft.get().is_some());
         let (testimony, log_bytes) = (self.log.testimony(), self.log.disk_bytes());
-        ReplicaStatus { testimony, applied: self.applied().index(), log_bytes, is_running, lead }
+        ReplicaStatus {
+            testimony,
+            applied: self.applied().index(),
+            horizon: self.horizon(),
+            log_bytes,
+            is_running,
+            lead,
+        }
     }
 
     /// Whether this node is in the group, by the newest membership in its log.
@@ -112,6 +121,9 @@ impl Replica {
         if let Some(command) = Command::of(entry) {
             self.apply_command(command, entry.log_id.index)?;
         }
+        if Command::of(entry).is_none_or(|command| command.pack.is_empty()) {
+            self.expiring.pass_over(entry.log_id.index);
+        }
         self.log.set_committed(Some(entry.log_id));
         self.applied.send_replace(Some(entry.log_id));
         Ok(())
@@ -128,6 +140,7 @@ impl Replica {
                 self.heads.lock().push(heads::commit(command, position, places, &directory));
             }
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
+            Note::Expire(horizon) => self.expiring.advance(horizon),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
             Note::Trigger { trace, sequence } => self.fleet.lock().fleet.trigger(trace, sequence, command.unix_us),
             Note::Layout(layout) => {
@@ -140,7 +153,9 @@ impl Replica {
 
     /// Takes the state that a base stands for.
     fn restore(&self, last: Option<LogId>, state: &[u8]) -> io::Result<()> {
-        if !state.is_empty() {
+        if !state.is_empty() && self.index.is_some() {
+            self.expiring.advance(postcard::from_bytes(state).map_err(io::Error::other)?);
+        } else if !state.is_empty() {
             let state: FleetState = postcard::from_bytes(state).map_err(io::Error::other)?;
             state.layout.iter().for_each(|layout| self.context.view.offer(layout));
             *self.fleet.lock() = state;
@@ -148,11 +163,6 @@ impl Replica {
         self.log.set_committed(last);
         self.applied.send_replace(last);
         Ok(())
-    }
-
-    fn horizon(&self) -> Horizon {
-        let unix_us = unix_us().saturating_sub(self.context.retention.as_micros() as u64);
-        Horizon { unix_us, position: self.log.purged().index().unwrap_or(0) }
     }
 
     /// Reads the index off the runtime's threads. Any failure has the index rebuilt.

@@ -21,7 +21,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::pipeline::pipeline;
-use super::{CatchUp, Replica, storage};
+use super::{Replica, storage};
+use crate::node::Context;
 use crate::protocol::{Appended, Inner, RaftRequest, Request};
 use crate::raft::{Command, Entry, Group, LogId, Types, Vote};
 use crate::rpc::Message;
@@ -36,19 +37,17 @@ const FAR_BEHIND_US: u64 = 2_000_000;
 const UNPACED_BYTES: usize = 128 << 10;
 
 pub struct Network {
-    pub view: Arc<View>,
     pub group: Group,
     /// Set while this replica leads, hears nothing and is handing over.
     pub is_deaf: Arc<AtomicBool>,
-    pub catch_up: Arc<CatchUp>,
+    pub context: Arc<Context>,
 }
 
 pub struct Client {
-    view: Arc<View>,
     peer: Arc<Peer>,
     group: Group,
     is_deaf: Arc<AtomicBool>,
-    catch_up: Arc<CatchUp>,
+    context: Arc<Context>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -56,11 +55,10 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, _: u64, node: &BasicNode) -> Client {
         Client {
-            view: self.view.clone(),
-            peer: self.view.peer(&node.addr),
+            peer: self.context.view.peer(&node.addr),
             group: self.group,
             is_deaf: self.is_deaf.clone(),
-            catch_up: self.catch_up.clone(),
+            context: self.context.clone(),
         }
     }
 }
@@ -74,11 +72,11 @@ fn packs(entries: &mut [Entry]) -> impl Iterator<Item = &mut Bytes> {
 }
 
 /// Whether the entries are many bytes, and were committed long ago without this follower.
-fn is_catching_up(request: &AppendEntriesRequest<Types>) -> bool {
+fn is_catching_up(request: &AppendEntriesRequest<Types>, context: &Context) -> bool {
     let commands = || request.entries.iter().filter_map(Command::of);
     request.entries.last().is_some_and(|last| Some(last.log_id) <= request.leader_commit)
-        && commands().all(|command| command.unix_us + FAR_BEHIND_US < crate::unix_us())
         && commands().map(|command| command.pack.len()).sum::<usize>() > UNPACED_BYTES
+        && commands().map(|command| command.unix_us).max() < Some(context.now_us().saturating_sub(FAR_BEHIND_US))
 }
 
 /// Whether a follower with this disk has to do without the entries.
@@ -115,17 +113,17 @@ impl Client {
         request: AppendEntriesRequest<Types>,
         may_overtake: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        if self.peer.fresh().is_some_and(|status| lacks_room(status.disk, &request, &self.view, self.group)) {
+        if self.peer.fresh().is_some_and(|status| lacks_room(status.disk, &request, &self.context.view, self.group)) {
             return Err(Unreachable::new(&crate::unavailable("the follower has a full disk")).into());
         }
-        if !is_catching_up(&request) {
+        if !is_catching_up(&request, &self.context) {
             return self.append_now(request, may_overtake).await;
         }
         // A dead follower must not hold the window that the others share.
         if self.peer.fresh().is_none() {
             return Err(Unreachable::new(&crate::unavailable("the follower is silent")).into());
         }
-        Box::pin(self.catch_up.pace(self.append_now(request, may_overtake))).await
+        Box::pin(self.context.catch_up.pace(self.append_now(request, may_overtake))).await
     }
 
     async fn append_now(

@@ -132,7 +132,7 @@ impl RaftStateMachine<Types> for Storage {
     async fn get_snapshot_builder(&mut self) -> NextBase {
         let replica = self.0.clone();
         let (last, state) = match replica.index {
-            Some(_) => (replica.spent().min(replica.applied()), Bytes::new()),
+            Some(_) => (replica.spent().min(replica.applied()), crate::encode(&replica.horizon()).into()),
             None => (replica.applied(), crate::encode(&*replica.fleet.lock()).into()),
         };
         let membership = last.map(|id| replica.log.membership_at(id.index)).unwrap_or_default();

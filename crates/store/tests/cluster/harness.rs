@@ -95,6 +95,7 @@ impl Cluster {
             max_disk: None,
             rebuild_after: Duration::from_secs(600),
             threads: None,
+            wall_clock: Default::default(),
             api: Default::default(),
         };
         (self.settings)(&mut config);

@@ -1,5 +1,6 @@
 //! Whole store clusters, written to as a coordinator would and read over HTTP.
 
+mod expiry;
 mod faults;
 mod harness;
 mod membership;

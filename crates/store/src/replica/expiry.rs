@@ -1,0 +1,133 @@
+//! How a shard dates its entries and lets them expire.
+//!
+//! The leader takes both times from the nodes' [`Agreement`], and commits a [`Horizon`] like any other entry. A replica
+//! hides and deletes only by a committed one, and never by a clock or a setting of its own.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backtrail_api::Unavailable;
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+
+use super::Replica;
+use crate::agreement::{Agreement, micros};
+use crate::beat::{self, BEAT};
+use crate::blocking;
+use crate::raft::{Command, LogId, Note, node_id};
+use crate::shard::Horizon;
+
+/// Each new horizon takes a page of the log, so the leader looks for one only every `retention / STEPS`, or every
+/// `LONGEST_STEP` if that is shorter.
+const STEPS: u32 = 1000;
+const LONGEST_STEP: Duration = Duration::from_secs(10);
+/// An expired trace is called `expired` for as long again as it was kept, and at least this long.
+const REMEMBER_EXPIRED: Duration = Duration::from_secs(3600);
+/// Expired packs stay on disk for this long, for reads that are under way.
+const READ_GRACE: Duration = Duration::from_secs(2);
+const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Expiring(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    committed: Horizon,
+    /// The positions that expired within the last `READ_GRACE`, and when.
+    in_grace: VecDeque<(Instant, u64)>,
+    /// No read needs a pack at this position or a lower one.
+    deletable: u64,
+}
+
+impl Expiring {
+    /// Takes a horizon that the shard has committed. What has expired never comes back.
+    pub fn advance(&self, horizon: Horizon) {
+        let mut state = self.0.lock();
+        if horizon.position > state.committed.position {
+            state.committed = horizon;
+            state.in_grace.push_back((Instant::now(), horizon.position));
+        }
+    }
+
+    /// Moves the horizon over an entry without a pack, if that is the next one. There is nothing in it to keep, and it
+    /// would hold back the deletion of its segment.
+    pub fn pass_over(&self, position: u64) {
+        let committed = self.0.lock().committed;
+        if position == committed.position + 1 {
+            self.advance(Horizon { position, ..committed });
+        }
+    }
+
+    fn deletable(&self) -> u64 {
+        let mut state = self.0.lock();
+        while let Some((_, position)) = state.in_grace.pop_front_if(|(since, _)| since.elapsed() >= READ_GRACE) {
+            state.deletable = position;
+        }
+        state.deletable
+    }
+}
+
+impl Replica {
+    /// What the store nodes agree on, provided that a quorum of this group's voters is among those that were heard.
+    fn agreement(&self) -> Result<Agreement, Unavailable> {
+        let (poll, membership) = (self.context.poll_clocks(), self.log.membership_at(u64::MAX));
+        let heard: Vec<u64> = poll.opinions.keys().map(|address| node_id(address)).collect();
+        let mut configs = membership.get_joint_config().iter();
+        let has_quorum = configs.all(|voters| 2 * heard.iter().filter(|id| voters.contains(id)).count() > voters.len());
+        has_quorum.then_some(poll.agreement).ok_or_else(|| self.problem("has not heard the time from a quorum"))
+    }
+
+    /// A command with the agreed date.
+    pub fn command(&self, note: &Note, pack: Bytes) -> Result<Command, Unavailable> {
+        Ok(Command::new(note, pack, self.agreement()?.unix_us))
+    }
+
+    pub(super) fn horizon(&self) -> Horizon {
+        let committed = self.expiring.0.lock().committed;
+        Horizon { position: committed.position.max(self.log.purged().index().unwrap_or(0)), ..committed }
+    }
+
+    /// The last entry of the segments that can go: a shard's expired ones, or the fleet's closed ones.
+    pub(super) fn spent(&self) -> Option<LogId> {
+        self.log.last_closed(if self.index.is_some() { self.expiring.deletable() } else { u64::MAX })
+    }
+
+    /// Keeps a shard's expiry moving, for as long as the replica runs.
+    pub(super) async fn expire<Never>(self: &Arc<Self>) -> Never {
+        let mut examined = Instant::now();
+        loop {
+            beat::next(BEAT).await;
+            if self.index.is_none() {
+                continue;
+            }
+            // A follower with a full disk takes no entries, and has to delete before it can. The leader's status tells
+            // it what is committed.
+            let leader = self.context.view.leader(self.group).and_then(|leader| leader.fresh());
+            if let Some(replica) = leader.as_ref().and_then(|status| status.replica(self.group)) {
+                self.expiring.advance(replica.horizon);
+            }
+            self.propose_horizon(&mut examined).await.ok();
+        }
+    }
+
+    /// As the leader, commits a new horizon if some entry has become old enough. `examined` is when it last looked.
+    async fn propose_horizon(self: &Arc<Self>, examined: &mut Instant) -> Result<(), Unavailable> {
+        let leader = self.leadership()?;
+        let Agreement { unix_us, expired_before_us, retention, .. } = self.agreement()?;
+        if examined.elapsed() < (retention / STEPS).min(LONGEST_STEP) {
+            return Ok(());
+        }
+        *examined = Instant::now();
+        let (replica, after) = (self.clone(), self.horizon().position);
+        let Some(position) = blocking(move || replica.log.last_older(after, expired_before_us, unix_us)).await else {
+            return Ok(());
+        };
+        let forget_before_us = expired_before_us.saturating_sub(micros(retention.max(REMEMBER_EXPIRED)));
+        // The entry has no date, so it never calls for another.
+        let command = Command::new(&Note::Expire(Horizon { position, forget_before_us }), Bytes::new(), 0);
+        let committing = tokio::time::timeout(COMMIT_PATIENCE, self.propose_as(leader, command));
+        committing.await.map_err(|_| self.problem("has no quorum"))?
+    }
+}
