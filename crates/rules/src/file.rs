@@ -56,6 +56,7 @@ pub(crate) enum BuiltIn {
     Failed,
     Slow,
     StillOpen,
+    Cancelled,
 }
 
 #[derive(Clone, Debug, Deserialize)]

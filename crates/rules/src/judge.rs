@@ -112,9 +112,14 @@ impl Judge {
         !self.rules.ignores(BuiltIn::StillOpen, service, operation)
     }
 
-    /// Whether a trigger from an SDK is its own `failed` one, for an operation where the rules turn that off.
+    /// Whether a trigger from an SDK is one of its built-in ones, for an operation where the rules turn that off.
     pub fn ignores(&self, cause: &Cause) -> bool {
-        cause.rule == FAILED_RULE && self.rules.ignores(BuiltIn::Failed, &cause.service, cause.operation.as_bytes())
+        let trigger = match cause.rule.as_str() {
+            FAILED_RULE => BuiltIn::Failed,
+            "cancelled" => BuiltIn::Cancelled,
+            _ => return false,
+        };
+        self.rules.ignores(trigger, &cause.service, cause.operation.as_bytes())
     }
 
     /// Looks at one span record, and returns the trigger of the highest class that it fires.

@@ -4,7 +4,7 @@ mod support;
 
 use backtrail_model::proto::Value::{self, Bytes, Varint};
 use backtrail_model::record::{self, Body, Record, flag};
-use backtrail_model::{Class, Source, Threshold};
+use backtrail_model::{Cause, Class, Source, Threshold};
 use backtrail_rules::{Judge, Rules};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -152,6 +152,14 @@ fn each_sample_rule_fires_on_its_own_conditions() {
         let fired = judge(SAMPLE).span(&header(1, flags), &span, &source, 0);
         assert_eq!(fired.as_ref().map(|(class, cause)| (*class, cause.rule.as_str())), expected, "case {place}");
     }
+}
+
+#[test]
+fn an_sdks_own_triggers_can_be_turned_off_one_by_one() {
+    let judge = judge("[[ignore]]\noperation = 'GET /poll'\ntriggers = ['cancelled']");
+    let ignores =
+        |rule: &str| judge.ignores(&Cause { rule: rule.into(), operation: "GET /poll".into(), ..Cause::default() });
+    assert_eq!(["cancelled", "failed", "explicit"].map(ignores), [true, false, false]);
 }
 
 #[test]

@@ -121,6 +121,12 @@ impl Call {
         self.record_reply(trail.as_ref(), route);
     }
 
+    /// Records that no connection was made, so the request reached nobody: it was refused, had no route, or its
+    /// name did not resolve. After a reset or a timeout on an open connection, drop the call instead.
+    pub fn never_connected(self) {
+        self.record_reply(&[], Route::Unknown);
+    }
+
     fn record_reply(mut self, trail: &[u8], route: Route<'_>) {
         let Some(visit) = self.context.visit.take() else { return };
         let (back, own) = (Back::parse(trail), visit.shared.writer.crumb());

@@ -210,6 +210,22 @@ impl Draft {
         (self.source, self.eventful) = (source, true);
     }
 
+    #[cfg(feature = "tower")]
+    pub fn has_attribute(&self, key: &str) -> bool {
+        use backtrail_model::proto::{Fields, Value};
+        Fields::new(self.buffer.as_bytes()).any(|(number, value)| {
+            number == u32::from(field::ATTRIBUTES)
+                && matches!(value, Value::Bytes(pair) if key_of(pair) == Some(key.as_bytes()))
+        })
+    }
+
+    /// The span's name, if it is an entry's and has automatic triggers.
+    #[cfg(feature = "tower")]
+    pub fn name_at_entry(&self) -> Option<&[u8]> {
+        const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
+        (self.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY).then(|| SpanHead::scan(self.buffer.as_bytes()).name)
+    }
+
     pub fn fail_unless_failed(&mut self, message: &str) {
         if self.flags & flag::FAILED == 0 {
             self.status(true, message);

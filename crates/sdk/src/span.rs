@@ -222,6 +222,21 @@ impl Span {
         }
     }
 
+    #[cfg(feature = "tower")]
+    pub(crate) fn has_attribute(&self, key: &str) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.has_attribute(key))
+    }
+
+    /// Fires a built-in trigger, if this is the span of an entry where those apply.
+    #[cfg(feature = "tower")]
+    pub(crate) fn fire_at_entry(&self, class: Class, rule: &str) {
+        if let (Some(visit), Some(draft)) = (&self.context.visit, &*self.draft)
+            && let Some(name) = draft.name_at_entry()
+        {
+            visit.shared.fire(visit.trace, class, rule, name, b"");
+        }
+    }
+
     /// Keeps an error that was set before, which says more.
     pub(crate) fn fail_unless_failed(&mut self, message: &str) {
         self.edit(|draft| draft.fail_unless_failed(message));

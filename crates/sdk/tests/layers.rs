@@ -12,7 +12,7 @@ use axum::http::{HeaderMap, Request, Response, StatusCode};
 use axum::routing::get;
 use backtrail_model::record::Body as Record;
 use backtrail_sdk::tower::{ClientLayer, ServerLayer};
-use backtrail_sdk::{InSpan, Inbound, REPLY_HEADER, TracingLayer, span, with_current};
+use backtrail_sdk::{Class, InSpan, Inbound, REPLY_HEADER, TracingLayer, span, with_current};
 use common::{Host, show};
 use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
@@ -76,8 +76,10 @@ async fn a_failure_two_hops_deep_fires_once_at_the_entry_and_no_trail_leaves() {
     assert_eq!(back.spans()[0].parent_span_id, front.spans()[1].span_id);
     assert_eq!(
         show(&back.spans()[0].attributes),
-        "http.request.method='GET' url.path='/tariff/3' http.route='/tariff/{zone}' zone=3 http.response.status_code=503"
+        "http.request.method='GET' url.path='/tariff/3' http.route='/tariff/{zone}' url.scheme='http' zone=3 \
+         http.response.status_code=503 error.type='503'"
     );
+    assert!(show(&front.spans()[1].attributes).contains(&format!("url.full='http://{behind}/tariff/3' ")));
     let Record::Call { dialled, service, .. } = front.records()[1].body else { panic!() };
     assert_eq!((dialled, service), (behind.to_string().as_bytes(), &b"tariffs"[..]));
     assert!(!format!("{:?}", front.spans()).contains("secret"));
@@ -142,7 +144,7 @@ async fn header_lines_are_joined_and_a_wildcard_listener_gives_its_host_name() {
 }
 
 #[tokio::test]
-async fn panics_cancellations_and_broken_streams_fail_the_visit() {
+async fn panics_and_broken_streams_fail_the_visit_and_a_cancelled_one_is_slow() {
     let mut host = Host::new("host-0");
     let (started, mut has_started) = tokio::sync::mpsc::channel(1);
     let streams = |last: Result<&'static str, &'static str>| {
@@ -158,29 +160,86 @@ async fn panics_cancellations_and_broken_streams_fail_the_visit() {
         );
     let address = serve(&host, router).await;
     for (path, tree, fires) in [
-        ("panic", "GET /panic !panicked\n", 1),
-        ("stream", "GET /stream\n  part\n  part\n", 0),
-        ("broken", "GET /broken !disk gone\n  part\n  part\n", 1),
-        ("missing/7", "GET\n", 0),
-        ("hang", "GET /hang !cancelled\n", 1),
+        ("panic", "GET /panic !panicked\n", &[Class::Error][..]),
+        ("stream", "GET /stream\n  part\n  part\n", &[]),
+        ("broken", "GET /broken !disk gone\n  part\n  part\n", &[Class::Error]),
+        ("missing/7", "GET\n", &[]),
+        ("hang", "GET /hang\n", &[Class::Slow]),
     ] {
         tokio::select! {
             _ = fetch(ClientLayer::new(), format!("http://{address}/{path}")) => {}
             _ = has_started.recv() => {}
         }
-        assert_eq!((&*tree_of(&mut host, 1).await, host.triggers.len()), (tree, fires));
+        assert_eq!(tree_of(&mut host, 1).await, tree);
+        assert_eq!(Vec::from_iter(host.triggers.iter().map(|fired| fired.class)), fires);
         host.forget();
     }
 }
 
 #[tokio::test]
-async fn a_call_that_times_out_has_no_reply() {
+async fn a_call_that_is_cancelled_has_no_reply_and_is_no_error() {
     let mut host = Host::new("host-0");
     let (_silent, address) = listen().await;
     let request =
         tokio::time::timeout(Duration::from_millis(20), fetch(ClientLayer::new(), format!("http://{address}/")));
     assert!(request.in_span(host.recorder.visit("op", Inbound::default())).await.is_err());
-    assert_eq!((&*tree_of(&mut host, 1).await, host.replies()), ("op\n  GET !cancelled\n", vec![]));
+    assert_eq!((&*tree_of(&mut host, 1).await, host.replies()), ("op\n  GET\n", vec![]));
+    assert!(show(&host.spans()[1].attributes).ends_with("backtrail.cancelled=true") && host.triggers.is_empty());
+}
+
+#[tokio::test]
+async fn a_refused_connection_reached_nobody_and_one_that_breaks_may_have() {
+    let mut host = Host::new("host-0");
+    let unlistening = tokio::net::TcpSocket::new_v4().unwrap();
+    unlistening.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let url = format!("http://{}", unlistening.local_addr().unwrap());
+    let channel = tonic::transport::Channel::from_shared(url.clone()).unwrap().connect_lazy();
+    let calls = async {
+        assert!(fetch(ClientLayer::new(), url).await.is_none());
+        HealthClient::new(ClientLayer::new().layer(channel)).check(HealthCheckRequest::default()).await.unwrap_err();
+    };
+    calls.in_span(host.recorder.visit("op", Inbound::default())).await;
+    assert_eq!(host.drain().replies(), [false; 2]);
+    assert!(host.spans()[1..].iter().all(|span| show(&span.attributes).ends_with("error.type='ConnectionRefused'")));
+
+    host.forget();
+    let (listener, address) = listen().await;
+    tokio::spawn(async move { listener.accept().await.unwrap().0.readable().await });
+    let call = fetch(ClientLayer::new(), format!("http://{address}/"));
+    assert!(call.in_span(host.recorder.visit("op", Inbound::default())).await.is_none());
+    assert!(host.drain().replies().is_empty());
+}
+
+#[tokio::test]
+async fn a_stream_says_once_that_its_response_has_begun() {
+    let mut host = Host::new("host-0");
+    let events = get(async || Body::from_stream(stream::pending::<Result<&str, &str>>()));
+    let router = Router::new().route("/events", events).layer(ServerLayer::new(host.recorder.clone()));
+    let mut body = router.oneshot(Request::get("/events").body(Body::empty()).unwrap()).await.unwrap().into_body();
+    for _ in 0..2 {
+        assert!(futures::poll!(body.frame()).is_pending());
+    }
+    let records = host.drain().records();
+    let spans =
+        records.iter().filter_map(|record| if let Record::Span(span) = record.body { Some(span) } else { None });
+    assert_eq!(Vec::from_iter(spans.map(backtrail_rules::begins_response)), [true]);
+}
+
+#[tokio::test]
+async fn a_server_keeps_its_handlers_error_type_and_gives_the_first_clients_scheme() {
+    let mut host = Host::new("host-0");
+    let fails = async || {
+        with_current(|span| _ = span.attribute("error.type", "OutOfStock"));
+        StatusCode::INTERNAL_SERVER_ERROR
+    };
+    let router = Router::new().fallback(fails).layer(ServerLayer::new(host.recorder.clone()));
+    let request = Request::builder().method("PURGE").uri("/").header("x-forwarded-proto", "https");
+    router.oneshot(request.body(Body::empty()).unwrap()).await.unwrap();
+    assert_eq!(
+        show(&host.drain().spans()[0].attributes),
+        "http.request.method='_OTHER' http.request.method_original='PURGE' url.path='/' url.scheme='https' \
+         error.type='OutOfStock' http.response.status_code=500"
+    );
 }
 
 #[tokio::test]
@@ -201,7 +260,9 @@ async fn grpc_statuses_are_read_from_headers_and_trailers() {
     let check = "grpc.health.v1.Health/Check";
     assert_eq!(tree_of(&mut caller, 1).await, format!("op\n  {check}\n  {check} !NOT_FOUND\n"));
     assert_eq!(tree_of(&mut server, 2).await, format!("{check}\n{check}\n"));
-    assert!(show(&server.spans()[0].attributes).ends_with("rpc.grpc.status_code=0"));
+    let attributes = show(&server.spans()[0].attributes);
+    assert!(attributes.starts_with(&format!("rpc.system.name='grpc' rpc.method='{check}' ")), "{attributes}");
+    assert!(attributes.ends_with("rpc.response.status_code='OK'") && !attributes.contains("http."), "{attributes}");
     assert_eq!(caller.replies(), [true, true]);
 
     server.forget();

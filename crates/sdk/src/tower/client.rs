@@ -1,6 +1,6 @@
 //! A span and a call for each request that a client sends.
 
-use std::fmt::Display;
+use std::fmt::{Debug, Display};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{self, Poll, ready};
@@ -13,7 +13,7 @@ use pin_project_lite::pin_project;
 use tower_layer::Layer;
 use tower_service::Service;
 
-use super::exchange::{Exchange, Short, Side, TracedBody};
+use super::exchange::{Exchange, OTHER, Short, Side, TracedBody};
 use super::{REPLY_TRAIL, TRACEPARENT, TRACESTATE, header_value};
 use crate::local::Local;
 use crate::text::only;
@@ -75,7 +75,7 @@ pub struct Client<S> {
 
 impl<S, Out, In> Service<Request<Out>> for Client<S>
 where
-    S: Service<Request<Out>, Response = Response<In>, Error: Display>,
+    S: Service<Request<Out>, Response = Response<In>, Error: Debug + Display>,
     In: Body,
 {
     type Response = Response<TracedBody<In>>;
@@ -108,8 +108,14 @@ where
         if authority.is_some() {
             exchange.span.attribute("server.address", host);
         }
-        if let Some(port) = port {
+        if let Some(port) = port.or_else(|| implied_port.get(1..)?.parse().ok()) {
             exchange.span.attribute("server.port", port);
+        }
+        if !exchange.grpc && authority.is_some() {
+            let uri = request.uri();
+            let address = uri.authority().map_or(address, |named| split(named).0);
+            let parts = [uri.scheme_str().unwrap_or("http"), "://", address, uri.path()];
+            Short::with(parts, |url| _ = exchange.span.attribute("url.full", url));
         }
         let call = with_port(address, implied_port, |dialled| exchange.span.call(Peer { dialled, service }));
         let dialled = authority.map(|authority| Dialled {
@@ -174,7 +180,7 @@ pin_project! {
     }
 }
 
-impl<F, In: Body, E: Display> Future for ClientFuture<F>
+impl<F, In: Body, E: Debug + Display> Future for ClientFuture<F>
 where
     F: Future<Output = Result<Response<In>, E>>,
 {
@@ -185,7 +191,13 @@ where
         this.exchange.span.prefetch();
         let result = ready!(this.future.poll(task));
         let call = std::mem::take(this.call);
-        let mut response = result.inspect_err(|error| this.exchange.fail(error))?;
+        let mut response = match result {
+            Ok(response) => response,
+            Err(error) => {
+                fail(this.exchange, call, &format!("{error:?}"), &error);
+                return Poll::Ready(Err(error));
+            }
+        };
         let headers = response.headers_mut();
         let trail = headers.remove(&REPLY_TRAIL);
         let trail = trail.as_ref().map_or(&[][..], HeaderValue::as_bytes);
@@ -199,6 +211,21 @@ where
         }
         Poll::Ready(Ok(this.exchange.respond(response)))
     }
+}
+
+/// A generic error shows its causes only in its debug text. hyper, tonic and reqwest share one connector, whose error
+/// is named there, and so is the kind of an I/O error. An error that is not recognised leaves the call unanswered,
+/// which can only add doubt.
+#[cold]
+fn fail(exchange: &mut Exchange, call: Call, debug: &str, error: &dyn Display) {
+    let never_connected = debug.contains("ConnectError(");
+    if never_connected {
+        call.never_connected();
+    }
+    let kind = debug.rsplit_once("kind: ").and_then(|(_, rest)| rest.split([',', ' ', '(']).next());
+    let kind =
+        kind.filter(|kind| kind.starts_with("Connection") || kind.ends_with("Unreachable") || *kind == "TimedOut");
+    exchange.fail(kind.unwrap_or(if never_connected { "ConnectError" } else { OTHER }), error);
 }
 
 #[cfg(test)]

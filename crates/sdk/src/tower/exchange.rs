@@ -3,37 +3,21 @@
 
 use std::fmt::{Display, Write};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use arrayvec::ArrayString;
-use http::{HeaderMap, HeaderName, HeaderValue, Request, Response};
+use backtrail_model::grpc;
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_body::{Body, Frame, SizeHint};
 use pin_project_lite::pin_project;
 
-use crate::Span;
+use crate::{Class, Span};
 
 static GRPC_STATUS: HeaderName = HeaderName::from_static("grpc-status");
 
-/// Each gRPC status, and whether it is the server's fault.
-const GRPC_CODES: [(&str, bool); 17] = [
-    ("OK", false),
-    ("CANCELLED", false),
-    ("UNKNOWN", true),
-    ("INVALID_ARGUMENT", false),
-    ("DEADLINE_EXCEEDED", true),
-    ("NOT_FOUND", false),
-    ("ALREADY_EXISTS", false),
-    ("PERMISSION_DENIED", false),
-    ("RESOURCE_EXHAUSTED", false),
-    ("FAILED_PRECONDITION", false),
-    ("ABORTED", false),
-    ("OUT_OF_RANGE", false),
-    ("UNIMPLEMENTED", true),
-    ("INTERNAL", true),
-    ("UNAVAILABLE", true),
-    ("DATA_LOSS", true),
-    ("UNAUTHENTICATED", false),
-];
+/// The conventions' value for a method or an error type that is not known.
+pub const OTHER: &str = "_OTHER";
+const GRPC_UNKNOWN: u16 = 2;
 
 /// Text on the stack, which takes as much as fits.
 #[derive(Default)]
@@ -74,11 +58,11 @@ pub enum Side {
     Client,
 }
 
-/// Dropped before a response has come, it marks its span as cancelled.
+/// Dropped before a response has come, it marks its span as cancelled, which is no error.
 pub struct Exchange {
     pub span: Span,
     side: Side,
-    grpc: bool,
+    pub grpc: bool,
 }
 
 impl Exchange {
@@ -94,8 +78,10 @@ impl Exchange {
     ) -> Self {
         let (method, path) = (request.method().as_str(), request.uri().path());
         let grpc = content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
-        let known =
-            matches!(method, "GET" | "POST" | "PUT" | "DELETE" | "HEAD" | "OPTIONS" | "PATCH" | "CONNECT" | "TRACE");
+        let known = matches!(
+            method,
+            "GET" | "POST" | "PUT" | "DELETE" | "HEAD" | "OPTIONS" | "PATCH" | "CONNECT" | "TRACE" | "QUERY"
+        );
         let label = if known { method } else { "HTTP" };
         let mut span = match target {
             _ if grpc => begin(path.trim_start_matches('/')),
@@ -103,11 +89,14 @@ impl Exchange {
             None => begin(label),
         };
         if grpc {
-            let (service, method) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
-            span.attribute("rpc.system", "grpc").attribute("rpc.service", service).attribute("rpc.method", method);
+            span.attribute("rpc.system.name", "grpc").attribute("rpc.method", path.trim_start_matches('/'));
         } else {
+            span.attribute("http.request.method", if known { method } else { OTHER });
+            if !known {
+                span.attribute("http.request.method_original", method);
+            }
             // The query is left out, since it often holds secrets.
-            span.attribute("http.request.method", method).attribute("url.path", path);
+            span.attribute("url.path", path);
             if let (Side::Server, Some(route)) = (side, target) {
                 span.attribute("http.route", route);
             }
@@ -117,17 +106,19 @@ impl Exchange {
 
     /// Ends the span with an error in place of a response.
     #[cold]
-    pub fn fail(&mut self, error: &dyn Display) {
-        fail(&mut self.span, error);
+    pub fn fail(&mut self, error_type: &str, error: &dyn Display) {
+        fail(&mut self.span, error_type, error);
     }
 
     /// Hands the span over to the response's body.
     #[inline]
     pub fn respond<B: Body>(&mut self, response: Response<B>) -> Response<TracedBody<B>> {
         let (mut span, status) = (std::mem::take(&mut self.span), response.status());
-        span.attribute("http.response.status_code", status.as_u16());
+        if !self.grpc || status != StatusCode::OK {
+            span.attribute("http.response.status_code", status.as_u16());
+        }
         if status.is_server_error() || (self.side == Side::Client && status.is_client_error()) {
-            span.fail_unless_failed(status.canonical_reason().unwrap_or("HTTP error"));
+            fail_as(&mut span, status.as_str(), status.canonical_reason().unwrap_or("HTTP error"));
         }
         if self.grpc {
             note_grpc_status(&mut span, self.side, response.headers());
@@ -135,33 +126,54 @@ impl Exchange {
         if response.body().is_end_stream() {
             span = Span::default();
         }
-        response.map(|body| TracedBody { body, span, side: self.side })
+        let unannounced = (self.side == Side::Server).then_some(status);
+        response.map(|body| TracedBody { body, span, side: self.side, unannounced })
     }
 }
 
 impl Drop for Exchange {
     #[inline]
     fn drop(&mut self) {
-        if self.span.is_recording() && !std::thread::panicking() {
-            self.span.fail_unless_failed("cancelled");
+        if self.span.is_recording() {
+            self.cancel();
         }
     }
 }
 
-fn fail(span: &mut Span, error: &dyn Display) {
+impl Exchange {
+    /// Hedges and timeouts cancel calls on purpose. A user who gave up at the entry has still waited too long.
+    #[cold]
+    fn cancel(&mut self) {
+        if std::thread::panicking() {
+            fail_as(&mut self.span, "panic", "panicked");
+        } else {
+            self.span.attribute("backtrail.cancelled", true).fire_at_entry(Class::Slow, "cancelled");
+        }
+    }
+}
+
+/// Ends the span with an error.
+fn fail(span: &mut Span, error_type: &str, error: &dyn Display) {
     let mut message = Short::default();
     let _ = write!(message, "{error}");
-    std::mem::take(span).fail_unless_failed(message.as_str());
+    fail_as(&mut std::mem::take(span), error_type, message.as_str());
+}
+
+/// Keeps a message and a type that the handler has set, since they say more.
+#[cold]
+fn fail_as(span: &mut Span, error_type: &str, message: &str) {
+    if !span.has_attribute("error.type") {
+        span.attribute("error.type", error_type);
+    }
+    span.fail_unless_failed(message);
 }
 
 fn note_grpc_status(span: &mut Span, side: Side, headers: &HeaderMap) {
-    let Some(code) = headers.get(&GRPC_STATUS).and_then(|code| code.to_str().ok()?.parse::<usize>().ok()) else {
-        return;
-    };
-    span.attribute("rpc.grpc.status_code", code);
-    let (name, servers_fault) = GRPC_CODES.get(code).copied().unwrap_or(("UNKNOWN", true));
-    if servers_fault || (side == Side::Client && code != 0) {
-        span.fail_unless_failed(name);
+    let Some(code) = headers.get(&GRPC_STATUS).and_then(|code| code.to_str().ok()?.parse().ok()) else { return };
+    let (code, name) = grpc::code_name(code).map_or((GRPC_UNKNOWN, "UNKNOWN"), |name| (code, name));
+    span.attribute("rpc.response.status_code", name);
+    if grpc::blames_server(code) || (side == Side::Client && code != 0) {
+        fail_as(span, name, name);
     }
 }
 
@@ -172,12 +184,14 @@ pin_project! {
         body: B,
         span: Span,
         side: Side,
+        // A server's status, until the body first has to wait.
+        unannounced: Option<StatusCode>,
     }
 }
 
 impl<B: Default> Default for TracedBody<B> {
     fn default() -> Self {
-        Self { body: B::default(), span: Span::default(), side: Side::Server }
+        Self { body: B::default(), span: Span::default(), side: Side::Server, unannounced: None }
     }
 }
 
@@ -187,7 +201,13 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
 
     fn poll_frame(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let mut this = self.project();
-        let frame = ready!(this.span.in_scope(|| this.body.as_mut().poll_frame(task)));
+        let Poll::Ready(frame) = this.span.in_scope(|| this.body.as_mut().poll_frame(task)) else {
+            // A body of no fixed length that waits is a stream. This span tells the agent that the request has not hung.
+            if let Some(status) = this.unannounced.take().filter(|_| this.body.size_hint().exact().is_none()) {
+                this.span.span("http send").attribute("http.response.status_code", status.as_u16());
+            }
+            return Poll::Pending;
+        };
         let ended = match &frame {
             Some(Ok(frame)) => {
                 let trailers =
@@ -195,7 +215,7 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
                 trailers.is_some() || this.body.is_end_stream()
             }
             Some(Err(error)) => {
-                fail(this.span, error);
+                fail(this.span, OTHER, error);
                 true
             }
             None => true,

@@ -13,15 +13,15 @@ use pin_project_lite::pin_project;
 use tower_layer::Layer;
 use tower_service::Service;
 
-use super::exchange::{Exchange, Side, TracedBody};
+use super::exchange::{Exchange, OTHER, Side, TracedBody};
 use super::{REPLY_TRAIL, header_value};
 use crate::local::Local;
 use crate::{Inbound, Recorder};
 
 /// Records each request as a visit, and makes its span current for the handler and the response's body.
 ///
-/// The span fails on a 5xx, a gRPC status that is the server's fault, an error, a panic, or a request that is
-/// dropped before its response. At an entry, that flags the trace.
+/// The span fails on a 5xx, a gRPC status that is the server's fault, an error or a panic. At an entry, that flags the
+/// trace. A request that is dropped there before its response is flagged as slow.
 #[derive(Clone, Debug)]
 pub struct ServerLayer(Arc<Settings>);
 
@@ -30,6 +30,7 @@ struct Settings {
     recorder: Recorder,
     address: Address,
     edge: bool,
+    scheme: &'static str,
 }
 
 #[derive(Clone, Debug)]
@@ -41,7 +42,7 @@ enum Address {
 
 impl ServerLayer {
     pub fn new(recorder: Recorder) -> Self {
-        Self(Arc::new(Settings { recorder, address: Address::Known(String::new()), edge: false }))
+        Self(Arc::new(Settings { recorder, address: Address::Known(String::new()), edge: false, scheme: "http" }))
     }
 
     /// The listener's local address. A caller that dialled this very address then needs no roll call.
@@ -50,6 +51,12 @@ impl ServerLayer {
             true => Address::Port(format!(":{}", address.port())),
             false => Address::Known(address.to_string()),
         };
+        self
+    }
+
+    /// The listener speaks TLS. An HTTP/1 request does not say so, and `url.scheme` would be `http`.
+    pub fn https(mut self) -> Self {
+        Arc::make_mut(&mut self.0).scheme = "https";
         self
     }
 
@@ -117,6 +124,11 @@ where
         let route = None;
         let begin = |name: &str| self.settings.recorder.visit(name, inbound);
         let mut exchange = Exchange::new(Side::Server, &request, known.content_type, route, begin);
+        if !exchange.grpc {
+            // The conventions ask for the scheme that the first client used.
+            let scheme = known.forwarded_scheme.or(request.uri().scheme_str()).unwrap_or(self.settings.scheme);
+            exchange.span.attribute("url.scheme", scheme);
+        }
         if let Some(agent) = known.user_agent.and_then(|agent| str::from_utf8(agent.as_bytes()).ok()) {
             exchange.span.attribute("user_agent.original", agent);
         }
@@ -132,10 +144,11 @@ struct Known<'a> {
     tracestate: Option<Cow<'a, [u8]>>,
     content_type: Option<&'a HeaderValue>,
     user_agent: Option<&'a HeaderValue>,
+    forwarded_scheme: Option<&'a str>,
 }
 
 impl<'a> Known<'a> {
-    /// One pass costs less than four look-ups, each of which hashes its name a byte at a time.
+    /// One pass costs less than five look-ups, each of which hashes its name a byte at a time.
     fn find(&mut self, headers: &'a HeaderMap) {
         for (name, value) in headers {
             match name.as_str() {
@@ -143,6 +156,9 @@ impl<'a> Known<'a> {
                 "tracestate" => join(&mut self.tracestate, value),
                 "content-type" => _ = self.content_type.get_or_insert(value),
                 "user-agent" => _ = self.user_agent.get_or_insert(value),
+                "x-forwarded-proto" => {
+                    self.forwarded_scheme = ["http", "https"].into_iter().find(|scheme| value == scheme)
+                }
                 _ => {}
             }
         }
@@ -179,7 +195,7 @@ where
         this.exchange.span.prefetch();
         Local::prefetch();
         let result = ready!(this.exchange.span.in_scope(|| this.future.poll(task)));
-        let mut response = result.inspect_err(|error| this.exchange.fail(error))?;
+        let mut response = result.inspect_err(|error| this.exchange.fail(OTHER, error))?;
         // A handler that passes on another service's response must not pass on its trail.
         let (trail, headers) = (this.settings.reply_trail(&this.exchange.span), response.headers_mut());
         if trail.is_none_or(|trail| headers.try_insert(&REPLY_TRAIL, trail).is_err()) {
