@@ -93,6 +93,13 @@ fn source(resource: &Group, scope: &Group) -> Source {
     }
 }
 
+/// The source that the first scope of a `ResourceSpans` has.
+pub fn first_source(resource_spans: &[u8]) -> Option<Source> {
+    let resource = Group::read(resource_spans, &RESOURCE, 1).ok()?;
+    let scope = Group::read(repeated(resource.children.clone(), 2).next()?, &SCOPE, 2).ok()?;
+    (resource.len + scope.len <= MAX_SOURCE_LEN).then(|| source(&resource, &scope))
+}
+
 impl Outlet {
     pub fn new(batches: mpsc::Sender<Batch>, stock_delay_ms: u32) -> Self {
         Self { batches, stock_delay_ms, resends: Mutex::default() }
@@ -160,6 +167,7 @@ impl Outlet {
                     (accepted, delay_ms) = (accepted + 1, delay_ms.max(export_delay_ms));
                     counted = true;
                 }
+                Appended::Copy => {}
                 Appended::Nothing(rejection) => tally.reject(rejection, 1),
             }
             input += span.len() + 2;

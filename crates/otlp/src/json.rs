@@ -24,12 +24,17 @@ const BAD_ID: &[u8] = &[0xff];
 
 /// Returns an `ExportTraceServiceRequest` whose fields are in the order of the JSON.
 pub fn to_protobuf(json: &[u8]) -> Result<Vec<u8>, Failure> {
+    message_to_protobuf(&REQUEST, json)
+}
+
+/// The same for any one message.
+pub fn message_to_protobuf(schema: &'static Message, json: &[u8]) -> Result<Vec<u8>, Failure> {
     let mut out = Vec::with_capacity(json.len() / 2);
     if !json.trim_ascii().is_empty() {
         let mut reader = serde_json::Deserializer::from_slice(json);
         // `Object` has the limit that protobuf has, and serde_json skips unknown fields without recursion.
         reader.disable_recursion_limit();
-        let read = reader.deserialize_map(Object { schema: &REQUEST, depth: 0, out: &mut out });
+        let read = reader.deserialize_map(Object { schema, depth: 0, out: &mut out });
         read.and_then(|()| reader.end()).map_err(|error| Failure::BadJson(format!("{:.300}", error.to_string())))?;
     }
     Ok(out)

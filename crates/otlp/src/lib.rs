@@ -15,9 +15,11 @@ mod resends;
 mod schema;
 mod server;
 mod span;
+pub mod spooled;
 mod stamp;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -116,9 +118,10 @@ impl Intake {
         self.counters.clone()
     }
 
-    /// Serves until `shutdown`. `crumb` is what plug-ins are told to put in their trails.
-    pub async fn serve(self, crumb: Crumb, batches: mpsc::Sender<Batch>, shutdown: CancellationToken) {
-        let server = server::Server::new(crumb, export::Outlet::new(batches, self.stock_delay_ms), self.counters);
+    /// Serves until `shutdown`. Plug-ins are told to put `crumb` in their trails, and their spools in `rings`.
+    pub async fn serve(self, crumb: Crumb, rings: PathBuf, batches: mpsc::Sender<Batch>, shutdown: CancellationToken) {
+        let server =
+            server::Server::new(crumb, rings, export::Outlet::new(batches, self.stock_delay_ms), self.counters);
         tokio::join!(server.accept(self.grpc, &shutdown), server.accept(self.http, &shutdown));
     }
 }

@@ -58,7 +58,7 @@ const fn many(number: u32, json_name: &'static str, of: Type) -> Field {
 
 pub static REQUEST: Message = Message::new(&[many(1, "resourceSpans", Type::Message(&RESOURCE_SPANS))]);
 
-static RESOURCE_SPANS: Message = Message::new(&[
+pub static RESOURCE_SPANS: Message = Message::new(&[
     one(1, "resource", Type::Message(&RESOURCE)),
     many(2, "scopeSpans", Type::Message(&SCOPE_SPANS)),
     one(3, "schemaUrl", Type::Text),

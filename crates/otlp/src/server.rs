@@ -1,6 +1,8 @@
 //! Connections and routing. Both ports speak both protocols, so an exporter that is given the wrong one still works.
 
 use std::convert::Infallible;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -41,14 +43,15 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 pub struct Server {
     crumb: Crumb,
+    rings: PathBuf,
     outlet: Outlet,
     budget: Budget,
     counters: Arc<Counters>,
 }
 
 impl Server {
-    pub fn new(crumb: Crumb, outlet: Outlet, counters: Arc<Counters>) -> Arc<Self> {
-        Arc::new(Self { crumb, outlet, budget: Budget::new(), counters })
+    pub fn new(crumb: Crumb, rings: PathBuf, outlet: Outlet, counters: Arc<Counters>) -> Arc<Self> {
+        Arc::new(Self { crumb, rings, outlet, budget: Budget::new(), counters })
     }
 
     pub async fn accept(self: &Arc<Self>, listener: TcpListener, shutdown: &CancellationToken) {
@@ -93,6 +96,13 @@ impl Server {
         }
     }
 
+    /// The folder's device and inode are the same in every container that mounts it, and differ for a namesake.
+    fn introduce(&self) -> Response {
+        let id = self.rings.metadata().ok().map(|folder| format!("{}:{}", folder.dev(), folder.ino()));
+        let (crumb, path) = (self.crumb.to_text(), self.rings.to_string_lossy());
+        Encoding::json(&serde_json::json!({"crumb": String::from_utf8_lossy(&crumb), "rings": path, "rings_id": id}))
+    }
+
     async fn answer(&self, request: Request<Incoming>) -> Response {
         let (head, mut body) = request.into_parts();
         let encoding = Encoding::of(&head.headers);
@@ -101,10 +111,7 @@ impl Server {
             _ if head.headers.contains_key(ORIGIN) || head.headers.contains_key("sec-fetch-site") => {
                 Err(Failure::WebPage)
             }
-            (CRUMB_PATH, &Method::GET, _) => {
-                let crumb = self.crumb.to_text();
-                Ok(Encoding::json(&serde_json::json!({"crumb": String::from_utf8_lossy(&crumb)})))
-            }
+            (CRUMB_PATH, &Method::GET, _) => Ok(self.introduce()),
             (HTTP_PATH, &Method::POST, Some(encoding @ (Encoding::Protobuf | Encoding::Json)))
             | (GRPC_PATH, &Method::POST, Some(encoding @ Encoding::Grpc)) => {
                 let mut tally = Tally::default();

@@ -45,6 +45,8 @@ pub enum Appended {
     Counted {
         export_delay_ms: u32,
     },
+    /// The export of a span that its plug-in has delivered itself. It is not kept.
+    Copy,
     Nothing(Rejection),
 }
 
@@ -246,9 +248,14 @@ fn finish(facts: &Facts, start: usize, out: &mut Vec<u8>) -> Appended {
         return Appended::Nothing(rejection);
     }
 
+    if facts.stamp == Some(stamp::COPY) {
+        out.truncate(start);
+        return Appended::Copy;
+    }
     let stamp = facts.stamp.and_then(|text| stamp::append_records(text, trace, out));
     // Without a plug-in an inner service cannot be told from the entry, so each counts as one.
-    let may_be_entry = facts.serves || facts.parent.is_empty() || facts.parent == [0; 8];
+    let may_be_entry =
+        facts.serves || facts.stamp == Some(stamp::LOOSE_ENTRY) || facts.parent.is_empty() || facts.parent == [0; 8];
     let loose = Some(if may_be_entry { flag::TOP | flag::ENTRY } else { 0 });
     match stamp.map_or(loose, |stamp| stamp.span_flags) {
         Some(role) => {

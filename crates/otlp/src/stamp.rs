@@ -17,6 +17,10 @@ use backtrail_model::TraceId;
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag};
 
 pub const KEY: &[u8] = b"backtrail.visit";
+/// The whole stamp on the SDK's export of a span that the plug-in has delivered itself.
+pub const COPY: &[u8] = b"copy";
+/// The whole stamp of a span that takes a request, from a plug-in that cannot count its visit.
+pub const LOOSE_ENTRY: &[u8] = b"entry";
 const MAX_LINE_LEN: usize = 64 << 10;
 const MAX_EXPORT_DELAY_MS: u32 = 60_000;
 

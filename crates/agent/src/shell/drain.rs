@@ -1,11 +1,12 @@
-//! Emptying the applications' rings into the pool, as often as their traffic needs.
+//! Emptying the applications' rings and spools into the pool, as often as their traffic needs.
 
 use std::path::Path;
 use std::time::Instant;
 
 use backtrail_node::throttled;
-use backtrail_ring::{Drained, RingId, Rings};
+use backtrail_ring::{Drained, RINGS_FOLDER, RingId, Rings};
 
+use super::spools::Spools;
 use crate::{Agent, Batch, Feed, Now};
 
 /// Drains aim to find no ring fuller than this, which leaves room for a burst and for a late wake-up.
@@ -25,6 +26,7 @@ const NO_RINGS_MS: u64 = 100;
 
 pub struct Drain {
     rings: Rings,
+    spools: Spools,
     last_ms: u64,
     interval_ms: u64,
     pub bytes: u64,
@@ -33,15 +35,17 @@ pub struct Drain {
 impl Drain {
     pub fn open(data_dir: &Path, name: &str, agent: &mut Agent, now: Now) -> std::io::Result<Self> {
         let rings = Rings::open(data_dir, name, agent.epoch(), agent.receipt())?;
-        // A ring that was removed while no agent ran may have held records.
-        for process in agent.processes().into_iter().filter(|&process| !rings.contains(RingId(process))) {
+        let spools = Spools::open(data_dir.join(RINGS_FOLDER), agent)?;
+        // A file that was removed while no agent ran may have held records.
+        let has_vanished = |&process: &u64| !rings.contains(RingId(process)) && !spools.contains(process);
+        for process in agent.processes().into_iter().filter(has_vanished) {
             agent.ingest(now, &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(process)) });
         }
-        Ok(Self { rings, last_ms: now.ms, interval_ms: 0, bytes: 0 })
+        Ok(Self { rings, spools, last_ms: now.ms, interval_ms: 0, bytes: 0 })
     }
 
     pub fn rings(&self) -> usize {
-        self.rings.len()
+        self.rings.len() + self.spools.len()
     }
 
     pub fn due_ms(&self) -> u64 {
@@ -55,11 +59,13 @@ impl Drain {
 
     /// Afterwards the pool holds every record and trigger that was committed before the call.
     pub fn run(&mut self, agent: &mut Agent, now: Now) {
+        let listings = self.rings.listings();
         let drained = self.once(agent, now);
         if drained.again {
             self.once(agent, now);
         }
-        let longest_ms = if self.rings.is_empty() { NO_RINGS_MS } else { LONGEST_MS };
+        self.bytes += self.spools.drain(agent, now, self.rings.listings() != listings) as u64;
+        let longest_ms = if self.rings() == 0 { NO_RINGS_MS } else { LONGEST_MS };
         // It speeds up at once and slows down by steps, since bursts come in groups.
         self.interval_ms = wanted_ms(now.ms - self.last_ms, drained).min(2 * self.interval_ms + 1).clamp(1, longest_ms);
         self.last_ms = now.ms;

@@ -8,6 +8,8 @@ mod link;
 mod pace;
 mod pool_file;
 mod rules_file;
+mod spool;
+mod spools;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -62,7 +64,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let http = node.serve_http(http::routes(shared.clone(), leave.clone()), stop_serving.clone())?;
     tracing::info!(name = node.name, http = %http.address, "the agent is running");
     let (exporter, exports) = mpsc::channel(2);
-    tokio::spawn(intake.serve(crumb, exporter, stop_serving.clone()));
+    let rings = std::path::absolute(config.data_dir.join(backtrail_ring::RINGS_FOLDER))?;
+    tokio::spawn(intake.serve(crumb, rings, exporter, stop_serving.clone()));
 
     let alarm = Alarm::new().context("cannot make a timer")?;
     let mut turns =

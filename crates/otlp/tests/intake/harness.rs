@@ -58,7 +58,7 @@ impl Harness {
         let (http, grpc) = (intake.http_address().unwrap(), intake.grpc_address().unwrap());
         let harness = Self { http, grpc, counters: intake.counters(), taken: Arc::default() };
         let (sender, batches) = mpsc::channel(1);
-        tokio::spawn(intake.serve(crumb(), sender, CancellationToken::new()));
+        tokio::spawn(intake.serve(crumb(), "/no/rings".into(), sender, CancellationToken::new()));
         (harness, batches)
     }
 

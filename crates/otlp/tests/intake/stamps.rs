@@ -62,3 +62,20 @@ async fn counted_spans_that_are_sent_again_in_other_batches_are_dropped() {
     }
     assert!(intake.take_spans().into_iter().map(|(_, span)| span).eq([1, 2, 3, 4].map(stripped)));
 }
+
+#[tokio::test]
+async fn the_sdks_copy_of_a_span_is_accepted_and_never_reaches_the_agent() {
+    let intake = Harness::start().await;
+    assert_eq!(intake.post(&[PROTOBUF], request([stamped(1, "copy")])).await.body, "");
+    assert_eq!(intake.take(), []);
+}
+
+#[tokio::test]
+async fn a_loose_span_with_a_local_parent_is_an_entry_only_if_its_plugin_says_so() {
+    let intake = Harness::start().await;
+    let child = |stamp| Span { parent_span_id: vec![7; 8], kind: 1, ..stamped(1, stamp) };
+    intake.post(&[PROTOBUF], request([child("entry"), child("other")])).await;
+    let batch = intake.take().remove(0);
+    let headers = records(&batch.records).map(|record| record.unwrap().0.header);
+    assert!(headers.map(|header| (header.visit, header.flags & flag::ENTRY)).eq([(0, flag::ENTRY), (0, 0)]));
+}

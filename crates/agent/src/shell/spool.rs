@@ -1,0 +1,225 @@
+//! One spool: the file to which a Python or Node process appends its records. Nothing in it is trusted.
+//!
+//! ```text
+//! 0      the magic number
+//! 8      writer: how many lines it has dropped, u64
+//! 16     reader: the offset of the first unread line, and the drops that it has counted, u64 each
+//! 32     reader: a pool's epoch and a drain's sequence number, and those two figures once that drain is committed
+//! 128    sources: a line of OTLP/JSON `ResourceSpans` for each, then zeros
+//! 1 MiB  lines: a source's number, a space, and a stamped OTLP/JSON `Span`
+//! ```
+//!
+//! Integers are little-endian. The file only grows, and a line counts once its newline is there, so a writer needs
+//! only one `write` for it and may be killed at any instant. The reader frees memory by punching a hole over what it has
+//! read. Node has no `flock`, so a writer shows that it lives by listening on a Unix socket beside the file.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+
+use backtrail_model::{Epoch, Source};
+use backtrail_otlp::spooled;
+use rustix::fs::{FallocateFlags, Mode, OFlags};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+
+pub const EXTENSION: &str = "spool";
+pub const SOCKET_EXTENSION: &str = "sock";
+
+/// The last byte is the version.
+const MAGIC: u64 = u64::from_le_bytes(*b"BTSPOOL1");
+const PLACE_AT: u64 = 16;
+const SOURCES_AT: u64 = 128;
+const LINES_AT: u64 = 1 << 20;
+/// A writer drops lines rather than have more than this unread.
+const MAX_UNREAD_BYTES: u64 = 32 << 20;
+/// Lines are read, and holes are punched, this much at a time.
+const SLICE_BYTES: u64 = 128 << 10;
+
+/// How far a spool has been read.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Place {
+    offset: u64,
+    dropped: u64,
+}
+
+/// What a slice of a spool held.
+#[derive(Debug, Default)]
+pub struct Slice {
+    pub records: Vec<u8>,
+    pub dropped: u64,
+    /// The file's bytes, in a buffer that is used again.
+    text: Vec<u8>,
+}
+
+/// The file of a spool that is sound so far. After any error it must not be used again.
+pub struct Reader {
+    file: File,
+    pub sources: Vec<Source>,
+    sources_end: u64,
+    /// The reader's place, the one that the pool has committed, and the writer's at the last [`Reader::look`].
+    place: Place,
+    committed: Place,
+    goal: Place,
+    punched_to: u64,
+}
+
+impl Reader {
+    /// Resumes after the last drain that the pool of `epoch` holds, which is `receipt`.
+    pub fn open(path: &Path, epoch: Epoch, receipt: u64) -> io::Result<Self> {
+        let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+        let [_, _, offset, dropped, staged_epoch, sequence, staged_offset, staged_dropped] = header(&file)?;
+        let place = if staged_epoch == epoch.0 && (1..=receipt).contains(&sequence) {
+            Place { offset: staged_offset, dropped: staged_dropped }
+        } else {
+            Place { offset: offset.max(LINES_AT), dropped }
+        };
+        let (sources, sources_end, punched_to) = (Vec::new(), SOURCES_AT, LINES_AT);
+        let mut reader = Self { file, sources, sources_end, place, committed: place, goal: place, punched_to };
+        // The staged drain is settled now, before its sequence number can be used again.
+        reader.commit()?;
+        Ok(reader)
+    }
+
+    /// Notes how far the writer has come.
+    pub fn look(&mut self) -> io::Result<()> {
+        let dropped = header(&self.file)?[1];
+        self.goal = Place { offset: self.file.metadata()?.len(), dropped };
+        // A writer acts on an offset that may be one drain old, hence the factor.
+        let unread = self.goal.offset.checked_sub(self.place.offset).filter(|&unread| unread <= 2 * MAX_UNREAD_BYTES);
+        unread.map(drop).ok_or_else(|| damaged("its length is impossible"))
+    }
+
+    /// Reads on towards the last look. Returns false if there was nothing more.
+    pub fn read(&mut self, slice: &mut Slice) -> io::Result<bool> {
+        slice.records.clear();
+        slice.dropped = 0;
+        let len = self.read_whole_lines(&mut slice.text)?;
+        for line in slice.text[..len].split_inclusive(|&byte| byte == b'\n') {
+            slice.dropped += u64::from(!self.take_line(line, &mut slice.records)?);
+        }
+        self.place.offset += len as u64;
+        if len == 0 {
+            // Losses are told after all the records that they may concern.
+            slice.dropped = self.goal.dropped.abs_diff(self.place.dropped).min(u32::MAX.into());
+            self.place.dropped = self.goal.dropped;
+        }
+        Ok(self.place != self.committed)
+    }
+
+    /// Returns their length. An unfinished line at the end is left for its writer to finish.
+    fn read_whole_lines(&self, text: &mut Vec<u8>) -> io::Result<usize> {
+        let (unread, mut len) = (self.goal.offset - self.place.offset, SLICE_BYTES);
+        loop {
+            text.resize(len.min(unread) as usize, 0);
+            self.file.read_exact_at(text, self.place.offset)?;
+            match text.iter().rposition(|&byte| byte == b'\n') {
+                Some(last) => return Ok(last + 1),
+                None if len >= unread => return Ok(0),
+                None => len *= 4,
+            }
+        }
+    }
+
+    /// Returns whether the line was usable.
+    fn take_line(&mut self, line: &[u8], records: &mut Vec<u8>) -> io::Result<bool> {
+        let (number, span) = line.split_at(line.iter().position(|&byte| byte == b' ').unwrap_or(0));
+        let Some(source) = str::from_utf8(number).ok().and_then(|number| number.parse::<u16>().ok()) else {
+            return Ok(false);
+        };
+        if usize::from(source) >= self.sources.len() {
+            self.read_sources()?;
+        }
+        if usize::from(source) >= self.sources.len() {
+            return Err(damaged("a line names a source that is not there"));
+        }
+        Ok(spooled::append_records(span, source, records))
+    }
+
+    /// A source is written before any line that names it.
+    fn read_sources(&mut self) -> io::Result<()> {
+        let mut table = vec![0; (LINES_AT - self.sources_end) as usize];
+        self.file.read_exact_at(&mut table, self.sources_end)?;
+        let written = table.split(|&byte| byte == 0).next().unwrap_or_default();
+        for line in written.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n")) {
+            self.sources.push(spooled::source(line).ok_or_else(|| damaged("a source is malformed"))?);
+            self.sources_end += line.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Notes in the file how far the drain `sequence` has read, without freeing anything.
+    pub fn stage(&self, epoch: Epoch, sequence: u64) -> io::Result<()> {
+        let (from, to) = (self.committed, self.place);
+        let words = [from.offset, from.dropped, epoch.0, sequence, to.offset, to.dropped];
+        // A kill cannot divide a write within one page.
+        self.file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), PLACE_AT)
+    }
+
+    /// Frees what has been read.
+    pub fn commit(&mut self) -> io::Result<()> {
+        self.committed = self.place;
+        self.stage(Epoch(0), 0)?;
+        let end = self.place.offset - self.place.offset % SLICE_BYTES;
+        if end > self.punched_to {
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            rustix::fs::fallocate(&self.file, hole, self.punched_to, end - self.punched_to)?;
+            self.punched_to = end;
+        }
+        Ok(())
+    }
+}
+
+fn damaged(reason: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, reason)
+}
+
+fn header(file: &File) -> io::Result<[u64; 8]> {
+    let mut words = [[0; 8]; 8];
+    file.read_exact_at(words.as_flattened_mut(), 0)?;
+    let words = words.map(u64::from_le_bytes);
+    if words[0] == MAGIC { Ok(words) } else { Err(damaged("it is damaged, or from a plug-in of another version")) }
+}
+
+/// The socket on which a spool's writer listens for as long as it lives. No byte is ever sent on it.
+pub struct Lifeline {
+    pub path: PathBuf,
+    connection: Option<UnixStream>,
+}
+
+impl Lifeline {
+    pub fn of(spool: &Path) -> Self {
+        Self { path: spool.with_extension(SOCKET_EXTENSION), connection: None }
+    }
+
+    /// Only a missing socket or a refusal proves a death. A writer that is frozen or never accepts is alive.
+    pub fn is_cut(&mut self) -> bool {
+        let is_open = |mut stream: &UnixStream| stream.read(&mut [0]).is_err_and(|e| e.kind() == ErrorKind::WouldBlock);
+        if self.connection.as_ref().is_some_and(is_open) {
+            return false;
+        }
+        let connected = self.connect();
+        let is_cut = matches!(connected, Err(Errno::CONNREFUSED | Errno::NOENT));
+        self.connection = connected.ok();
+        is_cut
+    }
+
+    /// Goes through a descriptor, because a socket's address has only 108 bytes, and so that no link is followed.
+    fn connect(&self) -> Result<UnixStream, Errno> {
+        let handle = rustix::fs::open(&self.path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+        let socket = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        rustix::net::connect(&socket, &SocketAddrUnix::new(format!("/proc/self/fd/{}", handle.as_raw_fd()))?)?;
+        Ok(socket.into())
+    }
+
+    /// Removes the spool and then its socket. If that fails, the spool is found again with nothing new in it.
+    pub fn remove_files(&self) {
+        let _ = fs::remove_file(self.path.with_extension(EXTENSION));
+        let _ = fs::remove_file(&self.path);
+    }
+}

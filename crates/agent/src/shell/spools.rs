@@ -1,0 +1,136 @@
+//! Emptying the plug-ins' spools into the pool, each line exactly once even if the agent is killed.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use backtrail_node::throttled;
+
+use super::spool::{EXTENSION, Lifeline, Reader, SOCKET_EXTENSION, Slice};
+use crate::{Agent, Batch, Feed, Now};
+
+/// A writer makes its socket just before its spool. A socket that is still alone at this age will stay so.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+
+struct Spool {
+    /// `None` if the file cannot be read. Whatever its process writes is then lost.
+    reader: Option<Reader>,
+    lifeline: Lifeline,
+}
+
+pub struct Spools {
+    folder: PathBuf,
+    by_process: BTreeMap<u64, Spool>,
+    /// The folder must be listed again, because the last listing failed or a spool in it could not be opened.
+    is_unsettled: bool,
+    slice: Slice,
+}
+
+impl Spools {
+    /// Call it before the agent's receipt moves on, which would make a staged drain look committed.
+    pub fn open(folder: PathBuf, agent: &Agent) -> io::Result<Self> {
+        let mut spools = Self { folder, by_process: BTreeMap::new(), is_unsettled: false, slice: Slice::default() };
+        spools.list(agent)?;
+        Ok(spools)
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_process.len()
+    }
+
+    pub fn contains(&self, process: u64) -> bool {
+        self.by_process.contains_key(&process)
+    }
+
+    /// Afterwards the pool holds every line that was written before the call, or has a loss. Returns the records' bytes.
+    pub fn drain(&mut self, agent: &mut Agent, now: Now, folder_changed: bool) -> usize {
+        if (folder_changed || self.is_unsettled) && self.list(agent).is_err_and(|e| e.kind() != ErrorKind::NotFound) {
+            agent.ingest(now, &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(0)) });
+        }
+        let (slice, mut bytes) = (&mut self.slice, 0);
+        self.by_process.retain(|&process, spool| {
+            // Before reading, so that the last drain has the writer's last line.
+            let closed = spool.lifeline.is_cut();
+            match spool.reader.as_mut().map(|reader| drain_one(reader, process, slice, agent, now)) {
+                Some(Ok(read)) => bytes += read,
+                Some(Err(error)) => spool.reader = give_up(&spool.lifeline.path.with_extension(EXTENSION), &error),
+                None => {}
+            }
+            if closed || spool.reader.is_none() {
+                let batch = Batch { corrupt: spool.reader.is_none(), closed, ..Batch::new(Feed::Process(process)) };
+                agent.ingest(now, &batch);
+                agent.commit();
+            }
+            if closed {
+                spool.lifeline.remove_files();
+            }
+            !closed
+        });
+        if bytes == 0 {
+            self.slice = Slice::default();
+        }
+        bytes
+    }
+
+    fn list(&mut self, agent: &Agent) -> io::Result<()> {
+        self.is_unsettled = true;
+        let mut may_open_later = false;
+        for entry in fs::read_dir(&self.folder)? {
+            let path = entry?.path();
+            let Some((stem, extension)) = path.file_name().and_then(|name| name.to_str()?.split_once('.')) else {
+                continue;
+            };
+            let Ok(process) = u64::from_str_radix(stem, 16) else { continue };
+            match (extension, self.by_process.get(&process)) {
+                (EXTENSION, None) => match Reader::open(&path, agent.epoch(), agent.receipt()) {
+                    // The agent may be short of descriptors. The spool keeps its lines meanwhile.
+                    Err(error) if is_shortage(&error) => may_open_later = true,
+                    opened => {
+                        let reader = opened.map_or_else(|error| give_up(&path, &error), Some);
+                        self.by_process.insert(process, Spool { reader, lifeline: Lifeline::of(&path) });
+                    }
+                },
+                (SOCKET_EXTENSION, None) if is_abandoned(&path) => _ = fs::remove_file(&path),
+                _ => {}
+            }
+        }
+        self.is_unsettled = may_open_later;
+        if may_open_later { Err(io::Error::other("too many open files to read the plug-ins' spools")) } else { Ok(()) }
+    }
+}
+
+fn drain_one(reader: &mut Reader, process: u64, slice: &mut Slice, agent: &mut Agent, now: Now) -> io::Result<usize> {
+    let mut bytes = 0;
+    reader.look()?;
+    while reader.read(slice)? {
+        let sequence = agent.receipt() + 1;
+        reader.stage(agent.epoch(), sequence)?;
+        let (sources, records, dropped_records) = (&reader.sources, &slice.records, slice.dropped);
+        agent.ingest(now, &Batch { sources, records, dropped_records, ..Batch::new(Feed::Process(process)) });
+        agent.set_receipt(sequence);
+        agent.commit();
+        reader.commit()?;
+        bytes += records.len();
+    }
+    Ok(bytes)
+}
+
+fn give_up(path: &Path, error: &io::Error) -> Option<Reader> {
+    throttled!(warn, path = %path.display(), %error, "cannot read a plug-in's spool");
+    None
+}
+
+fn is_shortage(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+fn is_abandoned(socket: &Path) -> bool {
+    let age = fs::symlink_metadata(socket).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+    age > Some(ABANDONED_AFTER) && !socket.with_extension(EXTENSION).exists()
+}

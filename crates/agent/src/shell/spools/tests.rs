@@ -1,0 +1,148 @@
+//! Spools that a stand-in plug-in writes, against a real pool.
+
+use std::fs::File;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::net::UnixListener;
+
+use backtrail_model::{Class, ClusterKey, Epoch, HostId};
+
+use super::*;
+use crate::{MIN_POOL_BYTES, Memory, Settings};
+
+const NOW: Now = Now { ms: 1_000, unix_us: 0 };
+const SOURCE: &str = "{\"scopeSpans\":[{}]}\n";
+
+struct Plugin {
+    file: File,
+    end: u64,
+    _socket: UnixListener,
+}
+
+impl Plugin {
+    fn start(folder: &Path) -> Self {
+        let socket = UnixListener::bind(folder.join("00000000000000a1.sock")).unwrap();
+        let file = File::create_new(folder.join("00000000000000a1.spool")).unwrap();
+        file.write_all_at(b"BTSPOOL1", 0).unwrap();
+        file.write_all_at(SOURCE.as_bytes(), 128).unwrap();
+        file.set_len(1 << 20).unwrap();
+        Self { file, end: 1 << 20, _socket: socket }
+    }
+
+    fn write(&mut self, text: &str) {
+        self.file.write_all_at(text.as_bytes(), self.end).unwrap();
+        self.end += text.len() as u64;
+    }
+}
+
+fn line(trace: u128, stamp: &str, more_fields: &str) -> String {
+    let stamp = serde_json::json!({"key": "backtrail.visit", "value": {"stringValue": stamp}});
+    format!("0 {{\"traceId\":\"{trace:032x}\",\"spanId\":\"{:016x}\",\"attributes\":[{stamp}]{more_fields}}}\n", 1)
+}
+
+fn begin(trace: u128) -> String {
+    line(trace, "1 2a note 0\nbegin entry 1 0  GET /\n.", "")
+}
+
+/// A visit's only span, which fires one error trigger each time that it is read.
+fn failure(trace: u128, name_len: usize) -> String {
+    let fields = format!(",\"name\":\"{}\",\"status\":{{\"code\":2}}", "x".repeat(name_len));
+    line(trace, "1 2a entry 0\nend 1\n.", &fields)
+}
+
+struct Host {
+    agent: Agent,
+    spools: Spools,
+}
+
+impl Host {
+    fn start(folder: &Path) -> Self {
+        Self::open(folder, Memory::anonymous(MIN_POOL_BYTES.max(16 << 20)).unwrap())
+    }
+
+    fn open(folder: &Path, memory: Memory) -> Self {
+        let settings = Settings {
+            name: "host".into(),
+            addresses: Vec::new(),
+            key: ClusterKey(7),
+            coordinators: vec![HostId(1)],
+            horizon_ms: 60_000,
+            fresh_epoch: Epoch(9),
+            boot: 0,
+        };
+        let agent = Agent::open(settings, memory, NOW);
+        Self { spools: Spools::open(folder.into(), &agent).unwrap(), agent }
+    }
+
+    /// Returns the error triggers and the dropped records so far.
+    fn drain(&mut self) -> (u64, u64) {
+        self.spools.drain(&mut self.agent, NOW, true);
+        let status = self.agent.status();
+        (status.ledger[Class::Error as usize].fired, status.dropped_records)
+    }
+}
+
+#[test]
+fn a_process_that_died_mid_line_while_no_agent_ran_fires_a_crash_for_its_open_visit() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut plugin = Plugin::start(folder.path());
+    plugin.write(&(begin(1) + &line(1, "1 2a entry 0\nend 1\n.", "") + &begin(2) + &failure(2, 1)[..50]));
+    drop(plugin);
+    let mut host = Host::start(folder.path());
+    assert_eq!(host.drain(), (1, 0));
+    assert_eq!([1, 2].map(|trace| host.agent.is_pinned(trace.into())), [false, true]);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_visit_stays_open_across_a_restart_until_its_process_dies() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    plugin.write(&begin(1));
+    assert_eq!(host.drain(), (0, 0));
+    let mut host = Host::open(folder.path(), host.agent.into_memory());
+    assert_eq!(host.drain(), (0, 0));
+    drop(plugin);
+    assert_eq!(host.drain(), (1, 0));
+}
+
+#[test]
+fn a_line_is_read_once_on_whichever_side_of_the_pools_commit_the_agent_is_killed() {
+    for pool_committed in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut plugin = Plugin::start(folder.path());
+        let mut host = Host::start(folder.path());
+        plugin.write(&failure(1, 1));
+        let reader = host.spools.by_process.get_mut(&0xa1).unwrap().reader.as_mut().unwrap();
+        let mut slice = Slice::default();
+        reader.look().unwrap();
+        assert!(reader.read(&mut slice).unwrap());
+        reader.stage(host.agent.epoch(), 1).unwrap();
+        let batch = Batch { sources: &reader.sources, records: &slice.records, ..Batch::new(Feed::Process(0xa1)) };
+        host.agent.ingest(NOW, &batch);
+        host.agent.set_receipt(1);
+        if pool_committed {
+            host.agent.commit();
+        }
+        assert_eq!(Host::open(folder.path(), host.agent.into_memory()).drain(), (1, 0), "{pool_committed}");
+    }
+}
+
+#[test]
+fn long_lines_are_read_and_their_memory_is_freed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    (1..=8).for_each(|trace| plugin.write(&failure(trace, 300_000)));
+    assert_eq!(host.drain(), (8, 0));
+    assert!(plugin.file.metadata().unwrap().blocks() * 512 < 200_000);
+}
+
+#[test]
+fn drops_bad_lines_and_a_damaged_file_are_losses() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    plugin.write(&["\n", "0 {\n", "0 {}\n", "x {}\n", &failure(2, 1)].concat());
+    plugin.file.write_all_at(&3_u64.to_le_bytes(), 8).unwrap();
+    assert_eq!([host.drain(), host.drain()], [(1, 7); 2]);
+    plugin.file.set_len(0).unwrap();
+    assert_eq!([host.drain(), host.drain()], [(1, 8), (1, 9)]);
+}
