@@ -37,10 +37,10 @@ function watchReplies(onReply) {
 
 /**
  * Returns a function that, called as a visit begins with a trail, gives its response one.
- * @param {import("./visit.js").Process} process
+ * @param {{crumb: string}} link
  * @returns {(visit: import("./visit.js").Visit, inbound: string) => void}
  */
-function answerTrails(process) {
+function answerTrails(link) {
   // The channel fires just before the instrumentation starts the request's span.
   /** @type {Exchange | undefined} */
   let latest;
@@ -56,7 +56,7 @@ function answerTrails(process) {
     const address = host && (host.includes(":") ? `[${host}]:${localPort}` : `${host}:${localPort}`);
     visit.onServed = () => {
       if (exchange.response.headersSent) return;
-      exchange.response.setHeader(trail.REPLY_HEADER, trail.reply(process.crumb, visit.served, address));
+      exchange.response.setHeader(trail.REPLY_HEADER, trail.reply(link.crumb, visit.served, address));
     };
     visit.onServed();
   };

@@ -1,62 +1,101 @@
 "use strict";
-// The timer that learns the host's crumb and sends notes: spans that carry only a stamp.
+// The way to the agent: a spool if this process can reach the agent's folder, and otherwise OTLP from a timer.
 
-// Taken before the SDK patches the module, so that these requests are not traced.
-const { Agent, request } = require("node:http");
-const { text } = require("node:stream/consumers");
+const { statSync } = require("node:fs");
+const { resolve } = require("node:path");
 const { diag } = require("@opentelemetry/api");
-const { ATTRIBUTE } = require("./visit.js");
+const agent = require("./agent.js");
+const otlp = require("./otlp.js");
+const { Spool } = require("./spool.js");
+const { UNKNOWN_CRUMB } = require("./trail.js");
 
 const INTERVAL_MS = 200;
-const CRUMB_LIFE_MS = 1000;
-const TIMEOUT_MS = 2000;
-// While the agent is away the oldest notes are dropped, which leaves their visits short.
-const MAX_UNSENT = 50_000;
+const INTRODUCTION_LIFE_MS = 1000;
+const MAX_UNSENT_CHARACTERS = 16 << 20;
+// The agent lists its host as one that may hold unreported visits for as long as it gets this note.
+const HEARTBEAT_TRACE = "f".repeat(32);
 
-/**
- * The `host:port` to which the SDK exports. Both of the agent's OTLP ports answer plain HTTP.
- * @returns {string}
- */
-function agentAddress() {
-  const { OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: traces, OTEL_EXPORTER_OTLP_ENDPOINT: all } = process.env;
-  return (traces || all || "localhost:4318").trim().replace(/^\w+:\/\//, "").split("/")[0];
+/** An outlet whose lines wait for the link's timer. A line that finds it full leaves its visit short. */
+class Outbox {
+  /** How long a line may wait in this process, with time to send it. */
+  delayMs = 700;
+  /** @type {[string, string][]} */
+  #lines = [];
+  #characters = 0;
+
+  /**
+   * @param {string} source
+   * @param {string} span
+   */
+  write(source, span) {
+    if (this.#characters + span.length > MAX_UNSENT_CHARACTERS) return;
+    this.#characters += span.length;
+    this.#lines.push([source, span]);
+  }
+
+  /**
+   * Keeps the lines if the request fails.
+   * @param {string} url
+   */
+  async send(url) {
+    const count = this.#lines.length;
+    if (count === 0) return;
+    /** @type {Record<string, string[]>} */
+    const bySource = {};
+    for (const [source, span] of this.#lines) (bySource[source] ??= []).push(span);
+    const resources = Object.entries(bySource).map((pair) => otlp.withSpans(...pair));
+    await agent.send(url, `{"resourceSpans":[${resources.join(",")}]}`);
+    for (const [, span] of this.#lines.splice(0, count)) this.#characters -= span.length;
+  }
 }
 
 /**
- * @param {string} key
- * @param {string} stringValue
- * @returns {object[]}
+ * @typedef {object} Hooks
+ * @property {() => string} source The process's resource, as OTLP/JSON.
+ * @property {() => boolean} seesCalls Whether visits are being counted.
+ * @property {() => void} onAgent Called whenever the agent has introduced itself.
  */
-function attributes(key, stringValue) {
-  return [{ key, value: { stringValue } }];
-}
 
 class Link {
-  service = "unknown_service";
-  #process;
+  crumb = UNKNOWN_CRUMB;
   #address;
-  #agent = new Agent({ keepAlive: true });
-  /** @type {object[]} */
-  #unsent = [];
-  #crumbExpires = 0;
-  #warned = false;
+  #hooks;
+  #folder = resolve(process.env.BACKTRAIL_DATA_DIR || "/dev/shm/backtrail", "rings");
+  /** @type {Spool | undefined} */
+  #spool;
+  /** @type {Map<string, Spool>} Open visits may still write to a spool that has been given up, so each is kept. */
+  #spools = new Map();
+  #outbox = new Outbox();
+  #introductionExpires = 0;
+  #warning = "";
   /** @type {Promise<void> | undefined} */
   #sending;
-  /** @type {NodeJS.Timeout | undefined} */
   #timer;
 
   /**
-   * @param {import("./visit.js").Process} process
    * @param {string} address
+   * @param {Hooks} hooks
    */
-  constructor(process, address) {
-    this.#process = process;
+  constructor(address, hooks) {
     this.#address = address;
+    this.#hooks = hooks;
+    this.#timer = setInterval(() => this.#tick(), INTERVAL_MS).unref();
+    try {
+      this.#meetAgent(agent.askAndWait(address));
+    } catch {
+      // The timer asks again, and warns.
+    }
   }
 
-  start() {
-    this.#timer = setInterval(() => this.#tick(), INTERVAL_MS).unref();
-    this.#tick();
+  /**
+   * Where a new visit goes. With none, its spans are left to the SDK's exporter.
+   * @returns {Spool | Outbox | undefined}
+   */
+  outlet() {
+    if (this.#spool || this.crumb !== UNKNOWN_CRUMB) return this.#spool ?? this.#outbox;
+    // The agent is down. If it has left a folder here, it will read that when it is back.
+    this.#attach(this.#folder);
+    return this.#spool;
   }
 
   /** @returns {Promise<void>} */
@@ -73,59 +112,78 @@ class Link {
 
   /** @returns {Promise<void>} */
   #tick() {
-    for (const visit of this.#process.changed) {
-      const stamp = visit.note();
-      if (!stamp) continue;
-      this.#unsent.push({ traceId: visit.traceId, spanId: "f".repeat(16), attributes: attributes(ATTRIBUTE, stamp) });
+    try {
+      this.#spool?.maintain();
+    } catch {
+      this.#spool = undefined;
     }
-    this.#process.changed.clear();
-    this.#unsent.splice(0, this.#unsent.length - MAX_UNSENT);
     return (this.#sending ??= this.#send().finally(() => (this.#sending = undefined)));
   }
 
   async #send() {
-    const spans = this.#unsent.splice(0);
     try {
-      // Notes go only to an endpoint that has just shown itself to be an agent.
-      if (performance.now() >= this.#crumbExpires) {
-        const { crumb } = JSON.parse(await this.#request("GET", "/api/v1/crumb"));
-        if (!/^[\w-]{12}$/.test(crumb)) throw new Error("malformed crumb");
-        this.#process.crumb = crumb;
-        this.#crumbExpires = performance.now() + CRUMB_LIFE_MS;
+      // Spans go only to an endpoint that has just shown itself to be an agent.
+      if (performance.now() >= this.#introductionExpires) {
+        const folder = this.#meetAgent(await agent.ask(this.#address));
+        this.#introductionExpires = performance.now() + INTRODUCTION_LIFE_MS;
+        if (!(this.#spool && this.#hooks.seesCalls())) {
+          const stamp = `1 1 note ${this.#outbox.delayMs}\n.`;
+          this.#outbox.write(this.#hooks.source(), otlp.stamped(otlp.note(HEARTBEAT_TRACE), stamp));
+        }
+        this.#warn(this.#spool ? "" : `Backtrail cannot see this process die, because it cannot write to ${folder}`);
       }
-      if (spans.length > 0) {
-        const resource = { attributes: attributes("service.name", this.service) };
-        const body = JSON.stringify({ resourceSpans: [{ resource, scopeSpans: [{ spans }] }] });
-        await this.#request("POST", "/v1/traces", body);
-      }
-      this.#warned = false;
+      await this.#outbox.send(`http://${this.#address}/v1/traces`);
     } catch (error) {
-      this.#unsent = spans.concat(this.#unsent);
-      this.#crumbExpires = 0;
-      if (!this.#warned) diag.warn(`No Backtrail agent answers at ${this.#address}; still trying: ${error}`);
-      this.#warned = true;
+      this.#introductionExpires = 0;
+      this.#warn(`No Backtrail agent answers at ${this.#address}; still trying: ${error}`);
     }
   }
 
   /**
-   * @param {string} method
-   * @param {string} path
-   * @param {string} [body]
-   * @returns {Promise<string>}
+   * @param {string} introduction
+   * @returns {string} The agent's own name for its folder.
    */
-  async #request(method, path, body) {
-    const headers = { "content-type": "application/json" };
-    const options = { method, headers, agent: this.#agent, signal: AbortSignal.timeout(TIMEOUT_MS) };
-    /** @type {import("node:http").IncomingMessage} */
-    const response = await new Promise((resolve, reject) => {
-      request(`http://${this.#address}${path}`, options, resolve).on("error", reject).end(body);
-    });
-    const content = await text(response);
-    if (response.statusCode !== 200) throw new Error(`${method} ${path} answered ${response.statusCode}`);
-    return content;
+  #meetAgent(introduction) {
+    const { crumb, rings, rings_id: id } = JSON.parse(introduction);
+    if (!/^[\w-]{12}$/.test(crumb)) throw new Error("malformed crumb");
+    this.#attach([this.#folder, rings].find((folder) => identify(folder) === id));
+    this.crumb = crumb;
+    this.#hooks.onAgent();
+    return rings;
+  }
+
+  /** @param {string | undefined} folder */
+  #attach(folder) {
+    this.#spool = undefined;
+    if (!folder || !identify(folder)) return;
+    try {
+      const spool = this.#spools.get(folder) ?? new Spool(folder);
+      this.#spools.set(folder, spool);
+      spool.maintain();
+      this.#spool = spool;
+    } catch {
+      // The folder is not this user's to write in, or is full. The next introduction tries again.
+    }
+  }
+
+  /** @param {string} warning */
+  #warn(warning) {
+    if (warning && warning !== this.#warning) diag.warn(warning);
+    this.#warning = warning;
   }
 }
 
-exports.INTERVAL_MS = INTERVAL_MS;
+/**
+ * @param {string} folder
+ * @returns {string} Its device and inode, or nothing.
+ */
+function identify(folder) {
+  try {
+    const found = statSync(folder, { bigint: true, throwIfNoEntry: false });
+    return found ? `${found.dev}:${found.ino}` : "";
+  } catch {
+    return "";
+  }
+}
+
 exports.Link = Link;
-exports.agentAddress = agentAddress;

@@ -1,23 +1,31 @@
 "use strict";
-// Sorts spans into visits, counts their calls, and stamps each span as it ends.
+// Sorts spans into visits, counts their calls, and records each span as it ends.
 
-const { SpanKind, trace } = require("@opentelemetry/api");
+const { SpanKind, createContextKey, trace } = require("@opentelemetry/api");
+const otlp = require("./otlp.js");
 const trail = require("./trail.js");
-const { ATTRIBUTE, Visit } = require("./visit.js");
+const { Visit } = require("./visit.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").Span} Span */
+/** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
+/** @typedef {import("@opentelemetry/api").SpanContext} SpanContext */
 /** @typedef {import("@opentelemetry/api").Context} Context */
 /** @typedef {{visit: Visit, number: number, dialled: string}} Call */
 
 /**
- * A span's part in its visit.
+ * A span's part in its visit. Without a visit, the span is left to the SDK's exporter.
  * @typedef {object} Place
  * @property {Span} span
- * @property {Visit} visit
+ * @property {Visit | undefined} visit
  * @property {string} role
+ * @property {Span | undefined} server The span itself or its nearest ancestor that takes a request.
  * @property {string} [awaits] The `tracestate` of its last call, which is the one that a response answers.
  */
 
+// The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
+const W3C_PARENT = createContextKey("backtrail-w3c-parent");
+// The stamp that tells the agent to ignore the SDK's export of a span.
+const COPY = "copy";
 // Past this, a call's reply goes unrecorded, which costs a roll call if its trace is flagged.
 const MAX_AWAITED = 100_000;
 const URL_START = /^(https?):\/\/(?:[^/?#@]*@)?([^/?#]*?)(?::(\d+))?(?:[/?#]|$)/;
@@ -27,35 +35,45 @@ class Processor {
   #places = new WeakMap();
   /** @type {Map<string, Call>} */
   #awaited = new Map();
-  #process;
+  /** @type {WeakMap<object, string>} By scope. */
+  #sources = new WeakMap();
   #link;
   #hooks;
 
   /**
-   * @param {import("./visit.js").Process} process
    * @param {import("./link.js").Link} link
    * @param {{seesCalls(): boolean, onTrail(visit: Visit, inbound: string): void}} hooks
    */
-  constructor(process, link, hooks) {
-    this.#process = process;
+  constructor(link, hooks) {
     this.#link = link;
     this.#hooks = hooks;
   }
 
-  /** @param {Span} span */
-  onStart(span) {
+  /**
+   * @param {Span} span
+   * @param {Context} context
+   */
+  onStart(span, context) {
     const parent = span.parentSpanContext;
     const above = parent && this.#places.get(parent);
+    // A request that finds some other span current, such as the one that started its server, is new all the same.
+    const takesRequest = span.kind === SpanKind.SERVER && (above?.server?.ended ?? true);
+    const server = takesRequest ? span : above?.server;
     const consumes = span.kind === SpanKind.CONSUMER;
-    if (above) {
+    if (above && !takesRequest) {
       const visit = this.#enter(above, span.name, span.startTime);
       const role = consumes ? "entry" : visit === above.visit ? "span" : "top";
-      this.#places.set(span.spanContext(), { span, visit, role });
-    } else if (this.#hooks.seesCalls()) {
-      const down = parent?.isRemote ? trail.parseDown(parent.traceState?.get(trail.TRACESTATE_KEY) ?? "") : undefined;
-      const entry = consumes || !down;
-      const visit = new Visit(this.#process, {
+      this.#places.set(span.spanContext(), { span, visit, role, server });
+      return;
+    }
+    const down = trailOf(parent, context);
+    const entry = consumes || !down;
+    const outlet = this.#hooks.seesCalls() ? this.#link.outlet() : undefined;
+    const visit =
+      outlet &&
+      new Visit(outlet, {
         traceId: span.spanContext().traceId,
+        source: this.#sourceOf(span),
         entry,
         start: span.startTime,
         parentId: parent?.spanId,
@@ -63,21 +81,31 @@ class Processor {
         passed: down?.passed ?? "",
         operation: span.name,
       });
-      this.#places.set(span.spanContext(), { span, visit, role: entry ? "entry" : "top" });
-      if (down) this.#hooks.onTrail(visit, down.text);
-    }
+    this.#places.set(span.spanContext(), { span, visit, role: entry ? "entry" : "top", server });
+    if (visit && down) this.#hooks.onTrail(visit, down.text);
   }
 
   /** @param {Span} span */
   onEnding(span) {
-    const place = this.#places.get(span.spanContext());
-    if (!place) return;
-    if (place.awaits) this.#awaited.delete(place.awaits);
     // Not through `setAttribute`, whose limits could cut the stamp or drop it.
-    span.attributes[ATTRIBUTE] = place.visit.endSpan(place.role);
+    if (this.delivers(span)) span.attributes[otlp.ATTRIBUTE] = COPY;
   }
 
-  onEnd() {}
+  /** @param {ReadableSpan} span */
+  onEnd(span) {
+    const place = this.#places.get(span.spanContext());
+    if (place?.awaits) this.#awaited.delete(place.awaits);
+    place?.visit?.endSpan(place.role, this.#sourceOf(span), otlp.unstamped(span));
+  }
+
+  /**
+   * Whether the plug-in takes the span to the agent itself.
+   * @param {ReadableSpan} span
+   * @returns {boolean}
+   */
+  delivers(span) {
+    return this.#places.get(span.spanContext())?.visit !== undefined;
+  }
 
   /** @returns {Promise<void>} */
   forceFlush() {
@@ -97,14 +125,13 @@ class Processor {
   call(context) {
     const own = trace.getSpanContext(context);
     const place = own && this.#places.get(own);
-    if (!place) return undefined;
+    const visit = place && this.#enter(place, place.span.name);
+    if (!visit) return undefined;
     const { span } = place;
     const dialled = dialledBy(span.attributes);
-    const visit = this.#enter(place, span.name);
     const number = visit.call(own.spanId, span.kind === SpanKind.PRODUCER, dialled);
-    visit.leave();
     const inbound = own.traceState?.serialize() ?? "";
-    const tracestate = trail.tracestate(own.spanId, number, this.#process.crumb, visit.passed, inbound);
+    const tracestate = trail.tracestate(own.spanId, number, this.#link.crumb, visit.begin.passed, inbound);
     if (place.awaits) this.#awaited.delete(place.awaits);
     if (span.kind === SpanKind.CLIENT && !span.ended && this.#awaited.size < MAX_AWAITED) {
       place.awaits = tracestate;
@@ -122,7 +149,7 @@ class Processor {
   reply(tracestate, header, proxied) {
     const call = this.#awaited.get(tracestate);
     this.#awaited.delete(tracestate);
-    call?.visit.reply(call.number, header, proxied ? "" : call.dialled);
+    call?.visit.reply(call.number, header, proxied ? "" : call.dialled, this.#link.crumb);
   }
 
   /**
@@ -130,21 +157,39 @@ class Processor {
    * @param {Place} place
    * @param {string} operation
    * @param {[number, number]} [start]
-   * @returns {Visit}
+   * @returns {Visit | undefined}
    */
   #enter({ span, visit }, operation, start) {
-    if (visit.enter()) return visit;
-    const now = Date.now();
-    return new Visit(this.#process, {
-      traceId: visit.traceId,
-      entry: false,
-      start: start ?? [Math.floor(now / 1000), (now % 1000) * 1e6],
-      parentId: span.spanContext().spanId,
-      inbound: "",
-      passed: visit.passed,
-      operation,
-    });
+    if (!visit || visit.enter()) return visit;
+    const [outlet, now] = [this.#link.outlet(), Date.now()];
+    start ??= [Math.floor(now / 1000), (now % 1000) * 1e6];
+    const parentId = span.spanContext().spanId;
+    return outlet && new Visit(outlet, { ...visit.begin, entry: false, start, parentId, inbound: "", operation });
   }
+
+  /**
+   * @param {ReadableSpan} span
+   * @returns {string}
+   */
+  #sourceOf({ resource, instrumentationScope: scope }) {
+    const known = this.#sources.get(scope);
+    if (known) return known;
+    const source = otlp.source(resource, scope);
+    if (!resource.asyncAttributesPending) this.#sources.set(scope, source);
+    return source;
+  }
+}
+
+/**
+ * @param {SpanContext | undefined} parent
+ * @param {Context} context
+ * @returns {{text: string, passed: string} | undefined}
+ */
+function trailOf(parent, context) {
+  if (!parent?.isRemote) return undefined;
+  const w3c = /** @type {SpanContext | undefined} */ (context.getValue(W3C_PARENT));
+  const { traceState } = w3c?.traceId === parent.traceId ? w3c : parent;
+  return trail.parseDown(traceState?.get(trail.TRACESTATE_KEY) ?? "");
 }
 
 /**
@@ -160,3 +205,4 @@ function dialledBy(attributes) {
 }
 
 exports.Processor = Processor;
+exports.W3C_PARENT = W3C_PARENT;

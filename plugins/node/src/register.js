@@ -1,29 +1,35 @@
 "use strict";
 // Loaded before the SDK, this sets its defaults and joins the tracer provider when that is registered.
 
-const { diag, trace } = require("@opentelemetry/api");
+const { SamplingDecision, diag, propagation, trace } = require("@opentelemetry/api");
+const { addressOf, agentAddress } = require("./agent.js");
 const { answerTrails, watchReplies } = require("./http.js");
-const { INTERVAL_MS, Link, agentAddress } = require("./link.js");
-const { Processor } = require("./processor.js");
-const { Process } = require("./visit.js");
+const { Link } = require("./link.js");
+const otlp = require("./otlp.js");
+const { Processor, W3C_PARENT } = require("./processor.js");
 
+/** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
 
 /**
- * What is used of a tracer provider of SDK 2.x, which has no public way to add a processor.
- * @typedef {object} Provider
- * @property {{_spanProcessors: import("@opentelemetry/sdk-trace-base").SpanProcessor[]}} [_activeSpanProcessor]
- * @property {{attributes: Record<string, unknown>, waitForAsyncAttributes?(): Promise<void>}} _resource
+ * The private fields in which an OTLP exporter keeps its endpoint.
+ * @typedef {{_transport?: Transport, _parameters?: {url?: string, address?: string}}} Transport
+ * @typedef {import("@opentelemetry/sdk-trace-base").SpanProcessor & {_exporter?: {_delegate?: Transport}}} Exporting
  */
 
-const STOCK_DELAY_MS = 5000;
-// The time that the exporter needs to encode and send a batch, once its delay is over.
-const EXPORT_MARGIN_MS = 500;
+/**
+ * What is used of a tracer provider of SDK 2.x, which has no public way to add a processor or change its sampler.
+ * @typedef {object} Provider
+ * @property {{_spanProcessors: Exporting[]}} [_activeSpanProcessor]
+ * @property {ReadableSpan["resource"]} _resource
+ * @property {(name: string) => {_sampler: import("@opentelemetry/sdk-trace-base").Sampler}} getTracer
+ */
+
 const API_GLOBALS = Symbol.for("opentelemetry.js.api.1");
 
 /**
  * Returns a function that says whether calls are being counted, and patches the W3C propagator's class when it
- * first appears. The class, because applications also inject through instances of their own.
+ * first appears. The class, because applications also use instances of their own.
  * @param {(context: import("@opentelemetry/api").Context) => string | undefined} call
  * @returns {() => boolean}
  */
@@ -41,7 +47,12 @@ function countCalls(call) {
     if (!propagator.fields().includes("traceparent") || propagator.inject !== prototype.inject) return false;
     if (patched.has(prototype)) return true;
     patched.add(prototype);
-    const stockInject = prototype.inject;
+    const { inject: stockInject, extract: stockExtract } = prototype;
+    prototype.extract = function (context, carrier, getter) {
+      const extracted = stockExtract.call(this, context, carrier, getter);
+      const parent = trace.getSpanContext(extracted);
+      return parent?.traceState ? extracted.setValue(W3C_PARENT, parent) : extracted;
+    };
     prototype.inject = function (context, carrier, setter) {
       /** @type {string | undefined} */
       let tracestate;
@@ -68,34 +79,68 @@ function countCalls(call) {
   };
 }
 
+/**
+ * Records every span. The application's sampler still decides which ones its exporters get.
+ * @param {import("@opentelemetry/sdk-trace-base").Sampler} sampler The one that all the provider's tracers share.
+ */
+function recordAll(sampler) {
+  const stockDecide = sampler.shouldSample.bind(sampler);
+  sampler.shouldSample = (...question) => {
+    const result = stockDecide(...question);
+    return { ...result, decision: Math.max(result.decision, SamplingDecision.RECORD) };
+  };
+}
+
+/**
+ * Saves the SDK from exporting to the agent the spans that the plug-in has delivered there.
+ * @param {Exporting} exporting
+ * @param {string} address
+ * @param {(span: ReadableSpan) => boolean} isDelivered
+ */
+function skipCopies(exporting, address, isDelivered) {
+  let transport = exporting._exporter?._delegate;
+  while (transport?._transport) transport = transport._transport;
+  const endpoint = transport?._parameters?.url ?? transport?._parameters?.address ?? "";
+  if (addressOf(endpoint) !== address || Object.hasOwn(exporting, "onEnd")) return;
+  const stockEnd = exporting.onEnd.bind(exporting);
+  exporting.onEnd = (span) => (isDelivered(span) ? undefined : stockEnd(span));
+}
+
 /** @param {Provider} provider */
-function install({ _activeSpanProcessor: active, _resource: resource }) {
+function install(provider) {
+  const { _activeSpanProcessor: active, _resource: resource } = provider;
   if (!active) {
     process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x");
     return;
   }
-  const setting = Number(process.env.OTEL_BSP_SCHEDULE_DELAY);
-  const delayMs = Math.ceil(Math.max(setting >= 0 ? setting : STOCK_DELAY_MS, INTERVAL_MS));
-  const shared = new Process(delayMs + EXPORT_MARGIN_MS);
-  const link = new Link(shared, agentAddress());
-  /** @type {Processor} */
-  const processor = new Processor(shared, link, {
-    seesCalls: countCalls((context) => processor.call(context)),
-    onTrail: answerTrails(shared),
+  const [address, seesCalls] = [agentAddress(), countCalls((context) => processor.call(context))];
+  /** @type {Link} */
+  const link = new Link(address, {
+    source: () => otlp.source(resource, { name: "" }),
+    seesCalls,
+    onAgent: () => active._spanProcessors.forEach((each) => skipCopies(each, address, (s) => processor.delivers(s))),
   });
+  /** @type {Processor} */
+  const processor = new Processor(link, { seesCalls, onTrail: answerTrails(link) });
   watchReplies(processor.reply.bind(processor));
   active._spanProcessors.push(processor);
-  Promise.resolve(resource.waitForAsyncAttributes?.()).then(() => {
-    link.service = String(resource.attributes["service.name"]);
-  }, diag.warn);
-  link.start();
+  recordAll(provider.getTracer("backtrail")._sampler);
+  resource.waitForAsyncAttributes?.().catch(diag.warn);
+
+  // The propagator must be patched before it extracts the first request, whether it is set before or after this.
+  seesCalls();
+  const stockSet = propagation.setGlobalPropagator.bind(propagation);
+  propagation.setGlobalPropagator = (propagator) => {
+    const isSet = stockSet(propagator);
+    seesCalls();
+    return isSet;
+  };
 }
 
 if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   process.emitWarning("backtrail-opentelemetry is off: load it before the OpenTelemetry SDK");
 } else {
   process.env.OTEL_TRACES_SAMPLER ||= "always_on";
-  process.env.OTEL_BSP_SCHEDULE_DELAY ||= String(INTERVAL_MS);
   const stockRegister = trace.setGlobalTracerProvider.bind(trace);
   trace.setGlobalTracerProvider = (provider) => {
     const registered = stockRegister(provider);

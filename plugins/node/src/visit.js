@@ -2,35 +2,33 @@
 // One stay of a request in this process, and the stamps that carry its records to the agent.
 
 const { randomBytes } = require("node:crypto");
+const { uptime } = require("node:os");
+const otlp = require("./otlp.js");
 const trail = require("./trail.js");
 
-const ATTRIBUTE = "backtrail.visit";
-// The agent's link empties the queue several times a second. If it is starved, further visits go unannounced.
-const MAX_CHANGED = 100_000;
+const CLOCK_CHECK_MS = 1000;
+const idPrefix = randomBytes(4).toString("hex");
+let visits = 0;
+let [suspendedMs, clockCheckedMs] = [0, -Infinity];
 
-/** What the visits of one process share. */
-class Process {
-  crumb = trail.UNKNOWN_CRUMB;
-  /** @type {Set<Visit>} */
-  changed = new Set();
-  #idPrefix = randomBytes(4).toString("hex");
-  #visits = 0;
-
-  /** @param {number} exportDelayMs */
-  constructor(exportDelayMs) {
-    this.exportDelayMs = exportDelayMs;
+/**
+ * `CLOCK_BOOTTIME`, which is the monotonic clock plus the time that the machine has been suspended.
+ * @returns {number}
+ */
+function bootMs() {
+  const [seconds, nanos] = process.hrtime();
+  const monotonicMs = seconds * 1000 + nanos / 1e6;
+  if (monotonicMs > clockCheckedMs + CLOCK_CHECK_MS) {
+    // In some containers the uptime is the container's own, and so too short.
+    [suspendedMs, clockCheckedMs] = [Math.max(uptime() * 1000 - monotonicMs, 0), monotonicMs];
   }
-
-  /** @returns {string} */
-  nextVisitId() {
-    this.#visits = (this.#visits % 0xffff_ffff) + 1;
-    return this.#idPrefix + this.#visits.toString(16).padStart(8, "0");
-  }
+  return Math.floor(monotonicMs + suspendedMs);
 }
 
 /**
  * @typedef {object} Begin
  * @property {string} traceId
+ * @property {string} source The resource and scope of the visit's first span, as OTLP/JSON.
  * @property {boolean} entry
  * @property {[number, number]} start Seconds and nanoseconds.
  * @property {string | undefined} parentId
@@ -39,47 +37,44 @@ class Process {
  * @property {string} operation
  */
 
+/** @typedef {{delayMs: number, write(source: string, span: string): void}} Outlet */
+
 /**
  * Open from its first span's start until its last span's end.
  *
- * Each record leaves on the next span that ends, or in a note if that comes first. Begin leaves both ways, so that
- * the agent hears of a visit even if the SDK drops all its spans.
+ * The beginning and each call are written before the application goes on. A reply waits for the next line.
  */
 class Visit {
   /** @type {string[]} */
   served = [];
   /** @type {(() => void) | undefined} Keeps the response's trail up to date. */
   onServed;
-  #process;
+  #outlet;
   #id;
-  #begin;
-  #hasParent;
   #open = 1;
   #calls = 0;
   #records = 0;
-  #pending = "";
-  #stamped = false;
-  #announced = false;
+  #pending;
 
   /**
    * Opens the visit with one span in it.
-   * @param {Process} process
+   * @param {Outlet} outlet
    * @param {Begin} begin
    */
-  constructor(process, { traceId, entry, start, parentId, inbound, passed, operation }) {
-    const startNs = `${Math.trunc(start[0])}${String(Math.trunc(start[1])).padStart(9, "0")}`;
+  constructor(outlet, begin) {
+    const { entry, start, parentId, inbound, operation } = begin;
     const name = String(operation).slice(0, 255).replaceAll("\n", " ");
-    this.traceId = traceId;
-    this.passed = passed;
-    this.#process = process;
-    this.#id = process.nextVisitId();
-    this.#begin = `begin ${entry ? "entry" : "inner"} ${startNs} ${parentId ?? 0} ${inbound} ${name}\n`;
-    this.#hasParent = parentId !== undefined;
-    this.#add("");
+    const times = `${otlp.nanoseconds(start)}/${bootMs()}`;
+    visits = (visits % 0xffff_ffff) + 1;
+    this.begin = begin;
+    this.#outlet = outlet;
+    this.#id = idPrefix + visits.toString(16).padStart(8, "0");
+    this.#pending = `begin ${entry ? "entry" : "inner"} ${times} ${parentId ?? 0} ${inbound} ${name}\n`;
+    this.#note();
   }
 
   /**
-   * Keeps the visit open until a matching `leave`, unless it has ended.
+   * Keeps the visit open until a matching `call` or `endSpan`, unless it has ended.
    * @returns {boolean}
    */
   enter() {
@@ -88,15 +83,16 @@ class Visit {
   }
 
   /**
-   * Records a call and returns its number. The visit must have been entered.
+   * Records a call, leaves the visit, and returns the call's number.
    * @param {string} spanId
    * @param {boolean} message
    * @param {string} dialled
    * @returns {number}
    */
   call(spanId, message, dialled) {
-    this.#records++;
-    this.#add(`call ${message ? "message" : "request"} ${spanId} ${++this.#calls} ${dialled} \n`);
+    this.#pending += `call ${message ? "message" : "request"} ${spanId} ${++this.#calls} ${dialled} \n`;
+    this.#countAndLeave();
+    this.#note();
     return this.#calls;
   }
 
@@ -105,66 +101,51 @@ class Visit {
    * @param {number} number
    * @param {string} header
    * @param {string} dialled
+   * @param {string} crumb This host's.
    */
-  reply(number, header, dialled) {
+  reply(number, header, dialled, crumb) {
     const back = trail.parseBack(header);
-    const direct = back && trail.provesDirect(back, dialled, this.#process.crumb);
+    const direct = back && trail.provesDirect(back, dialled, crumb);
     this.#records++;
-    this.#add(`reply ${direct ? "direct" : "indirect"} ${number} ${back?.text ?? ""}\n`);
+    this.#pending += `reply ${direct ? "direct" : "indirect"} ${number} ${back?.text ?? ""}\n`;
     if (back && this.onServed) {
-      trail.addServed(this.served, back, this.#process.crumb);
+      trail.addServed(this.served, back, crumb);
       this.onServed();
     }
   }
 
-  leave() {
+  /**
+   * Records a span and leaves the visit.
+   * @param {string} role
+   * @param {string} source
+   * @param {string} unstamped
+   */
+  endSpan(role, source, unstamped) {
+    this.#countAndLeave();
+    this.#write(role, source, unstamped);
+  }
+
+  #countAndLeave() {
+    this.#records++;
     if (--this.#open > 0) return;
     this.onServed = undefined;
-    this.#add(`end ${this.#records}\n`);
+    this.#pending += `end ${this.#records}\n`;
   }
 
-  /**
-   * Counts a span, leaves the visit, and returns the span's stamp.
-   * @param {string} role
-   * @returns {string}
-   */
-  endSpan(role) {
-    this.#records++;
-    this.leave();
-    const withBegin = !this.#stamped;
-    this.#stamped = true;
-    return this.#stamp(role, withBegin);
-  }
-
-  /**
-   * A stamp with what the agent may not hear otherwise, if there is any.
-   * @returns {string | undefined}
-   */
-  note() {
-    // A trace without its first visit is never called complete, so that one needs no second way.
-    const withBegin = !this.#announced && (this.#hasParent || this.#open > 0);
-    this.#announced = true;
-    return withBegin || this.#pending ? this.#stamp("note", withBegin) : undefined;
-  }
-
-  /** @param {string} line */
-  #add(line) {
-    this.#pending += line;
-    if (this.#process.changed.size < MAX_CHANGED) this.#process.changed.add(this);
+  #note() {
+    this.#write("note", this.begin.source, otlp.note(this.begin.traceId));
   }
 
   /**
    * @param {string} role
-   * @param {boolean} withBegin
-   * @returns {string}
+   * @param {string} source
+   * @param {string} unstamped
    */
-  #stamp(role, withBegin) {
-    const lines = (withBegin ? this.#begin : "") + this.#pending;
+  #write(role, source, unstamped) {
+    const stamp = `1 ${this.#id} ${role} ${this.#outlet.delayMs}\n${this.#pending}.`;
     this.#pending = "";
-    return `1 ${this.#id} ${role} ${this.#process.exportDelayMs}\n${lines}.`;
+    this.#outlet.write(source, otlp.stamped(unstamped, stamp));
   }
 }
 
-exports.ATTRIBUTE = ATTRIBUTE;
-exports.Process = Process;
 exports.Visit = Visit;

@@ -1,13 +1,11 @@
 """The entry points through which `opentelemetry-instrument` loads the plug-in."""
 
 import os
-from typing import Any
 
 from opentelemetry import trace
 from opentelemetry.distro import OpenTelemetryDistro
 from opentelemetry.sdk.trace import TracerProvider
 
-from .link import INTERVAL_MS
 from .plugin import install
 
 
@@ -17,13 +15,7 @@ def _chosen() -> bool:
 
 
 class BacktrailDistro(OpenTelemetryDistro):
-    """The stock distro, with defaults that suit an agent on the same host."""
-
-    def _configure(self, **kwargs: Any) -> None:
-        super()._configure(**kwargs)  # type: ignore[no-untyped-call]
-        if _chosen():
-            os.environ.setdefault("OTEL_TRACES_SAMPLER", "always_on")
-            os.environ.setdefault("OTEL_BSP_SCHEDULE_DELAY", str(INTERVAL_MS))
+    """The stock distro. Choosing it by name is what installs the plug-in."""
 
 
 def install_if_chosen() -> None:

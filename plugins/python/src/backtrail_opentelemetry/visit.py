@@ -3,133 +3,100 @@
 import itertools
 import os
 import threading
-from collections import deque
+import time
+from typing import NamedTuple
 
-from . import trail
-
-ATTRIBUTE = "backtrail.visit"
-
-# The agent's link empties the queue several times a second. If it is starved, the oldest visits go unannounced.
-_MAX_CHANGED = 100_000
+from . import otlp, trail
+from .link import Link, Outbox
+from .spool import Spool
 
 
 class Process:
     """What the visits of one process share. A forked child gets its own."""
 
-    def __init__(self, export_delay_ms: int) -> None:
-        self.export_delay_ms = export_delay_ms
-        self.crumb = trail.UNKNOWN_CRUMB
+    def __init__(self, link: Link) -> None:
+        self.pid = os.getpid()
+        self.link = link
         # Re-entrant, because the garbage collector can end a span at any allocation.
         self.lock = threading.RLock()
-        self.changed: deque[Visit] = deque(maxlen=_MAX_CHANGED)
         self.visit_ids = itertools.count(int.from_bytes(os.urandom(8), "big") >> 1 | 1)
+
+
+class Begin(NamedTuple):
+    trace_id: int
+    #: The resource and scope of the visit's first span, as OTLP/JSON.
+    source: str
+    entry: bool
+    parent_id: int
+    #: The request's trail, which is empty if it had none.
+    down: trail.Down
+    operation: str
+    start_ns: int | None
 
 
 class Visit:
     """Open from its first span's start until its last span's end.
 
-    Each record leaves on the next span that ends, or in a note if that comes first. Begin leaves both ways, so that
-    the agent hears of a visit even if the SDK drops all its spans.
+    The beginning and each call are written before the application goes on. A reply waits for the next line.
     """
 
-    __slots__ = (
-        "_announced",
-        "_begin",
-        "_calls",
-        "_has_parent",
-        "_id",
-        "_open",
-        "_pending",
-        "_queued",
-        "_records",
-        "_stamped",
-        "has_trail",
-        "passed",
-        "process",
-        "served",
-        "trace_id",
-    )
+    __slots__ = ("_calls", "_id", "_open", "_outlet", "_pending", "_records", "begin", "process", "served")
 
-    def __init__(self, process: Process, trace_id: int, begin: str, has_parent: bool, passed: str) -> None:
+    def __init__(self, process: Process, outlet: Spool | Outbox, begin: Begin) -> None:
         """Opens the visit with one span in it."""
         self.process = process
-        self.trace_id = trace_id
-        self.passed = passed
-        self.has_trail = False
+        self.begin = begin
         self.served: list[str] = []
+        self._outlet = outlet
         self._id = f"{next(process.visit_ids):x}"
-        self._begin = begin
-        self._has_parent = has_parent
         self._open = 1
         self._calls = self._records = 0
-        self._pending: list[str] = []
-        self._stamped = self._announced = False
-        self._queued = True
-        process.changed.append(self)
+        start = f"{int(begin.start_ns or time.time_ns())}/{time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000}"
+        role, operation = "entry" if begin.entry else "inner", str(begin.operation)[:255].replace("\n", " ")
+        self._pending = f"begin {role} {start} {begin.parent_id:x} {begin.down.text} {operation}\n"
+        self._note()
 
     def enter(self) -> bool:
-        """Keeps the visit open until a matching `leave`, unless it has ended."""
+        """Keeps the visit open until a matching `call` or `end_span`, unless it has ended."""
         with self.process.lock:
             if self._open:
                 self._open += 1
             return self._open > 0
 
     def call(self, span_id: int, message: bool, dialled: str) -> int:
-        """Records a call and returns its number. The visit must have been entered."""
+        """Records a call, leaves the visit, and returns the call's number."""
         with self.process.lock:
             self._calls = number = self._calls + 1
-            self._record(f"call {'message' if message else 'request'} {span_id:x} {number} {dialled} \n")
+            self._pending += f"call {'message' if message else 'request'} {span_id:x} {number} {dialled} \n"
+            self._count_and_leave()
+            self._note()
             return number
 
     def reply(self, number: int, header: str, dialled: str) -> None:
         """Records the answer to a call. The visit must have been entered."""
-        back, own = trail.parse_back(header), self.process.crumb
+        back, own = trail.parse_back(header), self.process.link.crumb
         direct = back is not None and trail.proves_direct(back, dialled, own)
         with self.process.lock:
             if back is not None:
                 trail.add_served(self.served, back, own)
-            self._record(f"reply {'direct' if direct else 'indirect'} {number} {back.text if back else ''}\n")
-
-    def leave(self) -> None:
-        with self.process.lock:
-            self._open -= 1
-            if not self._open:
-                self._add(f"end {self._records}\n")
-
-    def end_span(self, role: str) -> str:
-        """Counts a span, leaves the visit, and returns the span's stamp."""
-        with self.process.lock:
             self._records += 1
-            self.leave()
-            with_begin, self._stamped = not self._stamped, True
-            return self._stamp(role, with_begin)
+            self._pending += f"reply {'direct' if direct else 'indirect'} {number} {back.text if back else ''}\n"
 
-    def note(self) -> str | None:
-        """A stamp with what the agent may not hear otherwise, if there is any."""
+    def end_span(self, role: str, source: str, unstamped: str) -> None:
+        """Records a span and leaves the visit."""
         with self.process.lock:
-            self._queued = False
-            # A trace without its first visit is never called complete, so that one needs no second way.
-            with_begin = not self._announced and (self._has_parent or self._open > 0)
-            self._announced = True
-            return self._stamp("note", with_begin) if with_begin or self._pending else None
+            self._count_and_leave()
+            self._write(role, source, unstamped)
 
-    def _record(self, line: str) -> None:
+    def _count_and_leave(self) -> None:
         self._records += 1
-        self._add(line)
+        self._open -= 1
+        if not self._open:
+            self._pending += f"end {self._records}\n"
 
-    def _add(self, line: str) -> None:
-        self._pending.append(line)
-        if not self._queued:
-            self._queued = True
-            self.process.changed.append(self)
+    def _note(self) -> None:
+        self._write("note", self.begin.source, otlp.note(self.begin.trace_id))
 
-    def _stamp(self, role: str, with_begin: bool) -> str:
-        lines, self._pending = self._pending, []
-        begin = self._begin if with_begin else ""
-        return f"1 {self._id} {role} {self.process.export_delay_ms}\n{begin}{''.join(lines)}."
-
-
-def begin_line(entry: bool, start_ns: int, parent_id: int, inbound: str, operation: str) -> str:
-    # A stamp that is not UTF-8 would make the exporter drop it.
-    operation = operation[:255].replace("\n", " ").encode(errors="replace").decode()
-    return f"begin {'entry' if entry else 'inner'} {start_ns} {parent_id:x} {inbound} {operation}\n"
+    def _write(self, role: str, source: str, unstamped: str) -> None:
+        lines, self._pending = self._pending, ""
+        self._outlet.write(source, otlp.stamped(unstamped, f"1 {self._id} {role} {self._outlet.delay_ms}\n{lines}."))

@@ -1,0 +1,230 @@
+"""The span processor, which sorts spans into visits and records them."""
+
+import logging
+import os
+import re
+import threading
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import cast
+
+from opentelemetry import propagate
+from opentelemetry.attributes import BoundedAttributes
+from opentelemetry.context import Context, create_key, get_value
+from opentelemetry.propagators.textmap import TextMapPropagator
+from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
+from opentelemetry.trace import SpanContext, SpanKind, get_current_span
+
+from . import otlp, trail
+from .link import Link
+from .visit import Begin, Process, Visit
+
+#: The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
+W3C_PARENT = create_key("backtrail-w3c-parent")
+CAPTURED_HEADERS = (trail.REPLY_HEADER, *trail.PROXY_HEADERS)
+CAPTURE_SETTING = "OTEL_INSTRUMENTATION_HTTP_CAPTURE_HEADERS_CLIENT_RESPONSE"
+
+# The stamp that tells the agent to ignore the SDK's export of a span.
+_COPY = "copy"
+# The stamp of a span that takes a request but has no visit.
+_LOOSE_ENTRY = "entry"
+_PLACE = "_backtrail_place"
+_CAPTURED_ATTRIBUTES = tuple(f"http.response.header.{name.replace('-', '_')}" for name in CAPTURED_HEADERS)
+_NO_TRAIL = trail.Down("", "")
+_URL = re.compile(r"(https?)://(?:[^/?#@]*@)?([^/?#]*?)(?::(\d+))?(?:[/?#]|$)")
+_ADDRESS = re.compile(r"[!-~]{1,255}")
+
+_log = logging.getLogger("backtrail")
+
+
+@dataclass(slots=True)
+class _Request:
+    """A request that this process is taking. It is open until its server span ends."""
+
+    span_id: int
+    is_open: bool = True
+
+
+@dataclass(slots=True)
+class Place:
+    """A span's part in its visit. Without a visit, the span is left to the SDK's exporter."""
+
+    visit: Visit | None
+    role: str
+    #: The request that the span or its nearest such ancestor takes.
+    request: _Request | None
+    #: The number and address of its last call, which is the one that a response answers.
+    call: tuple[int, str] | None = None
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        """A span context that is pickled or copied deeply has no place."""
+        return type(None), ()
+
+
+def place_of(context: SpanContext | None) -> Place | None:
+    """A place is kept on the span's context, which a span shares with the wrappers that stand in for it."""
+    return getattr(context, _PLACE, None)
+
+
+class Processor(SpanProcessor):
+    def __init__(self, address: str, source: str, on_agent: Callable[[], None]) -> None:
+        def is_counting() -> bool:
+            on_agent()
+            return self._propagates_w3c()
+
+        self._textmap: TextMapPropagator | None = None
+        self._sees_calls = False
+        # A user who captures response headers may want the proxies' ones too.
+        self._ours_alone = _CAPTURED_ATTRIBUTES[: 1 if os.environ.get(CAPTURE_SETTING) else None]
+        self._sources: dict[tuple[int, int], tuple[str, object, object]] = {}
+        self._link_settings = address, source, is_counting
+        self._forking = threading.RLock()
+        self._process = Process(Link(*self._link_settings))
+
+    def process(self) -> Process:
+        """A forked child links itself on first use, since it may close its descriptors before that."""
+        if self._process.pid != os.getpid():
+            with self._forking:
+                if self._process.pid != os.getpid():
+                    self._process.link.disown()
+                    self._process = Process(Link(*self._link_settings, parent=self._process.link))
+        return self._process
+
+    def after_fork(self) -> None:
+        self._forking = threading.RLock()
+        self._process.link.disown()
+
+    def on_start(self, span: Span, parent_context: Context | None = None) -> None:
+        own, parent = span.get_span_context(), span.parent
+        above = place_of(parent)
+        request = above.request if above else None
+        # A request that finds some other span current, such as the one that started its server, is new all the same.
+        if not (request and request.is_open) and _takes_request(span):
+            above, request = None, _Request(own.span_id)
+        consumes = span.kind is SpanKind.CONSUMER
+        if above is None:
+            down = _trail_of(parent, parent_context)
+            entry = consumes or not down.text
+            visit = self._begin(span, entry, parent, down, span.start_time) if self._propagates_w3c() else None
+            role = "entry" if entry else "top"
+        else:
+            visit = above.visit and self._enter(above.visit, span, parent, span.start_time)
+            role = "entry" if consumes else "span" if visit is above.visit else "top"
+        vars(own)[_PLACE] = Place(visit, role, request)
+
+    def _on_ending(self, span: Span) -> None:
+        # A stamp must not be cut or push out an attribute, as it could through `set_attribute`.
+        attributes = cast(BoundedAttributes, span._attributes)._dict
+        header, proxied = None, False
+        if span.kind is SpanKind.CLIENT:
+            header, *proxies = (attributes.get(key) for key in _CAPTURED_ATTRIBUTES)
+            proxied = any(proxies)
+            for key in self._ours_alone:
+                attributes.pop(key, None)
+        own = span.get_span_context()
+        if (place := place_of(own)) is None:
+            return
+        if place.request and place.request.span_id == own.span_id:
+            place.request.is_open = False
+        if place.visit and place.visit.process is not self.process():
+            place.visit, place.call = self._enter(place.visit, span, span.parent, span.start_time), None
+        if place.visit is None:
+            if place.role == "entry":
+                attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
+            return
+        if place.call and ("http.response.status_code" in attributes or "http.status_code" in attributes):
+            number, dialled = place.call
+            text = str(header[0]) if isinstance(header, tuple) and header else ""
+            place.visit.reply(number, text, "" if proxied else dialled)
+        attributes[otlp.ATTRIBUTE] = _COPY
+
+    def on_end(self, span: ReadableSpan) -> None:
+        if span.context and (place := place_of(span.context)) and place.visit:
+            place.visit.end_span(place.role, self._source_of(span), otlp.unstamped(span, span.context))
+
+    def shutdown(self) -> None:
+        if self._process.pid == os.getpid():
+            self._process.link.stop()
+
+    def force_flush(self, timeout_millis: int = 30000) -> bool:
+        self.process().link.flush()
+        return True
+
+    def call(self, context: Context | None) -> str | None:
+        """Records a call from the current span, and returns its `tracestate`."""
+        current = get_current_span(context)
+        own = current.get_span_context()
+        if (place := place_of(own)) is None or place.visit is None:
+            return None
+        span = current if isinstance(current, Span) else None
+        if (visit := self._enter(place.visit, span, own, None)) is None:
+            return None
+        kind, dialled = (span.kind, _dialled(span.attributes or {})) if span else (None, "")
+        number = visit.call(own.span_id, kind is SpanKind.PRODUCER, dialled)
+        if kind is SpanKind.CLIENT and visit is place.visit:
+            place.call = number, dialled
+        crumb, passed = visit.process.link.crumb, visit.begin.down.passed
+        return trail.tracestate(own.span_id, number, crumb, passed, own.trace_state.to_header())
+
+    def _begin(
+        self, span: Span, entry: bool, parent: SpanContext | None, down: trail.Down, start_ns: int | None
+    ) -> Visit | None:
+        trace_id, parent_id = span.get_span_context().trace_id, parent.span_id if parent else 0
+        return self._open(Begin(trace_id, self._source_of(span), entry, parent_id, down, span.name, start_ns))
+
+    def _enter(self, visit: Visit, span: Span | None, parent: SpanContext | None, start_ns: int | None) -> Visit | None:
+        """Enters `visit`. Work that begins after its end, or in a forked child, becomes a visit of its own."""
+        if visit.process is self.process() and visit.enter():
+            return visit
+        was, parent_id = visit.begin, parent.span_id if parent else 0
+        down, operation = trail.Down("", was.down.passed), span.name if span else was.operation
+        return self._open(Begin(was.trace_id, was.source, False, parent_id, down, operation, start_ns))
+
+    def _open(self, begin: Begin) -> Visit | None:
+        process = self.process()
+        outlet = process.link.outlet()
+        return Visit(process, outlet, begin) if outlet else None
+
+    def _source_of(self, span: ReadableSpan) -> str:
+        # By identity, since hashing these encodes them. Each entry keeps its two objects alive.
+        resource, scope = span.resource, span.instrumentation_scope
+        key = id(resource), id(scope)
+        if key not in self._sources:
+            self._sources[key] = otlp.source(resource, scope), resource, scope
+        return self._sources[key][0]
+
+    def _propagates_w3c(self) -> bool:
+        """Calls made by other propagators alone cannot be counted, so spans then get no visit."""
+        textmap = propagate.get_global_textmap()
+        if textmap is not self._textmap:
+            self._sees_calls, self._textmap = "traceparent" in textmap.fields, textmap
+            if not self._sees_calls:
+                _log.warning("Backtrail cannot prove traces complete unless OTEL_PROPAGATORS includes tracecontext")
+        return self._sees_calls
+
+
+def _takes_request(span: Span) -> bool:
+    """The WSGI and ASGI instrumentations make an internal span instead of a server span if any span is current."""
+    if span.kind is not SpanKind.INTERNAL:
+        return span.kind is SpanKind.SERVER
+    keys = span.attributes or {}
+    return ("http.request.method" in keys and "url.scheme" in keys) or ("http.method" in keys and "http.scheme" in keys)
+
+
+def _trail_of(parent: SpanContext | None, context: Context | None) -> trail.Down:
+    if parent is None or not parent.is_remote:
+        return _NO_TRAIL
+    w3c = get_value(W3C_PARENT, context)
+    state = (w3c if isinstance(w3c, SpanContext) and w3c.trace_id == parent.trace_id else parent).trace_state
+    return trail.parse_down(state.get(trail.TRACESTATE_KEY) or "") or _NO_TRAIL
+
+
+def _dialled(attributes: Mapping[str, object]) -> str:
+    url = _URL.match(str(attributes.get("url.full") or attributes.get("http.url") or ""))
+    if url:
+        address = f"{url[2]}:{url[3] or (443 if url[1] == 'https' else 80)}"
+    else:
+        host = attributes.get("server.address") or attributes.get("net.peer.name")
+        port = attributes.get("server.port") or attributes.get("net.peer.port")
+        address = f"{host}:{port}" if host and port else str(host or "")
+    return address if _ADDRESS.fullmatch(address) else ""
