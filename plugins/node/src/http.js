@@ -8,7 +8,26 @@ const trail = require("./trail.js");
 /** @typedef {{request: IncomingMessage, response: import("node:http").ServerResponse}} Exchange */
 
 /**
+ * Whether a request failed before any of it was sent.
+ * @param {{syscall?: string, errors?: object[]}} error With several addresses to try, it holds an error for each.
+ * @returns {boolean}
+ */
+function failedToConnect({ syscall, errors }) {
+  return syscall === "connect" || syscall === "getaddrinfo" || (Array.isArray(errors) && errors.every(failedToConnect));
+}
+
+/**
+ * @param {{headers: unknown[]}} request Its names and values are in turn. Before undici 6 they are one string.
+ * @returns {string | undefined}
+ */
+function undiciTracestate({ headers }) {
+  const place = Array.isArray(headers) ? headers.lastIndexOf("tracestate") : -1;
+  return place < 0 ? undefined : String(headers[place + 1]);
+}
+
+/**
  * Reports each response to a traced request, and takes its trail off so that a proxying handler cannot pass it on.
+ * A failure to connect is reported as a response with no trail, since that call can have no receiver running on.
  * @param {(tracestate: string, header: string, proxied: boolean) => void} onReply
  */
 function watchReplies(onReply) {
@@ -23,15 +42,23 @@ function watchReplies(onReply) {
     delete headers[trail.REPLY_HEADER];
   });
   subscribe("undici:request:headers", (message) => {
-    // Names and values in turn, as strings or buffers. Before undici 6 a request's headers are one string.
+    // Names and values in turn, as strings or buffers.
     const { request, response } = /** @type {Record<string, {headers: unknown[]}>} */ (message);
-    const sent = Array.isArray(request.headers) ? request.headers.lastIndexOf("tracestate") : -1;
-    if (sent < 0 || !Array.isArray(response.headers)) return;
+    const tracestate = undiciTracestate(request);
+    if (!tracestate || !Array.isArray(response.headers)) return;
     const names = response.headers.map((text, place) => (place % 2 ? "" : String(text).toLowerCase()));
     const place = names.indexOf(trail.REPLY_HEADER);
     const header = place < 0 ? "" : String(response.headers.splice(place, 2)[1]);
     const proxied = trail.PROXY_HEADERS.some((name) => names.includes(name));
-    onReply(String(request.headers[sent + 1]), header, proxied);
+    onReply(tracestate, header, proxied);
+  });
+  subscribe("http.client.request.error", (message) => {
+    const { request, error } = /** @type {{request: import("node:http").ClientRequest, error: object}} */ (message);
+    if (failedToConnect(error ?? {})) onReply(String(request.getHeader("tracestate")), "", false);
+  });
+  subscribe("undici:request:error", (message) => {
+    const { request, error } = /** @type {{request: {headers: unknown[]}, error?: object}} */ (message);
+    if (failedToConnect(error ?? {})) onReply(undiciTracestate(request) ?? "", "", false);
   });
 }
 

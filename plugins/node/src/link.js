@@ -83,8 +83,9 @@ class Link {
     try {
       this.#meetAgent(agent.askAndWait(address));
     } catch {
-      // The timer asks again, and warns.
+      // The tick asks again, and warns.
     }
+    this.#tick();
   }
 
   /**

@@ -106,12 +106,15 @@ function skipCopies(exporting, address, isDelivered) {
   exporting.onEnd = (span) => (isDelivered(span) ? undefined : stockEnd(span));
 }
 
-/** @param {Provider} provider */
+/**
+ * @param {Provider} provider
+ * @returns {Processor | undefined}
+ */
 function install(provider) {
   const { _activeSpanProcessor: active, _resource: resource } = provider;
   if (!active) {
     process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x");
-    return;
+    return undefined;
   }
   const [address, seesCalls] = [agentAddress(), countCalls((context) => processor.call(context))];
   /** @type {Link} */
@@ -122,7 +125,6 @@ function install(provider) {
   });
   /** @type {Processor} */
   const processor = new Processor(link, { seesCalls, onTrail: answerTrails(link) });
-  watchReplies(processor.reply.bind(processor));
   active._spanProcessors.push(processor);
   recordAll(provider.getTracer("backtrail")._sampler);
   resource.waitForAsyncAttributes?.().catch(diag.warn);
@@ -135,16 +137,21 @@ function install(provider) {
     seesCalls();
     return isSet;
   };
+  return processor;
 }
 
 if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   process.emitWarning("backtrail-opentelemetry is off: load it before the OpenTelemetry SDK");
 } else {
   process.env.OTEL_TRACES_SAMPLER ||= "always_on";
+  /** @type {Processor | undefined} */
+  let processor;
+  // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
+  watchReplies((...reply) => processor?.reply(...reply));
   const stockRegister = trace.setGlobalTracerProvider.bind(trace);
   trace.setGlobalTracerProvider = (provider) => {
     const registered = stockRegister(provider);
-    if (registered) install(/** @type {Provider} */ (/** @type {unknown} */ (provider)));
+    if (registered) processor = install(/** @type {Provider} */ (/** @type {unknown} */ (provider)));
     return registered;
   };
 }

@@ -2,15 +2,16 @@
 // The plug-in inside the real SDK and HTTP instrumentation, with a stand-in agent on loopback.
 const assert = require("node:assert/strict");
 const { once } = require("node:events");
-const { json } = require("node:stream/consumers");
 const { after, before, beforeEach, test } = require("node:test");
 const { ROOT_CONTEXT, SpanKind, context, propagation, trace } = require("@opentelemetry/api");
+const { OWN, spools, stampOf, startAgent } = require("./agent.js");
 
-const OWN = "OWNOWNOWNOWN";
+const INBOUND = "100000000000000aa1.CALLERCALLER";
+const HEADERS = { traceparent: `00-${"ab".repeat(16)}-00000000000000aa-00`, tracestate: `other=1,bt=${INBOUND}` };
+const INNER_VISIT = [["note", "begin inner"], ["top", "end 1"]];
 const tracer = trace.getTracer("test");
-const notes = [];
-let agentIsUp = true;
-let agent, server, sdk, exporter, http, address;
+const under = (span) => trace.setSpan(ROOT_CONTEXT, span);
+let agent, server, sdk, exporter, http, address, spoolStart;
 
 async function listen(handler) {
   const server = require("node:http").createServer(handler).listen(0, "127.0.0.1");
@@ -19,57 +20,54 @@ async function listen(handler) {
 }
 
 before(async () => {
-  agent = await listen(async (request, response) => {
-    const body = request.method === "POST" && (await json(request));
-    const spans = body && agentIsUp ? body.resourceSpans[0].scopeSpans[0].spans : [];
-    notes.push(...spans.map((span) => span.attributes[0].value.stringValue));
-    response.writeHead(agentIsUp ? 200 : 503).end(JSON.stringify({ crumb: OWN }));
-  });
-  const agentPort = agent.address().port;
-  process.env.OTEL_EXPORTER_OTLP_TRACES_ENDPOINT = `http://127.0.0.1:${agentPort}/v1/traces`;
+  agent = await startAgent();
+  process.env.OTEL_EXPORTER_OTLP_TRACES_ENDPOINT = `http://${agent.address}/v1/traces`;
   process.env.OTEL_METRICS_EXPORTER = process.env.OTEL_LOGS_EXPORTER = "none";
-  // Tests send notes when they choose.
-  const timer = test.mock.method(globalThis, "setInterval", () => ({ unref() {} }));
+  // The plug-in must learn the agent's folder from the agent.
+  process.env.BACKTRAIL_DATA_DIR = `${agent.dataDir}/elsewhere`;
   require("../src/register.js");
   const { NodeSDK } = require("@opentelemetry/sdk-node");
-  const { InMemorySpanExporter, SimpleSpanProcessor } = require("@opentelemetry/sdk-trace-base");
+  const { InMemorySpanExporter, SimpleSpanProcessor, ...samplers } = require("@opentelemetry/sdk-trace-base");
+  const { OTLPTraceExporter } = require("@opentelemetry/exporter-trace-otlp-http");
   const { HttpInstrumentation } = require("@opentelemetry/instrumentation-http");
   const { UndiciInstrumentation } = require("@opentelemetry/instrumentation-undici");
   exporter = new InMemorySpanExporter();
   sdk = new NodeSDK({
     autoDetectResources: false,
-    spanProcessors: [new SimpleSpanProcessor(exporter)],
-    instrumentations: [
-      new HttpInstrumentation({ ignoreIncomingRequestHook: (request) => request.socket.localPort === agentPort }),
-      new UndiciInstrumentation(),
-    ],
+    spanProcessors: [new SimpleSpanProcessor(exporter), new SimpleSpanProcessor(new OTLPTraceExporter())],
+    // It drops what a caller has not sampled.
+    sampler: new samplers.ParentBasedSampler({ root: new samplers.AlwaysOnSampler() }),
+    instrumentations: [new HttpInstrumentation(), new UndiciInstrumentation()],
   });
   sdk.start();
-  timer.mock.restore();
   http = require("node:http");
   server = await listen((request, response) => {
+    if (request.url === "/reset") return request.socket.destroy();
     response.writeHead(200, request.url === "/proxied" ? { via: "proxy" } : {}).end(request.headers.tracestate);
   });
   address = `127.0.0.1:${server.address().port}`;
 });
 
-beforeEach(async () => {
-  await flush();
-  notes.length = 0;
+beforeEach(() => {
+  spoolStart = spools(agent.rings)[0].bytes.length;
   exporter.reset();
 });
 
 after(async () => {
   await sdk.shutdown();
-  for (const each of [agent, server]) each.close().closeAllConnections();
+  server.close().closeAllConnections();
+  assert.deepEqual(await agent.received(), [], "the SDK exported copies");
+  await agent.stop();
 });
 
-const flush = () => trace.getTracerProvider().getDelegate().forceFlush();
-const stamps = (kind) =>
-  exporter
-    .getFinishedSpans()
-    .filter((span) => kind === undefined || span.kind === kind)
-    .map((span) => span.attributes["backtrail.visit"]);
+/** The spans and notes that have been written since the test began. */
+function spooled() {
+  const lines = String(spools(agent.rings)[0].bytes.subarray(spoolStart)).split("\n").slice(0, -1);
+  return lines.map((line) => JSON.parse(line.slice(line.indexOf(" "))));
+}
+
+const stamps = () => spooled().map(stampOf);
+const outlines = () => stamps().map(outline);
 const visitOf = (stamp) => stamp.split(" ")[1];
 
 /** The role, then the first two words of each record. */
@@ -93,73 +91,113 @@ const clients = {
 for (const [name, get] of Object.entries(clients)) {
   for (const [path, route] of Object.entries({ "/": "direct", "/proxied": "indirect" })) {
     test(`${name} records a call and its ${route} reply`, async () => {
-      const inbound = "100000000000000aa1.CALLERCALLER";
-      const headers = { traceparent: `00-${"ab".repeat(16)}-00000000000000aa-00`, tracestate: `other=1,bt=${inbound}` };
-      const root = tracer.startSpan("GET\n/", { startTime: [1, 5] }, propagation.extract(ROOT_CONTEXT, headers));
-      const [header, received] = await context.with(trace.setSpan(ROOT_CONTEXT, root), () => {
+      const root = tracer.startSpan("GET\n/", { startTime: [1, 5] }, propagation.extract(ROOT_CONTEXT, HEADERS));
+      const [header, received] = await context.with(under(root), () => {
         tracer.startSpan("SELECT", { kind: SpanKind.CLIENT }).end();
         return get(`http://${address}${path}`);
       });
-      while (stamps().length < 3) await new Promise(setImmediate);
+      while (stamps().length < 6) await new Promise(setImmediate);
       root.end();
-      const client = exporter.getFinishedSpans().findLast((span) => span.kind === SpanKind.CLIENT).spanContext().spanId;
+      const client = spooled().findLast((span) => span.kind === SpanKind.CLIENT + 1).spanId;
       assert.equal(received, `bt=1${client}1.${OWN}CALLERCALLER,other=1`);
       assert.equal(header, undefined);
       const visit = visitOf(stamps()[0]);
+      const [own, callee] = [true, false].map((is) => stamps().filter((stamp) => (visitOf(stamp) === visit) === is));
       assert.deepEqual(
-        [...stamps(SpanKind.CLIENT), ...stamps(SpanKind.INTERNAL)],
+        own.map((stamp) => stamp.replace(/5\/\d+ /, "5/BOOT ")),
         [
-          `1 ${visit} span 700\nbegin inner 1000000005 00000000000000aa ${inbound} GET /\n.`,
-          `1 ${visit} span 700\ncall request ${client} 1 ${address} \nreply ${route} 1 1${OWN}\n.`,
-          `1 ${visit} top 700\nend 5\n.`,
+          `1 ${visit} note 0\nbegin inner 1000000005/BOOT 00000000000000aa ${INBOUND} GET /\n.`,
+          `1 ${visit} span 0\n.`,
+          `1 ${visit} note 0\ncall request ${client} 1 ${address} \n.`,
+          `1 ${visit} span 0\nreply ${route} 1 1${OWN}\n.`,
+          `1 ${visit} top 0\nend 5\n.`,
         ],
       );
-      assert.deepEqual(stamps(SpanKind.SERVER).map(outline), [["top", "begin inner", "end 1"]]);
+      assert.deepEqual(callee.map(outline), INNER_VISIT);
+      assert.deepEqual(exporter.getFinishedSpans(), [], "the sampler no longer decides what is exported");
     });
   }
+
+  test(`${name} records a reply for a refused call, and none for one that is reset`, async () => {
+    const closed = await listen();
+    const { port } = closed.address();
+    await once(closed.close(), "close");
+    for (const url of [`http://127.0.0.1:${port}/`, `http://${address}/reset`]) await assert.rejects(get(url));
+    const entries = () => outlines().filter(([role]) => role === "entry");
+    while (entries().length < 2 || outlines().length < 8) await new Promise(setImmediate);
+    assert.deepEqual(entries(), [
+      ["entry", "reply indirect", "end 3"],
+      ["entry", "end 2"],
+    ]);
+  });
 }
 
 test("an outsider is an entry and gets no trail", async () => {
   const socket = require("node:net").connect(server.address().port, "127.0.0.1");
   socket.write("GET / HTTP/1.1\r\nhost: x\r\nconnection: close\r\n\r\n");
   assert.doesNotMatch((await socket.toArray()).join(""), /backtrail/);
-  while (stamps().length < 1) await new Promise(setImmediate);
-  assert.deepEqual(stamps().map(outline), [["entry", "begin entry", "end 1"]]);
+  while (stamps().length < 2) await new Promise(setImmediate);
+  assert.deepEqual(outlines(), [["note", "begin entry"], ["entry", "end 1"]]);
+  assert.equal(exporter.getFinishedSpans()[0].attributes["backtrail.visit"], "copy");
 });
 
 test("a child that outlives the root keeps the visit open", () => {
   const root = tracer.startSpan("root");
-  const child = tracer.startSpan("child", {}, trace.setSpan(ROOT_CONTEXT, root));
+  const child = tracer.startSpan("child", {}, under(root));
   root.end();
   child.end();
-  assert.deepEqual(stamps().map(outline), [
-    ["entry", "begin entry"],
-    ["span", "end 2"],
-  ]);
+  assert.deepEqual(outlines(), [["note", "begin entry"], ["entry"], ["span", "end 2"]]);
 });
 
-test("work after the end is a new visit that notes announce", async () => {
+test("work after the end is a new visit", () => {
   const root = tracer.startSpan("root");
   root.end();
-  tracer.startSpan("late", {}, trace.setSpan(ROOT_CONTEXT, root)).end();
-  propagation.inject(trace.setSpan(ROOT_CONTEXT, root), {});
-  await flush();
-  assert.deepEqual(outline(stamps()[1]), ["top", "begin inner", "end 1"]);
-  assert.deepEqual(notes.map(outline), [
-    ["note", "begin inner"],
-    ["note", "begin inner", "call request", "end 1"],
-  ]);
-  assert.equal(new Set([...stamps(), ...notes].map(visitOf)).size, 3);
+  tracer.startSpan("late", {}, under(root)).end();
+  propagation.inject(under(root), {});
+  assert.deepEqual(outlines().slice(2), [...INNER_VISIT, ["note", "begin inner"], ["note", "call request", "end 1"]]);
+  assert.equal(new Set(stamps().map(visitOf)).size, 3);
 });
 
-test("a running visit is announced even if the agent was away", async () => {
+test("the beginning and a call are written before the application goes on", () => {
   const send = tracer.startSpan("send", { kind: SpanKind.PRODUCER });
-  propagation.inject(trace.setSpan(ROOT_CONTEXT, send), {});
-  agentIsUp = false;
-  await flush();
-  agentIsUp = true;
-  await flush();
-  assert.deepEqual(notes.map(outline), [["note", "begin entry", "call message"]]);
+  assert.deepEqual(outlines(), [["note", "begin entry"]]);
+  propagation.inject(under(send), {});
+  assert.deepEqual(outlines().slice(1), [["note", "call message"]]);
   send.end();
-  assert.deepEqual(stamps().map(outline), [["entry", "begin entry", "end 2"]]);
+});
+
+test("a request is an entry whatever span is current, unless that is the same request", () => {
+  const serve = (parent) => tracer.startSpan("request", { kind: SpanKind.SERVER }, under(parent));
+  const main = tracer.startSpan("main");
+  const first = serve(main);
+  serve(first).end();
+  first.end();
+  serve(first).end();
+  main.end();
+  serve(main).end();
+  const roles = outlines().flatMap(([role], place) => (spooled()[place].name === "request" ? [role] : []));
+  assert.deepEqual(roles, ["span", "entry", "entry", "entry"]);
+});
+
+test("a trail survives a later propagator that replaces the parent", () => {
+  const extracted = propagation.extract(ROOT_CONTEXT, HEADERS);
+  const asB3Would = { ...trace.getSpanContext(extracted), traceState: undefined };
+  tracer.startSpan("GET", { kind: SpanKind.SERVER }, trace.setSpanContext(extracted, asB3Would)).end();
+  assert.deepEqual(outlines(), INNER_VISIT);
+});
+
+test("a span with every field equals the SDK's export", () => {
+  const attributes = { 'q"\n': "é\n\\", whole: -(2 ** 40), half: 0.5, yes: true, list: ["a", "b"] };
+  const parent = propagation.extract(ROOT_CONTEXT, { ...HEADERS, traceparent: HEADERS.traceparent.replace(/0$/, "1") });
+  const links = [{ context: trace.getSpanContext(parent), attributes }];
+  const span = tracer.startSpan("na\nme", { kind: SpanKind.CONSUMER, attributes, links }, parent);
+  span.addEvent("event", attributes).setStatus({ code: 2, message: "why" }).end();
+  const { JsonTraceSerializer } = require("@opentelemetry/otlp-transformer");
+  const request = JSON.parse(Buffer.from(JsonTraceSerializer.serializeRequest([span])));
+  const [theirs, ours] = [request.resourceSpans[0].scopeSpans[0].spans[0], spooled()[1]].map((each) => {
+    each.attributes.pop();
+    // A zero may be left out, and a number may be a string.
+    return JSON.parse(JSON.stringify(each), (_, value) => (typeof value === "object" ? value : String(value || "") || undefined));
+  });
+  assert.deepEqual(ours, theirs);
 });

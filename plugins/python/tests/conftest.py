@@ -10,20 +10,21 @@ import pytest
 from opentelemetry.sdk.trace import SpanLimits, TracerProvider
 from opentelemetry.sdk.trace.export import SimpleSpanProcessor
 from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
-from opentelemetry.sdk.trace.sampling import ALWAYS_ON
 
 from backtrail_opentelemetry import install
 
 
 class Agent(BaseHTTPRequestHandler):
     def do_GET(self):
-        self.answer(json.dumps({"crumb": "OWNOWNOWNOWN"}).encode())
+        rings = self.server.rings
+        found = rings.stat()
+        folder = {"rings": str(rings), "rings_id": f"{found.st_dev}:{found.st_ino}" if self.server.mounted else "0:0"}
+        self.answer(json.dumps({"crumb": "OWNOWNOWNOWN"} | folder).encode())
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["content-length"])))
         if self.server.up:
-            spans = request["resourceSpans"][0]["scopeSpans"][0]["spans"]
-            self.server.notes += [span["attributes"][0]["value"]["stringValue"] for span in spans]
+            self.server.spans += [span for each in request["resourceSpans"] for span in each["scopeSpans"][0]["spans"]]
         self.answer(b"{}")
 
     def answer(self, body):
@@ -35,24 +36,50 @@ class Agent(BaseHTTPRequestHandler):
         pass
 
 
-@pytest.fixture(scope="session")
-def installed():
+def start_agent(data_dir):
     agent = ThreadingHTTPServer(("127.0.0.1", 0), Agent)
-    agent.notes, agent.up = [], True
-    threading.Thread(target=agent.serve_forever, daemon=True).start()
-    os.environ["OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"] = f"http://127.0.0.1:{agent.server_port}/v1/traces"
-    exporter = InMemorySpanExporter()
-    provider = TracerProvider(ALWAYS_ON, span_limits=SpanLimits(max_span_attributes=4, max_span_attribute_length=64))
-    provider.add_span_processor(SimpleSpanProcessor(exporter))
-    link = install(provider).link
-    # Tests send notes when they choose.
-    link.stop()
-    return SimpleNamespace(agent=agent, exporter=exporter, link=link, tracer=provider.get_tracer("test"))
+    agent.spans, agent.up, agent.mounted, agent.rings = [], True, True, data_dir / "rings"
+    agent.rings.mkdir()
+    agent.address = f"127.0.0.1:{agent.server_port}"
+    threading.Thread(target=agent.serve_forever, args=[0.01], daemon=True).start()
+    return agent
+
+
+@pytest.fixture
+def agent(tmp_path, monkeypatch):
+    monkeypatch.setenv("BACKTRAIL_DATA_DIR", str(tmp_path))
+    agent = start_agent(tmp_path)
+    yield agent
+    agent.shutdown()
+
+
+@pytest.fixture(scope="session")
+def installed(tmp_path_factory):
+    agent = start_agent(tmp_path_factory.mktemp("agent"))
+    os.environ["OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"] = f"http://{agent.address}/v1/traces"
+    # The plug-in must learn the agent's folder from the agent.
+    os.environ["BACKTRAIL_DATA_DIR"] = str(tmp_path_factory.mktemp("elsewhere"))
+    exporter, to_agent = InMemorySpanExporter(), InMemorySpanExporter()
+    to_agent._endpoint = os.environ["OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"]
+    # It has the default sampler, and a tracer that is older than the plug-in.
+    provider = TracerProvider(span_limits=SpanLimits(max_span_attributes=4, max_span_attribute_length=64))
+    for each in (exporter, to_agent):
+        provider.add_span_processor(SimpleSpanProcessor(each))
+    tracer = provider.get_tracer("test")
+    install(provider).process().link.stop()
+    return SimpleNamespace(rings=agent.rings, exporter=exporter, to_agent=to_agent, tracer=tracer)
 
 
 @pytest.fixture
 def sdk(installed):
-    installed.link.flush()
-    installed.agent.notes.clear()
+    """`sdk.spooled()` gives the spans and notes that have been written since the test began."""
+    starts = {path: path.stat().st_size for path in installed.rings.glob("*.spool")}
+
+    def spooled():
+        texts = [path.read_bytes()[starts.get(path, 1 << 20) :] for path in installed.rings.glob("*.spool")]
+        return [json.loads(line.partition(b" ")[2]) for text in texts for line in text.splitlines()]
+
     installed.exporter.clear()
+    installed.to_agent.clear()
+    installed.spooled = spooled
     return installed

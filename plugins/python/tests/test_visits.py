@@ -1,19 +1,26 @@
 import os
+import pickle
+import re
+import socket
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from opentelemetry import propagate
 from opentelemetry.instrumentation.propagators import get_global_response_propagator
 from opentelemetry.propagators.composite import CompositePropagator
-from opentelemetry.trace import SpanKind, set_span_in_context
+from opentelemetry.sdk.trace import TracerProvider, sampling
+from opentelemetry.trace import NonRecordingSpan, SpanContext, SpanKind, get_current_span, set_span_in_context
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
+
+from backtrail_opentelemetry.plugin import _record_all
 
 TRAIL = "100000000000000aa1.CALLERCALLER"
 INBOUND = {"traceparent": f"00-{'ab' * 16}-00000000000000aa-00", "tracestate": f"other=1,bt={TRAIL}"}
 
 
 def stamps(sdk):
-    return [span.attributes["backtrail.visit"] for span in sdk.exporter.get_finished_spans()]
+    return [span["attributes"][-1]["value"]["stringValue"] for span in sdk.spooled()]
 
 
 def outline(stamp):
@@ -21,6 +28,10 @@ def outline(stamp):
     head, *lines, last = stamp.split("\n")
     assert last == "."
     return [head.split()[2], *(" ".join(line.split()[:2]) for line in lines)]
+
+
+def outlines(sdk):
+    return [outline(stamp) for stamp in stamps(sdk)]
 
 
 def visit_of(stamp):
@@ -42,11 +53,14 @@ def test_a_visit_counts_its_spans_calls_and_replies(sdk, extra, route):
     assert sent["tracestate"] == f"bt=1{span_id:016x}1.OWNOWNOWNOWNCALLERCALLER,other=1"
     assert response == {"backtrail-trail": "1OWNOWNOWNOWNCALLEECALLEE"}
     visit = visit_of(stamps(sdk)[0])
-    assert stamps(sdk) == [
-        f"1 {visit} span 5500\nbegin inner 5 aa {TRAIL} GET /\n.",
-        f"1 {visit} span 5500\ncall request {span_id:x} 1 rates:80 \nreply {route} 1 1CALLEECALLEE\n.",
-        f"1 {visit} top 5500\nend 5\n.",
+    assert [re.sub(r"5/\d+ aa", "5/BOOT aa", stamp) for stamp in stamps(sdk)] == [
+        f"1 {visit} note 0\nbegin inner 5/BOOT aa {TRAIL} GET /\n.",
+        f"1 {visit} span 0\n.",
+        f"1 {visit} note 0\ncall request {span_id:x} 1 rates:80 \n.",
+        f"1 {visit} span 0\nreply {route} 1 1CALLEECALLEE\n.",
+        f"1 {visit} top 0\nend 5\n.",
     ]
+    assert (client.attributes["backtrail.visit"], sdk.to_agent.get_finished_spans()) == ("copy", ())
     assert set(client.attributes) == {"http.url", "http.status_code", "backtrail.visit"}
 
 
@@ -55,40 +69,85 @@ def test_an_outsider_is_an_entry_and_gets_no_trail(sdk):
     with sdk.tracer.start_as_current_span("GET", propagate.extract({"traceparent": INBOUND["traceparent"]})):
         get_global_response_propagator().inject(response)
     assert response == {}
-    assert [outline(stamp) for stamp in stamps(sdk)] == [["entry", "begin entry", "end 1"]]
+    assert outlines(sdk) == [["note", "begin entry"], ["entry", "end 1"]]
 
 
 def test_a_child_that_outlives_the_root_keeps_the_visit_open(sdk):
     with sdk.tracer.start_as_current_span("root"):
         child = sdk.tracer.start_span("child")
     child.end()
-    assert [outline(stamp) for stamp in stamps(sdk)] == [["entry", "begin entry"], ["span", "end 2"]]
+    assert outlines(sdk) == [["note", "begin entry"], ["entry"], ["span", "end 2"]]
 
 
-def test_work_after_the_end_is_a_new_visit_that_notes_announce(sdk):
+def test_work_after_the_end_is_a_new_visit(sdk):
     root = sdk.tracer.start_span("root")
     root.end()
     sdk.tracer.start_span("late", set_span_in_context(root)).end()
     TraceContextTextMapPropagator().inject({}, set_span_in_context(root))
-    sdk.link.flush()
-    first, late = stamps(sdk)
-    assert outline(late) == ["top", "begin inner", "end 1"]
-    assert [outline(note) for note in sdk.agent.notes] == [
-        ["note", "begin inner"],
-        ["note", "begin inner", "call request", "end 1"],
-    ]
-    assert visit_of(first) != visit_of(late) == visit_of(sdk.agent.notes[0]) != visit_of(sdk.agent.notes[1])
+    late_span, late_call = ["top", "end 1"], ["note", "call request", "end 1"]
+    assert outlines(sdk)[2:] == [["note", "begin inner"], late_span, ["note", "begin inner"], late_call]
+    assert len({visit_of(stamp) for stamp in stamps(sdk)}) == 3
 
 
-def test_a_running_visit_is_announced_even_if_the_agent_was_away(sdk):
+def test_the_beginning_and_a_call_are_written_before_the_application_goes_on(sdk):
     with sdk.tracer.start_as_current_span("send", kind=SpanKind.PRODUCER):
+        assert outlines(sdk) == [["note", "begin entry"]]
         propagate.inject({})
-        sdk.agent.up = False
-        sdk.link.flush()
-        sdk.agent.up = True
-        sdk.link.flush()
-        assert [outline(note) for note in sdk.agent.notes] == [["note", "begin entry", "call message"]]
-    assert outline(stamps(sdk)[0]) == ["entry", "begin entry", "end 2"]
+        assert outlines(sdk)[1:] == [["note", "call message"]]
+
+
+@pytest.mark.parametrize(("listens", "replies"), [(False, ["reply indirect"]), (True, [])])
+def test_a_refused_call_has_a_reply_and_one_that_times_out_has_none(sdk, listens, replies):
+    with socket.socket() as server:
+        server.bind(("127.0.0.1", 0))
+        if listens:
+            server.listen()
+        with pytest.raises(OSError), sdk.tracer.start_as_current_span("GET", kind=SpanKind.CLIENT):
+            propagate.inject({})
+            direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            direct.open(f"http://127.0.0.1:{server.getsockname()[1]}", timeout=0.1)
+    assert outlines(sdk)[-1][1:-1] == replies
+
+
+WSGI_UNDER_A_SPAN = {"kind": SpanKind.INTERNAL, "attributes": {"http.method": "GET", "http.scheme": "http"}}
+
+
+@pytest.mark.parametrize("server", [{"kind": SpanKind.SERVER}, WSGI_UNDER_A_SPAN])
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_request_is_an_entry_whatever_span_is_current_unless_that_is_the_same_request(sdk, server, has_ended):
+    with sdk.tracer.start_as_current_span("main", end_on_exit=not has_ended) as main:
+        if has_ended:
+            main.end()
+        with sdk.tracer.start_as_current_span("request", **server) as first:
+            sdk.tracer.start_span("the framework's own", **server).end()
+        sdk.tracer.start_span("the next on its connection", set_span_in_context(first), **server).end()
+    spans = zip(sdk.spooled(), outlines(sdk), strict=True)
+    roles = [lines[0] for span, lines in spans if span.get("name", "main") != "main"]
+    assert roles == ["span", "entry", "entry"]
+
+
+def test_a_span_under_a_wrapper_of_its_parent_is_no_entry_and_its_context_can_be_pickled(sdk):
+    root = sdk.tracer.start_span("root")
+    sdk.tracer.start_span("child", set_span_in_context(NonRecordingSpan(root.get_span_context()))).end()
+    root.end()
+    assert outlines(sdk)[1:] == [["span"], ["entry", "end 2"]]
+    assert pickle.loads(pickle.dumps(root.get_span_context())) == root.get_span_context()
+
+
+def test_a_trail_survives_a_later_propagator_that_replaces_the_parent(sdk):
+    context = propagate.extract(INBOUND)
+    parent = get_current_span(context).get_span_context()
+    as_b3_would = NonRecordingSpan(SpanContext(parent.trace_id, parent.span_id, is_remote=True))
+    sdk.tracer.start_span("GET", set_span_in_context(as_b3_would, context), SpanKind.SERVER).end()
+    assert outlines(sdk) == [["note", "begin inner"], ["top", "end 1"]]
+
+
+def test_a_sampler_of_the_applications_decides_only_what_is_exported():
+    provider = TracerProvider(sampling.ParentBased(sampling.ALWAYS_OFF))
+    _record_all(provider)
+    span = provider.get_tracer("test").start_span("GET", propagate.extract(INBOUND), attributes={"a": 1})
+    assert (span.is_recording(), span.get_span_context().trace_flags.sampled) == (True, False)
+    assert span.attributes == {"a": 1}
 
 
 def test_counts_are_exact_across_threads(sdk):
@@ -97,27 +156,37 @@ def test_counts_are_exact_across_threads(sdk):
     def work(_):
         with sdk.tracer.start_as_current_span("child", set_span_in_context(root)):
             propagate.inject({})
-        sdk.link.flush()
 
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(work, range(300)))
     root.end()
-    lines = [line for stamp in stamps(sdk) + sdk.agent.notes for line in stamp.split("\n")]
+    lines = [line for stamp in stamps(sdk) for line in stamp.split("\n")]
     assert sorted(int(line.split()[3]) for line in lines if line.startswith("call")) == list(range(1, 301))
     assert [line for line in lines if line.startswith("end")] == ["end 601"]
 
 
-def test_a_forked_child_does_not_continue_its_parents_visit(sdk):
+def test_a_forked_child_has_its_own_spool_and_visit(sdk):
+    spools = set(sdk.rings.glob("*.spool"))
     with sdk.tracer.start_as_current_span("root"):
         if (child := os.fork()) == 0:
             sdk.tracer.start_span("in the child").end()
-            os._exit(outline(stamps(sdk)[0]) != ["top", "begin inner", "end 1"])
-        assert os.waitpid(child, 0)[1] == 0
+            os._exit(0)
+        os.waitpid(child, 0)
+    assert sorted(outlines(sdk)) == [
+        ["entry", "end 1"],
+        ["note", "begin entry"],
+        ["note", "begin inner"],
+        ["top", "end 1"],
+    ]
+    assert len(set(sdk.rings.glob("*.spool")) - spools) == 1
 
 
-def test_without_the_w3c_propagator_nothing_is_claimed(sdk):
+def test_without_the_w3c_propagator_spans_are_left_to_the_exporter_and_entries_are_marked(sdk):
     stock = propagate.get_global_textmap()
     propagate.set_global_textmap(CompositePropagator([]))
-    sdk.tracer.start_span("root").end()
+    with sdk.tracer.start_as_current_span("main"):
+        sdk.tracer.start_span("query").end()
+        sdk.tracer.start_span("request", **WSGI_UNDER_A_SPAN).end()
     propagate.set_global_textmap(stock)
-    assert dict(sdk.exporter.get_finished_spans()[0].attributes) == {}
+    marks = [span.attributes.get("backtrail.visit") for span in sdk.to_agent.get_finished_spans()]
+    assert (marks, sdk.spooled()) == ([None, "entry", "entry"], [])

@@ -1,8 +1,11 @@
 """The span processor, which sorts spans into visits and records them."""
 
+import errno
 import logging
 import os
 import re
+import socket
+import sys
 import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -13,7 +16,7 @@ from opentelemetry.attributes import BoundedAttributes
 from opentelemetry.context import Context, create_key, get_value
 from opentelemetry.propagators.textmap import TextMapPropagator
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
-from opentelemetry.trace import SpanContext, SpanKind, get_current_span
+from opentelemetry.trace import SpanContext, SpanKind, StatusCode, get_current_span
 
 from . import otlp, trail
 from .link import Link
@@ -31,6 +34,8 @@ _LOOSE_ENTRY = "entry"
 _PLACE = "_backtrail_place"
 _CAPTURED_ATTRIBUTES = tuple(f"http.response.header.{name.replace('-', '_')}" for name in CAPTURED_HEADERS)
 _NO_TRAIL = trail.Down("", "")
+_CONNECT_ERRORS = (errno.ECONNREFUSED, errno.EHOSTUNREACH, errno.ENETUNREACH)
+_MAX_WRAPPERS = 16
 _URL = re.compile(r"(https?)://(?:[^/?#@]*@)?([^/?#]*?)(?::(\d+))?(?:[/?#]|$)")
 _ADDRESS = re.compile(r"[!-~]{1,255}")
 
@@ -132,7 +137,8 @@ class Processor(SpanProcessor):
             if place.role == "entry":
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
-        if place.call and ("http.response.status_code" in attributes or "http.status_code" in attributes):
+        has_response = "http.response.status_code" in attributes or "http.status_code" in attributes
+        if place.call and (has_response or _failed_to_connect(span)):
             number, dialled = place.call
             text = str(header[0]) if isinstance(header, tuple) and header else ""
             place.visit.reply(number, text, "" if proxied else dialled)
@@ -209,6 +215,19 @@ def _takes_request(span: Span) -> bool:
         return span.kind is SpanKind.SERVER
     keys = span.attributes or {}
     return ("http.request.method" in keys and "url.scheme" in keys) or ("http.method" in keys and "http.scheme" in keys)
+
+
+def _failed_to_connect(span: Span) -> bool:
+    """Whether the exception that is ending the span was raised before any of its request was sent."""
+    error = sys.exc_info()[1] if span.status.status_code is StatusCode.ERROR else None
+    # Libraries wrap the system's error in their own. What lies beneath the system's belongs to some earlier failure.
+    for _ in range(_MAX_WRAPPERS):
+        if error is None or isinstance(error, TimeoutError):
+            break
+        if isinstance(error, OSError) and isinstance(error.errno, int):
+            return error.errno in _CONNECT_ERRORS or isinstance(error, socket.gaierror)
+        error = error.__cause__ or error.__context__
+    return False
 
 
 def _trail_of(parent: SpanContext | None, context: Context | None) -> trail.Down:
