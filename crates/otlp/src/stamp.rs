@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! 1 <visit> <span|top|entry|note> <export delay in ms>
-//! begin <entry|inner> <start in ns> <parent span> <trail> <operation>
+//! begin <entry|inner> <start in Unix ns>[/<start in ms since boot>] <parent span> <trail> <operation>
 //! call <request|message> <span> <number> <dialled> <service>
 //! reply <direct|indirect> <number> <trail>
 //! end <count>
@@ -79,10 +79,11 @@ fn parse_line(line: &[u8]) -> Option<(u8, Body<'_>)> {
     Some(match kind {
         b"begin" => {
             let [role, start, parent, trail, operation] = words(rest)?;
+            let mut start = start.splitn(2, |&byte| byte == b'/');
             let body = Body::Begin {
-                start_unix_ns: decimal(start)?,
+                start_unix_ns: decimal(start.next()?)?,
                 parent_span: hex(parent)?,
-                start_boot_ms: 0,
+                start_boot_ms: start.next().map_or(Some(0), decimal::<u64>)? as u32,
                 trail,
                 operation,
             };

@@ -37,7 +37,7 @@ class File {
   /** @param {string} folder */
   constructor(folder) {
     const id = randomBytes(8).toString("hex");
-    const [unfinished, lifeline] = [join(folder, `${id}.new`), join(folder, `${id}.sock`)];
+    const [unfinished, lifeline] = [join(folder, `${id}.draft`), join(folder, `${id}.sock`)];
     this.#fd = fs.openSync(unfinished, "wx+", 0o600);
     try {
       fs.ftruncateSync(this.#fd, LINES_AT);

@@ -1,6 +1,6 @@
 //! The way of a record into the pool.
 
-use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, records};
+use backtrail_model::record::{Body, Header, Record, records};
 use backtrail_model::{Cause, RefusalReason, TraceId};
 use backtrail_otlp::LeftOut;
 use backtrail_ring::Fired;
@@ -23,6 +23,8 @@ impl Agent {
         self.changes.any = true;
         let process = batch.feed.process();
         if let Feed::Exporter { delay_ms } = batch.feed {
+            // Any exporter may hold a visit that it has not told of, even one that stamps its spans.
+            self.reports.info_stale |= self.totals.loose_ms.replace(now.ms).is_none();
             let known = self.totals.exporter.map(|(known, _)| known);
             if known <= Some(delay_ms) {
                 self.totals.exporter = Some((delay_ms, now.ms));
@@ -68,7 +70,7 @@ impl Agent {
         bytes: &[u8],
     ) -> (LeftOut, bool) {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
-        let (mut run, mut malformed, mut loose, mut flagged) = (Run::default(), false, false, Vec::new());
+        let (mut run, mut malformed, mut flagged) = (Run::default(), false, Vec::new());
         let mut left_out = LeftOut::default();
         self.warm_watches(bytes);
         for parsed in records(bytes) {
@@ -87,7 +89,6 @@ impl Agent {
                 }
                 (Body::Span(span), Some(source)) => {
                     self.sources.mark_used(source, now_ms);
-                    loose |= header.visit == LOOSE_VISIT;
                     if self.judge.wants(header.flags) {
                         let held = self.sources.get(source).expect("the source was just translated");
                         let fired = self.judge.span(&Header { source, ..header }, span, &held.source, now_ms);
@@ -115,9 +116,6 @@ impl Agent {
             }
         }
         self.refuse_given_up();
-        if loose {
-            self.reports.info_stale |= self.totals.loose_ms.replace(now_ms).is_none();
-        }
         for (trace, (class, cause)) in flagged {
             self.fire(trace, class, self.now.unix_us, cause);
         }

@@ -23,7 +23,7 @@ pub struct Totals {
     pub loss_ms: Option<u64>,
     /// The longest export delay of late, and when it was last seen.
     pub exporter: Option<(u32, u64)>,
-    /// When a loose span last came.
+    /// When an exporter last sent anything.
     pub loose_ms: Option<u64>,
 }
 

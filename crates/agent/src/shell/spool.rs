@@ -27,6 +27,8 @@ use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 pub const EXTENSION: &str = "spool";
+/// A spool has this extension until it is whole and its socket listens.
+pub const DRAFT_EXTENSION: &str = "draft";
 pub const SOCKET_EXTENSION: &str = "sock";
 
 /// The last byte is the version.

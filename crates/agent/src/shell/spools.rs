@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use backtrail_node::throttled;
 
-use super::spool::{EXTENSION, Lifeline, Reader, SOCKET_EXTENSION, Slice};
+use super::spool::{DRAFT_EXTENSION, EXTENSION, Lifeline, Reader, SOCKET_EXTENSION, Slice};
 use crate::{Agent, Batch, Feed, Now};
 
-/// A writer makes its socket just before its spool. A socket that is still alone at this age will stay so.
+/// A draft or a socket that has no spool at this age was left by a process that died making one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 
 struct Spool {
@@ -95,7 +95,7 @@ impl Spools {
                         self.by_process.insert(process, Spool { reader, lifeline: Lifeline::of(&path) });
                     }
                 },
-                (SOCKET_EXTENSION, None) if is_abandoned(&path) => _ = fs::remove_file(&path),
+                (DRAFT_EXTENSION | SOCKET_EXTENSION, None) if is_abandoned(&path) => _ = fs::remove_file(&path),
                 _ => {}
             }
         }
@@ -130,7 +130,7 @@ fn is_shortage(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
-fn is_abandoned(socket: &Path) -> bool {
-    let age = fs::symlink_metadata(socket).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-    age > Some(ABANDONED_AFTER) && !socket.with_extension(EXTENSION).exists()
+fn is_abandoned(path: &Path) -> bool {
+    let age = fs::symlink_metadata(path).and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+    age > Some(ABANDONED_AFTER) && !path.with_extension(EXTENSION).exists()
 }

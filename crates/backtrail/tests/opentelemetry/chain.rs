@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use serde_json::Value;
 
-use crate::cluster::{Cluster, PATIENCE, client, gaps, list, spans};
+use crate::cluster::{Cluster, PATIENCE, client, gaps, list, span_ids_on, spans};
 use crate::services::{self, Sdk, Service};
 
 struct Chain {
@@ -51,17 +51,7 @@ impl Chain {
 
     /// Checks that the trace has exactly the spans that the services made, each on its own host.
     async fn assert_all_spans(&self, route: &str, trace: &Value) {
-        let ids_on = |host: &str| -> Vec<String> {
-            let is_on = |resource: &&Value| {
-                list(&resource["resource"], "attributes")
-                    .any(|pair| pair["key"] == "host.name" && pair["value"]["stringValue"] == host)
-            };
-            let scopes = list(trace, "resourceSpans").filter(is_on).flat_map(|resource| list(resource, "scopeSpans"));
-            let ids = scopes.flat_map(|scope| list(scope, "spans")).map(|span| span["spanId"].as_str().unwrap().into());
-            let mut ids: Vec<_> = ids.collect();
-            ids.sort();
-            ids
-        };
+        let ids_on = |host| span_ids_on(trace, host);
         // A server span for each visit, and a client span for each but the last hop.
         let least = |letter: char| 2 * route.matches(letter).count() - usize::from(route.ends_with(letter));
         assert_eq!(ids_on("host-2").len(), least('r'), "{route}");
@@ -141,7 +131,7 @@ async fn an_outsiders_headers_never_cost_the_trace_and_other_vendors_follow_the_
 }
 
 #[tokio::test]
-async fn spans_that_the_sdks_queue_drops_keep_the_trace_from_being_complete() {
+async fn a_full_export_queue_costs_a_plugin_nothing_and_keeps_a_stock_sdks_trace_from_being_complete() {
     let cluster = Cluster::up(&["--agent-flags", "--otlp-export-delay 200ms"]);
     let settings = [
         ("OTEL_BSP_MAX_QUEUE_SIZE", "8"),
@@ -149,15 +139,15 @@ async fn spans_that_the_sdks_queue_drops_keep_the_trace_from_being_complete() {
         ("OTEL_BSP_SCHEDULE_DELAY", "200"),
         ("OTEL_TRACES_EXPORTER", "otlp"),
     ];
-    let flasks = [Sdk::WithPlugin, Sdk::Stock].map(|sdk| Service::flask(&cluster, sdk, &settings));
-    join_all(flasks.iter().zip(["evicted host-0", "unverified host-0"]).map(async |(flask, gap)| {
+    for (sdk, expected_gaps) in [(Sdk::WithPlugin, &[][..]), (Sdk::Stock, &["unverified host-0"])] {
+        let flask = Service::flask(&cluster, sdk, &settings);
         let url = format!("http://{0}/{0}?spans=3000", flask.address);
         let echo: Value = client().get(url).send().await.unwrap().json().await.unwrap();
         let trace = cluster.stored(&echo["traceparent"].as_str().unwrap()[3..35]).await;
-        assert!(spans(&trace).len() < 3000, "the queue did not overflow");
-        assert_eq!((&trace["complete"], gaps(&trace)), (&false.into(), vec![gap.to_owned()]));
-    }))
-    .await;
+        assert_eq!(spans(&trace).len() == 3003, sdk == Sdk::WithPlugin, "{} spans", spans(&trace).len());
+        assert_eq!(trace["complete"], sdk == Sdk::WithPlugin);
+        assert_eq!(gaps(&trace), expected_gaps);
+    }
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 #[allow(dead_code)]
 #[path = "../cluster/support.rs"]
-mod support;
+pub mod support;
 
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::{Duration, Instant};
@@ -76,6 +76,19 @@ pub fn list<'a>(value: &'a Value, key: &str) -> impl Iterator<Item = &'a Value> 
 pub fn spans(trace: &Value) -> Vec<&Value> {
     let scopes = list(trace, "resourceSpans").flat_map(|resource| list(resource, "scopeSpans"));
     scopes.flat_map(|scope| list(scope, "spans")).collect()
+}
+
+/// The IDs of one host's spans, sorted.
+pub fn span_ids_on(trace: &Value, host: &str) -> Vec<String> {
+    let is_on = |resource: &&Value| {
+        list(&resource["resource"], "attributes")
+            .any(|pair| pair["key"] == "host.name" && pair["value"]["stringValue"] == host)
+    };
+    let scopes = list(trace, "resourceSpans").filter(is_on).flat_map(|resource| list(resource, "scopeSpans"));
+    let ids = scopes.flat_map(|scope| list(scope, "spans")).map(|span| span["spanId"].as_str().unwrap().into());
+    let mut ids: Vec<_> = ids.collect();
+    ids.sort();
+    ids
 }
 
 /// Each gap as `reason host`, sorted and without repeats.

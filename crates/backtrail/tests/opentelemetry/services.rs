@@ -24,6 +24,37 @@ pub enum Sdk {
     WithPlugin,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Language {
+    Python,
+    Node,
+}
+
+impl Language {
+    fn command(self, program: &str, sdk: Sdk, endpoint: &str) -> Command {
+        let launcher = PACKAGES.python.join("bin/opentelemetry-instrument");
+        let mut command = Command::new(if self == Self::Python { launcher } else { "node".into() });
+        command.env_clear().envs(std::env::vars().filter(|(name, _)| ["PATH", "HOME"].contains(&name.as_str())));
+        command.env("OTEL_EXPORTER_OTLP_ENDPOINT", endpoint).env("OTEL_TRACES_EXPORTER", "otlp,console");
+        command.env("OTEL_METRICS_EXPORTER", "none").env("OTEL_LOGS_EXPORTER", "none");
+        // A plug-in must not find an agent that happens to run on this machine.
+        command.env("BACKTRAIL_DATA_DIR", "/no/agent");
+        if self == Self::Python {
+            command.arg(PACKAGES.python.join("bin/python")).arg(app(&format!("{program}.py")));
+            command.env("PYTHONUNBUFFERED", "1");
+            command.envs((sdk == Sdk::WithPlugin).then_some(("OTEL_PYTHON_DISTRO", "backtrail")));
+        } else {
+            command.arg(app(&format!("{program}.js"))).current_dir(&PACKAGES.node);
+            let plugin = if sdk == Sdk::WithPlugin { "--require backtrail-opentelemetry " } else { "" };
+            command
+                .env("NODE_OPTIONS", format!("{plugin}--require @opentelemetry/auto-instrumentations-node/register"));
+            // The other detectors call the clouds' metadata services.
+            command.env("OTEL_NODE_RESOURCE_DETECTORS", "env,process");
+        }
+        command
+    }
+}
+
 /// A Flask or Node process.
 pub struct Service {
     pub address: String,
@@ -34,33 +65,21 @@ pub struct Service {
 impl Service {
     /// On host-0, exporting by gRPC.
     pub fn flask(cluster: &Cluster, sdk: Sdk, settings: &[(&str, &str)]) -> Self {
-        let mut command = Self::command(PACKAGES.python.join("bin/opentelemetry-instrument"), "flask");
-        command.arg(PACKAGES.python.join("bin/python")).arg(app("app.py"));
-        command.env("OTEL_EXPORTER_OTLP_ENDPOINT", cluster.field("host-0", "otlp_grpc")).env("PYTHONUNBUFFERED", "1");
-        if sdk == Sdk::WithPlugin {
-            command.env("OTEL_PYTHON_DISTRO", "backtrail");
-        }
-        Self::start(command.envs(settings.iter().copied()))
+        let mut command = Language::Python.command("app", sdk, &cluster.field("host-0", "otlp_grpc"));
+        Self::start(command.env("OTEL_SERVICE_NAME", "flask").envs(settings.iter().copied()))
     }
 
     /// On host-1, exporting by HTTP.
     pub fn node(cluster: &Cluster, sdk: Sdk, settings: &[(&str, &str)]) -> Self {
-        let mut command = Self::command("node", "node");
-        command.arg(app("app.js")).current_dir(&PACKAGES.node);
-        let plugin = if sdk == Sdk::WithPlugin { "--require backtrail-opentelemetry " } else { "" };
-        command.env("NODE_OPTIONS", format!("{plugin}--require @opentelemetry/auto-instrumentations-node/register"));
-        command.env("OTEL_EXPORTER_OTLP_ENDPOINT", cluster.field("host-1", "otlp_http"));
-        // The other detectors call the clouds' metadata services.
-        command.env("OTEL_NODE_RESOURCE_DETECTORS", "env,process");
-        Self::start(command.envs(settings.iter().copied()))
+        let mut command = Language::Node.command("app", sdk, &cluster.field("host-1", "otlp_http"));
+        Self::start(command.env("OTEL_SERVICE_NAME", "node").envs(settings.iter().copied()))
     }
 
-    fn command(program: impl AsRef<std::ffi::OsStr>, service: &str) -> Command {
-        let mut command = Command::new(program);
-        command.env_clear().envs(std::env::vars().filter(|(name, _)| ["PATH", "HOME"].contains(&name.as_str())));
-        command.env("OTEL_SERVICE_NAME", service).env("OTEL_TRACES_EXPORTER", "otlp,console");
-        command.env("OTEL_METRICS_EXPORTER", "none").env("OTEL_LOGS_EXPORTER", "none");
-        command
+    /// A replica of one service, which keeps a log of its own.
+    pub fn replica(language: Language, sdk: Sdk, endpoint: &str, settings: &[(&str, &str)]) -> Self {
+        let mut command = language.command("replica", sdk, endpoint);
+        command.env("OTEL_SERVICE_NAME", "rates").env("OTEL_TRACES_EXPORTER", "otlp");
+        Self::start(command.envs(settings.iter().copied()))
     }
 
     fn start(command: &mut Command) -> Self {
@@ -80,16 +99,27 @@ impl Service {
         service
     }
 
-    /// The trace's span IDs according to the SDK's console exporter, which owes nothing to Backtrail.
+    /// The trace's span IDs according to the SDK's console exporter or a replica's log, which owe nothing to Backtrail.
     pub fn span_ids(&self, trace: &str) -> BTreeSet<String> {
         let (mut ids, mut in_trace) = (BTreeSet::new(), false);
         for line in self.printed.lock().unwrap().iter().map(|line| line.trim()) {
-            if line.starts_with("\"trace_id\":") || line.starts_with("traceId:") {
+            if let Some(id) = line.strip_prefix("span ").and_then(|ids| ids.strip_prefix(trace)) {
+                ids.insert(id.trim().to_owned());
+            } else if line.starts_with("\"trace_id\":") || line.starts_with("traceId:") {
                 in_trace = line.contains(trace);
             } else if let Some(id) = line.strip_prefix("\"span_id\": \"0x").or(line.strip_prefix("id: '")) {
                 ids.extend(in_trace.then(|| id[..16].to_owned()));
             }
         }
+        ids
+    }
+
+    /// The trace IDs in a replica's log, in order.
+    pub fn traces(&self) -> Vec<String> {
+        let printed = self.printed.lock().unwrap();
+        let mut ids: Vec<_> =
+            printed.iter().filter_map(|line| Some(line.strip_prefix("span ")?[..32].into())).collect();
+        ids.dedup();
         ids
     }
 }

@@ -18,8 +18,7 @@ fn stripped(id: u64) -> Span {
 async fn a_stamp_becomes_records_and_leaves_the_span() {
     let intake = Harness::start().await;
     let note = stamped(9, "1 2a note 700\ncall message 3 2  \n.");
-    let root =
-        "1 2a entry 700\nbegin entry 1000 ff  GET /a b\ncall request 2 1 h:80 rates\nreply direct 1 1x\nend 4\n.";
+    let root = "1 2a entry 700\nbegin entry 1000/4294967303 ff  GET /a b\ncall request 2 1 h:80 rates\nreply direct 1 1x\nend 4\n.";
     intake.post(&[PROTOBUF], request([note, stamped(1, root)])).await;
     let batch = intake.take().remove(0);
     assert_eq!(batch.export_delay_ms, 700);
@@ -27,7 +26,7 @@ async fn a_stamp_becomes_records_and_leaves_the_span() {
     let kept: Vec<_> = records(&batch.records).map(|record| record.unwrap().0).collect();
     assert!(kept.iter().all(|record| record.header.visit == 0x2a));
     let begin =
-        Body::Begin { start_unix_ns: 1000, parent_span: 0xff, start_boot_ms: 0, trail: b"", operation: b"GET /a b" };
+        Body::Begin { start_unix_ns: 1000, parent_span: 0xff, start_boot_ms: 7, trail: b"", operation: b"GET /a b" };
     assert_eq!(
         kept.iter().map(|record| (record.header.flags & !flag::REPEATABLE, record.body)).collect::<Vec<_>>(),
         [

@@ -83,10 +83,11 @@ class Link:
         self._warning = ""
         self._sending = threading.Lock()
         self._stopped = threading.Event()
-        if parent is None:
-            self.flush()
-        elif parent.spool:
+        if parent and parent.spool:
             self._attach(parent.spool.folder)
+        # Before any visit begins, the agent has either a spool or a heartbeat from this process or its parent.
+        if parent is None or (parent.spool and not self.spool):
+            self.flush()
         threading.Thread(target=self._run, name="backtrail", daemon=True).start()
 
     def outlet(self) -> Spool | Outbox | None:

@@ -35,7 +35,7 @@ class _File:
         self._sources_end = _SOURCES_AT
         self._end = self._read_offset = _LINES_AT
         self._dropped = 0
-        unfinished, lifeline = self.path.with_suffix(".new"), self.path.with_suffix(".sock")
+        unfinished, lifeline = self.path.with_suffix(".draft"), self.path.with_suffix(".sock")
         with contextlib.ExitStack() as held, contextlib.ExitStack() as on_error:
             on_error.callback(lifeline.unlink, missing_ok=True)
             on_error.callback(unfinished.unlink, missing_ok=True)

@@ -59,6 +59,13 @@ fn an_exporter_is_announced_while_it_is_recent() {
 }
 
 #[test]
+fn a_plugins_heartbeat_makes_its_host_one_that_cannot_say_no() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.ingest(Batch::new(Feed::Exporter { delay_ms: 700 }));
+    assert!(matches!(rig.agent.hello(), ToCoordinator::Hello { info, .. } if info.uncounted));
+}
+
+#[test]
 fn without_credit_an_ask_still_gets_its_crumbs_and_with_it_higher_classes_go_first_in_turns() {
     let mut rig = Rig::new(16 << 20);
     for trace in 1..=4 {
