@@ -10,6 +10,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::{Source, Text, TraceId};
+use backtrail_rules::has_failed;
 use foldhash::HashMap;
 use serde::Deserialize;
 use serde_json::json;
@@ -102,7 +103,7 @@ impl Render for Rows {
     fn spans(&mut self, source: &Arc<Source>, spans: &[&[u8]], out: &mut Vec<u8>) {
         let next = self.sources.len();
         let source = *self.sources.entry((source.service.clone(), source.host.clone())).or_insert(next);
-        for span in spans.iter().map(|span| SpanHead::scan(span)) {
+        for (span, failed) in spans.iter().map(|span| (SpanHead::scan(span), has_failed(span))) {
             comma(&mut self.started, out);
             out.push(b'[');
             write_hex(out, &span.id.to_be_bytes());
@@ -115,7 +116,7 @@ impl Render for Rows {
             let start = i128::from(span.start_unix_ns) - i128::from(self.origin_unix_ns);
             let start = (span.start_unix_ns != 0).then_some(start);
             let rest = out.len();
-            json::write(out, &(span.kind, start, span.duration_ns(), u8::from(span.failed)));
+            json::write(out, &(span.kind, start, span.duration_ns(), u8::from(failed)));
             out[rest] = b',';
         }
     }

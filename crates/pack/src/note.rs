@@ -11,6 +11,8 @@ use crate::{Extent, Item, format_3, term};
 /// The bytes in one block of a split-block Bloom filter, as Parquet specifies it.
 pub const FILTER_BLOCK: usize = 32;
 const BITS_PER_TERM: usize = 20;
+/// A trace that is active for longer than this is more than one ordinary request.
+const LONG_LIVED_NS: u64 = 60_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -69,8 +71,16 @@ impl Outline {
     }
 
     /// The time of the latest work or trigger.
+    #[inline]
     pub fn last_unix_ns(&self) -> u64 {
         self.start_unix_ns.saturating_add(self.active_ns)
+    }
+
+    /// The time by which a trace is listed and counted: its start, unless it was still active much later. A new failure
+    /// under an old trace ID is then among the newest.
+    #[inline]
+    pub fn listed_unix_ns(&self) -> u64 {
+        if self.active_ns > LONG_LIVED_NS { self.last_unix_ns() } else { self.start_unix_ns }
     }
 
     /// What went wrong: the headline's cause, or else that of the [main trigger](TriggerNote::main). Where the

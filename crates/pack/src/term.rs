@@ -5,8 +5,10 @@
 use std::sync::LazyLock;
 
 use backtrail_model::proto::{Fields, Value, read_varint};
-use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
+use backtrail_model::{Gap, Headline, RootCause, Source, SpanGroup, TriggerNote};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Outline;
 
 /// Values nested deeper in arrays and maps are stored and shown, but not searched.
 const MAX_DEPTH: u8 = 8;
@@ -87,12 +89,15 @@ impl Key {
 pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each: &mut impl FnMut(Term<'_>)) {
     each(Term::Service(headline.service.as_bytes()));
     of_operation(headline.service.as_bytes(), headline.operation.as_bytes(), each);
-    if let Some(cause) = &headline.cause {
-        each(Term::Service(cause.site.service.as_bytes()));
-        of_operation(cause.site.service.as_bytes(), cause.site.operation.as_bytes(), each);
-    }
+    of_cause(&Outline::cause(headline, triggers), each);
     let hosts = gaps.iter().filter_map(|gap| gap.host.as_ref()).chain(triggers.iter().map(|trigger| &trigger.host));
     hosts.for_each(|host| each(Term::Host(host.as_bytes())));
+}
+
+/// The terms that every trace of a cause's kind has.
+pub fn of_cause(cause: &RootCause, each: &mut impl FnMut(Term<'_>)) {
+    each(Term::Service(cause.site.service.as_bytes()));
+    of_operation(cause.site.service.as_bytes(), cause.site.operation.as_bytes(), each);
 }
 
 /// The terms of a group's source and spans, with repeats.

@@ -2,7 +2,9 @@
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
-use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, PackError, Packer, Part, is_intact, salted, term};
+use backtrail_pack::{
+    Block, Content, Directory, Effort, Evidence, Item, Note, Outline, PackError, Packer, Part, is_intact, salted, term,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -254,6 +256,31 @@ fn released_packs_open_whole_and_their_terms_hash_as_they_did() {
     ];
     assert_eq!(later.map(|pack| pack[3]), [2, 2, 3, 3]);
     assert_eq!(later.map(digest), [(19992, 0xc86a057400c10f2a); 4]);
+}
+
+#[test]
+fn a_released_packs_evidence_opens_whole_and_has_its_triggers_cause() {
+    let pack = include_bytes!("stored/0.3.0-evidence.pack");
+    let location = Directory::verify(pack).unwrap().entries[0].location;
+    let evidence = Content::read(location.block.of(pack).unwrap(), 0).unwrap().evidence.unwrap();
+    let Evidence { gaps, triggers, headline, skeleton, .. } = &evidence;
+    let gap = Gap {
+        host: Some("host-7".into()),
+        reason: GapReason::Unverified,
+        cause: None,
+        detail: "silent".into(),
+        parent_span: 9,
+    };
+    assert_eq!((&gaps[..], &skeleton[..]), (&[gap][..], &b"bones"[..]));
+    assert_eq!((&*triggers[1].host, triggers[1].unix_us, &*triggers[1].cause.rule), ("host-1", 4, "failed"));
+    assert_eq!((&*headline.service, &*headline.operation, headline.hosts), ("gateway", "quote", 11));
+    let cause = Outline::cause(headline, triggers);
+    assert_eq!([&cause.site.service, &cause.site.operation, &cause.error], ["rates", "lookup", "HTTP 503"]);
+    // The note's kind is still that of the cause, so old and new traces are counted together.
+    assert_eq!(
+        Note::parse(location.note.of(pack).unwrap()).unwrap().outline,
+        Some(Outline::of(Class::Error, headline, triggers, gaps))
+    );
 }
 
 #[test]

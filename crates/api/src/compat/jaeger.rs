@@ -91,7 +91,7 @@ fn query(params: &mut Params) -> Result<Query, Failure> {
     let (start_us, end_us) = (params.number("start")?.unwrap_or(0u64), params.number("end")?.unwrap_or(u64::MAX));
     let (shortest, longest) = (params.duration_ns("minDuration")?, params.duration_ns("maxDuration")?);
     let bounds = Bounds {
-        start_unix_ns: start_us.saturating_mul(1000)..=end_us.saturating_mul(1000).saturating_add(999),
+        active_unix_ns: start_us.saturating_mul(1000)..=end_us.saturating_mul(1000).saturating_add(999),
         duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
         ..Bounds::default()
     };
@@ -144,7 +144,7 @@ async fn dependencies(api: State<Api>, mut params: Params) -> Result<Json<Value>
     let end = params.number("endTs")?.map_or_else(|| api.now_unix_ns(), to_ns);
     let start = end.saturating_sub(to_ns(params.number("lookback")?.unwrap_or(DAY_MS)));
     let service = params.text("service")?;
-    let bounds = Bounds { start_unix_ns: start..=end, ..Bounds::default() };
+    let bounds = Bounds { active_unix_ns: start..=end, ..Bounds::default() };
     let terms = Terms { service: service.clone(), ..Terms::default() };
 
     let mut calls = BTreeMap::<(Text, Text), u64>::new();

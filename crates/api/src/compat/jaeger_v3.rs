@@ -72,7 +72,7 @@ fn query(mut params: Params) -> Result<Query, Failure> {
     let (start, end) = (params.time_ns("query.starttimemin")?, params.time_ns("query.starttimemax")?);
     let (shortest, longest) = (params.duration_ns("query.durationmin")?, params.duration_ns("query.durationmax")?);
     let bounds = Bounds {
-        start_unix_ns: start.unwrap_or(0)..=end.unwrap_or(u64::MAX),
+        active_unix_ns: start.unwrap_or(0)..=end.unwrap_or(u64::MAX),
         duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
         ..Bounds::default()
     };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use backtrail_model::proto::Value;
 use backtrail_model::{Source, TraceId, TriggerNote};
-use backtrail_pack::{Outline, Verdict};
+use backtrail_pack::Verdict;
 
 use crate::head::warnings;
 use crate::otlp::{text_array, write_attribute, write_resource_spans};

@@ -29,7 +29,7 @@ impl From<io::Error> for Unavailable {
 }
 
 pub(crate) struct Index {
-    store: Arc<dyn Store>,
+    pub(super) store: Arc<dyn Store>,
     dir: PathBuf,
     shards: Mutex<BTreeMap<u32, Arc<tokio::sync::Mutex<ShardIndex>>>>,
 }
@@ -39,6 +39,8 @@ pub(super) struct View {
     /// In order of position.
     pub segments: Vec<Arc<Segment>>,
     pub draft: Arc<Draft>,
+    /// Rows below this position have expired.
+    pub oldest_position: u64,
 }
 
 struct ShardIndex {
@@ -115,7 +117,7 @@ impl ShardIndex {
             }
         };
         let result = self.extend(store, &mut segments, oldest_position).await;
-        let view = View { segments: segments.values().cloned().collect(), draft: self.draft.clone() };
+        let view = View { segments: segments.values().cloned().collect(), draft: self.draft.clone(), oldest_position };
         self.segments = Some(segments);
         result.map(|()| view)
     }

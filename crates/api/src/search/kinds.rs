@@ -1,4 +1,4 @@
-//! Traces grouped by kind of failure.
+//! Traces grouped by their cause, and counted over time.
 
 use std::cmp::Reverse;
 
@@ -9,8 +9,10 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
 
-use super::shard::{self, Question, Tallies, Tally};
-use super::{Bounds, READS_AT_ONCE, Unreachable, limit};
+use super::shard::{self, Question};
+use super::tally::{Tallies, Tally};
+use super::timeline::Timeline;
+use super::{Bounds, READS_AT_ONCE, Terms, Unreachable, limit};
 use crate::Api;
 use crate::error::Failure;
 use crate::json::time_ns;
@@ -18,30 +20,32 @@ use crate::params::Params;
 use crate::reader::{Reader, Wanted};
 
 pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
-    let (bounds, limit) = (Bounds::take(&mut params)?, limit(&mut params)?);
+    let (bounds, terms, limit) = (Bounds::take(&mut params)?, Terms::take(&mut params)?, limit(&mut params)?);
     params.finish()?;
     let shards = api.store.shards();
-    let ask = |shard| shard::ask::<Tallies>(&*api.store, shard, Question::Tally(bounds.clone()));
+    let ask = |shard| shard::ask::<Tallies>(&*api.store, shard, Question::Tally(bounds.clone(), terms.clone()));
     let (mut all, mut unreachable) = (Tallies::default(), Unreachable::default());
     for (shard, answer) in (0..).zip(join_all((0..shards).map(ask)).await) {
         match answer {
-            Ok(Tallies { kinds, total, truncated }) => {
-                all.total += total;
-                all.truncated |= truncated;
-                for (kind, tally) in kinds {
-                    all.kinds.entry(kind).and_modify(|sum| sum.absorb(&tally)).or_insert(tally);
-                }
-            }
+            Ok(tallies) => all.absorb(tallies),
             Err(error) => drop(unreachable.0.insert(shard, error)),
         }
     }
     let mut unreachable = unreachable.unless_all(shards)?;
 
-    let mut largest: Vec<(u64, Tally)> = all.kinds.into_iter().collect();
-    largest.sort_unstable_by_key(|&(kind, tally)| (Reverse(tally.count), kind));
+    // A limit that was not given is that of the stored traces.
+    let (first, last) = bounds.active_unix_ns.into_inner();
+    let (stored_first, stored_last) = all.range_unix_ns.unwrap_or(first..=first).into_inner();
+    let first = if first == 0 { stored_first } else { first };
+    let timeline = Timeline::over(first..=if last == u64::MAX { stored_last } else { last });
+    let totals = timeline.counts(all.kinds.values().flat_map(|tally| &tally.buckets));
+
+    let mut largest: Vec<(u64, Tally)> =
+        all.kinds.into_iter().filter_map(|(kind, tally)| Some((kind?, tally))).collect();
+    largest.sort_unstable_by_key(|(kind, tally)| (Reverse(tally.count), *kind));
     largest.truncate(limit);
     let reader = api.reader();
-    let described = stream::iter(largest).map(|(kind, tally)| describe(&reader, kind, tally));
+    let described = stream::iter(largest).map(|(kind, tally)| describe(&reader, &timeline, kind, tally));
     let mut kinds = Vec::new();
     for (tally, described) in described.buffered(READS_AT_ONCE).collect::<Vec<_>>().await {
         match described {
@@ -52,21 +56,23 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
         }
     }
     Ok(Json(json!({
-        "kinds": kinds, "total": all.total, "truncated": all.truncated, "unreachable_shards": unreachable.to_json(),
+        "kinds": kinds, "total": totals.iter().sum::<u64>(),
+        "timeline": {"start": time_ns(timeline.start_unix_ns()), "step_ns": timeline.step_ns, "counts": totals},
+        "unconfirmed": all.unconfirmed, "truncated": all.truncated, "unreachable_shards": unreachable.to_json(),
     })))
 }
 
 /// The index has only a kind's hash, so its words come from its newest trace.
-async fn describe(reader: &Reader, kind: u64, tally: Tally) -> (Tally, Result<Value, Failure>) {
+async fn describe(reader: &Reader, timeline: &Timeline, kind: u64, tally: Tally) -> (Tally, Result<Value, Failure>) {
     let example = reader.find(tally.newest.key.trace, Wanted::Number(tally.newest.revision as usize)).await;
     let described = example.map(|example| {
         let cause = Outline::cause(&example.evidence.headline, &example.evidence.triggers);
         json!({
-            "kind": format!("{kind:016x}"), "class": example.outline.class,
+            "kind": format!("{kind:016x}"), "class": example.outline.class, "basis": cause.basis,
             "service": cause.site.service, "operation": cause.site.operation, "error": cause.error,
             "count": tally.count, "partial": tally.partial, "max_duration_ns": tally.max_duration_ns,
-            "first": time_ns(tally.first_unix_ns), "last": time_ns(tally.newest.key.start_unix_ns),
-            "example": example.trace.to_string(),
+            "first": time_ns(tally.first_unix_ns), "last": time_ns(tally.newest.key.unix_ns),
+            "example": example.trace.to_string(), "counts": timeline.counts(&tally.buckets),
         })
     });
     (tally, described)

@@ -8,6 +8,8 @@ mod kinds;
 mod query;
 mod segment;
 mod shard;
+mod tally;
+mod timeline;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -198,8 +200,16 @@ async fn confirm(
     if latest != candidate.revision as usize {
         return Ok(None);
     }
-    let opened = reader.open(candidate.key.trace, revisions, latest).await?;
+    let Some(opened) = open(reader, candidate, revisions).await? else { return Ok(None) };
+    Ok(terms.are_met_by(&opened).await?.then_some(opened))
+}
+
+/// Opens the candidate's revision, unless it has expired.
+async fn open(reader: &Reader, candidate: Candidate, revisions: Vec<Revision>) -> Result<Option<Opened>, Unavailable> {
+    if revisions.len() < candidate.revision as usize {
+        return Ok(None);
+    }
+    let opened = reader.open(candidate.key.trace, revisions, candidate.revision as usize).await?;
     // A trace that expired and was stored again has the old row's revision number, but not its start.
-    let is_match = opened.outline.start_unix_ns == candidate.key.start_unix_ns && terms.are_met_by(&opened).await?;
-    Ok(is_match.then_some(opened))
+    Ok((opened.outline.start_unix_ns == candidate.start_unix_ns).then_some(opened))
 }

@@ -18,7 +18,8 @@ const MAX_ATTRIBUTES: usize = 16;
 /// The conditions that an outline decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bounds {
-    pub start_unix_ns: RangeInclusive<u64>,
+    /// A trace matches if any time from its start to its latest work or trigger is in this range.
+    pub active_unix_ns: RangeInclusive<u64>,
     pub duration_ns: RangeInclusive<u64>,
     pub class: Option<Class>,
     pub verdict: Option<Verdict>,
@@ -27,7 +28,7 @@ pub(crate) struct Bounds {
 
 impl Default for Bounds {
     fn default() -> Self {
-        Self { start_unix_ns: 0..=u64::MAX, duration_ns: 0..=u64::MAX, class: None, verdict: None, kind: None }
+        Self { active_unix_ns: 0..=u64::MAX, duration_ns: 0..=u64::MAX, class: None, verdict: None, kind: None }
     }
 }
 
@@ -39,7 +40,7 @@ impl Bounds {
             return Err(Failure::bad("start is after end"));
         }
         Ok(Self {
-            start_unix_ns: start.unwrap_or(0)..=end.map_or(u64::MAX, |end| end.saturating_sub(1)),
+            active_unix_ns: start.unwrap_or(0)..=end.map_or(u64::MAX, |end| end.saturating_sub(1)),
             duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
             class: params.variant("class", "manual, error or slow")?,
             verdict: params.variant("verdict", "complete, unverified or partial")?,
@@ -49,7 +50,8 @@ impl Bounds {
 
     #[inline]
     pub fn admit(&self, outline: &Outline) -> bool {
-        self.start_unix_ns.contains(&outline.start_unix_ns)
+        outline.start_unix_ns <= *self.active_unix_ns.end()
+            && outline.last_unix_ns() >= *self.active_unix_ns.start()
             && self.duration_ns.contains(&outline.duration_ns)
             && self.class.is_none_or(|class| class == outline.class)
             && self.verdict.is_none_or(|verdict| verdict == outline.verdict)
@@ -58,7 +60,7 @@ impl Bounds {
 }
 
 /// The conditions that need a revision's spans.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Terms {
     pub service: Option<String>,
     pub operation: Option<String>,
@@ -114,6 +116,16 @@ impl Terms {
         hashes
     }
 
+    /// A bit for each condition.
+    fn all(&self) -> u32 {
+        (1 << self.conditions().len()) - 1
+    }
+
+    pub fn are_met_by_cause(&self, opened: &Opened) -> bool {
+        let cause = Outline::cause(&opened.evidence.headline, &opened.evidence.triggers);
+        self.still_unmet(self.all(), |mut each| term::of_cause(&cause, &mut each)) == 0
+    }
+
     /// Of the conditions whose bits are set in `unmet`, those that no term from `walk` meets.
     fn still_unmet(&self, mut unmet: u32, walk: impl FnOnce(&mut dyn FnMut(Term<'_>))) -> u32 {
         let conditions = self.conditions();
@@ -130,7 +142,7 @@ impl Terms {
     /// Reads only the entries that may help, and only until every condition is met.
     pub async fn are_met_by(&self, opened: &Opened) -> Result<bool, Unavailable> {
         let evidence = &opened.evidence;
-        let mut unmet = self.still_unmet((1 << self.conditions().len()) - 1, |mut each| {
+        let mut unmet = self.still_unmet(self.all(), |mut each| {
             term::of_seal(&evidence.headline, &evidence.triggers, &evidence.gaps, &mut each);
         });
         let mut contents = opened.contents_with_any(self.hashes().concat());

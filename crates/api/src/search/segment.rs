@@ -23,8 +23,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::query::Hashes;
+use super::timeline::covering;
 
-const MAGIC: [u8; 4] = *b"BTS\x03";
+const MAGIC: [u8; 4] = *b"BTS\x04";
 const PREFIX_LEN: u64 = 8;
 const CHECKSUM_LEN: usize = 8;
 const ROW_LEN: usize = 64;
@@ -115,8 +116,8 @@ impl Draft {
         self.size += ROW_LEN;
     }
 
-    /// Calls `each` for the rows whose filters may meet every condition, latest commit first.
-    pub fn scan(&self, hashes: &Hashes, each: impl FnMut(Row)) {
+    /// Calls `each` for every row, latest commit first, saying whether its filters may meet every condition.
+    pub fn scan(&self, hashes: &Hashes, each: impl FnMut(Row, bool)) {
         let mut met = vec![0; self.rows.len() / ROW_LEN];
         for (condition, hash) in numbered(hashes) {
             for (&blocks, filters) in &self.filters {
@@ -126,17 +127,27 @@ impl Draft {
                 probe(&column, hash, filters.owners.iter().copied(), &self.rows, condition, &mut met);
             }
         }
-        matching(&self.rows, &met, hashes).for_each(each);
+        each_row(&self.rows, &met, hashes, each);
+    }
+
+    /// The range of the times by which its rows are listed.
+    pub fn times(&self) -> Option<RangeInclusive<u64>> {
+        self.range(|outline| (outline.listed_unix_ns(), outline.listed_unix_ns()))
+    }
+
+    fn range(&self, of: impl Fn(Outline) -> (u64, u64)) -> Option<RangeInclusive<u64>> {
+        let ranges = self.rows.as_chunks().0.iter().map(|row| of(Row::read(row).outline));
+        ranges.map(|(first, last)| first..=last).reduce(covering)
     }
 
     /// The file is not synced: what a crash damages fails its checksum, and is made again.
     pub fn write(&self, dir: &Path) -> io::Result<Segment> {
-        let starts = || self.rows.as_chunks().0.iter().map(|row| Row::read(row).outline.start_unix_ns);
         let table = Table {
             after: self.after,
             through: self.through,
             rows: self.rows.len() / ROW_LEN,
-            starts: starts().min().unwrap_or(0)..=starts().max().unwrap_or(0),
+            times: self.times().unwrap_or(0..=0),
+            active: self.range(|outline| (outline.start_unix_ns, outline.last_unix_ns())).unwrap_or(0..=0),
             sizes: self.filters.iter().map(|(&blocks, filters)| (blocks, filters.owners.len())).collect(),
         };
         let encoded = postcard::to_stdvec(&table).map_err(io::Error::other)?;
@@ -173,7 +184,10 @@ pub(super) struct Table {
     pub after: u64,
     pub through: u64,
     rows: usize,
-    pub starts: RangeInclusive<u64>,
+    /// See [`Draft::times`].
+    pub times: RangeInclusive<u64>,
+    /// From the earliest start to the latest work or trigger.
+    pub active: RangeInclusive<u64>,
     /// (blocks in a filter, filters of that size).
     sizes: Vec<(usize, usize)>,
 }
@@ -200,7 +214,7 @@ impl Segment {
     }
 
     /// As [`Draft::scan`]. `buffers` is scratch space.
-    pub fn scan(&self, hashes: &Hashes, buffers: &mut [Vec<u8>; 3], each: impl FnMut(Row)) -> io::Result<()> {
+    pub fn scan(&self, hashes: &Hashes, buffers: &mut [Vec<u8>; 3], each: impl FnMut(Row, bool)) -> io::Result<()> {
         let [rows, owners, column] = buffers;
         let (file, mut offset, mut met) = (File::open(&self.path)?, self.rows_offset, vec![0; self.table.rows]);
         let rows = read_part(&file, &mut offset, self.table.rows * ROW_LEN, rows)?;
@@ -219,7 +233,7 @@ impl Segment {
                 offset += blocks as u64 * column_len;
             }
         }
-        matching(rows, &met, hashes).for_each(each);
+        each_row(rows, &met, hashes, each);
         Ok(())
     }
 }
@@ -267,7 +281,7 @@ fn probe(
     }
 }
 
-fn matching<'a>(rows: &'a [u8], met: &'a [u32], hashes: &Hashes) -> impl Iterator<Item = Row> + use<'a> {
+fn each_row(rows: &[u8], met: &[u32], hashes: &Hashes, mut each: impl FnMut(Row, bool)) {
     let all = (1 << hashes.len()) - 1;
-    rows.as_chunks().0.iter().zip(met).rev().filter(move |&(_, &met)| met == all).map(|(row, _)| Row::read(row))
+    rows.as_chunks().0.iter().zip(met).rev().for_each(|(row, &met)| each(Row::read(row), met == all));
 }

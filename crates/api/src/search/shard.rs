@@ -7,30 +7,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use backtrail_model::TraceId;
-use backtrail_pack::Verdict;
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::index::{Index, View};
-use super::query::{Bounds, Hashes};
+use super::query::{Bounds, Hashes, Terms};
 use super::segment::{Row, Segment};
-use crate::reader::blocking;
+use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// How long a question waits for an index that is being rebuilt.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 /// How long a scan goes on before it answers with what it has.
-const SCAN_LIMIT: Duration = Duration::from_millis(1500);
-/// Traces of further kinds count only in the total.
-const MAX_KINDS: usize = 10_000;
+pub(super) const SCAN_LIMIT: Duration = Duration::from_millis(1500);
 
 /// A trace's place in the results, which come greatest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Key {
-    pub start_unix_ns: u64,
+    /// See [`backtrail_pack::Outline::listed_unix_ns`].
+    pub unix_ns: u64,
     pub trace: TraceId,
 }
 
@@ -39,6 +36,7 @@ pub(super) struct Key {
 pub(super) struct Candidate {
     pub key: Key,
     pub revision: u32,
+    pub start_unix_ns: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,8 +53,8 @@ pub(super) struct Seek {
 pub(super) enum Question {
     /// Answered by [`Candidates`].
     Seek(Seek),
-    /// Answered by [`Tallies`].
-    Tally(Bounds),
+    /// Answered by [`super::tally::Tallies`].
+    Tally(Bounds, Terms),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,32 +64,6 @@ pub(super) struct Candidates {
     /// `None` if there are no others.
     pub floor: Option<Key>,
     pub through: u64,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Tally {
-    pub count: u64,
-    pub partial: u64,
-    pub first_unix_ns: u64,
-    pub max_duration_ns: u64,
-    pub newest: Candidate,
-}
-
-impl Tally {
-    pub fn absorb(&mut self, other: &Self) {
-        self.count += other.count;
-        self.partial += other.partial;
-        self.first_unix_ns = self.first_unix_ns.min(other.first_unix_ns);
-        self.max_duration_ns = self.max_duration_ns.max(other.max_duration_ns);
-        self.newest = self.newest.max(other.newest);
-    }
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Tallies {
-    pub kinds: HashMap<u64, Tally>,
-    pub total: u64,
-    pub truncated: bool,
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
@@ -112,21 +84,37 @@ pub(super) async fn ask<T: DeserializeOwned>(
 }
 
 /// A segment that could not be scanned.
-struct Unreadable(Arc<Segment>, io::Error);
+pub(super) struct Unreadable(pub Arc<Segment>, pub io::Error);
 
 impl Index {
     pub async fn answer(&self, shard: u32, question: &[u8]) -> Result<Bytes, Unavailable> {
-        let question = Arc::new(decode::<Question>(question)?);
+        match decode(question)? {
+            Question::Seek(seek) => Ok(encode(&self.scan(shard, move |view| view.seek(&seek)).await?)),
+            Question::Tally(bounds, terms) => {
+                let reader = Reader::new(self.store.clone());
+                let census = self
+                    .scan(shard, {
+                        let terms = terms.clone();
+                        move |view| view.census(&bounds, &terms)
+                    })
+                    .await?;
+                Ok(encode(&census.confirm(&reader, &terms).await?))
+            }
+        }
+    }
+
+    /// Runs `scan` on the shard's index, and again after rebuilding a segment that it could not read.
+    async fn scan<T: Send + 'static>(
+        &self,
+        shard: u32,
+        scan: impl Fn(&View) -> Result<T, Unreadable> + Clone + Send + 'static,
+    ) -> Result<T, Unavailable> {
         let mut rebuilds = 0;
         loop {
             let view = tokio::time::timeout(CATCH_UP_LIMIT, self.view(shard)).await;
             let view = view.map_err(|_| Unavailable("the search index is still catching up".into()))??;
-            let question = question.clone();
-            let scan = move || match &*question {
-                Question::Seek(seek) => view.seek(seek).map(|answer| encode(&answer)),
-                Question::Tally(bounds) => view.tally(bounds).map(|answer| encode(&answer)),
-            };
-            let Unreadable(segment, error) = match blocking(scan).await {
+            let scan = scan.clone();
+            let Unreadable(segment, error) = match blocking(move || scan(&view)).await {
                 Ok(answer) => return Ok(answer),
                 Err(unreadable) => unreadable,
             };
@@ -140,8 +128,10 @@ impl Index {
 }
 
 impl Row {
-    fn candidate(&self) -> Candidate {
-        Candidate { key: Key { start_unix_ns: self.outline.start_unix_ns, trace: self.trace }, revision: self.revision }
+    #[inline]
+    pub fn candidate(&self) -> Candidate {
+        let key = Key { unix_ns: self.outline.listed_unix_ns(), trace: self.trace };
+        Candidate { key, revision: self.revision, start_unix_ns: self.outline.start_unix_ns }
     }
 }
 
@@ -155,9 +145,10 @@ struct Best<'a> {
 
 impl Best<'_> {
     #[inline]
-    fn offer(&mut self, row: Row) {
+    fn offer(&mut self, row: Row, may_match: bool) {
         let candidate = row.candidate();
-        if self.dropped <= Some(candidate.key)
+        if may_match
+            && self.dropped <= Some(candidate.key)
             && self.seek.bounds.admit(&row.outline)
             && self.seek.below.is_none_or(|below| candidate.key < below)
             && self.seek.through.is_none_or(|through| row.position <= through)
@@ -171,32 +162,32 @@ impl Best<'_> {
 }
 
 impl View {
-    fn overlapping(&self, bounds: &Bounds) -> impl DoubleEndedIterator<Item = &Arc<Segment>> {
-        let (first, last) = bounds.start_unix_ns.clone().into_inner();
+    pub(super) fn overlapping(&self, bounds: &Bounds) -> impl DoubleEndedIterator<Item = &Arc<Segment>> {
+        let (first, last) = bounds.active_unix_ns.clone().into_inner();
         let overlaps =
-            move |segment: &Segment| *segment.table.starts.start() <= last && *segment.table.starts.end() >= first;
+            move |segment: &Segment| *segment.table.active.start() <= last && *segment.table.active.end() >= first;
         self.segments.iter().filter(move |segment| overlaps(segment))
     }
 
     fn seek(&self, seek: &Seek) -> Result<Candidates, Unreadable> {
         let deadline = Instant::now() + SCAN_LIMIT;
         let mut best = Best { seek, heap: BinaryHeap::new(), dropped: None };
-        self.draft.scan(&seek.hashes, |row| best.offer(row));
+        self.draft.scan(&seek.hashes, |row, may_match| best.offer(row, may_match));
 
-        let ceiling = seek.below.map_or(u64::MAX, |below| below.start_unix_ns);
+        let ceiling = seek.below.map_or(u64::MAX, |below| below.unix_ns);
         let mut segments: Vec<_> = self.overlapping(&seek.bounds).collect();
-        segments.retain(|segment| *segment.table.starts.start() <= ceiling);
-        segments.sort_unstable_by_key(|segment| Reverse(*segment.table.starts.end()));
+        segments.retain(|segment| *segment.table.times.start() <= ceiling);
+        segments.sort_unstable_by_key(|segment| Reverse(*segment.table.times.end()));
         let (mut buffers, mut unscanned) = (Default::default(), None);
         for segment in segments {
-            let newest = *segment.table.starts.end();
-            if best.dropped.is_some_and(|dropped| newest < dropped.start_unix_ns) {
+            let newest = *segment.table.times.end();
+            if best.dropped.is_some_and(|dropped| newest < dropped.unix_ns) {
                 break;
             } else if newest.saturating_add(1) < ceiling && Instant::now() > deadline {
-                unscanned = Some(Key { start_unix_ns: newest + 1, trace: TraceId::default() });
+                unscanned = Some(Key { unix_ns: newest + 1, trace: TraceId::default() });
                 break;
             }
-            let scanned = segment.scan(&seek.hashes, &mut buffers, |row| best.offer(row));
+            let scanned = segment.scan(&seek.hashes, &mut buffers, |row, may_match| best.offer(row, may_match));
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
         // Revisions of one trace share a key, and a key's latest revisions are the ones kept. Only one that was
@@ -206,49 +197,5 @@ impl View {
         let floor = best.dropped.and(least).max(unscanned);
         found.retain(|candidate| Some(candidate.key) >= floor);
         Ok(Candidates { found, floor, through: seek.through.unwrap_or(self.draft.through) })
-    }
-
-    fn tally(&self, bounds: &Bounds) -> Result<Tallies, Unreadable> {
-        let deadline = Instant::now() + SCAN_LIMIT;
-        let (mut tallies, mut superseded) = (Tallies::default(), HashSet::default());
-        // Rows come latest commit first, so a revision is met before the one that it replaces.
-        let mut count = |row: Row| {
-            let is_superseded =
-                if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
-            if !is_superseded && bounds.admit(&row.outline) {
-                tallies.count(&row);
-            }
-        };
-        self.draft.scan(&Hashes::new(), &mut count);
-        let (mut buffers, mut truncated) = (Default::default(), false);
-        for segment in self.overlapping(bounds).rev() {
-            truncated = Instant::now() > deadline;
-            if truncated {
-                break;
-            }
-            segment
-                .scan(&Hashes::new(), &mut buffers, &mut count)
-                .map_err(|error| Unreadable(segment.clone(), error))?;
-        }
-        Ok(Tallies { truncated, ..tallies })
-    }
-}
-
-impl Tallies {
-    #[inline]
-    fn count(&mut self, row: &Row) {
-        let one = Tally {
-            count: 1,
-            partial: (row.outline.verdict == Verdict::Partial).into(),
-            first_unix_ns: row.outline.start_unix_ns,
-            max_duration_ns: row.outline.duration_ns,
-            newest: row.candidate(),
-        };
-        self.total += 1;
-        if let Some(tally) = self.kinds.get_mut(&row.outline.kind) {
-            tally.absorb(&one);
-        } else if self.kinds.len() < MAX_KINDS {
-            self.kinds.insert(row.outline.kind, one);
-        }
     }
 }

@@ -70,7 +70,7 @@ async fn jaeger_lists_and_searches_services_with_slashes() {
     assert_eq!(calls, json!([{"parent": "gateway", "child": "eu/rates", "callCount": 2}]));
     for (query, count) in [
         (r#"service=eu/rates&lookback=1h&maxDuration&minDuration=1.2ms&tags={"error":"true"}"#, 2),
-        ("service=gateway&tag=flag:false&start=1800000000002000&end=1800000000002000", 1),
+        ("service=gateway&tag=flag:false&start=1800000000007000&end=1800000000007000", 1),
         ("service=gateway&limit=1", 1),
         ("service=gateway&minDuration=1s", 0),
         ("traceID=1&traceID=3&traceID=2", 2),

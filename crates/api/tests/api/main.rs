@@ -3,6 +3,7 @@
 mod compat;
 mod fleet;
 mod forward;
+mod kinds;
 mod memory;
 mod output;
 mod read;

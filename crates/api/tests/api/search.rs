@@ -17,7 +17,7 @@ fn ids(page: &Value) -> Vec<u64> {
     items(&page["traces"]).map(|trace| u64::from_str_radix(trace["trace_id"].as_str().unwrap(), 16).unwrap()).collect()
 }
 
-async fn all_pages(node: &Node, query: &str) -> Vec<u64> {
+pub async fn all_pages(node: &Node, query: &str) -> Vec<u64> {
     let (mut found, mut token) = (Vec::new(), String::new());
     loop {
         let page = node.ok(&format!("/api/v1/traces?{query}&page={token}")).await;
@@ -160,6 +160,7 @@ async fn kinds_count_traces_and_lead_to_them() {
     let node = Node::start().await;
     let failing = |trace| {
         let mut seal = tagged(trace, 1);
+        seal.headline.duration_ns = 0;
         seal.triggers[0].cause.error = if trace % 10 == 0 { "rare" } else { "common" }.into();
         seal
     };

@@ -8,22 +8,24 @@ use serde::Deserialize;
 use super::client::{Client, ClientArgs, print_json};
 use super::text::{self, harmless, table};
 
+const MOST_BARS: usize = 24;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Traces with a span of this service
-    #[arg(long, conflicts_with = "kinds")]
+    #[arg(long)]
     service: Option<String>,
 
     /// Traces with a span of this name
-    #[arg(long, conflicts_with = "kinds")]
+    #[arg(long)]
     operation: Option<String>,
 
     /// Traces with a span, gap or trigger on this host
-    #[arg(long, conflicts_with = "kinds")]
+    #[arg(long)]
     host: Option<String>,
 
     /// Traces with this attribute; it can be repeated
-    #[arg(long, value_name = "KEY=VALUE", conflicts_with = "kinds")]
+    #[arg(long, value_name = "KEY=VALUE")]
     attribute: Vec<String>,
 
     /// Traces whose highest trigger has this class
@@ -38,19 +40,19 @@ pub struct Args {
     #[arg(long, value_name = "ID")]
     kind: Option<String>,
 
-    /// Requests that took at least this long, such as 250ms
+    /// Traces that lasted at least this long, such as 250ms
     #[arg(long, value_name = "DURATION")]
     min_duration: Option<String>,
 
-    /// Requests that took at most this long
+    /// Traces that lasted at most this long
     #[arg(long, value_name = "DURATION")]
     max_duration: Option<String>,
 
-    /// Requests from this time on: 15m (ago), 02:40 (the last such time in UTC), or RFC 3339
+    /// Traces active from this time on: 15m (ago), 02:40 (the last such time in UTC), or RFC 3339
     #[arg(long, visible_alias = "since", value_name = "TIME")]
     start: Option<String>,
 
-    /// Requests before this time
+    /// Traces active before this time. After --start, 02:55 is the next such time
     #[arg(long, visible_alias = "until", value_name = "TIME")]
     end: Option<String>,
 
@@ -62,7 +64,7 @@ pub struct Args {
     #[arg(long, value_name = "NEXT", conflicts_with = "kinds", allow_hyphen_values = true)]
     page: Option<String>,
 
-    /// Group the traces by kind of failure, with counts
+    /// Count all matching traces by their cause, over time
     #[arg(long)]
     kinds: bool,
 
@@ -82,37 +84,62 @@ pub struct Summary {
     pub span_count: u64,
     pub host_count: u64,
     class: String,
-    cause: Cause,
+    pub cause: Cause,
+    time: String,
+    pub response_ns: Option<u64>,
+    pub longest_wait: Option<Wait>,
 }
 
+/// The cause of a trace, or of a kind of traces.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Cause {
-    rule: String,
+    basis: String,
+    service: String,
+    operation: String,
     error: String,
+    pub host: Option<String>,
+    pub span_id: Option<String>,
 }
 
 impl Cause {
-    /// Empty, or starting with a space.
-    pub fn in_brackets(&self) -> String {
-        match (&*self.rule, &*self.error) {
-            ("", "") => String::new(),
-            (only, "") | ("", only) => format!(" ({only})"),
-            (rule, error) => format!(" ({rule}: {error})"),
+    pub fn describe(&self) -> String {
+        let place = format!("{} {}", self.service, self.operation);
+        match (&*self.basis, &*self.error) {
+            ("missing", "") => format!("{place}: missing"),
+            ("missing", error) => format!("{place}: missing ({error})"),
+            ("wait", _) => format!("{place}: longest wait"),
+            (_, "") => place,
+            (_, error) => format!("{place}: {error}"),
         }
     }
+}
+
+#[derive(Deserialize)]
+pub struct Wait {
+    pub service: String,
+    pub operation: String,
+    pub duration_ns: u64,
 }
 
 #[derive(Deserialize)]
 struct Kind {
     kind: String,
     class: String,
-    service: String,
-    operation: String,
-    error: String,
+    #[serde(flatten)]
+    cause: Cause,
     count: u64,
     partial: u64,
+    first: String,
     last: String,
+    counts: Vec<u64>,
+}
+
+#[derive(Default, Deserialize)]
+struct Timeline {
+    start: String,
+    step_ns: u64,
+    counts: Vec<u64>,
 }
 
 /// An answer to either request.
@@ -122,6 +149,9 @@ struct Found {
     traces: Vec<Summary>,
     next: Option<String>,
     kinds: Vec<Kind>,
+    timeline: Timeline,
+    total: u64,
+    unconfirmed: u64,
     truncated: bool,
     unreachable_shards: Vec<Unreachable>,
 }
@@ -134,7 +164,7 @@ struct Unreachable {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.client)?;
-    let time = |text: &Option<String>| text.as_deref().map(|text| api_time(text, SystemTime::now()));
+    let (start, end) = api_times(args.start, args.end, SystemTime::now());
     let filters = [
         ("service", args.service),
         ("operation", args.operation),
@@ -144,8 +174,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ("kind", args.kind),
         ("min_duration", args.min_duration),
         ("max_duration", args.max_duration),
-        ("start", time(&args.start)),
-        ("end", time(&args.end)),
+        ("start", start),
+        ("end", end),
         ("limit", Some(args.limit.to_string())),
         ("page", args.page),
     ];
@@ -160,6 +190,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(next) = &found.next {
         eprintln!("To go on, add --page {}", harmless(next));
     }
+    if found.unconfirmed > 0 {
+        eprintln!("warning: {} traces were counted by the index alone, and a few may not match", found.unconfirmed);
+    }
     if found.truncated {
         eprintln!("warning: time ran out, and the oldest traces are not counted");
     }
@@ -172,59 +205,131 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 impl Found {
     fn table(&self) -> String {
         if !self.kinds.is_empty() {
-            let row = |kind: &Kind| {
-                let what = format!("{} {}  {}", kind.service, kind.operation, kind.error);
-                [
-                    kind.count.to_string(),
-                    kind.partial.to_string(),
-                    kind.class.clone(),
-                    text::time(&kind.last),
-                    kind.kind.clone(),
-                    what,
-                ]
-            };
-            return table(["TRACES", "PARTIAL", "CLASS", "LAST (UTC)", "KIND", "WHAT"], self.kinds.iter().map(row));
-        }
-        if self.traces.is_empty() {
+            return self.kinds_table();
+        } else if self.traces.is_empty() {
             return "No trace found.\n".into();
         }
         let row = |trace: &Summary| {
             [
                 trace.trace_id.clone(),
-                text::time(&trace.start),
+                text::time(&trace.time),
                 text::duration(trace.duration_ns),
                 trace.class.clone(),
                 trace.verdict.clone(),
                 trace.revision.to_string(),
-                format!("{} {}  {}", trace.service, trace.operation, trace.cause.error),
+                format!("{} {}", trace.service, trace.operation),
+                trace.cause.describe(),
             ]
         };
-        table(["TRACE", "START (UTC)", "TOOK", "CLASS", "VERDICT", "REV", "REQUEST"], self.traces.iter().map(row))
+        table(
+            ["TRACE", "TIME (UTC)", "TOOK", "CLASS", "VERDICT", "REV", "REQUEST", "CAUSE"],
+            self.traces.iter().map(row),
+        )
+    }
+
+    fn kinds_table(&self) -> String {
+        let buckets_per_bar = self.timeline.counts.len().div_ceil(MOST_BARS).max(1);
+        let row = |kind: &Kind| {
+            [
+                kind.count.to_string(),
+                kind.partial.to_string(),
+                kind.class.clone(),
+                text::time(&kind.first),
+                text::time(&kind.last),
+                text::bars(&kind.counts.chunks(buckets_per_bar).map(|counts| counts.iter().sum()).collect::<Vec<_>>()),
+                kind.kind.clone(),
+                kind.cause.describe(),
+            ]
+        };
+        let headings = ["TRACES", "PARTIAL", "CLASS", "FIRST (UTC)", "LAST (UTC)", "OVER TIME", "KIND", "CAUSE"];
+        let others = match self.total.saturating_sub(self.kinds.iter().map(|kind| kind.count).sum()) {
+            0 => String::new(),
+            others => format!(", {others} of other kinds"),
+        };
+        format!(
+            "{}{}{others}. Each bar is {}, from {} UTC.\n",
+            table(headings, self.kinds.iter().map(row)),
+            text::count(self.total, "trace"),
+            text::duration(self.timeline.step_ns.saturating_mul(buckets_per_bar as u64)),
+            text::time(&self.timeline.start),
+        )
     }
 }
 
-/// Turns a time of day into the last moment at which it was that time. The API reads every other form.
-fn api_time(text: &str, now: SystemTime) -> String {
-    const DAY: u64 = 24 * 60 * 60;
-    let parts: Option<Vec<u64>> = text.split(':').map(|part| part.parse().ok()).collect();
-    let second = match parts.as_deref() {
-        Some(&[hour @ ..24, minute @ ..60]) => (hour * 60 + minute) * 60,
-        Some(&[hour @ ..24, minute @ ..60, second @ ..60]) => (hour * 60 + minute) * 60 + second,
-        _ => return text.into(),
+/// Dates the times of day: the start is the last such time, and the end is the first one after that start. The API
+/// reads every other form.
+fn api_times(start: Option<String>, end: Option<String>, now: SystemTime) -> (Option<String>, Option<String>) {
+    const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+    let last_by = |text: &str, limit: SystemTime| {
+        let (second, limit) = (second_of_day(text)?, limit.duration_since(UNIX_EPOCH).ok()?.as_secs());
+        Some(UNIX_EPOCH + Duration::from_secs(limit.checked_sub((limit + DAY.as_secs() - second) % DAY.as_secs())?))
     };
-    let now = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    let moment = now.saturating_sub((now + DAY - second) % DAY);
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(moment)).to_string()
+    let since = start.as_deref().and_then(|text| {
+        let ago = || now.checked_sub(backtrail_node::parse::duration(text).ok()?);
+        last_by(text, now).or_else(ago).or_else(|| humantime::parse_rfc3339(text).ok())
+    });
+    let dated = |text: String, limit| {
+        last_by(&text, limit).map_or(text, |time| humantime::format_rfc3339_seconds(time).to_string())
+    };
+    (start.map(|text| dated(text, now)), end.map(|text| dated(text, since.map_or(now, |since| since + DAY))))
+}
+
+fn second_of_day(text: &str) -> Option<u64> {
+    match *text.split(':').map(|part| part.parse().ok()).collect::<Option<Vec<u64>>>()? {
+        [hour @ ..24, minute @ ..60] => Some((hour * 60 + minute) * 60),
+        [hour @ ..24, minute @ ..60, second @ ..60] => Some((hour * 60 + minute) * 60 + second),
+        _ => None,
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
+
+    fn at_three(start: Option<&str>, end: Option<&str>) -> (Option<String>, Option<String>) {
+        api_times(
+            start.map(String::from),
+            end.map(String::from),
+            humantime::parse_rfc3339("2027-01-05T03:00:00Z").unwrap(),
+        )
+    }
 
     #[test]
     fn a_time_of_day_is_the_last_one_that_has_passed() {
-        let now = humantime::parse_rfc3339("2027-01-05T03:00:00Z").unwrap();
-        let read = ["02:40", "23:59:30", "3:00", "15m", "25:00"].map(|text| api_time(text, now));
+        let read = ["02:40", "23:59:30", "3:00", "15m", "25:00"].map(|text| at_three(Some(text), None).0.unwrap());
         assert_eq!(read, ["2027-01-05T02:40:00Z", "2027-01-04T23:59:30Z", "2027-01-05T03:00:00Z", "15m", "25:00"]);
+        assert_eq!(at_three(None, Some("03:05")).1.unwrap(), "2027-01-04T03:05:00Z");
+    }
+
+    #[test]
+    fn an_end_is_the_first_such_time_after_the_start() {
+        let read = ["02:57", "15m", "23:00", "2027-01-02T01:00:00Z"]
+            .map(|start| at_three(Some(start), Some("03:05")).1.unwrap());
+        assert_eq!(
+            read,
+            ["2027-01-05T03:05:00Z", "2027-01-05T03:05:00Z", "2027-01-05T03:05:00Z", "2027-01-02T03:05:00Z"]
+        );
+    }
+
+    #[test]
+    fn kinds_show_each_cause_with_its_count_and_times() {
+        let kind = |basis, error, counts: [u64; 4]| {
+            json!({"kind": "9c1d", "class": "error", "basis": basis, "service": "rates", "operation": "GET", "error": error,
+                "count": counts.iter().sum::<u64>(), "partial": 0, "first": "2027-01-05T02:40:00Z", "last": "2027-01-05T02:43:09Z", "counts": counts})
+        };
+        let kinds = [kind("missing", "refused", [1, 2999, 0, 0]), kind("failure", "KeyError", [2; 4])];
+        let timeline =
+            json!({"start": "2027-01-05T02:40:00Z", "step_ns": 60_000_000_000u64, "counts": [3, 3001, 2, 9]});
+        let found: Found =
+            serde_json::from_value(json!({"kinds": kinds, "timeline": timeline, "total": 3015})).unwrap();
+        let expected = "
+TRACES  PARTIAL  CLASS  FIRST (UTC)          LAST (UTC)           OVER TIME  KIND  CAUSE
+3000    0        error  2027-01-05 02:40:00  2027-01-05 02:43:09  ▁█··       9c1d  rates GET: missing (refused)
+8       0        error  2027-01-05 02:40:00  2027-01-05 02:43:09  ████       9c1d  rates GET: KeyError
+3015 traces, 7 of other kinds. Each bar is 1.00 min, from 2027-01-05 02:40:00 UTC.
+";
+        assert_eq!(found.table(), expected[1..]);
     }
 }

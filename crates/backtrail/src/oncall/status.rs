@@ -29,6 +29,7 @@ pub struct Args {
 struct Cluster {
     stores: Vec<Store>,
     coordinators: Vec<Coordinator>,
+    down_coordinators: Vec<Coordinator>,
     missing_replicas: u64,
     leaderless_groups: u64,
     retention_seconds: u64,
@@ -154,7 +155,8 @@ fn nodes(cluster: &Cluster) -> String {
     lines.extend(cluster.stores.iter().map(|store| store.warnings(cluster)));
     let coordinators: Vec<_> = cluster.coordinators.iter().map(|coordinator| harmless(&coordinator.name)).collect();
     let names = if coordinators.is_empty() { "NONE, so nothing is collected".into() } else { coordinators.join(", ") };
-    format!("{lines}\nCoordinators: {names}\n")
+    let down = cluster.down_coordinators.iter().map(|coordinator| format!("; {} is DOWN", harmless(&coordinator.name)));
+    format!("{lines}\nCoordinators: {names}{}\n", down.collect::<String>())
 }
 
 fn hosts(mut hosts: Vec<Host>, most: usize) -> String {
@@ -200,4 +202,11 @@ fn triggers(ledger: &Value, most: usize) -> anyhow::Result<String> {
 
 fn left_out(total: usize, most: usize) -> String {
     if total > most { format!("and {} more: --all lists them\n", total - most) } else { String::new() }
+}
+
+#[test]
+fn a_coordinator_that_stopped_calling_is_named() {
+    let store = json!({"address": "a", "up": true, "standing": "", "replicas": 1, "leads": 1, "waiting": 0});
+    let cluster = json!({"stores": [store], "coordinators": [{"name": "c0"}], "down_coordinators": [{"name": "c1"}]});
+    assert!(nodes(&Cluster::deserialize(&cluster).unwrap()).ends_with("Coordinators: c0; c1 is DOWN\n"));
 }

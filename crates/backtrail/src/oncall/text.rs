@@ -70,6 +70,13 @@ pub fn count(number: u64, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
+/// One character for each count, as high as its share of the largest. Only zero is a dot.
+pub fn bars(counts: &[u64]) -> String {
+    const HEIGHTS: [char; 9] = ['·', '▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
+    let largest = counts.iter().copied().max().unwrap_or(0).max(1);
+    counts.iter().map(|&count| HEIGHTS[(u128::from(count) * 8).div_ceil(largest.into()) as usize]).collect()
+}
+
 /// Aligned columns. It makes every cell harmless.
 pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     const WIDEST: usize = 48;

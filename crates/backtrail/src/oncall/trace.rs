@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::client::{Client, ClientArgs, Unavailable, decode, print_json};
-use super::search::{Cause, Summary};
+use super::search::{Summary, Wait};
 use super::text::{self, count, harmless};
 use super::waterfall::Waterfall;
 
@@ -53,8 +53,19 @@ struct Heading {
 struct Trigger {
     host: String,
     class: String,
-    #[serde(flatten)]
-    cause: Cause,
+    rule: String,
+    error: String,
+    threshold_ns: Option<u64>,
+}
+
+impl Trigger {
+    fn describe(&self) -> String {
+        let threshold = self.threshold_ns.map(|ns| format!("over {}", text::duration(ns))).unwrap_or_default();
+        let reasons: Vec<&str> =
+            [&*self.rule, &self.error, &threshold].into_iter().filter(|it| !it.is_empty()).collect();
+        let reasons = if reasons.is_empty() { String::new() } else { format!(" ({})", reasons.join(": ")) };
+        format!("{} trigger on {}{reasons}", self.class, self.host)
+    }
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -73,9 +84,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let left @ 1.. = heading.summary.span_count.saturating_sub(waterfall.spans.len() as u64) {
         writeln!(out, "  and {}: raise --limit, or open the web page", count(left, "more span"))?;
     }
-    let failed = waterfall.failures();
+    let failed = waterfall.failures(heading.summary.cause.span_id.as_deref());
     if !failed.is_empty() {
-        writeln!(out, "\nFailed spans, deepest first:")?;
+        writeln!(out, "\nFailed spans:")?;
     }
     for &place in failed.iter().take(FAILURES_SHOWN) {
         let span = &waterfall.spans[place];
@@ -153,6 +164,7 @@ fn explain(id: TraceId, absence: &Value) -> String {
 
 fn introduce(Heading { summary, latest_revision, triggers }: &Heading, gaps: usize) -> String {
     let verdict = match &*summary.verdict {
+        _ if summary.span_count == 0 => "NO SPANS".into(),
         "complete" => "complete".into(),
         "unverified" => "nothing known to be missing".into(),
         _ => format!("PARTIAL, with {}", count(gaps as u64, "gap")),
@@ -169,9 +181,19 @@ fn introduce(Heading { summary, latest_revision, triggers }: &Heading, gaps: usi
             count(summary.host_count, "host"),
         ),
     ];
+    if let Some(response) =
+        summary.response_ns.map(text::duration).filter(|it| *it != text::duration(summary.duration_ns))
+    {
+        lines.push(format!("It answered after {response}, and its work went on"));
+    }
+    let host = summary.cause.host.as_ref().map(|host| format!(", on {host}")).unwrap_or_default();
+    lines.push(format!("Cause: {}{host}", summary.cause.describe()));
+    if let Some(Wait { service, operation, duration_ns }) = &summary.longest_wait {
+        lines.push(format!("Longest wait: {} in {service} {operation}", text::duration(*duration_ns)));
+    }
     if let Some((first, others)) = triggers.split_first() {
         let others = if others.is_empty() { String::new() } else { format!(", and {} more", others.len()) };
-        lines.push(format!("Kept by {} trigger on {}{}{others}", first.class, first.host, first.cause.in_brackets()));
+        lines.push(format!("Kept by {}{others}", first.describe()));
     }
     if *latest_revision > summary.revision {
         lines.push(format!("Revision {latest_revision} has more: add --revision latest"));

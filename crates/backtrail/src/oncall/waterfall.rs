@@ -67,18 +67,12 @@ impl Waterfall {
         harmless(self.sources.get(span.source).map_or("", |source| &source.host))
     }
 
-    /// The failed spans' places, with the likeliest cause first: the one under the most failed ancestors.
-    pub fn failures(&self) -> Vec<usize> {
-        let (mut failures, mut failed_down_to) = (Vec::new(), Vec::new());
-        for (place, depth) in self.in_tree_order() {
-            let has_failed = self.spans[place].failed != 0;
-            failed_down_to.truncate(depth);
-            let above = failed_down_to.last().copied().unwrap_or(0);
-            failed_down_to.push(above + usize::from(has_failed));
-            failures.extend(has_failed.then_some((above, place)));
-        }
-        failures.sort_by_key(|&(above, _)| std::cmp::Reverse(above));
-        failures.into_iter().map(|(_, place)| place).collect()
+    /// The failed spans' places: the trace's cause, and then the others as they are drawn.
+    pub fn failures(&self, cause: Option<&str>) -> Vec<usize> {
+        let places = self.in_tree_order().into_iter().map(|(place, _)| place);
+        let mut failures: Vec<usize> = places.filter(|&place| self.spans[place].failed != 0).collect();
+        failures.sort_by_key(|&place| Some(&*self.spans[place].id) != cause);
+        failures
     }
 
     pub fn draw(&self) -> String {
@@ -154,10 +148,10 @@ mod tests {
     }
 
     #[test]
-    fn the_failure_that_spread_comes_before_a_deeper_one_that_was_handled() {
+    fn the_stored_cause_is_the_first_failure_listed() {
         let rows = [("a", "", 1), ("b", "a", 0), ("c", "b", 0), ("handled", "c", 1), ("d", "a", 1), ("cause", "d", 1)];
         let spans = rows.map(|(id, parent, failed)| json!([id, parent, 0, "", 0, 0, 1, failed]));
-        assert_eq!(waterfall(json!(spans), json!([])).failures(), [5, 3, 4, 0]);
+        assert_eq!(waterfall(json!(spans), json!([])).failures(Some("cause")), [5, 0, 3, 4]);
     }
 
     #[test]

@@ -1,0 +1,203 @@
+//! Counting one shard's traces by kind and over time.
+
+use std::ops::RangeInclusive;
+use std::time::Instant;
+
+use backtrail_pack::Verdict;
+use foldhash::{HashMap, HashSet};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+
+use super::index::View;
+use super::segment::Row;
+use super::shard::{Candidate, SCAN_LIMIT, Unreadable};
+use super::timeline::{Buckets, Timeline, covering};
+use super::{Bounds, LOOKUPS_AT_ONCE, Terms, open};
+use crate::reader::Reader;
+use crate::{Revision, Unavailable};
+
+/// Traces of further kinds count only in the total.
+const MAX_KINDS: usize = 10_000;
+/// The most traces that one question reads to confirm its terms, so that it cannot keep a store node busy for long.
+const MAX_CONFIRMED: usize = 10_000;
+/// The most rows that are kept in memory in case they are to be confirmed.
+const MAX_HELD: usize = 100_000;
+const READS_AT_ONCE: usize = 4;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Tally {
+    pub count: u64,
+    pub partial: u64,
+    pub first_unix_ns: u64,
+    pub max_duration_ns: u64,
+    pub newest: Candidate,
+    pub buckets: Buckets,
+}
+
+impl Tally {
+    fn empty(row: &Row) -> Self {
+        Self {
+            count: 0,
+            partial: 0,
+            first_unix_ns: u64::MAX,
+            max_duration_ns: 0,
+            newest: row.candidate(),
+            buckets: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn add(&mut self, row: &Row, timeline: &Timeline) {
+        let candidate = row.candidate();
+        self.count += 1;
+        self.partial += u64::from(row.outline.verdict == Verdict::Partial);
+        self.first_unix_ns = self.first_unix_ns.min(candidate.key.unix_ns);
+        self.max_duration_ns = self.max_duration_ns.max(row.outline.duration_ns);
+        self.newest = self.newest.max(candidate);
+        // Rows come nearly in order of time, so the bucket is usually the last.
+        let bucket = timeline.bucket_of(candidate.key.unix_ns);
+        match self.buckets.iter_mut().rev().find(|(start, _)| *start == bucket) {
+            Some((_, count)) => *count += 1,
+            None => self.buckets.push((bucket, 1)),
+        }
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        self.count += other.count;
+        self.partial += other.partial;
+        self.first_unix_ns = self.first_unix_ns.min(other.first_unix_ns);
+        self.max_duration_ns = self.max_duration_ns.max(other.max_duration_ns);
+        self.newest = self.newest.max(other.newest);
+        self.buckets.extend(&other.buckets);
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Tallies {
+    /// The tally under `None` has the traces of all kinds past [`MAX_KINDS`].
+    pub kinds: HashMap<Option<u64>, Tally>,
+    /// The first and last times that the buckets cover.
+    pub range_unix_ns: Option<RangeInclusive<u64>>,
+    /// Of the traces counted, those that passed the index's filters and were not read to make sure.
+    pub unconfirmed: u64,
+    pub truncated: bool,
+}
+
+impl Tallies {
+    pub fn absorb(&mut self, other: Self) {
+        self.range_unix_ns = self.range_unix_ns.take().into_iter().chain(other.range_unix_ns).reduce(covering);
+        self.unconfirmed += other.unconfirmed;
+        self.truncated |= other.truncated;
+        for (kind, tally) in other.kinds {
+            self.kinds.entry(kind).and_modify(|sum| sum.absorb(&tally)).or_insert(tally);
+        }
+    }
+}
+
+/// The counts of the traces whose filters may meet the terms.
+pub(super) struct Census {
+    tallies: Tallies,
+    timeline: Timeline,
+    /// Where there are terms: each kind's first rows.
+    held: HashMap<Option<u64>, Vec<Row>>,
+    deadline: Instant,
+}
+
+impl View {
+    pub(super) fn census(&self, bounds: &Bounds, terms: &Terms) -> Result<Census, Unreadable> {
+        let (deadline, hashes) = (Instant::now() + SCAN_LIMIT, terms.hashes());
+        let times = self.overlapping(bounds).map(|segment| segment.table.times.clone()).chain(self.draft.times());
+        let within_bounds =
+            |unix_ns: u64| unix_ns.max(*bounds.active_unix_ns.start()).min(*bounds.active_unix_ns.end());
+        let range_unix_ns =
+            times.reduce(covering).map(|times| within_bounds(*times.start())..=within_bounds(*times.end()));
+        let timeline = Timeline::over(range_unix_ns.clone().unwrap_or(0..=0));
+
+        let (mut tallies, mut held) =
+            (Tallies { range_unix_ns, ..Tallies::default() }, HashMap::<_, Vec<Row>>::default());
+        let (mut superseded, mut held_count) = (HashSet::default(), 0);
+        // Rows come latest commit first, so a revision is met before the one that it replaces.
+        let mut count = |row: Row, may_match: bool| {
+            let is_superseded =
+                if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
+            if is_superseded || !may_match || row.position < self.oldest_position || !bounds.admit(&row.outline) {
+                return;
+            }
+            let kind = Some(row.outline.kind);
+            let kind = kind.filter(|_| tallies.kinds.len() < MAX_KINDS || tallies.kinds.contains_key(&kind));
+            let tally = tallies.kinds.entry(kind).or_insert_with(|| Tally::empty(&row));
+            tally.add(&row, &timeline);
+            if !hashes.is_empty() && (tally.count == 1 || tally.count <= MAX_CONFIRMED as u64 && held_count < MAX_HELD)
+            {
+                held.entry(kind).or_default().push(row);
+                held_count += 1;
+            }
+        };
+        self.draft.scan(&hashes, &mut count);
+        let (mut buffers, mut truncated) = (Default::default(), false);
+        for segment in self.overlapping(bounds).rev() {
+            truncated = Instant::now() > deadline;
+            if truncated {
+                break;
+            }
+            segment.scan(&hashes, &mut buffers, &mut count).map_err(|error| Unreadable(segment.clone(), error))?;
+        }
+        Ok(Census { tallies: Tallies { truncated, ..tallies }, timeline, held, deadline })
+    }
+}
+
+impl Census {
+    /// Takes out the filters' false positives. Small kinds go first, since one wrong trace changes them most.
+    pub async fn confirm(mut self, reader: &Reader, terms: &Terms) -> Result<Tallies, Unavailable> {
+        let mut kinds: Vec<(Option<u64>, Vec<Row>)> = std::mem::take(&mut self.held).into_iter().collect();
+        kinds.sort_unstable_by_key(|(kind, _)| (self.tallies.kinds[kind].count, *kind));
+        let mut reads_left = MAX_CONFIRMED;
+        for (kind, rows) in kinds {
+            let count = self.tallies.kinds[&kind].count;
+            if kind.is_some() && self.has_time() && is_met_by_cause(reader, terms, &rows[0]).await? {
+                continue;
+            }
+            let is_affordable = rows.len() as u64 == count && rows.len() <= reads_left;
+            if is_affordable && let Some(confirmed) = self.matching(reader, terms, &rows).await? {
+                reads_left -= rows.len();
+                self.tallies.kinds.remove(&kind);
+                for row in &confirmed {
+                    self.tallies.kinds.entry(kind).or_insert_with(|| Tally::empty(row)).add(row, &self.timeline);
+                }
+            } else {
+                self.tallies.unconfirmed += count;
+            }
+        }
+        Ok(self.tallies)
+    }
+
+    fn has_time(&self) -> bool {
+        Instant::now() < self.deadline
+    }
+
+    /// The rows that meet the terms, or `None` if time ran out.
+    async fn matching(&self, reader: &Reader, terms: &Terms, rows: &[Row]) -> Result<Option<Vec<Row>>, Unavailable> {
+        let mut matching = Vec::new();
+        for batch in rows.chunks(LOOKUPS_AT_ONCE) {
+            if !self.has_time() {
+                return Ok(None);
+            }
+            let traces: Vec<_> = batch.iter().map(|row| row.trace).collect();
+            let check = async |(row, revisions): (Row, Result<Vec<Revision>, Unavailable>)| {
+                let Some(opened) = open(reader, row.candidate(), revisions?).await? else { return Ok(None) };
+                Ok::<_, Unavailable>(terms.are_met_by(&opened).await?.then_some(row))
+            };
+            let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
+            let checked: Vec<Option<Row>> =
+                stream::iter(lookups).map(check).buffer_unordered(READS_AT_ONCE).boxed().try_collect().await?;
+            matching.extend(checked.into_iter().flatten());
+        }
+        Ok(Some(matching))
+    }
+}
+
+/// Whether the row's cause alone meets the terms. Then so does every trace of its kind, however many there are.
+async fn is_met_by_cause(reader: &Reader, terms: &Terms, row: &Row) -> Result<bool, Unavailable> {
+    let revisions = reader.revisions(&[row.trace]).await.remove(0)?;
+    Ok(open(reader, row.candidate(), revisions).await?.is_some_and(|opened| terms.are_met_by_cause(&opened)))
+}
