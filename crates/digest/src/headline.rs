@@ -43,8 +43,8 @@ impl Digest {
             start_unix_ns,
             duration_ns,
             response_ns,
-            longest_wait: longest.map(|node| Wait { site: node.site(), duration_ns: node.own_ns }),
-            cause: inquiry.failure(title, trigger).or_else(wait_cause),
+            longest_wait: longest.map(|node| Box::new(Wait { site: node.site(), duration_ns: node.own_ns })),
+            cause: inquiry.failure(title, trigger).or_else(wait_cause).map(Box::new),
             ..Headline::default()
         }
     }

@@ -124,9 +124,9 @@ pub struct Headline {
     pub hosts: u32,
     /// How long the entry took to answer. `None` where the entry is missing or still running.
     pub response_ns: Option<u64>,
-    pub longest_wait: Option<Wait>,
+    pub longest_wait: Option<Box<Wait>>,
     /// `None` where neither spans nor gaps show one. The trigger's cause then stands in.
-    pub cause: Option<RootCause>,
+    pub cause: Option<Box<RootCause>>,
 }
 
 /// A span, by the names that on-call knows it by.

@@ -86,7 +86,7 @@ impl Outline {
     /// What went wrong: the headline's cause, or else that of the [main trigger](TriggerNote::main). Where the
     /// trigger names no service or operation, the headline's stand in.
     pub fn cause(headline: &Headline, triggers: &[TriggerNote]) -> RootCause {
-        headline.cause.clone().unwrap_or_else(|| {
+        headline.cause.as_deref().cloned().unwrap_or_else(|| {
             let cause = TriggerNote::main(triggers).map(|trigger| trigger.cause.clone()).unwrap_or_default();
             let service = if cause.service.is_empty() { headline.service.clone() } else { cause.service };
             let operation = if cause.operation.is_empty() { headline.operation.clone() } else { cause.operation };

@@ -14,7 +14,7 @@ fn failure(trace: u64, at_s: u64, service: &str, error: &str) -> Seal {
     let region = text("region", if trace.is_multiple_of(3) { "north" } else { "south" });
     let mut seal = seal(trace, 0, vec![group("h", "auth", [Span { attributes: vec![region], ..span(1, 0, "check") }])]);
     let site = Site { service: service.into(), operation: "lookup".into(), host: "h".into(), span: 1 };
-    seal.headline.cause = Some(RootCause { basis: Basis::Failure, site, error: error.into() });
+    seal.headline.cause = Some(RootCause { basis: Basis::Failure, site, error: error.into() }.into());
     seal.headline.start_unix_ns = START_NS + at_s * SECOND_NS;
     seal
 }
