@@ -28,6 +28,7 @@ pub use forward::Config;
 use futures::future::OptionFuture;
 pub use reader::blocking;
 pub use store::{Absence, Commit, Fleet, FleetHost, Glance, Replica, Revision, Store, Stored, Unavailable};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 /// One node's API. Clones share their state.
@@ -39,6 +40,7 @@ pub struct Api {
     trace_memory: Arc<send::Budget>,
     /// For answers of many traces. These also wait for `trace_memory`, so one budget for both could deadlock.
     list_memory: Arc<send::Budget>,
+    large_loads: Arc<Semaphore>,
     history: Arc<fleet::History>,
     forwarder: Option<Arc<forward::Forwarder>>,
 }
@@ -51,6 +53,7 @@ impl Api {
             store,
             trace_memory: Arc::default(),
             list_memory: Arc::default(),
+            large_loads: Semaphore::new(reader::LARGE_LOADS).into(),
             history: Arc::default(),
             forwarder: forward::Forwarder::new(config)?,
         })
@@ -101,6 +104,6 @@ impl Api {
     }
 
     fn reader(&self) -> reader::Reader {
-        reader::Reader::new(self.store.clone())
+        reader::Reader::new(self.store.clone(), self.large_loads.clone())
     }
 }

@@ -12,7 +12,7 @@ use futures::future::{FutureExt, join_all};
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use sbbf_rs_safe::Filter;
 use serde_json::json;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,6 +25,8 @@ const INLINE_BYTES: usize = 128 << 10;
 const SHARED_BLOCK_BYTES: u32 = 128 << 10;
 /// The cache of one request starts again when it holds this many decompressed bytes.
 const CACHE_BYTES: usize = 32 << 20;
+/// How many larger blocks a node loads at once. Each takes a few MiB meanwhile, before any answer has reserved memory.
+pub(crate) const LARGE_LOADS: usize = 16;
 const ENTRIES_AHEAD: usize = 3;
 /// The usual size of a large trace's entries.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -51,6 +53,8 @@ struct Cache {
 pub(crate) struct Reader {
     store: Arc<dyn Store>,
     cache: Arc<Mutex<Cache>>,
+    /// The node's [`LARGE_LOADS`].
+    large_loads: Arc<Semaphore>,
 }
 
 /// One revision, with its seal loaded.
@@ -61,13 +65,15 @@ pub(crate) struct Opened {
     pub outline: Outline,
     /// This revision is the last.
     pub revisions: Vec<Revision>,
-    seal: Content,
+    /// A large seal is loaded again when its turn comes, so that an answer that waits for memory holds little.
+    seal: Option<Content>,
+    seal_bytes: usize,
     reader: Reader,
 }
 
 impl Reader {
-    pub fn new(store: Arc<dyn Store>) -> Self {
-        Self { store, cache: Arc::default() }
+    pub fn new(store: Arc<dyn Store>, large_loads: Arc<Semaphore>) -> Self {
+        Self { store, cache: Arc::default(), large_loads }
     }
 
     /// About the most memory that a reader's cache takes for so many traces.
@@ -179,10 +185,14 @@ impl Reader {
         let latest_revision = all.len();
         all.truncate(number);
         let mut seal = self.content(trace, all[number - 1].seal).await?;
-        let evidence = seal.evidence.take().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
+        let mut evidence = seal.evidence.take().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
+        // Only coordinators read the skeleton, and a large trace's takes megabytes.
+        evidence.skeleton = Vec::new();
         let class = evidence.triggers.iter().map(|trigger| trigger.class).max().unwrap_or(Class::Slow);
         let outline = Outline::of(class, &evidence.headline, &evidence.triggers, &evidence.gaps);
-        Ok(Opened { trace, latest_revision, evidence, outline, revisions: all, seal, reader: self.clone() })
+        let seal_bytes = seal.size();
+        let seal = (all[number - 1].seal.location.block.len <= SHARED_BLOCK_BYTES).then_some(seal);
+        Ok(Opened { trace, latest_revision, evidence, outline, revisions: all, seal, seal_bytes, reader: self.clone() })
     }
 
     async fn content(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {
@@ -192,6 +202,7 @@ impl Reader {
         let key = (shard, position, location.block);
         let cell = if is_shared { cache().blocks.entry(key).or_default().clone() } else { Arc::default() };
         let load = async || {
+            let _permit = if is_shared { None } else { self.large_loads.acquire().await.ok() };
             let bytes = self.store.read(shard, position, location.block).await?;
             let block = offload(bytes.len(), move || Block::open(&bytes)).await?;
             if is_shared {
@@ -228,7 +239,7 @@ impl Opened {
     /// About the memory of the entries that are loaded at once, and of their output, which is twice their size.
     pub fn working_bytes(&self) -> u64 {
         let chunks = Revision::entries_before_last(&self.revisions).take(ENTRIES_AHEAD).count();
-        3 * (self.seal.size() + chunks * CHUNK_BYTES) as u64
+        3 * (self.seal_bytes + chunks * CHUNK_BYTES) as u64
     }
 
     /// Every entry's content in order, a few being loaded ahead.
@@ -264,7 +275,9 @@ impl Opened {
             let reader = reader.clone();
             ahead(async move { reader.content(trace, entry).await })
         };
-        earlier.map(load).buffered(ENTRIES_AHEAD).chain(stream::iter([Ok(self.seal.clone())])).boxed()
+        let large_seal = self.revisions.last().map(|revision| revision.seal).filter(|_| self.seal.is_none());
+        let loaded = earlier.chain(stream::iter(large_seal)).map(load).buffered(ENTRIES_AHEAD);
+        loaded.chain(stream::iter(self.seal.clone().map(Ok))).boxed()
     }
 }
 

@@ -27,7 +27,7 @@ const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// How often a waiting answer looks for clients that have stalled since it began to wait.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
-/// A waiting answer holds its trace's seal, so their number is bounded too. The oldest gives up first.
+/// A waiting answer holds its trace's gaps and triggers, so their number is bounded too. The oldest gives up first.
 const MOST_WAITING: usize = 64;
 
 /// The receiver of one answer.

@@ -210,3 +210,24 @@ async fn a_block_that_is_being_read_ahead_does_not_stall_an_earlier_trace() {
     let request = node.client.post(format!("{}/api/v1/bulk/traces?revision=latest", node.url)).body(ids);
     assert_eq!(request.timeout(std::time::Duration::from_secs(20)).send().await.unwrap().status(), 200);
 }
+
+#[tokio::test]
+async fn clients_that_stop_reading_a_large_trace_keep_nobody_from_it() {
+    let node = Node::start().await;
+    // Random padding makes each entry a large block, and the answer more than the sockets can buffer.
+    let padded = |id| {
+        let attributes = vec![text("padding", &format!("{:x?}", rand::random::<[u128; 2]>()))];
+        opentelemetry_proto::tonic::trace::v1::Span { attributes, ..span(id, 0, "step") }
+    };
+    let mut groups = (0..6).map(|part| group("h", "s", (1..=10_000).map(|id| padded(part * 10_000 + id))));
+    let mut seal = seal(1, 0, vec![groups.next().unwrap()]);
+    seal.headline.spans = 60_000;
+    node.put_chunked(seal, groups);
+    let mut stalled = Vec::new();
+    for _ in 0..24 {
+        stalled.push(node.fetch("/api/v1/traces/1").await);
+    }
+    assert_eq!(decoded_spans(node.protobuf("1").await).len(), 60_000);
+    assert!(stalled.iter().all(|response| response.status() == 200));
+    assert!(stalled.remove(0).bytes().await.is_err(), "the longest stalled client was not cut off");
+}
