@@ -100,7 +100,7 @@ impl Api {
 
     /// Answers a question given to [`Store::ask`], from this node's replica of the shard.
     pub async fn answer(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
-        self.index.answer(shard, &question).await
+        self.index.answer(shard, &question, self.reader()).await
     }
 
     fn reader(&self) -> reader::Reader {

@@ -87,11 +87,10 @@ pub(super) async fn ask<T: DeserializeOwned>(
 pub(super) struct Unreadable(pub Arc<Segment>, pub io::Error);
 
 impl Index {
-    pub async fn answer(&self, shard: u32, question: &[u8]) -> Result<Bytes, Unavailable> {
+    pub async fn answer(&self, shard: u32, question: &[u8], reader: Reader) -> Result<Bytes, Unavailable> {
         match decode(question)? {
             Question::Seek(seek) => Ok(encode(&self.scan(shard, move |view| view.seek(&seek)).await?)),
             Question::Tally(bounds, terms) => {
-                let reader = Reader::new(self.store.clone());
                 let census = self
                     .scan(shard, {
                         let terms = terms.clone();
