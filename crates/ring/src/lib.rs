@@ -14,14 +14,21 @@ mod rings;
 mod writer;
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 pub use fired::{Fired, Firing};
 pub use lane::Lane;
 pub use layout::{MAX_RING_BYTES, MIN_RING_BYTES};
-pub use mapping::{boot_clock, prefetch};
+pub use mapping::prefetch;
 pub use reader::{Batch, RingId, Unreadable};
 pub use rings::{Drained, Rings};
+use rustix::time::{ClockId, clock_gettime};
 pub use writer::Writer;
 
 /// The folder, under the agent's data directory, that holds the rings.
 pub const RINGS_FOLDER: &str = "rings";
+
+/// The time since the host booted. Its processes all share this clock, and unlike the wall clock it cannot be set.
+pub fn boot_clock() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+}

@@ -8,7 +8,6 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, OnceLock, PoisonError};
-use std::time::Duration;
 use std::{io, ptr};
 
 use libc::{c_int, c_void};
@@ -175,14 +174,6 @@ pub fn prefetch<const LINES: usize>(start: *const u8) {
             options(nostack, preserves_flags, readonly),
         );
     }
-}
-
-/// The time since the host booted. Its processes all share this clock, and unlike the wall clock it cannot be set.
-pub fn boot_clock() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the call only writes `time`.
-    unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Makes this descriptor the ring's only reader, until it is closed. False if there is another.

@@ -156,13 +156,14 @@ impl Rings {
         mut take: impl FnMut(Batch<'_>),
     ) -> Drained {
         let goes_on = self.rings.values().any(Ring::is_partway);
-        if !goes_on {
-            self.discover(now);
-        }
         let audit =
             !goes_on && self.last_audit.is_none_or(|last| now.saturating_duration_since(last) >= AUDIT_INTERVAL);
         if audit {
             self.last_audit = Some(now);
+            self.retry_forbidden(now);
+        }
+        if !goes_on {
+            self.discover(now);
         }
         let mut drained = Drained::default();
         let harvest = &mut self.harvest;
@@ -221,6 +222,15 @@ impl Rings {
             }
             !ring.closed
         });
+    }
+
+    /// Forgets the rings that could not be opened and now can, so that the next listing attaches them.
+    fn retry_forbidden(&mut self, now: Instant) {
+        let before = self.rings.len();
+        self.rings.retain(|&id, ring| ring.file.is_some() || open_ring(&ring_path(&self.folder, id)).is_err());
+        if self.rings.len() < before {
+            self.unsettled_until = Some(now + STAMP_TICK);
+        }
     }
 
     fn discover(&mut self, now: Instant) {

@@ -386,3 +386,21 @@ fn a_half_made_ring_is_removed_once_its_maker_is_dead_whatever_its_date() {
     Agent::new(folder.path(), 1, 0);
     assert_eq!([live.exists(), dead.exists()], [true, false]);
 }
+
+#[test]
+fn a_ring_that_the_agent_may_not_open_is_read_once_it_may() {
+    let folder = tempdir().unwrap();
+    let writer = writer(folder.path(), 64 << 10);
+    assert!(append(&writer, &Lane::default(), 7, 10));
+    let allow = |mode| fs::set_permissions(&ring_files(folder.path())[0], fs::Permissions::from_mode(mode)).unwrap();
+    allow(0);
+    // Root may open anything, so this thread gives that up.
+    let mut capabilities = rustix::thread::capabilities(None).unwrap();
+    capabilities.effective = rustix::thread::CapabilitySet::empty();
+    rustix::thread::set_capabilities(None, capabilities).unwrap();
+    let (mut agent, mut told) = (Agent::new(folder.path(), 1, 0), None);
+    agent.rings.drain(Instant::now(), 1, |batch| told = batch.unreadable);
+    assert_eq!(told, Some(Unreadable::Permission));
+    allow(0o600);
+    assert_eq!(agent.audit().records, [7]);
+}
