@@ -53,6 +53,14 @@ pub fn text(value: &[u8]) -> Cow<'_, [u8]> {
     printed.into_bytes().into()
 }
 
+/// A value that is a whole number, or the text of one.
+pub fn whole_number(value: &[u8]) -> Option<u64> {
+    match Fields::new(value).last()? {
+        (field::INTEGER, Value::Varint(number)) => Some(number),
+        _ => str::from_utf8(&text(value)).ok()?.parse().ok(),
+    }
+}
+
 /// The value itself and, if it is an array, its elements.
 pub fn with_elements(value: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::once(value).chain(repeated(value, field::ARRAY).flat_map(|array| repeated(array, field::ITEMS)))

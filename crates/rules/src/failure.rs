@@ -68,14 +68,16 @@ impl<'a> Outcome<'a> {
     #[inline]
     fn note_attribute(&mut self, pair: &'a [u8]) {
         let Some(key) = attribute::repeated(pair, field::KEY).next() else { return };
-        let value = || attribute::text(attribute::repeated(pair, field::VALUE).last().unwrap_or_default());
-        let number = || str::from_utf8(&value()).ok()?.parse().ok();
+        let value = || attribute::repeated(pair, field::VALUE).last().unwrap_or_default();
+        let number = || attribute::whole_number(value())?.try_into().ok();
         let code = |number| Code { number, key };
         match key {
             b"http.response.status_code" | b"http.status_code" => self.http = number().map(code),
             b"rpc.grpc.status_code" => self.grpc = number().map(code),
             // Every RPC system uses this key, and gRPC's values are the names of its codes.
-            b"rpc.response.status_code" => self.grpc = grpc::code_named(&value()).map(code).or(self.grpc),
+            b"rpc.response.status_code" => {
+                self.grpc = grpc::code_named(&attribute::text(value())).map(code).or(self.grpc)
+            }
             _ => {}
         }
     }
