@@ -58,3 +58,14 @@ Segments share the dictionary, so they cost 7% of the ratio where LZ4's would co
 
 Finding the segments' ends first took 15% of the agent's CPU: it stepped from record to record through a block that had
 left the cache, one miss at a time. Reading one byte of each line beforehand brought it to 5%.
+
+## Reserving the pool
+
+The pool's file was sparse, so that a quiet host paid only for the pages that it used. The agent checked for room at start, which
+proves nothing about later. With a 32 MiB pool on a 48 MiB tmpfs that a neighbour then filled, the first span killed the 0.3.0
+agent with SIGBUS, and it could not start again.
+
+Catching the signal, as rings do for a truncated file, would keep the process and lose the pool. Reserving a little ahead of the
+log's end would shrink the history just when the host is in trouble. So the agent takes every page at start with `fallocate`. In the
+same test it took 60 MB of spans, restarted on the full file system and kept its pool. The cost is that an idle host holds the
+whole pool, and that a machine with many agents needs room for all of theirs.

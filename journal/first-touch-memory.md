@@ -17,7 +17,7 @@ That makes growth unstable. A node that falls behind holds more spans, so it tou
 | Touch 1 GiB at start on a side thread, and never give memory back | The first `--warm-memory`. Memory then only grew. |
 
 **Cost.** An idle coordinator or store node shows its warm memory as resident.
-Agents have none: they share a host with the application, and their pool is touched once, at the pace of the traffic.
+Agents have none: they share a host with the application, and their pool is reserved at start and touched once, at the pace of the traffic.
 
 **For benchmarks.** A first run on a fresh machine mostly measures the hypervisor. Compare only after a warm-up run.
 
