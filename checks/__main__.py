@@ -19,7 +19,7 @@ from checks.profiles import PROFILES
 def _arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m checks")
     commands = parser.add_subparsers(dest="command", required=True)
-    profiles = "\n".join(f"{name:17}{profile.about}" for name, profile in PROFILES.items())
+    profiles = "\n".join(f"{name:23}{profile.about}" for name, profile in PROFILES.items())
     run = commands.add_parser(
         "run", help="record histories and judge them", epilog=profiles, formatter_class=argparse.RawTextHelpFormatter
     )

@@ -1,9 +1,12 @@
 """What a history is made of. Times are Unix seconds on the one clock that every process shares."""
 
+import re
 from typing import NamedTuple
 
 CLASSES = ("manual", "error", "slow")
 RESTARTS = ("kill", "term", "wipe", "rollback", "rot")
+# A third of its bandwidth, loss and delay, a tenth of its CPU, and a slow disk.
+SLOWNESS = ("narrow", "lossy", "starve", "drag")
 
 
 class Setup(NamedTuple):
@@ -14,6 +17,8 @@ class Setup(NamedTuple):
     coordinators: int
     evicts: bool
     overloads: bool
+    errors_overload: bool = False  # the errors alone are more than the tier can take
+    p99_seconds: float = 0  # the most that the p99 wait may be, if there is a limit
 
 
 class Visit(NamedTuple):
@@ -66,10 +71,10 @@ class Export(NamedTuple):
 
 
 class Fault(NamedTuple):
-    """A node was stopped, paused or cut off from `begin` until that was undone at `end`."""
+    """A node was stopped, paused, slowed or cut off from `begin` until that was undone at `end`."""
 
     node: str
-    kind: str  # one of RESTARTS, "pause", or "cut" in both directions, "mute" or "deafen" in one
+    kind: str  # one of RESTARTS or SLOWNESS, "pause", or "cut" in both directions, "mute" or "deafen" in one
     begin: float
     end: float
 
@@ -107,6 +112,14 @@ class Gap(NamedTuple):
     host: str | None
     reason: str
     detail: str
+    cause: str | None = None
+
+    @property
+    def hosts(self) -> list[str]:
+        """A crowd of doubtful hosts shares one gap, whose detail names them."""
+        if self.host:
+            return [self.host]
+        return re.findall(r"host-\d+", self.detail) if self.reason == "unverified" else []
 
 
 class Listed(NamedTuple):

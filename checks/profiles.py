@@ -15,15 +15,18 @@ class Profile:
     rps: float = 500
     flagged: float = 0.6
     otlp_rps: float = 0
+    stock_hosts: int = 0  # so many hosts have only stock SDKs, which export in batches; otherwise all have both kinds
     long_rps: float = 0  # requests that are flagged early, and go on calling hosts for up to 20 s
     followed: float = 1  # the share of flagged traces that are polled during the load; all are read at the end
     longest_trigger_delay: float = 3
     span_bytes: int = 200
     pool_size: str = "64MiB"
     flags: tuple[str, ...] = ()  # for `backtrail up`
-    relayed: bool = False  # links between nodes pass through a relay, which can cut them
+    relayed: bool = False  # links between nodes pass through a relay, which can cut or slow them
     evicts: bool = False
     overloads: bool = False
+    errors_overload: bool = False
+    p99_seconds: float = 0
 
 
 AGENTS = ("agent-kill", "agent-term", "agent-pause", "agent-wipe")
@@ -71,6 +74,25 @@ _HANDOVER = Profile(
     followed=0.5,
     flags=("--coordinator-flags=--max-traces 600",),
 )
+_STOCK = Profile("every host has only stock SDKs", seconds=20, rps=0, otlp_rps=100, stock_hosts=16)
+_MIXED = replace(_STOCK, about="a quarter of the hosts have only stock SDKs", rps=300, otlp_rps=25, stock_hosts=4)
+_NATIVE = replace(_MIXED, about="every host has only the Rust SDK", otlp_rps=0, stock_hosts=0)
+_FLEETS = {"native": _NATIVE, "mixed": _MIXED, "stock": _STOCK}
+_SLOW = Profile("", coordinators=3, stores=4, rps=300, relayed=True, p99_seconds=2)
+
+
+def _slow_profiles(role: str, *kinds: str) -> dict[str, Profile]:
+    def profile(about: str, when: str, *others: tuple[str, ...]) -> Profile:
+        lane = tuple(f"{role}{when}-{kind}" for kind in kinds)
+        return replace(_SLOW, about=about, lanes=(lane, *others), p99_seconds=0 if others else 2)
+
+    return {
+        f"{role}-slow": profile(f"one {role} is slow from the start, in a way that the seed draws", "-early"),
+        f"{role}-slow-late": profile("the same from the middle of the load", "-late"),
+        f"{role}-flapping": profile("the same for up to 12 s at a time, on any of them", ""),
+        f"{role}-slow-dead": profile("one is slow, and another dead", "-early", (f"{role}-late-kill",)),
+    }
+
 
 PROFILES = {
     "calm": Profile("no faults", seconds=20, otlp_rps=10),
@@ -135,6 +157,14 @@ PROFILES = {
     "store-cuts": Profile(
         "store nodes are cut off, killed and given old disks", (_cuts("store"), ONE_STORE), rps=300, relayed=True
     ),
+    **_slow_profiles("agent", "narrow", "lossy", "starve"),
+    **_slow_profiles("coordinator", "narrow", "lossy", "starve"),
+    **_slow_profiles("store", "narrow", "lossy", "starve", "drag"),
+    **_FLEETS,
+    **{
+        f"{name}-dead": replace(fleet, about=f"as {name}, with one host dead", lanes=(("agent-early-kill",),))
+        for name, fleet in _FLEETS.items()
+    },
     "heavy": Profile(
         "large spans keep several appends under way, while store nodes fail",
         (STORES, ("store-pause",)),
@@ -164,6 +194,7 @@ PROFILES = {
         _OVERLOAD,
         about="the same, with no room even for the errors",
         flags=("--coordinator-flags=--threads 1 --max-traces 150",),
+        errors_overload=True,
     ),
     "overload-faults": replace(
         _OVERLOAD,

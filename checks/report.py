@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from checks.judge.facts import Facts, Finding
+from checks.judge.facts import Case, Facts, Finding
 
 _EXAMPLES = 3
 
@@ -32,12 +32,21 @@ def summary(facts: Facts, findings: list[Finding]) -> dict[str, Any]:
         "ledgers": len(facts.ledgers),
         "faults": Counter(f"{fault.node.split('-')[0]} {fault.kind}" for fault in facts.timeline.faults),
         "gaps": Counter(reason for case in stored for reason in {gap.reason for gap in case.revisions[0].gaps}),
+        "first_revisions": _shares([case for case in stored if case.request.visits]),
+        "on_unharmed_hosts": _shares([c for c in stored if c.request.visits and not facts.is_harmed(c, math.inf)]),
         "refused": refused,
         "longest_wait_s": round(waits[-1], 2),
         "longest_stall_s": _stalls(facts, 0, math.inf),
         "wrong": Counter(finding.kind for finding in findings if not finding.late),
         "late": Counter(finding.kind for finding in findings if finding.late),
     }
+
+
+def _shares(cases: list[Case]) -> dict[str, float]:
+    """The share that is whole, and beside it the share that is called complete."""
+    whole = sum(case.is_whole(case.revisions[0]) for case in cases)
+    complete = sum(case.revisions[0].complete for case in cases)
+    return {"whole": round(whole / max(len(cases), 1), 4), "complete": round(complete / max(len(cases), 1), 4)}
 
 
 def examples(facts: Facts, findings: list[Finding]) -> Iterator[str]:
@@ -74,7 +83,7 @@ def story(facts: Facts, trace: str) -> Iterator[str]:
             (read.sent, f"read {read.asked} on {read.node} in {took:.3f}: {read.status} {answer} {read.reason}")
         )
     for body in case.revisions:
-        gaps = "".join(f"\n{'':12}{gap.host} {gap.reason}: {gap.detail}" for gap in body.gaps)
+        gaps = "".join(f"\n{'':12}{gap.host} {gap.reason} {gap.cause or ''}: {gap.detail}" for gap in body.gaps)
         rows.append((body.stored_at, f"revision {body.revision} stored, lacking {sorted(case.lacking(body))}{gaps}"))
     for at, text in sorted(rows):
         yield f"{at - zero:8.3f} {text}"

@@ -36,7 +36,7 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
         trace["complete"],
         trace["verdict"],
         trace["span_count"],
-        [Gap(gap["host"], gap["reason"], gap["detail"]) for gap in trace["gaps"]],
+        [Gap(gap["host"], gap["reason"], gap["detail"], gap.get("cause")) for gap in trace["gaps"]],
         [
             Listed(fired["host"], fired["class"], _seconds(fired["time"]), fired["service"])
             for fired in trace["triggers"]

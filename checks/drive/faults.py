@@ -9,23 +9,30 @@ from pathlib import Path
 
 from checks.drive.cluster import Cluster, Node
 from checks.drive.network import CUTS, Network
-from checks.events import RESTARTS, Fault, Mishap
+from checks.drive.slowness import Brakes
+from checks.events import RESTARTS, SLOWNESS, Fault, Mishap
 from checks.history import Recorder
 
 _LENGTHS = (0.05, 0.5, 1, 1.5, 3, 5, 8, 12)
 _ROTTEN_SHARE = 0.25
+# Faults that last until the load is over begin after so many more seconds.
+_LASTING = {"early": 2, "late": 18}
 
 
 class Injector:
     def __init__(self, cluster: Cluster, network: Network, recorder: Recorder) -> None:
         self._cluster, self._network, self._recorder = cluster, network, recorder
+        self._brakes = Brakes(network)
         self._lock = threading.Lock()
         self._busy: set[Node] = set()
         self._rebuilding: Node | None = None
         self.over = threading.Event()
 
     def run_lane(self, faults: tuple[str, ...], rng: random.Random) -> None:
-        """Each fault is `ROLE-HOW`, or `ROLEs-HOW[-LOSS]` for all nodes of the role, of which one loses its data."""
+        """Each fault is `ROLE-HOW`, or `ROLEs-HOW[-LOSS]` for all nodes of the role, of which one loses its data.
+
+        `ROLE-early-HOW` and `ROLE-late-HOW` last until the load is over.
+        """
         while not self.over.wait(rng.uniform(0.2, 2.5)):
             whom, *how = rng.choice(faults).split("-")
             nodes = self._cluster.role(whom.removesuffix("s"))
@@ -33,7 +40,9 @@ class Injector:
             kinds = [how[-1]] + [how[0]] * (len(nodes) - 1)
             if not self._claim(nodes, kinds[0]):
                 continue
-            if how[0] == "trap":
+            if how[0] in _LASTING:
+                self._hold(nodes[0], kinds[0], _LASTING[how[0]], rng)
+            elif how[0] == "trap":
                 self._trap(nodes, kinds[0], rng)
             elif how[0] == "strand":
                 self._strand(nodes[: len(nodes) // 2], rng)
@@ -65,6 +74,12 @@ class Injector:
         begin = self._strike(victims, rng)
         for node, kind in rng.sample(victims, len(victims)):
             time.sleep(rng.choice(_LENGTHS) * rng.uniform(0.7, 1) / len(victims))
+            self._mend(node, kind, begin)
+
+    def _hold(self, node: Node, kind: str, after: float, rng: random.Random) -> None:
+        if not self.over.wait(after):
+            begin = self._strike([(node, kind)], rng)
+            self.over.wait()
             self._mend(node, kind, begin)
 
     def _trap(self, nodes: list[Node], loss: str, rng: random.Random) -> None:
@@ -102,6 +117,8 @@ class Injector:
         for node, kind in victims:
             if kind in CUTS:
                 self._network.set(node, CUTS[kind])
+            elif kind in SLOWNESS:
+                self._brakes.apply(node, kind)
             else:
                 node.signal({"pause": signal.SIGSTOP, "term": signal.SIGTERM}.get(kind, signal.SIGKILL))
         for node, kind in victims:
@@ -112,6 +129,8 @@ class Injector:
     def _mend(self, node: Node, kind: str, begin: float) -> None:
         if kind in CUTS:
             self._network.set(node, 0)
+        elif kind in SLOWNESS:
+            self._brakes.release(node)
         elif kind == "pause":
             node.signal(signal.SIGCONT)
         else:

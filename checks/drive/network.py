@@ -1,4 +1,4 @@
-"""Relays every link between nodes, so that a node can be cut off while it runs on and serves HTTP.
+"""Relays every link between nodes, so that a node can be cut off or slowed while it runs on and serves HTTP.
 
 Each node that listens is moved to 127.0.0.2, and a relay takes its old address. A cut holds bytes back until it is
 healed, as TCP does.
@@ -7,6 +7,7 @@ healed, as TCP does.
 import asyncio
 import multiprocessing
 import os
+import random
 import socket
 import struct
 import time
@@ -24,6 +25,9 @@ from checks.history import Recorder
 _BEHIND = "127.0.0.2"
 _CANNOT_SEND, _CANNOT_HEAR = 1, 2
 CUTS = {"mute": _CANNOT_SEND, "deafen": _CANNOT_HEAR, "cut": _CANNOT_SEND | _CANNOT_HEAR}
+_ONE_WAY_SECONDS, _LOSS = 0.025, 0.05
+# Links take turns on a narrow interface with so many bytes each.
+_CHUNK, _NARROW_CHUNK = 1 << 18, 1 << 12
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY = 4, 20
 
 
@@ -31,12 +35,26 @@ class Network:
     def __init__(self, cluster: Cluster) -> None:
         self._nodes = cluster.nodes
         self._cuts = multiprocessing.RawArray("b", len(self._nodes))
+        # For each node: the bytes that it has sent and received, the most a second, and whether its link is lossy.
+        self._bytes = multiprocessing.RawArray("d", 2 * len(self._nodes))
+        self._rates = multiprocessing.RawArray("d", len(self._nodes))
+        self._lossy = multiprocessing.RawArray("b", len(self._nodes))
+        self._busy_until = [0.0] * len(self._bytes)
         self._owners: dict[str, int] = {}
         self._asking, self._answering = multiprocessing.Pipe()
         self._asker = ThreadPoolExecutor(1)
 
     def set(self, node: Node, cut: int) -> None:
         self._cuts[self._nodes.index(node)] = cut
+
+    def slow(self, node: Node, bytes_per_second: float = 0, *, lossy: bool = False) -> None:
+        place = self._nodes.index(node)
+        self._rates[place], self._lossy[place] = bytes_per_second, lossy
+
+    def traffic(self, node: Node) -> float:
+        """Its bytes so far, in the busier direction."""
+        place = self._nodes.index(node)
+        return float(max(self._bytes[2 * place : 2 * place + 2]))
 
     def move_listeners(self) -> None:
         for node in self._nodes:
@@ -99,12 +117,24 @@ class Network:
         with suppress(OSError):
             data = b"."
             while data:
-                data = await reader.read(1 << 18)
+                data = await reader.read(_NARROW_CHUNK if self._rates[source] or self._rates[sink] else _CHUNK)
                 while source != sink and (self._cuts[source] & _CANNOT_SEND or self._cuts[sink] & _CANNOT_HEAR):
                     await asyncio.sleep(0.02)
+                await self._pass(source, 0, len(data))
+                await self._pass(sink, 1, len(data))
                 writer.write(data)
                 await writer.drain()
         writer.close()
+
+    async def _pass(self, place: int, direction: int, size: int) -> None:
+        """A chunk that is lost comes two round trips late, and holds up those behind it."""
+        side = 2 * place + direction
+        self._bytes[side] += size
+        if rate := self._rates[place]:
+            self._busy_until[side] = max(self._busy_until[side], time.monotonic()) + size / rate
+            await asyncio.sleep(self._busy_until[side] - time.monotonic() - 0.005)
+        if self._lossy[place]:
+            await asyncio.sleep(_ONE_WAY_SECONDS * (5 if random.random() < _LOSS else 1))
 
 
 def _inode(local: tuple[str, int], remote: tuple[str, int]) -> int:

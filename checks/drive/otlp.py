@@ -1,5 +1,6 @@
 """Plays requests as a stock OpenTelemetry SDK would export them: no trails, no counts, and some batches sent twice."""
 
+import asyncio
 import json
 import random
 import time
@@ -11,22 +12,31 @@ from checks.drive.http import Endpoint
 from checks.events import Export, Request, Trigger
 from checks.history import Recorder
 
+# A little under the 5 s for which a stock SDK holds a batch, so that a busy client still keeps to that.
+_BATCH_SECONDS = 4.5
+
 
 class Exporter:
-    def __init__(self, cluster: Cluster, recorder: Recorder) -> None:
+    def __init__(self, cluster: Cluster, recorder: Recorder, *, batches: bool) -> None:
         self._endpoints = {node.name: Endpoint(node.otlp, 3) for node in cluster.role("agent")}
-        self._recorder = recorder
+        self._recorder, self._batches = recorder, batches
 
     async def play(self, request: Request, fails: bool, rng: random.Random) -> Trigger | None:
-        """Callees export before their callers, so the entry, which may fire the trigger, goes last."""
+        """With batches each visit is exported at a time of its own. Otherwise callees go first, and the entry last."""
         start_ns = time.time_ns()
-        for place in reversed(range(len(request.visits))):
+
+        async def play_visit(place: int) -> Export:
             spans = [_span(request, place, number, start_ns) for number in range(request.visits[place].spans)]
             if place == 0 and fails:
                 spans[0]["status"] = {"code": 2}
+            await asyncio.sleep(rng.uniform(0, _BATCH_SECONDS) if self._batches else 0)
             export = await self._send(request, place, spans)
             if place and rng.random() < 0.3:
                 await self._send(request, place, rng.sample(spans, rng.randint(1, len(spans))))
+            return export
+
+        visits = map(play_visit, reversed(range(len(request.visits))))
+        *_, export = await asyncio.gather(*visits) if self._batches else [await visit for visit in visits]
         if not fails:
             return None
         host = request.visits[0].host

@@ -10,7 +10,7 @@ from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 
-from checks.drive import probe, replay, sweep
+from checks.drive import probe, replay, slowness, sweep
 from checks.drive.client import Client
 from checks.drive.cluster import Cluster
 from checks.drive.faults import Injector
@@ -34,7 +34,8 @@ class Run:
         self._cleanup = ExitStack()
         replay.write_files(folder, self._workload)
         with closing(Recorder(self._history, "plan")) as plan:
-            plan.add(Setup(name, seed, profile.coordinators, profile.evicts, profile.overloads))
+            limits = (profile.evicts, profile.overloads, profile.errors_overload, profile.p99_seconds)
+            plan.add(Setup(name, seed, profile.coordinators, *limits))
             for request in self._workload.requests:
                 plan.add(request)
 
@@ -43,18 +44,19 @@ class Run:
             cluster = cleanup.enter_context(closing(Cluster(self._programs, self._folder / "cluster", self._profile)))
             recorder = cleanup.enter_context(closing(Recorder(self._history, "main")))
             network, stop = Network(cluster), _FORK.Event()
+            if any(fault.endswith("drag") for lane in self._profile.lanes for fault in lane):
+                slowness.add_slow_disks(cluster, self._programs)
             if self._profile.relayed:
                 network.move_listeners()
                 self._fork([partial(network.relay, self._history, stop), network.find_callers])
                 cluster.await_ready()
-            injector = Injector(cluster, network, recorder)
             recorder.add(Start(time.time()))
             players, logs = replay.start(self._programs, self._folder), replay.TriggerLogs(self._folder)
             for player in players:
                 cleanup.callback(player.kill)
             while not logs.have_begun() and all(player.poll() is None for player in players):
                 time.sleep(0.01)
-            start = time.time()
+            start, injector = time.time(), Injector(cluster, network, recorder)
 
             def load(share: int) -> None:
                 with closing(Recorder(self._history, f"client-{share}")) as own:

@@ -27,7 +27,8 @@ async def _until(when: float) -> None:
 
 class Traffic:
     def __init__(self, cluster: Cluster, profile: Profile, share: list[Request], recorder: Recorder, seed: str) -> None:
-        self._client, self._exporter = Client(cluster, recorder), Exporter(cluster, recorder)
+        self._client = Client(cluster, recorder)
+        self._exporter = Exporter(cluster, recorder, batches=profile.stock_hosts > 0)
         self._profile, self._rng = profile, random.Random(seed)
         self._unseen = {request.trace: request for request in share}
         self._group = asyncio.TaskGroup()

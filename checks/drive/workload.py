@@ -36,7 +36,7 @@ def generate(profile: Profile, seed: int) -> Workload:
             workload.manual.append((at + 2 + rng.random() * profile.longest_trigger_delay, trace))
         add(at, trace, via, root)
     for at in draw.arrivals(profile.otlp_rps):
-        request = Request(draw.trace_id(), "otlp", _plan(draw.bush(rng.randint(1, 5)), at, "otlp"))
+        request = Request(draw.trace_id(), "otlp", _plan(draw.stock_tree(), at, "otlp"))
         workload.requests.append(request)
         if rng.random() < profile.flagged:
             workload.failing.add(request.trace)
@@ -76,7 +76,8 @@ def _all_calls(call: Call) -> list[Call]:
 class _Draw:
     def __init__(self, profile: Profile, seed: int) -> None:
         self.profile, self.rng = profile, random.Random(seed)
-        hosts = range(profile.hosts)
+        self.stock_hosts = range(profile.hosts - profile.stock_hosts, profile.hosts)
+        hosts = range(profile.hosts - profile.stock_hosts or profile.hosts)
         self.services = [(f"svc/{n}", sorted({n, *self.rng.sample(hosts, self.rng.randint(0, 2))})) for n in hosts]
         self.weights = [1 / (n + 2) for n in hosts]
         self.used, self.last_id = {0}, 1
@@ -113,6 +114,12 @@ class _Draw:
         for place in range(1, size):
             self.rng.choice(calls[:place])["calls"].append(calls[place])
         return calls[0]
+
+    def stock_tree(self) -> Call:
+        root = self.bush(self.rng.randint(1, 5))
+        for call in _all_calls(root) if self.stock_hosts else ():
+            call["host"] = self.rng.choice(self.stock_hosts)
+        return root
 
     def tree(self) -> Call:
         rng, shape = self.rng, self.rng.random()

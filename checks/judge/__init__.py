@@ -9,4 +9,5 @@ def judge(facts: Facts) -> list[Finding]:
     for case in facts.cases.values():
         for rules in (spans, missing, gaps, revisions, reads, deadlines, outcomes):
             findings += rules.check(facts, case)
-    return [*findings, *outcomes.check_favour(facts), *ledger.check(facts), *search.check(facts), *views.check(facts)]
+    findings += [*outcomes.check_favour(facts), *deadlines.check_p99(facts)]
+    return [*findings, *ledger.check(facts), *search.check(facts), *views.check(facts)]

@@ -11,6 +11,9 @@ from checks import events
 from checks.events import Body, Export, Pin, Read, Request, Trigger
 from checks.judge.timeline import Timeline
 
+# How much later than the other visits of its request a visit that left no evidence may have run.
+UNSEEN_LAG_SECONDS = 1.0
+
 
 class Finding(NamedTuple):
     """A broken promise. A `late` one is a right answer that missed its deadline; any other is a wrong answer."""
@@ -77,11 +80,17 @@ class Case:
         held = Counter(visit for visit, _ in {(span.visit, span.number) for span in body.spans})
         return {place: held[place] for place, visit in enumerate(self.request.visits) if held[place] < visit.spans}
 
-    def ancestors(self, place: int) -> list[int]:
-        found = []
-        while (place := self.request.visits[place].parent) >= 0:
-            found.append(place)
-        return found
+    def is_whole(self, body: Body) -> bool:
+        """It has every span, and no gap but `unverified`."""
+        return bool(body.spans) and not self.lacking(body) and all(gap.reason == "unverified" for gap in body.gaps)
+
+    def latest_begin(self, place: int) -> float:
+        """A time by which a visit had begun: its own evidence, or else its plan and the lag of the other visits."""
+        if place in self.ran:
+            return self.ran[place][0]
+        visits = self.request.visits
+        lags = [begin - visits[other].begin for other, (begin, _) in self.ran.items()]
+        return visits[place].begin + max(lags, default=math.inf) + UNSEEN_LAG_SECONDS
 
     def finding(self, kind: str, detail: str, end: float, *, late: bool = False) -> Finding:
         return Finding(kind, self.request.trace, detail, min(self.fired, end), end, late)
@@ -100,11 +109,13 @@ class Facts:
         self.searches: list[events.Search] = of[events.Search]
         self.views: list[events.View] = of[events.View]
         self.cases: dict[str, Case] = {request.trace: Case(request, self.start) for request in of[Request]}
-        self.has_stock_sdks = any(request.via == "otlp" for request in of[Request])
+        # For each host with a stock SDK, when its agent first answered it.
+        self.first_exports: dict[str, float] = {}
         for trigger in of[Trigger]:
             self.cases[trigger.trace].triggers.append(trigger)
-        for export in of[Export]:
+        for export in sorted(of[Export], key=lambda export: (export.status != 200, export.received)):
             self.cases[export.trace].exports.append(export)
+            self.first_exports.setdefault(self.cases[export.trace].request.visits[export.visit].host, export.received)
         for pin in of[Pin]:
             self.cases[pin.trace].pins.append(pin)
         bodies: dict[str, Body] = {body.key: body for body in of[Body]}
@@ -112,3 +123,7 @@ class Facts:
             self.cases[read.trace].reads.append(read)
             if read.status == 200:
                 self.cases[read.trace].bodies[read.key] = bodies[read.key]
+
+    def is_harmed(self, case: Case, until: float) -> bool:
+        """A fault struck one of the request's own hosts."""
+        return any(self.timeline.of(host, case.began, until) for host in case.hosts)

@@ -66,6 +66,8 @@ def _final_faults_of(facts: Facts, ledger: Ledger, cls: str, triggers: list[Trig
     of_unstored = sum(not facts.cases[trigger.trace].revisions for trigger in sure)
     if counts["refused"] < of_unstored:
         yield "refusals not counted", f"{of_unstored} triggers have no stored trace"
+    if counts["refused"] > len(triggers) - of_stored:
+        yield "stored traces counted as refused", f"only {len(triggers) - of_stored} triggers have no stored trace"
     for of_class, reason, host, count in ledger.refusals:
         own = [trigger for trigger in triggers if trigger.host == host]
         most = {
@@ -82,5 +84,5 @@ def _final_faults_of(facts: Facts, ledger: Ledger, cls: str, triggers: list[Trig
                 yield "untrue loss in the ledger", f"{host} lost no pool"
         stored = sum(counts["stored"] for counts in ledger.counts.values())
         traces = sum(bool(case.revisions) for case in facts.cases.values())
-        if stored > traces:
-            yield "ledger counts a trace as stored twice", f"{stored} stored in all classes, for {traces} traces"
+        if stored != traces:
+            yield "stored traces miscounted", f"{stored} stored in all classes, for {traces} traces"

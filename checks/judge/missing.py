@@ -5,15 +5,18 @@ from collections.abc import Iterator
 
 from checks.events import Body
 from checks.judge.facts import Case, Facts, Finding
+from checks.judge.gaps import owes_nothing
 
 # A record waits in its ring for up to this long, and survives the pool meanwhile.
 UNREAD_SECONDS = 0.05
+# A stock SDK exports a span within this time of its end.
+EXPORT_SECONDS = 5.0
 
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
     for body in case.revisions:
         for kind, detail in _faults_of(facts, case, body):
-            gaps = [(gap.host, gap.reason) for gap in body.gaps]
+            gaps = [(gap.host, gap.reason, gap.cause) for gap in body.gaps]
             yield case.finding(kind, f"revision {body.revision}: {detail}; gaps {gaps}", body.stored_at)
 
 
@@ -31,22 +34,27 @@ def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]
     for place, held in lacking.items():
         visit = case.request.visits[place]
         about = f"visit {place} on {visit.host} has {held} of {visit.spans} spans"
-        named = {gap.reason for gap in body.gaps if gap.host == visit.host}
+        own = [gap for gap in body.gaps if visit.host in gap.hosts]
+        named, is_identified = {gap.reason for gap in own}, _is_identified(facts, case, body, place)
+        had_begun = case.request.via != "otlp" and case.latest_begin(place) < case.fired
         if _was_within_reach(facts, case, body, place):
             if not facts.setup.evicts:
                 first.setdefault("live host's spans left out", about)
-            elif not named & {"evicted", "unverified"}:
+            elif not any("evicted" in (gap.reason, gap.cause) for gap in own):
                 first.setdefault("evicted host not named", about)
-        elif not named and _is_identified(facts, case, body, place):
+        elif not named and (is_identified or had_begun):
             first.setdefault("missing host not named", about)
+        elif _is_dialled(facts, case, body, place) and named <= {"unverified", *["unanswered"] * had_begun}:
+            first.setdefault("wrong reason", about)
         elif verdict == "unverified" and visit.parent not in lacking and has_evidence:
             first.setdefault("known loss called unverified", about)
         if is_last and _is_owed(facts, case, body, place):
             first.setdefault("surviving spans never stored", about)
     yield from first.items()
-    is_undisturbed = not facts.setup.evicts and not facts.timeline.of("host", case.began, math.inf)
-    if is_last and is_undisturbed and body.spans and not lacking and reasons and case.request.via != "otlp":
-        yield "never complete", "it has every span, and no host was harmed"
+    is_undisturbed = not (facts.setup.evicts or facts.first_exports or facts.timeline.of("host", case.began, math.inf))
+    is_proved = is_undisturbed and body.spans and not lacking and case.request.via != "otlp"
+    if is_last and reasons and (is_proved or owes_nothing(facts, case, body)):
+        yield "never complete", "it has every span, and no harmed host matters to it"
 
 
 def _was_within_reach(facts: Facts, case: Case, body: Body, place: int) -> bool:
@@ -54,6 +62,9 @@ def _was_within_reach(facts: Facts, case: Case, body: Body, place: int) -> bool:
     host, (_, ended) = case.request.visits[place].host, case.ran.get(place, (math.inf, math.inf))
     if ended == math.inf and case.request.via != "otlp" and _has_replied_to_a_visit_that_ended(case, place):
         ended = -math.inf
+    if case.request.via == "otlp" and facts.first_exports.get(host, math.inf) < case.began:
+        # The agent knows of this SDK, so the seal must wait for its export.
+        ended = -math.inf if ended < case.began + EXPORT_SECONDS else ended
     return ended < case.fired and not facts.timeline.of(host, case.began, body.stored_at)
 
 
@@ -76,6 +87,12 @@ def _is_identified(facts: Facts, case: Case, body: Body, place: int) -> bool:
     return bool(lacking[place]) or has_caller or any(place in (0, visits[other].parent) for other in present)
 
 
+def _is_dialled(facts: Facts, case: Case, body: Body, place: int) -> bool:
+    visit = case.request.visits[place]
+    has_caller = place > 0 and visit.dialled and visit.parent not in case.lacking(body)
+    return has_caller and not _has_lost_its_calls(facts, case, body, visit.parent)
+
+
 def _has_lost_its_calls(facts: Facts, case: Case, body: Body, place: int) -> bool:
     """A call is recorded before its caller's span, so a pool that is lost between the two takes only the call."""
     visit, (_, ended) = case.request.visits[place], case.ran[place]
@@ -84,20 +101,10 @@ def _has_lost_its_calls(facts: Facts, case: Case, body: Body, place: int) -> boo
 
 
 def _is_owed(facts: Facts, case: Case, body: Body, place: int) -> bool:
-    """Whether the documented causes of a later revision cover this visit."""
-    timeline, visits = facts.timeline, case.request.visits
-    host = visits[place].host
-    if facts.setup.evicts or timeline.wiped(host, case.began, math.inf):
-        return False
+    """Whatever befell other nodes, a later revision must bring a visit that its own host has kept."""
+    visit = case.request.visits[place]
     if case.request.via == "otlp" and place not in case.ran:
         return False
-    chain = {host} | {visits[other].host for other in case.ancestors(place)}
-    away = {other for other in chain if timeline.of(other, case.began, body.stored_at)}
-    # Every host watches a request that outlives its first seal, whatever befalls the callers.
-    is_watched = any(gap.reason == "running" for gap in case.revisions[0].gaps)
-    if not away or (is_watched and not timeline.of(host, case.began, math.inf)):
-        return True
-    # A host that was away is collected if a gap names it and the coordinator that sealed the trace still runs.
-    is_named = away <= {gap.host for gap in body.gaps}
-    is_lost = any(timeline.wiped(other, case.began, math.inf) for other in chain)
-    return is_named and not is_lost and not timeline.restarted("coordinator", case.fired, math.inf)
+    if facts.setup.evicts and any("evicted" in (gap.reason, gap.cause) for gap in body.gaps if visit.host in gap.hosts):
+        return False
+    return not facts.timeline.wiped(visit.host, case.start + visit.begin, math.inf)

@@ -9,14 +9,14 @@ from checks.judge.outcomes import may_be_lost
 
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
-    # Small pools may refuse a later revision for `pin_space`.
-    if not case.revisions or facts.setup.evicts:
+    if not case.revisions:
         return
     last = case.revisions[-1]
     for gap in last.gaps:
         if gap.reason == "running" and gap.host and not facts.timeline.wiped(gap.host, case.began, math.inf):
             yield case.finding("running for ever", f"revision {last.revision}: {gap.host}", last.stored_at)
-    if facts.setup.overloads:
+    # A trigger that may be refused need not be listed.
+    if facts.setup.overloads or facts.setup.evicts:
         return
     listed = min((CLASSES.index(row.cls) for row in last.triggers), default=len(CLASSES))
     for trigger in case.triggers:

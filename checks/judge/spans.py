@@ -1,6 +1,5 @@
 """Promise 3, for what a revision holds: only the request's own spans, each once, and all of the revision before."""
 
-import math
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -8,9 +7,9 @@ from checks.events import Body, Span
 from checks.judge.facts import Case, Facts, Finding
 
 
-def check(facts: Facts, case: Case) -> Iterator[Finding]:
+def check(_facts: Facts, case: Case) -> Iterator[Finding]:
     for body in case.revisions:
-        for kind, detail in _faults_of(facts, case, body):
+        for kind, detail in _faults_of(case, body):
             yield case.finding(kind, f"revision {body.revision}: {detail}", body.stored_at)
     for earlier, later in pairwise(case.revisions):
         if earlier.revision == later.revision:
@@ -21,13 +20,13 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
             yield case.finding("revision shrank", detail, later.stored_at)
 
 
-def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]]:
+def _faults_of(case: Case, body: Body) -> Iterator[tuple[str, str]]:
     own = {(span.visit, span.number): span for span in body.spans}
     if body.trace != case.request.trace:
         yield "foreign span", f"the answer is for {body.trace}"
     if len(own) != len(body.spans):
         yield "duplicate span", f"{len(body.spans)} spans, of which {len(own)} differ"
-    if not 0 <= body.span_count - len(body.spans) <= _may_count_twice(facts, case, body):
+    if body.span_count != len(body.spans):
         yield "wrong span count", f"it says {body.span_count} and has {len(body.spans)}"
     if stranger := next((span for span in body.spans if not _belongs(case, span)), None):
         yield "foreign span", str(stranger)
@@ -46,20 +45,6 @@ def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]
         )
         if not any(fits):
             yield "listed trigger never fired", str(listed)
-
-
-def _may_count_twice(facts: Facts, case: Case, body: Body) -> int:
-    """The spans of visits that outlived their host's pool, and then had not ended or had lost records."""
-    unfinished = {gap.host for gap in body.gaps if gap.reason not in ("unanswered", "unverified")}
-    places = {
-        place
-        for place, visit in enumerate(case.request.visits)
-        if visit.host in unfinished
-        and facts.timeline.wiped(
-            visit.host, case.start + visit.begin, min(body.stored_at, case.ran.get(place, (0, math.inf))[1])
-        )
-    }
-    return sum(span.visit in places for span in body.spans)
 
 
 def _belongs(case: Case, span: Span) -> bool:

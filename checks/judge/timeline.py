@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import combinations, permutations
 
-from checks.events import RESTARTS, Fault, Read, Stall
+from checks.events import RESTARTS, SLOWNESS, Fault, Read, Stall
 
 # A node that has been started or woken gets this long to be heard from again.
 RETURN_SECONDS = 2.0
@@ -17,7 +17,9 @@ class Timeline:
     def __init__(self, faults: list[Fault], stalls: list[Stall], coordinators: int) -> None:
         self.faults, self._stalls = sorted(faults, key=lambda fault: fault.begin), stalls
         self._by_node: dict[str, list[Fault]] = defaultdict(list)
-        for fault in self.faults:
+        # A slow coordinator or store node is not away, and excuses no deadline.
+        self._slow = [fault for fault in self.faults if fault.kind in SLOWNESS and not fault.node.startswith("host")]
+        for fault in (fault for fault in self.faults if fault not in self._slow):
             self._by_node[fault.node].append(fault)
             self._by_node[fault.node.split("-")[0]].append(fault)
         self.no_coordinator = self._together("coordinator", coordinators)
@@ -33,30 +35,11 @@ class Timeline:
     def wiped(self, host: str, begin: float, end: float) -> bool:
         return any(fault.kind == "wipe" for fault in self.of(host, begin, end))
 
-    def seems_wiped(self, host: str, begin: float, end: float) -> bool:
-        """A coordinator that could not listen when a host came back with a new pool dates the loss by when it heard."""
-        return self.wiped(host, begin, end) or any(
-            wipe.kind == "wipe"
-            and deaf.kind in ("pause", "cut", "deafen")
-            and deaf.begin <= wipe.end <= deaf.end <= end
-            for wipe in self._by_node[host]
-            for deaf in self.of("coordinator", begin, end)
-        )
+    def slowed(self, begin: float, end: float) -> bool:
+        return any(overlaps((fault.begin, fault.end + RETURN_SECONDS), begin, end) for fault in self._slow)
 
     def absences(self, node: str) -> list[Period]:
         return [(fault.begin, fault.end + RETURN_SECONDS) for fault in self._by_node[node]]
-
-    def longest_silence(self, host: str, begin: float, end: float) -> float:
-        """Of those that reach into a period, up to its end. A coordinator that is cut off hears no host either."""
-        cuts = (fault for fault in self._by_node["coordinator"] if fault.kind not in (*RESTARTS, "pause"))
-        own = [(self._unheard_since(left), back) for left, back in self.absences(host)]
-        longest, since, until = 0.0, 0.0, 0.0
-        for left, back in sorted(own + [(cut.begin, cut.end + RETURN_SECONDS) for cut in cuts]):
-            since, until = since if left <= until else left, max(until, back)
-            is_own = any(overlaps(absence, since, until) for absence in self.absences(host))
-            if is_own and overlaps((since, until), begin, end):
-                longest = max(longest, min(until, end) - since)
-        return longest
 
     def can_answer(self, read: Read) -> bool:
         """Throughout the read its node was well, and at most one other store node was not."""
@@ -66,11 +49,6 @@ class Timeline:
     def longest_stall(self, resource: str, begin: float, end: float) -> float:
         near = (stall for stall in self._stalls if stall.resource == resource and overlaps(stall[1:], begin, end))
         return max((stall.end - stall.begin for stall in near), default=0.0)
-
-    def _unheard_since(self, left: float) -> float:
-        """A coordinator that started just before a host left may never have been dialled by it."""
-        starts = (fault.end for fault in self.of("coordinator", left, left) if fault.kind in RESTARTS)
-        return min([left, *starts])
 
     def _awaiting_votes(self) -> list[Period]:
         """A store node that has restarted waits for each other that is away, unless that one had lost its vote."""

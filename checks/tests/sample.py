@@ -73,13 +73,16 @@ class Sample:
         return self
 
     def holding(self, spans: list[Span], *gaps: tuple[str | None, str]) -> Self:
-        """Gives revision 1 these spans and gaps, and the verdict that goes with the gaps."""
-        verdict = "partial" if any(reason != "unverified" for _, reason in gaps) else "unverified"
+        """Gives revision 1 these spans and gaps, and the verdict that goes with them. A cause follows a colon."""
+        made = [
+            Gap(host, reason, "", cause or None) for host, text in gaps for reason, _, cause in [text.partition(":")]
+        ]
+        verdict = "partial" if any(gap.reason != "unverified" for gap in made) else "unverified"
         return self.change(
             Body,
             spans=spans,
             span_count=len(spans),
-            gaps=[Gap(host, reason, "") for host, reason in gaps],
+            gaps=made,
             complete=not gaps,
             verdict=verdict if gaps else "complete",
         )

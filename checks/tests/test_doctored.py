@@ -8,11 +8,29 @@ from pathlib import Path
 
 from checks import history
 from checks.drive.workload import generate
-from checks.events import Body, Fault, Gap, Ledger, Listed, Mishap, Pin, Read, Request, Search, Setup, Trigger, View
+from checks.events import (
+    Body,
+    Export,
+    Fault,
+    Gap,
+    Ledger,
+    Listed,
+    Mishap,
+    Pin,
+    Read,
+    Request,
+    Search,
+    Setup,
+    Trigger,
+    View,
+)
 from checks.profiles import PROFILES
 from checks.tests.sample import BODY, END, FIRED, FLAGGED, SPANS, UNFLAGGED, VISITS, Sample, counts
 
 LEFT_OUT = ("live host's spans left out", "surviving spans never stored")
+MISCOUNTED = "stored traces miscounted"
+# The last visit is a message's consumer, so its edge is open.
+HIDDEN = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
 
 
 def wiped(host: str) -> Sample:
@@ -33,7 +51,7 @@ class Doctored(unittest.TestCase):
         self.shows(Sample().change(Request, via="otlp").holding([]), "false complete")
         self.shows(Sample().change(Body, complete=False), "verdict against its gaps")
         self.shows(wiped("host-2").holding(SPANS[:4], (None, "unanswered")), "missing host not named")
-        self.shows(wiped("host-0").holding(SPANS[2:], ("host-0", "unverified")), "known loss called unverified")
+        self.shows(wiped("host-0").holding(SPANS[2:], ("host-0", "unverified:crashed")), "known loss called unverified")
 
     def test_a_call_can_be_lost_while_its_callers_spans_are_not(self) -> None:
         def is_accepted(wiped_at: float, reason: str, *, replies: bool = False) -> bool:
@@ -43,100 +61,106 @@ class Doctored(unittest.TestCase):
 
         self.assertTrue(is_accepted(100.62, "crashed"))
         self.assertFalse(is_accepted(100.7, "crashed"))
-        self.assertFalse(is_accepted(100.62, "unverified"))
+        self.assertFalse(is_accepted(100.62, "unverified:crashed"))
         self.assertFalse(is_accepted(100.62, "crashed", replies=True))
 
-    def test_one_of_a_silent_crowd_is_collected_when_it_is_back(self) -> None:
-        def stranded() -> Sample:
-            hidden = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
-            sample = Sample().change(Request, visits=hidden).add(Fault("host-2", "pause", 100, 110))
-            return sample.holding(SPANS[:4], (None, "unverified"), (None, "unanswered"))
+    def test_a_host_that_nothing_names_is_listed_and_collected_when_it_is_back(self) -> None:
+        def stranded(*gaps: tuple[str, str]) -> Sample:
+            sample = Sample().change(Request, visits=HIDDEN).add(Fault("host-2", "pause", 100, 110))
+            return sample.holding(SPANS[:4], (None, "unanswered"), *gaps)
 
-        self.shows(stranded().revised(SPANS, 121))
-        self.shows(stranded().revised(SPANS, 123), "returned host collected later than 10 s")
-        self.shows(stranded(), "returned host never collected")
+        doubt = ("host-2", "unverified:unreachable")
+        self.shows(stranded(doubt).revised(SPANS, 121))
+        self.shows(stranded().revised(SPANS, 121), "missing host not named")
+        self.shows(stranded(doubt).revised(SPANS, 123), "visit collected later than 10 s")
+        self.shows(stranded(doubt), "surviving spans never stored")
+
+    def test_a_host_that_was_dialled_gets_its_mishap_as_the_reason(self) -> None:
+        def paused(reason: str) -> Sample:
+            sample = Sample().add(Fault("host-2", "pause", 100.7, 103))
+            return sample.holding(SPANS[:4], ("host-2", reason)).revised(SPANS)
+
+        self.shows(paused("unreachable"))
+        self.shows(paused("unanswered"), "wrong reason")
+        self.shows(paused("unverified:unreachable"), "wrong reason")
+        self.shows(paused("running"), "untrue gap: running")
+
+    def test_a_doubt_has_a_host_and_its_true_cause(self) -> None:
+        stock = Export(UNFLAGGED, 2, [], 100.1, 100.1, 200)
+        mishaps: dict[str, Callable[[Sample], Sample]] = {
+            "unreachable": lambda sample: sample.add(Fault("host-2", "pause", 100.9, 103)),
+            "crashed": lambda sample: sample.add(Fault("host-2", "wipe", 98, 98.7)),
+            "evicted": lambda sample: sample.change(Setup, evicts=True),
+            "no_counts": lambda sample: sample.add(stock),
+        }
+        for mishap, strike in mishaps.items():
+            for cause in (*mishaps, ""):
+                sample = strike(Sample().change(Request, visits=HIDDEN))
+                sample.holding(SPANS, ("host-2", f"unverified:{cause}"))
+                self.shows(sample, *() if cause == mishap else ["untrue gap: unverified"])
+
+    def test_only_a_crowd_shares_a_gap_and_each_is_named(self) -> None:
+        def crowd(silent: int, named: int) -> Sample:
+            sample = Sample().change(Request, visits=HIDDEN).holding(SPANS, (None, "unverified"))
+            sample.add(*(Fault(f"host-{10 + number}", "pause", 100, 102) for number in range(silent)))
+            detail = ", ".join(f"host-{10 + number}" for number in range(named))
+            return sample.change(Body, gaps=[Gap(None, "unverified", detail, "unreachable")])
+
+        self.shows(crowd(65, 65))
+        for silent, named in ((64, 64), (65, 0), (65, 66)):
+            self.shows(crowd(silent, named), "untrue gap: unverified")
+
+    def test_a_trace_whose_edges_are_closed_owes_nothing_to_another_host(self) -> None:
+        sample = Sample().add(Fault("host-9", "kill", 100, 130)).holding(SPANS, ("host-9", "unverified:unreachable"))
+        self.shows(sample, "needless gap", "never complete")
+        self.shows(sample.change(Request, visits=HIDDEN))
+
+    def test_a_stock_sdk_that_is_known_is_waited_for(self) -> None:
+        def exported(first_at: float) -> set[str]:
+            sample = (
+                Sample()
+                .change(Request, via="otlp", visits=HIDDEN)
+                .add(Export(UNFLAGGED, 2, [], first_at, first_at, 200))
+            )
+            sample.add(Export(FLAGGED, 2, ["2.0", "2.1"], 104, 104, 200))
+            return sample.holding(SPANS[:4], ("host-2", "unverified:no_counts")).findings()
+
+        self.assertIn(LEFT_OUT[0], exported(100.1))
+        self.assertNotIn(LEFT_OUT[0], exported(104))
 
     def test_a_live_host_behind_a_dead_one_is_owed(self) -> None:
-        self.shows(wiped("host-1").holding(SPANS[:2], ("host-1", "crashed")), "live host's spans left out")
+        self.shows(wiped("host-1").holding(SPANS[:2], ("host-1", "crashed")), *LEFT_OUT)
         self.shows(Sample().holding(SPANS[:4], ("host-2", "unanswered")), *LEFT_OUT)
 
     def test_an_evicted_host_is_named(self) -> None:
         self.shows(Sample().change(Setup, evicts=True).holding(SPANS[:4], ("host-2", "evicted")))
-        self.shows(Sample().change(Setup, evicts=True).holding(SPANS[:4], (None, "evicted")), "evicted host not named")
+        self.shows(
+            Sample().change(Setup, evicts=True).holding(SPANS[:4], (None, "unanswered")),
+            "evicted host not named",
+            LEFT_OUT[1],
+        )
 
     def test_a_host_that_comes_back_is_collected(self) -> None:
         def paused() -> Sample:
             return Sample().add(Fault("host-2", "pause", 95, 130)).holding(SPANS[:4], ("host-2", "unreachable"))
 
         self.shows(paused().revised(SPANS))
-        self.shows(paused().add(Fault("coordinator-0", "kill", 110, 111)))
+        self.shows(paused().add(Fault("coordinator-0", "kill", 110, 111)), "surviving spans never stored")
         self.shows(paused(), "surviving spans never stored")
 
-    def test_a_silent_host_is_waited_for(self) -> None:
-        for reason, silent_from, stored_at, is_true in (
-            ("unreachable", 100.7, 106.4, False),
-            ("unreachable", 100.7, 106.6, True),
-            ("unverified", 100.7, 104.4, False),
-            ("unverified", 100.7, 104.6, True),
-            ("unreachable", 105, 107.9, False),
-            ("unreachable", 105, 108.1, True),
-            ("unverified", 109, 110.2, False),
-            ("unverified", 109, 110.4, True),
-        ):
-            sample = Sample().add(Fault("host-2", "pause", silent_from, 130)).holding(SPANS, ("host-2", reason))
-            self.shows(sample.change(Body, stored_at=stored_at), *() if is_true else [f"untrue gap: {reason}"])
-
-    def test_a_coordinator_that_is_cut_off_lengthens_only_a_true_silence(self) -> None:
+    def test_a_coordinator_that_is_cut_off_makes_no_host_unreachable(self) -> None:
         sample = Sample().add(Fault("coordinator-0", "mute", 94, 101)).holding(SPANS, ("host-2", "unreachable"))
         self.shows(sample, "untrue gap: unreachable", "never complete")
         self.shows(sample.add(Fault("host-2", "pause", 100.7, 130)))
-        apart = Sample().add(Fault("coordinator-0", "mute", 96, 101)).add(Fault("host-2", "pause", 108, 130))
-        apart = apart.holding(SPANS, ("host-2", "unreachable")).change(Body, stored_at=108.2)
-        self.shows(apart, "untrue gap: unreachable")
 
-    def test_a_host_that_never_dialled_a_new_coordinator_is_silent_from_its_start(self) -> None:
-        for kind, started, stored_at, is_true in (
-            ("kill", 100, 104, True),
-            ("kill", 100, 103.7, False),
-            ("kill", 98.6, 104, False),
-            ("pause", 100, 104, False),
-        ):
-            sample = Sample().add(Fault("coordinator-0", kind, 90, started), Fault("host-2", "pause", 100.7, 130))
-            sample.holding(SPANS, ("host-2", "unverified")).change(Body, stored_at=stored_at)
-            self.shows(sample, *() if is_true else ["untrue gap: unverified"])
-
-    def test_a_loss_that_a_coordinator_heard_of_late_casts_doubt_and_proves_nothing(self) -> None:
-        for kind, begin, end, reason, is_true in (
-            ("pause", 89, 98.6, "unverified", True),
-            ("deafen", 89, 98.6, "unverified", True),
-            ("pause", 89, 98.6, "crashed", False),
-            ("pause", 89, 98.4, "unverified", False),
-            ("pause", 90.1, 98.6, "unverified", False),
-            ("mute", 89, 98.6, "unverified", False),
-            ("kill", 89, 98.6, "unverified", False),
-        ):
-            sample = Sample().add(Fault("coordinator-0", kind, begin, end), Fault("host-2", "wipe", 88, 90))
-            self.assertEqual(
-                f"untrue gap: {reason}" not in sample.holding(SPANS, ("host-2", reason)).findings(), is_true
-            )
-
-    def test_an_export_delay_widens_only_a_doubt_that_another_host_has_raised(self) -> None:
-        for via, back, others, is_true in (
-            ("otlp", 93.4, [("host-2", "crashed")], True),
-            ("otlp", 93.2, [("host-2", "crashed")], False),
-            ("otlp", 93.4, [], False),
-            ("direct", 93.4, [("host-2", "crashed")], False),
-        ):
-            sample = wiped("host-2").add(Fault("host-9", "wipe", 90, back))
-            sample.change(Request, lambda request: request.trace == UNFLAGGED, via=via)
-            sample.holding(SPANS, ("host-9", "unverified"), *others)
-            self.assertEqual("untrue gap: unverified" not in sample.findings(), is_true)
-
-    def test_a_running_request_is_watched_behind_a_lost_pool(self) -> None:
-        late = [*VISITS[:2], VISITS[2]._replace(dialled=False, replies=False)]
-        for reason, kinds in (("running", ["surviving spans never stored"]), ("crashed", [])):
+    def test_late_work_is_owed_behind_a_lost_pool_and_after_one(self) -> None:
+        late = [*VISITS[:2], HIDDEN[2]._replace(begin=9, end=9.1)]
+        for reason in ("running", "crashed"):
             sample = wiped("host-1").change(Request, visits=late)
-            self.shows(sample.holding(SPANS[:3], ("host-1", reason)), *kinds)
+            self.shows(sample.holding([*SPANS[:2], SPANS[3]], ("host-1", reason)), "surviving spans never stored")
+        for wiped_at, kinds in ((103, ["surviving spans never stored"]), (110, [])):
+            sample = Sample().change(Request, visits=late).add(Fault("host-2", "wipe", wiped_at, wiped_at + 0.1))
+            self.shows(sample.holding(SPANS[:4], (None, "unanswered")), *kinds)
 
     def test_untrue_reasons(self) -> None:
         for reason in ("crashed", "evicted", "unreachable", "unanswered", "unverified", "unheard of"):
@@ -147,20 +171,11 @@ class Doctored(unittest.TestCase):
         self.shows(restarted.revised(SPANS), "untrue gap: crashed")
 
     def test_documented_limits_reach_no_further(self) -> None:
-        doubted = Sample().add(Fault("host-9", "wipe", 97, 98.4)).holding(SPANS, ("host-9", "unverified"))
+        doubted = Sample().add(Fault("host-9", "wipe", 97, 98.4)).holding(SPANS, ("host-9", "unverified:crashed"))
         self.shows(doubted, "untrue gap: unverified", "never complete")
         self.shows(doubted.add(Fault("host-1", "pause", 100.9, 101.1)))
-        self.shows(wiped("host-2").change(Body, span_count=7), "wrong span count")
-        ended_before = wiped("host-2").holding(SPANS, ("host-2", "crashed")).change(Body, span_count=7)
-        self.shows(ended_before, "wrong span count")
-        outlived = Sample().add(Fault("host-2", "wipe", 100.52, 100.55))
+        outlived = Sample().add(Fault("host-2", "wipe", 100.52, 100.55)).holding(SPANS, ("host-2", "crashed"))
         self.shows(outlived.change(Body, span_count=7), "wrong span count")
-        self.shows(outlived.holding(SPANS, ("host-2", "crashed")).change(Body, span_count=8))
-        self.shows(outlived.change(Body, span_count=9), "wrong span count")
-        crowd = Sample().add(*(Fault(f"host-{number}", "pause", 100, 102) for number in range(10, 42)))
-        self.shows(crowd.holding(SPANS, (None, "unverified")), "untrue gap: unverified")
-        self.shows(crowd.add(Fault("host-43", "wipe", 98, 98.7)), "untrue gap: unverified")
-        self.shows(crowd.add(Fault("host-42", "pause", 100, 102)))
         unmatched = wiped("host-2").holding(SPANS, ("host-2", "crashed"), (None, "unanswered"))
         self.shows(unmatched, "untrue gap: unanswered")
         self.shows(unmatched.change(Request, visits=[visit._replace(dialled=False) for visit in VISITS]))
@@ -191,6 +206,7 @@ class Doctored(unittest.TestCase):
 
     def test_revisions_without_new_spans(self) -> None:
         running = Sample().add(Fault("host-2", "pause", 100.7, 101.1)).holding(SPANS, ("host-2", "running"))
+        running.add(Trigger(FLAGGED, "host-0", "slow", 100.55, 100.55, False))
         self.shows(running, "running for ever")
         self.shows(running.revised(SPANS))
         upgraded = Sample().change(Body, triggers=[Listed("host-1", "slow", FIRED)])
@@ -227,10 +243,25 @@ class Doctored(unittest.TestCase):
         running = Sample().add(Trigger(FLAGGED, "host-0", "slow", 100.55, 100.55, False)).revised(SPANS, 112)
         running.change(Body, lambda body: body.revision == 1, gaps=[Gap("host-2", "running", "")], complete=False)
         running.change(Body, lambda body: body.revision == 1, verdict="partial")
-        self.shows(running, "complete later than 10 s")
+        self.shows(running, "whole later than 10 s")
         one, both = Fault("coordinator-0", "kill", 100, 105), Fault("coordinator-1", "kill", 100, 105)
         self.shows(slow(FIRED + 12).add(one), "stored later than 10 s")
         self.shows(slow(FIRED + 12).add(one, both))
+
+    def test_overload_and_slow_nodes_excuse_no_pin_and_no_error(self) -> None:
+        def overloaded(cls: str) -> Sample:
+            sample = Sample().change(Setup, overloads=True).add(Trigger(FLAGGED, "host-1", cls, FIRED, FIRED, True))
+            sample.change(Body, stored_at=FIRED + 11, triggers=[Listed("host-1", cls, FIRED)])
+            return sample.add(Fault("coordinator-0", "kill", 100, 105))
+
+        self.assertIn("stored later than 10 s", overloaded("error").findings())
+        self.assertNotIn("stored later than 10 s", overloaded("slow").findings())
+        self.assertIn(
+            "pin later than 2 s", overloaded("slow").add(Pin("host-2", FLAGGED, 103.1, 103.1, 404)).findings()
+        )
+        slowed = Sample().add(*(Fault(f"store-{number}", "narrow", 100, 130) for number in range(2)))
+        self.shows(slowed.change(Body, stored_at=FIRED + 11), "stored later than 10 s")
+        self.shows(Sample().change(Setup, p99_seconds=2).change(Body, stored_at=FIRED + 2.1), "p99 wait too long")
 
     def test_outcomes(self) -> None:
         self.shows(Sample().unstored("unknown"), "neither stored nor said to be refused")
@@ -243,10 +274,11 @@ class Doctored(unittest.TestCase):
         def ledger(**error: int) -> Sample:
             return Sample().change(Ledger, counts=counts(**error))
 
-        self.shows(ledger(fired=1), "ledger does not balance")
-        self.shows(ledger(), "ledger counts too few", "ledger staler than 5 s")
+        self.shows(ledger(fired=1), "ledger does not balance", MISCOUNTED)
+        self.shows(ledger(), "ledger counts too few", "ledger staler than 5 s", MISCOUNTED)
         self.shows(ledger(fired=2, stored=1, pending=1), "ledger counts too many", "ledger pending for ever")
-        self.shows(ledger(fired=1, refused=1), "refusals not explained")
+        self.shows(ledger(fired=1, merged=1), MISCOUNTED)
+        self.shows(ledger(fired=1, refused=1), "refusals not explained", "stored traces counted as refused", MISCOUNTED)
         self.shows(Sample().change(Ledger, unknown=["host-1"]), "untrue loss in the ledger")
         hidden = Sample().unstored("refused", "overload").change(Ledger, counts=counts(fired=1, merged=1), refusals=[])
         self.shows(hidden, "ledger calls unstored traces stored", "refusals not counted")
