@@ -36,7 +36,10 @@ fn short(scenario: &str) -> &'static str {
 
 fn run_short(name: &str) -> Result<(), String> {
     let dir = tempfile::tempdir().unwrap();
-    let arguments = format!("run {name} {} --untimed --seed 1", short(name));
+    // An agent reserves its whole pool, and a short run fills little of the usual one.
+    let is_large = scenario::all().any(|own| own.name == name && ["256MiB", "448MiB"].contains(&own.pool_size));
+    let pool = if is_large { "--pool-size 64MiB" } else { "" };
+    let arguments = format!("run {name} {} {pool} --untimed --seed 1", short(name));
     let report = dir.path().join("report.json");
     let output = lab(&arguments).arg("--dir").arg(dir.path()).arg("--report").arg(&report).output().unwrap();
     let said = format!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));

@@ -1,7 +1,6 @@
 //! What a run across machines plays and must show: a scenario, or three phases that end in a storm.
 
 use anyhow::{Result, ensure};
-use backtrail_node::parse;
 use rustix::process::Signal;
 
 use super::Args;
@@ -10,6 +9,8 @@ use crate::scenario::{self, Act, Gate, PEAK_SHARE, REAL_RPS_PER_HOST, STORM_SHAR
 
 /// After the last request begins: time for it to end, even if every call behind it is lost.
 const TAIL_S: f64 = 12.0;
+/// For the pools of one machine, where unflagged requests are thinned and would not fill them.
+const THINNED_POOLS_BUDGET: u64 = 8 << 30;
 const PHASES: Scenario =
     Scenario { name: "machines", rps_per_host: REAL_RPS_PER_HOST, pool_size: "384MiB", ..scenario::STORM };
 
@@ -51,13 +52,13 @@ impl Programme {
         let scenario = args.gate.map_or(scenario, |gate| scenario.with_gate(gate));
         let size = scenario.size(args.hosts, args.rps, args.seconds, args.flagged)?;
         let streams = if args.scenario.is_some() { (scenario.streams)(&size) } else { phases(args, size.rps) };
+        let machines = (args.addresses.len() as u32).saturating_sub(1 + args.stores + args.coordinators).max(1);
+        let budget = if args.unflagged < 1.0 { THINNED_POOLS_BUDGET } else { u64::MAX };
+        let pool_size = scenario.pool_size_for(&streams, args.hosts.div_ceil(machines), budget)?;
         Ok(Self {
             streams: streams.into_iter().flat_map(|stream| fitted(args, stream)).collect(),
             stop_s: size.seconds + (scenario.tail_s)(&size).max(TAIL_S),
-            pool_size: args
-                .pool_size
-                .map_or_else(|| parse::size(scenario.pool_size), Ok)
-                .map_err(anyhow::Error::msg)?,
+            pool_size: args.pool_size.unwrap_or(pool_size),
             scenario,
             size,
         })

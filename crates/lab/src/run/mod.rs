@@ -33,6 +33,7 @@ use crate::watch::{Stores, Subject, Watcher};
 
 /// The lab process that plays the victims.
 const VICTIMS: u32 = 1;
+const POOLS_BUDGET: u64 = 32 << 30;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -99,7 +100,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     store_cores: Option<u16>,
 
-    /// The size of each agent's pool [default: the scenario's]
+    /// The size of each agent's pool [default: the scenario's, or less where all would take over 32 GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse::size)]
     pool_size: Option<u64>,
 
@@ -139,7 +140,11 @@ pub async fn run(args: Args) -> Result<bool> {
                 .or((scenario.coordinator_cores)(&size).filter(|_| !args.checking.untimed)),
             args.store_cores.map(usize::from),
         ],
-        pool_size: args.pool_size.map_or_else(|| parse::size(scenario.pool_size), Ok).map_err(anyhow::Error::msg)?,
+        pool_size: args.pool_size.unwrap_or(scenario.pool_size_for(
+            &(scenario.streams)(&size),
+            size.hosts,
+            POOLS_BUDGET,
+        )?),
         tls: args.up_flags.iter().any(|flag| flag == "--tls"),
         timed: !args.checking.untimed,
         gate: scenario.gate,

@@ -6,7 +6,7 @@ mod loads;
 mod slow;
 
 use anyhow::{Context, Result, ensure};
-use backtrail_node::Role;
+use backtrail_node::{Role, parse};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 
 use crate::check::Circumstances;
@@ -202,6 +202,13 @@ impl Scenario {
         let Self { evicts, refuses, fires_on_crash, retention_s, .. } = *self;
         let retention_ms = retention_s.map(|seconds| seconds * 1000);
         Circumstances { evicts, refuses, fires_on_crash, retention_ms, ..Circumstances::default() }
+    }
+
+    /// An agent reserves its whole pool, so many hosts on one machine share `budget`, unless a giant needs the room.
+    pub fn pool_size_for(&self, streams: &[Stream], hosts: u32, budget: u64) -> Result<u64> {
+        let own = parse::size(self.pool_size).map_err(anyhow::Error::msg)?;
+        let has_giant = streams.iter().any(|stream| matches!(stream.shape, Shape::Giant { .. }));
+        Ok(if has_giant { own } else { own.min((budget / u64::from(hosts.max(1))) >> 20 << 20) })
     }
 
     /// One for each 20,000 flagged requests a second, unless the scenario is about a single one.
