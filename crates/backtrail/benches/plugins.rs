@@ -1,4 +1,4 @@
-//! The CPU that the plug-ins add to a Flask and a Node service that do nothing but take a request and make a call.
+//! The CPU and latency that the plug-ins add to a Flask and a Node service that do nothing but take a request and make a call.
 
 #![allow(dead_code)]
 
@@ -18,24 +18,29 @@ use services::{Sdk, Service};
 
 type Start = fn(&Cluster, Sdk, &[(&str, &str)]) -> Service;
 
+const FIGURES: [&str; 4] = ["µs of CPU a request", "µs median", "µs p99", "requests/s"];
 const ROUNDS: usize = 7;
 const ROUND: Duration = Duration::from_secs(5);
 
 /// Sends requests, one at a time and at most `rate` a second, from the Rust service through `service` and back.
-/// Returns the µs of CPU a request, the rate achieved, and the last trace's ID.
-async fn run(rust: &str, service: &Service, rate: u32) -> (f64, f64, String) {
+/// Returns the [`FIGURES`], and the last trace's ID.
+async fn run(rust: &str, service: &Service, rate: u32) -> ([f64; FIGURES.len()], String) {
     let (client, url) = (cluster::client(), format!("http://{rust}/{}/{rust}/ok", service.address));
     let pid = service.process.id().to_string();
-    let (cpu, start, mut requests) = (cpu_seconds(&pid), Instant::now(), 0.0);
+    let (cpu, start, mut latencies_us) = (cpu_seconds(&pid), Instant::now(), Vec::new());
     let mut schedule = tokio::time::interval(Duration::from_secs(1) / rate);
     let mut echo = serde_json::Value::Null;
     while start.elapsed() < ROUND {
         schedule.tick().await;
+        let sent = Instant::now();
         echo = client.get(&url).send().await.unwrap().error_for_status().unwrap().json().await.unwrap();
-        requests += 1.0;
+        latencies_us.push(sent.elapsed().as_micros());
     }
     let id = echo["traceparent"].as_str().unwrap()[3..35].into();
-    ((cpu_seconds(&pid) - cpu) * 1e6 / requests, requests / start.elapsed().as_secs_f64(), id)
+    latencies_us.sort_unstable();
+    let [median, p99] = [50, 99].map(|percent| latencies_us[latencies_us.len() * percent / 100] as f64);
+    let requests = latencies_us.len() as f64;
+    ([(cpu_seconds(&pid) - cpu) * 1e6 / requests, median, p99, requests / start.elapsed().as_secs_f64()], id)
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -44,22 +49,15 @@ async fn main() {
     let rust = services::rust(&cluster).await;
     let languages: [(_, Start, _); 2] = [("Flask", Service::flask, 100), ("Node", Service::node, 250)];
     for (language, start, rate) in languages {
-        // The second stock service shows the noise, and the third what the plug-in's export delay alone costs.
-        let kinds = [
-            ("plug-in", Sdk::WithPlugin, "200"),
-            ("stock", Sdk::Stock, "5000"),
-            ("stock again", Sdk::Stock, "5000"),
-            ("stock, 200 ms delay", Sdk::Stock, "200"),
-        ];
-        let mut runs = kinds.map(|(name, sdk, delay)| {
-            let settings = [("OTEL_TRACES_EXPORTER", "otlp"), ("OTEL_BSP_SCHEDULE_DELAY", delay)];
-            (name, sdk, start(&cluster, sdk, &settings[..]), Vec::new())
-        });
+        // The second stock service shows the noise.
+        let kinds = [("plug-in", Sdk::WithPlugin), ("stock", Sdk::Stock), ("stock again", Sdk::Stock)];
+        let mut runs =
+            kinds.map(|(name, sdk)| (name, sdk, start(&cluster, sdk, &[("OTEL_TRACES_EXPORTER", "otlp")]), Vec::new()));
         for round in 0..=ROUNDS {
             // All at once, so that each sees the same machine.
             futures::future::join_all(runs.iter_mut().map(async |(_, sdk, service, costs)| {
-                let (cost, achieved, id) = run(&rust, service, rate).await;
-                costs.extend((round > 0).then_some((cost, achieved)));
+                let (figures, id) = run(&rust, service, rate).await;
+                costs.extend((round > 0).then_some(figures));
                 if round == ROUNDS && *sdk == Sdk::WithPlugin {
                     let trigger = cluster::client().post(cluster.field("store-0", "http") + "/api/v1/triggers");
                     trigger.json(&serde_json::json!({"trace_id": id})).send().await.unwrap();
@@ -69,8 +67,13 @@ async fn main() {
             .await;
         }
         for (name, _, _, costs) in runs {
-            let (costs, rates) = costs.into_iter().unzip();
-            println!("{language}, {name}: {} µs of CPU a request, at {} requests/s", summary(costs), summary(rates));
+            let describe = |(place, unit)| {
+                format!("{} {unit}", summary(costs.iter().map(|round: &[f64; 4]| round[place]).collect()))
+            };
+            println!(
+                "{language}, {name}: {}",
+                Vec::from_iter(FIGURES.into_iter().enumerate().map(describe)).join(", ")
+            );
         }
     }
 }
