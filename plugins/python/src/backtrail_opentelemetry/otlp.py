@@ -3,7 +3,9 @@
 import base64
 from collections.abc import Mapping, Sequence
 from json.encoder import encode_basestring_ascii as _string
+from typing import Any, cast
 
+from opentelemetry.attributes import BoundedAttributes
 from opentelemetry.sdk.resources import Resource
 from opentelemetry.sdk.trace import Event, ReadableSpan
 from opentelemetry.sdk.util.instrumentation import InstrumentationScope
@@ -29,6 +31,11 @@ def with_spans(source: str, spans: Sequence[str]) -> str:
     return f'{source.removesuffix("}]}")},"spans":[{",".join(spans)}]}}]}}'
 
 
+def attributes_of(span: ReadableSpan) -> dict[str, Any]:
+    """The dictionary itself. The SDK's view of it runs Python code for each key, and its setter applies limits."""
+    return cast(dict[str, Any], cast(BoundedAttributes, span._attributes)._dict)
+
+
 def unstamped(span: ReadableSpan, context: SpanContext) -> str:
     """The span, left open at the end of its attributes for `stamped` to close."""
     parent, status = span.parent, span.status
@@ -47,7 +54,7 @@ def unstamped(span: ReadableSpan, context: SpanContext) -> str:
             f'"droppedAttributesCount":{span.dropped_attributes},"droppedEventsCount":{span.dropped_events},'
             f'"droppedLinksCount":{span.dropped_links},'
         )
-    attributes = _attributes(span.attributes)
+    attributes = _attributes(attributes_of(span))
     return f'{text}"attributes":[{attributes}{"," if attributes else ""}'
 
 

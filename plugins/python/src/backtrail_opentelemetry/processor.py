@@ -9,10 +9,8 @@ import sys
 import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import cast
 
 from opentelemetry import propagate
-from opentelemetry.attributes import BoundedAttributes
 from opentelemetry.context import Context, create_key, get_value
 from opentelemetry.propagators.textmap import TextMapPropagator
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
@@ -119,7 +117,7 @@ class Processor(SpanProcessor):
 
     def _on_ending(self, span: Span) -> None:
         # A stamp must not be cut or push out an attribute, as it could through `set_attribute`.
-        attributes = cast(BoundedAttributes, span._attributes)._dict
+        attributes = otlp.attributes_of(span)
         header, proxied = None, False
         if span.kind is SpanKind.CLIENT:
             header, *proxies = (attributes.get(key) for key in _CAPTURED_ATTRIBUTES)
@@ -165,7 +163,7 @@ class Processor(SpanProcessor):
         span = current if isinstance(current, Span) else None
         if (visit := self._enter(place.visit, span, own, None)) is None:
             return None
-        kind, dialled = (span.kind, _dialled(span.attributes or {})) if span else (None, "")
+        kind, dialled = (span.kind, _dialled(otlp.attributes_of(span))) if span else (None, "")
         number = visit.call(own.span_id, kind is SpanKind.PRODUCER, dialled)
         if kind is SpanKind.CLIENT and visit is place.visit:
             place.call = number, dialled
@@ -213,7 +211,7 @@ def _takes_request(span: Span) -> bool:
     """The WSGI and ASGI instrumentations make an internal span instead of a server span if any span is current."""
     if span.kind is not SpanKind.INTERNAL:
         return span.kind is SpanKind.SERVER
-    keys = span.attributes or {}
+    keys = otlp.attributes_of(span)
     return ("http.request.method" in keys and "url.scheme" in keys) or ("http.method" in keys and "http.scheme" in keys)
 
 
