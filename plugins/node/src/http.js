@@ -63,30 +63,38 @@ function watchReplies(onReply) {
 }
 
 /**
- * Returns a function that, called as a visit begins with a trail, gives its response one.
- * @param {{crumb: string}} link
- * @returns {(visit: import("./visit.js").Visit, inbound: string) => void}
+ * Returns a function that, called as a request's span starts, gives the request and its response.
+ * @returns {() => Exchange | undefined}
  */
-function answerTrails(link) {
+function watchRequests() {
   // The channel fires just before the instrumentation starts the request's span.
   /** @type {Exchange | undefined} */
   let latest;
   subscribe("http.server.request.start", (message) => {
     latest = /** @type {Exchange} */ (message);
   });
-  return (visit, inbound) => {
+  return () => {
     const exchange = latest;
     latest = undefined;
-    if (!exchange?.request.headers.tracestate?.includes(inbound)) return;
-    const { localAddress = "", localPort } = exchange.request.socket;
-    const host = localAddress.replace(/^::ffff:/, "");
-    const address = host && (host.includes(":") ? `[${host}]:${localPort}` : `${host}:${localPort}`);
-    visit.onServed = () => {
-      if (exchange.response.headersSent) return;
-      exchange.response.setHeader(trail.REPLY_HEADER, trail.reply(link.crumb, visit.served, address));
-    };
-    visit.onServed();
+    return exchange?.response.closed ? undefined : exchange;
   };
 }
 
-module.exports = { answerTrails, watchReplies };
+/**
+ * Gives a trail to the response of a request that had one.
+ * @param {Exchange} exchange
+ * @param {import("./visit.js").Visit} visit
+ * @param {{crumb: string}} link
+ */
+function answerTrail({ request, response }, visit, link) {
+  if (!visit.begin.inbound || !request.headers.tracestate?.includes(visit.begin.inbound)) return;
+  const { localAddress = "", localPort } = request.socket;
+  const host = localAddress.replace(/^::ffff:/, "");
+  const address = host && (host.includes(":") ? `[${host}]:${localPort}` : `${host}:${localPort}`);
+  visit.onServed = () => {
+    if (!response.headersSent) response.setHeader(trail.REPLY_HEADER, trail.reply(link.crumb, visit.served, address));
+  };
+  visit.onServed();
+}
+
+module.exports = { answerTrail, watchReplies, watchRequests };

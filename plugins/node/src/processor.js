@@ -42,7 +42,7 @@ class Processor {
 
   /**
    * @param {import("./link.js").Link} link
-   * @param {{seesCalls(): boolean, onTrail(visit: Visit, inbound: string): void}} hooks
+   * @param {{seesCalls(): boolean, onRequest(span: Span, visit: Visit): void}} hooks
    */
   constructor(link, hooks) {
     this.#link = link;
@@ -82,7 +82,7 @@ class Processor {
         operation: span.name,
       });
     this.#places.set(span.spanContext(), { span, visit, role: entry ? "entry" : "top", server });
-    if (visit && down) this.#hooks.onTrail(visit, down.text);
+    if (visit && (down || takesRequest)) this.#hooks.onRequest(span, visit);
   }
 
   /** @param {Span} span */

@@ -3,10 +3,11 @@
 
 const { SamplingDecision, diag, propagation, trace } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
-const { answerTrails, watchReplies } = require("./http.js");
+const { answerTrail, watchReplies, watchRequests } = require("./http.js");
 const { Link } = require("./link.js");
 const otlp = require("./otlp.js");
 const { Processor, W3C_PARENT } = require("./processor.js");
+const { Streams } = require("./streams.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
@@ -117,14 +118,25 @@ function install(provider) {
     return undefined;
   }
   const [address, seesCalls] = [agentAddress(), countCalls((context) => processor.call(context))];
+  const [streams, takeExchange] = [new Streams(), watchRequests()];
   /** @type {Link} */
   const link = new Link(address, {
     source: () => otlp.source(resource, { name: "" }),
     seesCalls,
-    onAgent: () => active._spanProcessors.forEach((each) => skipCopies(each, address, (s) => processor.delivers(s))),
+    onAgent() {
+      for (const each of active._spanProcessors) skipCopies(each, address, (span) => processor.delivers(span));
+      streams.mark();
+    },
   });
   /** @type {Processor} */
-  const processor = new Processor(link, { seesCalls, onTrail: answerTrails(link) });
+  const processor = new Processor(link, {
+    seesCalls,
+    onRequest(span, visit) {
+      const exchange = takeExchange();
+      if (exchange) answerTrail(exchange, visit, link);
+      if (exchange && visit.begin.entry) streams.watch(span, exchange.response);
+    },
+  });
   active._spanProcessors.push(processor);
   recordAll(provider.getTracer("backtrail")._sampler);
   resource.waitForAsyncAttributes?.().catch(diag.warn);

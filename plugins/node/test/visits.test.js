@@ -42,6 +42,8 @@ before(async () => {
   sdk.start();
   http = require("node:http");
   server = await listen((request, response) => {
+    if (request.url === "/hang") return;
+    if (request.url === "/stream") return response.flushHeaders();
     if (request.url === "/reset") return request.socket.destroy();
     response.writeHead(200, request.url === "/proxied" ? { via: "proxy" } : {}).end(request.headers.tracestate);
   });
@@ -139,6 +141,25 @@ test("an outsider is an entry and gets no trail", async () => {
   while (stamps().length < 2) await new Promise(setImmediate);
   assert.deepEqual(outlines(), [["note", "begin entry"], ["entry", "end 1"]]);
   assert.equal(exporter.getFinishedSpans()[0].attributes["backtrail.visit"], "copy");
+});
+
+test("only a request that stays open after its response began is marked as a stream", async () => {
+  const sockets = ["/hang", "/stream"].map((path) => {
+    const socket = require("node:net").connect(server.address().port, "127.0.0.1");
+    socket.write(`GET ${path} HTTP/1.1\r\nhost: x\r\n\r\n`);
+    return socket;
+  });
+  const until = async (count) => {
+    while (exporter.getFinishedSpans().length < count) await new Promise((resolve) => setTimeout(resolve, 20));
+  };
+  await until(1);
+  for (const socket of sockets) socket.destroy();
+  await until(3);
+  const [mark, ...requests] = exporter.getFinishedSpans();
+  const parent = requests.find((span) => span.spanContext().spanId === mark.parentSpanContext.spanId);
+  assert.equal(parent.attributes["url.path"] ?? parent.attributes["http.target"], "/stream");
+  assert.deepEqual([mark.kind, mark.attributes["http.response.status_code"]], [SpanKind.INTERNAL, 200]);
+  assert.deepEqual(requests.map((span) => span.kind), [SpanKind.SERVER, SpanKind.SERVER]);
 });
 
 test("a child that outlives the root keeps the visit open", () => {

@@ -66,8 +66,9 @@ def installed(tmp_path_factory):
     for each in (exporter, to_agent):
         provider.add_span_processor(SimpleSpanProcessor(each))
     tracer = provider.get_tracer("test")
-    install(provider).process().link.stop()
-    return SimpleNamespace(rings=agent.rings, exporter=exporter, to_agent=to_agent, tracer=tracer)
+    processor = install(provider)
+    processor.process().link.stop()
+    return SimpleNamespace(rings=agent.rings, exporter=exporter, to_agent=to_agent, tracer=tracer, processor=processor)
 
 
 @pytest.fixture

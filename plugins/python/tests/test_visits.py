@@ -2,6 +2,7 @@ import os
 import pickle
 import re
 import socket
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
@@ -107,6 +108,21 @@ def test_a_refused_call_has_a_reply_and_one_that_times_out_has_none(sdk, listens
             direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
             direct.open(f"http://127.0.0.1:{server.getsockname()[1]}", timeout=0.1)
     assert outlines(sdk)[-1][1:-1] == replies
+
+
+def test_only_a_request_that_stays_open_after_its_response_began_is_marked_as_a_stream(sdk):
+    responded = {"http.status_code": 200}
+    cases = [(responded, 1), ({}, 1), (responded, time.time_ns() + 10**12)]
+    spans = [sdk.tracer.start_span("GET", None, SpanKind.SERVER, status, start_time=start) for status, start in cases]
+    for _ in range(2):
+        sdk.processor.process().link._introduction_expires = 0
+        sdk.processor.force_flush()
+    (mark,) = sdk.exporter.get_finished_spans()
+    assert (mark.parent, mark.kind, mark.attributes["http.response.status_code"]) == (
+        spans[0].context,
+        SpanKind.INTERNAL,
+        200,
+    )
 
 
 WSGI_UNDER_A_SPAN = {"kind": SpanKind.INTERNAL, "attributes": {"http.method": "GET", "http.scheme": "http"}}

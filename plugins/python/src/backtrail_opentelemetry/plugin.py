@@ -14,6 +14,7 @@ from opentelemetry.util.types import Attributes
 
 from . import link, otlp, trail
 from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, Processor, place_of
+from .streams import Streams
 
 
 class _RecordingAll(sampling.Sampler):
@@ -113,7 +114,8 @@ def _patch_w3c_propagator(processor: Processor) -> None:
 def install(provider: TracerProvider) -> Processor:
     """Records `provider`'s spans in Backtrail. Call it once, before libraries are instrumented."""
     address = link.agent_address()
-    processor = Processor(address, otlp.source(provider.resource, None), lambda: _skip_copies(provider, address))
+    source, streams = otlp.source(provider.resource, None), Streams(provider.get_tracer("backtrail"))
+    processor = Processor(address, source, streams, lambda: _skip_copies(provider, address))
     provider.add_span_processor(processor)
     os.register_at_fork(after_in_child=processor.after_fork)
     _record_all(provider)

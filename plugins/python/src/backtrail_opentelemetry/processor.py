@@ -18,6 +18,7 @@ from opentelemetry.trace import SpanContext, SpanKind, StatusCode, get_current_s
 
 from . import otlp, trail
 from .link import Link
+from .streams import STATUS_KEYS, Streams
 from .visit import Begin, Process, Visit
 
 #: The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
@@ -70,13 +71,15 @@ def place_of(context: SpanContext | None) -> Place | None:
 
 
 class Processor(SpanProcessor):
-    def __init__(self, address: str, source: str, on_agent: Callable[[], None]) -> None:
+    def __init__(self, address: str, source: str, streams: Streams, on_agent: Callable[[], None]) -> None:
         def is_counting() -> bool:
             on_agent()
+            streams.mark()
             return self._propagates_w3c()
 
         self._textmap: TextMapPropagator | None = None
         self._sees_calls = False
+        self._streams = streams
         # A user who captures response headers may want the proxies' ones too.
         self._ours_alone = _CAPTURED_ATTRIBUTES[: 1 if os.environ.get(CAPTURE_SETTING) else None]
         self._sources: dict[tuple[int, int], tuple[str, object, object]] = {}
@@ -95,6 +98,7 @@ class Processor(SpanProcessor):
 
     def after_fork(self) -> None:
         self._forking = threading.RLock()
+        self._streams.requests.clear()
         self._process.link.disown()
 
     def on_start(self, span: Span, parent_context: Context | None = None) -> None:
@@ -110,6 +114,8 @@ class Processor(SpanProcessor):
             entry = consumes or not down.text
             visit = self._begin(span, entry, parent, down, span.start_time) if self._propagates_w3c() else None
             role = "entry" if entry else "top"
+            if entry and request:
+                self._streams.requests[id(span)] = span
         else:
             visit = above.visit and self._enter(above.visit, span, parent, span.start_time)
             role = "entry" if consumes else "span" if visit is above.visit else "top"
@@ -135,8 +141,7 @@ class Processor(SpanProcessor):
             if place.role == "entry":
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
-        has_response = "http.response.status_code" in attributes or "http.status_code" in attributes
-        if place.call and (has_response or _failed_to_connect(span)):
+        if place.call and (not attributes.keys().isdisjoint(STATUS_KEYS) or _failed_to_connect(span)):
             number, dialled = place.call
             text = str(header[0]) if isinstance(header, tuple) and header else ""
             place.visit.reply(number, text, "" if proxied else dialled)

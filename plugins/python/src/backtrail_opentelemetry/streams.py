@@ -1,0 +1,36 @@
+"""Tells the agent which of the requests that stay open are streams, so that it does not take them for hung."""
+
+import time
+import weakref
+
+from opentelemetry.context import Context
+from opentelemetry.sdk.trace import Span
+from opentelemetry.trace import Tracer, set_span_in_context
+
+from . import otlp
+
+STATUS_KEYS = ("http.response.status_code", "http.status_code")
+
+# Younger requests are left alone, so that an ordinary response gets no extra span.
+_STREAM_AGE_NS = 1_000_000_000
+
+
+class Streams:
+    """The agent looks for an internal span with the response's status, such as ASGI's instrumentation makes."""
+
+    def __init__(self, tracer: Tracer) -> None:
+        self._tracer = tracer
+        #: The spans of entry requests that have not been marked.
+        self.requests: weakref.WeakValueDictionary[int, Span] = weakref.WeakValueDictionary()
+
+    def mark(self) -> None:
+        """WSGI's instrumentation puts the status on the request's span when the response begins."""
+        for reference in self.requests.valuerefs():
+            span = reference()
+            if span is None or not span.is_recording() or time.time_ns() < (span.start_time or 0) + _STREAM_AGE_NS:
+                continue
+            attributes = otlp.attributes_of(span)
+            if status := next(filter(None, map(attributes.get, STATUS_KEYS)), None):
+                self.requests.pop(id(span), None)
+                parent = set_span_in_context(span, Context())
+                self._tracer.start_span("http send", parent, attributes={STATUS_KEYS[0]: status}).end()
