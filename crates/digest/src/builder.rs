@@ -6,7 +6,7 @@ use backtrail_model::{Source, Text};
 use backtrail_rules::{Callee, Redactor, failure, name};
 
 use crate::node::{Failure, Node, role};
-use crate::{Call, Digest, NARROW, WIDE};
+use crate::{Call, Digest, MAX_NODES, NARROW, WIDE};
 
 /// OTLP's span kinds.
 const INTERNAL: u8 = 1;
@@ -20,6 +20,8 @@ pub struct Builder {
     digest: Digest,
     /// The spans that made requests since the last reduction.
     callers: Vec<u64>,
+    /// The keys of the replies that had no trail since then. A call that failed to connect records one too.
+    bare_replies: Vec<u32>,
     begins: usize,
     ends: usize,
     has_loose_spans: bool,
@@ -52,10 +54,11 @@ impl Builder {
                 self.callers.push(span);
             }
             Body::Call { .. } => {}
+            Body::Reply { number, trail: [] } => self.bare_replies.push(call_key(header.visit, number)),
             Body::Reply { number, .. } => self.digest.replies.push(call_key(header.visit, number)),
             Body::End { .. } => self.ends += 1,
         }
-        if self.digest.is_full() {
+        if self.digest.is_full() || self.bare_replies.len() > MAX_NODES {
             self.reduce(WIDE);
         }
     }
@@ -100,6 +103,11 @@ impl Builder {
             node.roles |= role::CALLS;
         }
         self.callers.clear();
+        // A call whose span shows that nobody answered stays open, so that its callee's name is kept.
+        let is_silent = |node: &Node| node.failure.as_ref().is_some_and(|failure| failure.is_answered == Some(false));
+        let is_refused = |call: &Call| nodes.iter().any(|node| node.id == call.span && is_silent(node));
+        let is_answer = |key: &u32| !self.digest.calls.iter().any(|call| call.key == *key && is_refused(call));
+        self.digest.replies.extend(self.bare_replies.drain(..).filter(is_answer));
 
         nodes.sort_unstable_by(|a, b| a.key().cmp(&b.key()));
         nodes.dedup_by(|repeat, kept| {

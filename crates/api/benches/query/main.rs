@@ -196,7 +196,8 @@ impl Client {
         let count = facts.len() as u64;
         let end = jiff::Timestamp::from_nanosecond((FIRST_START_UNIX_NS + count * START_STEP_NS).into()).unwrap();
         let matching = |test: Box<dyn Fn(&Facts) -> bool>| (0..count).rev().filter(move |&n| test(&facts[n as usize]));
-        let mut times: [Vec<Duration>; 6] = Default::default();
+        let mut times: [Vec<Duration>; 7] = Default::default();
+        let mut unconfirmed_in_all = 0;
         for _ in 0..rounds {
             self.search(&format!("end={end}"), (0..count).rev(), &mut times[0]).await;
 
@@ -216,9 +217,25 @@ impl Client {
             self.search(&format!("attribute=session.id={id}"), [].into_iter(), &mut times[4]).await;
 
             assert_eq!(self.get(&format!("kinds?end={end}"), &mut times[5]).await["total"], count);
+            let counted = self.get(&format!("kinds?end={end}&service=service-{}", host / 5), &mut times[6]).await;
+            let expected = matching(Box::new(in_service)).count() as u64;
+            let (total, unconfirmed) = (counted["total"].as_u64().unwrap(), counted["unconfirmed"].as_u64().unwrap());
+            assert!(
+                (total - unconfirmed..=total).contains(&expected),
+                "{total} with {unconfirmed} unconfirmed, for {expected}"
+            );
+            unconfirmed_in_all += unconfirmed;
         }
-        let names =
-            ["newest", "host", "service, class and duration", "attribute of one trace", "attribute of none", "kinds"];
+        let names = [
+            "newest",
+            "host",
+            "service, class and duration",
+            "attribute of one trace",
+            "attribute of none",
+            "kinds",
+            "kinds of a service",
+        ];
         names.into_iter().zip(times).for_each(|(name, times)| report(&format!("search: {name}"), times));
+        println!("traces counted without confirmation: {unconfirmed_in_all}");
     }
 }

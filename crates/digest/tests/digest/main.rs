@@ -144,6 +144,14 @@ fn a_killed_service_is_the_cause_and_not_its_caller() {
 }
 
 #[test]
+fn a_refused_call_names_its_service_though_it_records_a_reply() {
+    let refused = call(server("rates", "lookup", 3, 4).lost()).failed("refused").with("http.method", "GET");
+    let case = failed_quote([refused.with("server.address", "10.0.0.9")]);
+    let cause = merged(&case.tree.visits(false), 0).finish(&[], &[case.trigger]).cause.unwrap();
+    assert_eq!((cause.basis, cause.site.service.as_str()), (Basis::Missing, "rates"));
+}
+
+#[test]
 fn a_deadline_names_the_service_that_did_not_answer_and_the_call_that_gave_up() {
     let call = client("Rates/Lookup", 2, 40).failed("").with("rpc.grpc.status_code", "4").unanswered_by("");
     failed_quote([call.over([server("rates", "lookup", 3, 900)]), http_send(45)])
@@ -154,9 +162,9 @@ fn a_deadline_names_the_service_that_did_not_answer_and_the_call_that_gave_up() 
 
 #[test]
 fn a_call_that_was_answered_with_an_error_from_outside_the_fleet_is_a_failure() {
-    let mut bank = call(server("bank", "pay", 3, 20).lost()).http_500();
-    bank = bank.with("http.method", "POST").with("server.address", "bank.example");
-    failed_quote([bank]).blames(Basis::Failure, "gateway call bank: HTTP 500");
+    let bank =
+        call(server("bank", "pay", 3, 45).lost()).with("http.method", "POST").with("server.address", "bank.example");
+    failed_quote([bank.http_500()]).blames(Basis::Failure, "gateway call bank: HTTP 500");
 }
 
 #[test]

@@ -151,7 +151,8 @@ impl Tree {
             }
         }
         if let Some((_, true)) = self.call {
-            visit.add(0, Body::Reply { number, trail: b"" });
+            let trail = if self.children.iter().all(|callee| callee.is_lost) { &b""[..] } else { b"trail" };
+            visit.add(0, Body::Reply { number, trail });
         }
         let span = Span {
             parent_span_id: if parent == 0 { Vec::new() } else { parent.to_be_bytes().into() },
