@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use backtrail_model::proto::{Fields, Value, read_varint};
-use backtrail_model::{Gap, Headline, RootCause, Source, SpanGroup, TriggerNote};
+use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Outline;
@@ -17,6 +17,9 @@ const MAX_DEPTH: u8 = 8;
 pub enum Term<'a> {
     Host(&'a [u8]),
     Service(&'a [u8]),
+    /// A service again, under another hash. A filter that passes a service and both its [`echoes`] is wrong about once
+    /// in a billion times, so counting a service's traces needs no reading. Packs before format 4 have no echoes.
+    Echo(u8, &'a [u8]),
     Operation(&'a [u8]),
     /// A service, and an operation of that service.
     Endpoint(&'a [u8], &'a [u8]),
@@ -43,6 +46,7 @@ impl<'a> Term<'a> {
         match self {
             Self::Host(host) => xxh3_64_with_seed(host, 1),
             Self::Service(service) => xxh3_64_with_seed(service, 2),
+            Self::Echo(number, service) => xxh3_64_with_seed(service, 7 + u64::from(number)),
             Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
             Self::Endpoint(service, operation) => pair(4, xxh3_64(service), xxh3_64(operation)),
             Self::Attribute(key, value) => Key::of(key).with_text(value),
@@ -87,17 +91,22 @@ impl Key {
 
 /// The terms that a seal adds to those of its spans: a host or service that is only named still finds the trace.
 pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each: &mut impl FnMut(Term<'_>)) {
-    each(Term::Service(headline.service.as_bytes()));
-    of_operation(headline.service.as_bytes(), headline.operation.as_bytes(), each);
-    of_cause(&Outline::cause(headline, triggers), each);
+    let cause = Outline::cause(headline, triggers).site;
+    for (service, operation) in [(&headline.service, &headline.operation), (&cause.service, &cause.operation)] {
+        of_service(service, each);
+        of_operation(service.as_bytes(), operation.as_bytes(), each);
+    }
     let hosts = gaps.iter().filter_map(|gap| gap.host.as_ref()).chain(triggers.iter().map(|trigger| &trigger.host));
     hosts.for_each(|host| each(Term::Host(host.as_bytes())));
 }
 
-/// The terms that every trace of a cause's kind has.
-pub fn of_cause(cause: &RootCause, each: &mut impl FnMut(Term<'_>)) {
-    each(Term::Service(cause.site.service.as_bytes()));
-    of_operation(cause.site.service.as_bytes(), cause.site.operation.as_bytes(), each);
+pub fn echoes(service: &[u8]) -> [Term<'_>; 2] {
+    [Term::Echo(0, service), Term::Echo(1, service)]
+}
+
+fn of_service(service: &str, each: &mut impl FnMut(Term<'_>)) {
+    each(Term::Service(service.as_bytes()));
+    echoes(service.as_bytes()).into_iter().for_each(each);
 }
 
 /// The terms of a group's source and spans, with repeats.
@@ -114,7 +123,7 @@ pub(crate) fn of_group_field(service: &[u8], field: (u32, Value<'_>), each: &mut
 
 pub(crate) fn of_source(source: &Source, each: &mut impl FnMut(Term<'_>)) {
     each(Term::Host(source.host.as_bytes()));
-    each(Term::Service(source.service.as_bytes()));
+    of_service(&source.service, each);
     of_attributes(&source.resource, 1, each);
     of_attributes(&source.scope, 3, each);
 }

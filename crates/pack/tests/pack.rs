@@ -237,7 +237,9 @@ fn digest(pack: &[u8]) -> (usize, u64) {
         let content = Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap();
         assert_eq!(content.evidence.unwrap().skeleton, entry.attempt.ticket.0.to_le_bytes());
         for group in content.spans {
-            term::of_group(&group, &mut |term| assert!(filter.contains_hash(salted(term.hash(), entry.trace))));
+            term::of_group(&group, &mut |term| {
+                assert!(matches!(term, term::Term::Echo(..)) || filter.contains_hash(salted(term.hash(), entry.trace)))
+            });
             bytes.extend_from_slice(&group.bytes);
         }
     }

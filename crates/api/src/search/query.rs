@@ -71,6 +71,11 @@ pub(crate) struct Terms {
 /// For each condition, the hashes of the terms that meet it.
 pub(crate) type Hashes = Vec<Vec<u64>>;
 
+/// A bit for each of so many conditions.
+pub(super) fn all_of(conditions: usize) -> u32 {
+    (1 << conditions) - 1
+}
+
 impl Terms {
     pub fn take(params: &mut Params) -> Result<Self, Failure> {
         let (service, operation, host) = (params.text("service")?, params.text("operation")?, params.text("host")?);
@@ -116,14 +121,10 @@ impl Terms {
         hashes
     }
 
-    /// A bit for each condition.
-    fn all(&self) -> u32 {
-        (1 << self.conditions().len()) - 1
-    }
-
-    pub fn are_met_by_cause(&self, opened: &Opened) -> bool {
-        let cause = Outline::cause(&opened.evidence.headline, &opened.evidence.triggers);
-        self.still_unmet(self.all(), |mut each| term::of_cause(&cause, &mut each)) == 0
+    /// Further conditions that, with [`Self::hashes`], make a filter's answer sure. Only a lone service has any.
+    pub fn echoes(&self) -> Hashes {
+        let service = self.service.iter().filter(|_| self.operation.is_none() && self.conditions().len() == 1);
+        service.flat_map(|service| term::echoes(service.as_bytes())).map(|term| vec![term.hash()]).collect()
     }
 
     /// Of the conditions whose bits are set in `unmet`, those that no term from `walk` meets.
@@ -142,7 +143,7 @@ impl Terms {
     /// Reads only the entries that may help, and only until every condition is met.
     pub async fn are_met_by(&self, opened: &Opened) -> Result<bool, Unavailable> {
         let evidence = &opened.evidence;
-        let mut unmet = self.still_unmet(self.all(), |mut each| {
+        let mut unmet = self.still_unmet(all_of(self.conditions().len()), |mut each| {
             term::of_seal(&evidence.headline, &evidence.triggers, &evidence.gaps, &mut each);
         });
         let mut contents = opened.contents_with_any(self.hashes().concat());

@@ -116,8 +116,8 @@ impl Draft {
         self.size += ROW_LEN;
     }
 
-    /// Calls `each` for every row, latest commit first, saying whether its filters may meet every condition.
-    pub fn scan(&self, hashes: &Hashes, each: impl FnMut(Row, bool)) {
+    /// Calls `each` for every row, latest commit first, with a bit for each condition that its filters may meet.
+    pub fn scan(&self, hashes: &Hashes, each: impl FnMut(Row, u32)) {
         let mut met = vec![0; self.rows.len() / ROW_LEN];
         for (condition, hash) in numbered(hashes) {
             for (&blocks, filters) in &self.filters {
@@ -127,7 +127,7 @@ impl Draft {
                 probe(&column, hash, filters.owners.iter().copied(), &self.rows, condition, &mut met);
             }
         }
-        each_row(&self.rows, &met, hashes, each);
+        each_row(&self.rows, &met, each);
     }
 
     /// The range of the times by which its rows are listed.
@@ -214,7 +214,7 @@ impl Segment {
     }
 
     /// As [`Draft::scan`]. `buffers` is scratch space.
-    pub fn scan(&self, hashes: &Hashes, buffers: &mut [Vec<u8>; 3], each: impl FnMut(Row, bool)) -> io::Result<()> {
+    pub fn scan(&self, hashes: &Hashes, buffers: &mut [Vec<u8>; 3], each: impl FnMut(Row, u32)) -> io::Result<()> {
         let [rows, owners, column] = buffers;
         let (file, mut offset, mut met) = (File::open(&self.path)?, self.rows_offset, vec![0; self.table.rows]);
         let rows = read_part(&file, &mut offset, self.table.rows * ROW_LEN, rows)?;
@@ -233,7 +233,7 @@ impl Segment {
                 offset += blocks as u64 * column_len;
             }
         }
-        each_row(rows, &met, hashes, each);
+        each_row(rows, &met, each);
         Ok(())
     }
 }
@@ -281,7 +281,6 @@ fn probe(
     }
 }
 
-fn each_row(rows: &[u8], met: &[u32], hashes: &Hashes, mut each: impl FnMut(Row, bool)) {
-    let all = (1 << hashes.len()) - 1;
-    rows.as_chunks().0.iter().zip(met).rev().for_each(|(row, &met)| each(Row::read(row), met == all));
+fn each_row(rows: &[u8], met: &[u32], mut each: impl FnMut(Row, u32)) {
+    rows.as_chunks().0.iter().zip(met).rev().for_each(|(row, &met)| each(Row::read(row), met));
 }

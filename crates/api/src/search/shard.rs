@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::index::{Index, View};
-use super::query::{Bounds, Hashes, Terms};
+use super::query::{Bounds, Hashes, Terms, all_of};
 use super::segment::{Row, Segment};
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
@@ -144,9 +144,9 @@ struct Best<'a> {
 
 impl Best<'_> {
     #[inline]
-    fn offer(&mut self, row: Row, may_match: bool) {
+    fn offer(&mut self, row: Row, met: u32) {
         let candidate = row.candidate();
-        if may_match
+        if met == all_of(self.seek.hashes.len())
             && self.dropped <= Some(candidate.key)
             && self.seek.bounds.admit(&row.outline)
             && self.seek.below.is_none_or(|below| candidate.key < below)
@@ -171,7 +171,7 @@ impl View {
     fn seek(&self, seek: &Seek) -> Result<Candidates, Unreadable> {
         let deadline = Instant::now() + SCAN_LIMIT;
         let mut best = Best { seek, heap: BinaryHeap::new(), dropped: None };
-        self.draft.scan(&seek.hashes, |row, may_match| best.offer(row, may_match));
+        self.draft.scan(&seek.hashes, |row, met| best.offer(row, met));
 
         let ceiling = seek.below.map_or(u64::MAX, |below| below.unix_ns);
         let mut segments: Vec<_> = self.overlapping(&seek.bounds).collect();
@@ -186,7 +186,7 @@ impl View {
                 unscanned = Some(Key { unix_ns: newest + 1, trace: TraceId::default() });
                 break;
             }
-            let scanned = segment.scan(&seek.hashes, &mut buffers, |row, may_match| best.offer(row, may_match));
+            let scanned = segment.scan(&seek.hashes, &mut buffers, |row, met| best.offer(row, met));
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
         // Revisions of one trace share a key, and a key's latest revisions are the ones kept. Only one that was

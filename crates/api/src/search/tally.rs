@@ -9,10 +9,11 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::index::View;
+use super::query::all_of;
 use super::segment::Row;
 use super::shard::{Candidate, SCAN_LIMIT, Unreadable};
 use super::timeline::{Buckets, Timeline, covering};
-use super::{Bounds, LOOKUPS_AT_ONCE, Terms, open};
+use super::{Bounds, Terms, open};
 use crate::reader::Reader;
 use crate::{Revision, Unavailable};
 
@@ -22,6 +23,8 @@ const MAX_KINDS: usize = 10_000;
 const MAX_CONFIRMED: usize = 10_000;
 /// The most rows that are kept in memory in case they are to be confirmed.
 const MAX_HELD: usize = 100_000;
+/// The rows that are confirmed between two looks at the clock.
+const BATCH: usize = 256;
 const READS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +87,18 @@ pub(super) struct Tallies {
 }
 
 impl Tallies {
+    #[inline]
+    fn add(&mut self, row: &Row, timeline: &Timeline) {
+        let kind = Some(row.outline.kind);
+        let kind = kind.filter(|_| self.kinds.len() < MAX_KINDS || self.kinds.contains_key(&kind));
+        self.kinds.entry(kind).or_insert_with(|| Tally::empty(row)).add(row, timeline);
+    }
+
+    fn add_unconfirmed(&mut self, row: &Row, timeline: &Timeline) {
+        self.add(row, timeline);
+        self.unconfirmed += 1;
+    }
+
     pub fn absorb(&mut self, other: Self) {
         self.range_unix_ns = self.range_unix_ns.take().into_iter().chain(other.range_unix_ns).reduce(covering);
         self.unconfirmed += other.unconfirmed;
@@ -94,18 +109,21 @@ impl Tallies {
     }
 }
 
-/// The counts of the traces whose filters may meet the terms.
+/// What a scan of the index found.
 pub(super) struct Census {
     tallies: Tallies,
     timeline: Timeline,
-    /// Where there are terms: each kind's first rows.
-    held: HashMap<Option<u64>, Vec<Row>>,
+    /// The rows whose filters may meet the terms, and which are not counted yet.
+    held: Vec<Row>,
     deadline: Instant,
 }
 
 impl View {
     pub(super) fn census(&self, bounds: &Bounds, terms: &Terms) -> Result<Census, Unreadable> {
-        let (deadline, hashes) = (Instant::now() + SCAN_LIMIT, terms.hashes());
+        let (deadline, needed, echoes) = (Instant::now() + SCAN_LIMIT, terms.hashes(), terms.echoes());
+        let hashes = [&needed[..], &echoes].concat();
+        let sure = (needed.is_empty() || !echoes.is_empty()).then_some(all_of(hashes.len()));
+        let needed = all_of(needed.len());
         let times = self.overlapping(bounds).map(|segment| segment.table.times.clone()).chain(self.draft.times());
         let within_bounds =
             |unix_ns: u64| unix_ns.max(*bounds.active_unix_ns.start()).min(*bounds.active_unix_ns.end());
@@ -113,24 +131,25 @@ impl View {
             times.reduce(covering).map(|times| within_bounds(*times.start())..=within_bounds(*times.end()));
         let timeline = Timeline::over(range_unix_ns.clone().unwrap_or(0..=0));
 
-        let (mut tallies, mut held) =
-            (Tallies { range_unix_ns, ..Tallies::default() }, HashMap::<_, Vec<Row>>::default());
-        let (mut superseded, mut held_count) = (HashSet::default(), 0);
+        let mut tallies = Tallies { range_unix_ns, ..Tallies::default() };
+        let (mut superseded, mut held) = (HashSet::default(), Vec::new());
         // Rows come latest commit first, so a revision is met before the one that it replaces.
-        let mut count = |row: Row, may_match: bool| {
+        let mut count = |row: Row, met: u32| {
             let is_superseded =
                 if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
-            if is_superseded || !may_match || row.position < self.oldest_position || !bounds.admit(&row.outline) {
+            if is_superseded
+                || met & needed != needed
+                || row.position < self.oldest_position
+                || !bounds.admit(&row.outline)
+            {
                 return;
             }
-            let kind = Some(row.outline.kind);
-            let kind = kind.filter(|_| tallies.kinds.len() < MAX_KINDS || tallies.kinds.contains_key(&kind));
-            let tally = tallies.kinds.entry(kind).or_insert_with(|| Tally::empty(&row));
-            tally.add(&row, &timeline);
-            if !hashes.is_empty() && (tally.count == 1 || tally.count <= MAX_CONFIRMED as u64 && held_count < MAX_HELD)
-            {
-                held.entry(kind).or_default().push(row);
-                held_count += 1;
+            if Some(met) == sure {
+                tallies.add(&row, &timeline);
+            } else if held.len() < MAX_HELD {
+                held.push(row);
+            } else {
+                tallies.add_unconfirmed(&row, &timeline);
             }
         };
         self.draft.scan(&hashes, &mut count);
@@ -147,40 +166,17 @@ impl View {
 }
 
 impl Census {
-    /// Takes out the filters' false positives. Small kinds go first, since one wrong trace changes them most.
+    /// Reads the held rows' traces, and counts those that meet the terms. Rare kinds go first, since one false
+    /// positive changes them most.
     pub async fn confirm(mut self, reader: &Reader, terms: &Terms) -> Result<Tallies, Unavailable> {
-        let mut kinds: Vec<(Option<u64>, Vec<Row>)> = std::mem::take(&mut self.held).into_iter().collect();
-        kinds.sort_unstable_by_key(|(kind, _)| (self.tallies.kinds[kind].count, *kind));
-        let mut reads_left = MAX_CONFIRMED;
-        for (kind, rows) in kinds {
-            let count = self.tallies.kinds[&kind].count;
-            if kind.is_some() && self.has_time() && is_met_by_cause(reader, terms, &rows[0]).await? {
-                continue;
-            }
-            let is_affordable = rows.len() as u64 == count && rows.len() <= reads_left;
-            if is_affordable && let Some(confirmed) = self.matching(reader, terms, &rows).await? {
-                reads_left -= rows.len();
-                self.tallies.kinds.remove(&kind);
-                for row in &confirmed {
-                    self.tallies.kinds.entry(kind).or_insert_with(|| Tally::empty(row)).add(row, &self.timeline);
-                }
-            } else {
-                self.tallies.unconfirmed += count;
-            }
-        }
-        Ok(self.tallies)
-    }
-
-    fn has_time(&self) -> bool {
-        Instant::now() < self.deadline
-    }
-
-    /// The rows that meet the terms, or `None` if time ran out.
-    async fn matching(&self, reader: &Reader, terms: &Terms, rows: &[Row]) -> Result<Option<Vec<Row>>, Unavailable> {
-        let mut matching = Vec::new();
-        for batch in rows.chunks(LOOKUPS_AT_ONCE) {
-            if !self.has_time() {
-                return Ok(None);
+        let mut sizes = HashMap::<u64, usize>::default();
+        self.held.iter().for_each(|row| *sizes.entry(row.outline.kind).or_default() += 1);
+        // Neighbours in the log share blocks, which the reader keeps.
+        self.held.sort_unstable_by_key(|row| (sizes[&row.outline.kind].ilog2(), row.position));
+        let mut read = 0;
+        for batch in self.held[..self.held.len().min(MAX_CONFIRMED)].chunks(BATCH) {
+            if read > 0 && Instant::now() > self.deadline {
+                break;
             }
             let traces: Vec<_> = batch.iter().map(|row| row.trace).collect();
             let check = async |(row, revisions): (Row, Result<Vec<Revision>, Unavailable>)| {
@@ -190,14 +186,10 @@ impl Census {
             let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
             let checked: Vec<Option<Row>> =
                 stream::iter(lookups).map(check).buffer_unordered(READS_AT_ONCE).boxed().try_collect().await?;
-            matching.extend(checked.into_iter().flatten());
+            checked.iter().flatten().for_each(|row| self.tallies.add(row, &self.timeline));
+            read += batch.len();
         }
-        Ok(Some(matching))
+        self.held[read..].iter().for_each(|row| self.tallies.add_unconfirmed(row, &self.timeline));
+        Ok(self.tallies)
     }
-}
-
-/// Whether the row's cause alone meets the terms. Then so does every trace of its kind, however many there are.
-async fn is_met_by_cause(reader: &Reader, terms: &Terms, row: &Row) -> Result<bool, Unavailable> {
-    let revisions = reader.revisions(&[row.trace]).await.remove(0)?;
-    Ok(open(reader, row.candidate(), revisions).await?.is_some_and(|opened| terms.are_met_by_cause(&opened)))
 }

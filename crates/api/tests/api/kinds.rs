@@ -73,6 +73,18 @@ async fn two_outages_and_a_trickle_get_their_true_counts_and_times() {
 }
 
 #[tokio::test]
+async fn counting_a_services_traces_does_not_read_them() {
+    let node = Node::start().await;
+    (1..=200).for_each(|trace| _ = node.put(&[failure(trace, 0, "rates", "x")]));
+    let bytes_read = async |query: &str| {
+        node.store.state().bytes_read = 0;
+        assert_eq!(node.ok(&format!("/api/v1/kinds?{query}")).await["total"], 200);
+        node.store.state().bytes_read
+    };
+    assert_eq!(bytes_read("service=auth").await, bytes_read("").await);
+}
+
+#[tokio::test]
 async fn a_count_leaves_out_what_only_the_index_would_match() {
     let node = Node::start().await;
     let with_gap = |trace| Seal { gaps: vec![gap("late", GapReason::Running, 0)], ..failure(trace, 0, "rates", "x") };
