@@ -46,7 +46,7 @@ nothing, and the trace is `unverified` rather than wrongly complete.
 
 Counting client spans instead would make every database query an unanswered call.
 
-## What is still open
+## What replaced it
 
-A process that is killed within 200 ms of taking a request says nothing about it. Its caller's record names the gap,
-unless another receiver of the same call matched it.
+A process that was killed within 200 ms of taking a request said nothing about it. [Spools](plugin-spools.md) closed that hole, and
+they now carry the stamps described here.
