@@ -69,6 +69,11 @@ pub enum Note {
     Expire(Horizon),
 }
 
+pub fn membership_of(entry: &Entry) -> Option<Membership> {
+    let EntryPayload::Membership(nodes) = &entry.payload else { return None };
+    Some(Membership::new(Some(entry.log_id), nodes.clone()))
+}
+
 /// About the memory that an entry takes.
 pub fn entry_len(entry: &Entry) -> usize {
     256 + Command::of(entry).map_or(0, |command| command.note.len() + command.pack.len())

@@ -21,7 +21,7 @@ use super::segment::{self, Segment};
 use super::small;
 use super::writer::{self, Job};
 use crate::hearing::Testimony;
-use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len};
+use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len, membership_of};
 
 /// A written entry stays in memory until it is applied and every follower has it, within these bounds.
 const RECENT_BYTES: usize = 64 << 20;
@@ -81,7 +81,7 @@ pub(super) struct State {
     /// Entries up to here can no longer be read. It trails the base until Raft has done with them.
     purged: Option<LogId>,
     vote: Option<Vote>,
-    /// The membership that this replica knew when it was dropped from the group.
+    /// A membership that this replica learned from others: as it rejoined, or when it was dropped from the group.
     parting: Membership,
     pub committed: Option<LogId>,
     /// No entry before this index is wanted in memory.
@@ -121,7 +121,7 @@ impl State {
     fn membership_at(&self, index: u64) -> Membership {
         let unwritten = self.recent.iter().rev().take_while(|(entry, _)| entry.log_id.index >= self.durable_next());
         let written = self.segments.iter().rev().flat_map(|segment| segment.memberships.iter().rev().cloned());
-        let mut all = unwritten.filter_map(|(entry, _)| segment::membership(entry)).chain(written);
+        let mut all = unwritten.filter_map(|(entry, _)| membership_of(entry)).chain(written);
         let found = all.find(|membership| membership.log_id().index() <= Some(index));
         found.filter(|found| found.log_id().index() > self.base.last.index()).unwrap_or(self.base.membership.clone())
     }
@@ -195,6 +195,15 @@ impl Log {
         let known = [state.membership_at(u64::MAX), state.parting.clone()];
         let membership = known.into_iter().max_by_key(|membership| *membership.log_id()).unwrap_or_default();
         Testimony { vote: state.vote, last: state.last(), membership }
+    }
+
+    /// Keeps a membership for this replica's testimony, if it is newer than any that the replica has.
+    pub fn remember(&self, membership: Membership) -> io::Result<()> {
+        if membership.log_id() > self.testimony().membership.log_id() {
+            small::save(&self.shared.dir.join("parting"), &membership)?;
+            self.shared.state.lock().parting = membership;
+        }
+        Ok(())
     }
 
     pub fn vote(&self) -> Option<Vote> {

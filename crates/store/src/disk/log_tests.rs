@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use super::log::{Base, Limits, Log, ReadError};
 use super::segment;
-use crate::raft::{Command, Entry, log_id};
+use crate::raft::{Command, Entry, founding_entry, log_id, membership_of};
 
 fn open(dir: &Path) -> Log {
     Log::open(dir, Limits { bytes: 40_000, age: Duration::MAX }, File::open(dir).unwrap().into()).unwrap()
@@ -101,4 +101,16 @@ async fn the_old_entries_end_at_the_first_young_one_and_a_date_from_the_future_h
     log.set_committed(log.last());
     assert_eq!([10, 11, 21, 41].map(|before_us| log.last_older(0, before_us, 100)), [None, Some(2), Some(4), Some(6)]);
     assert_eq!((log.last_older(6, 50, 100), log.last_older(0, 10_000, 20_000)), (None, Some(8)));
+}
+
+#[tokio::test]
+async fn a_membership_that_was_heard_outlives_a_restart_in_the_middle_of_catching_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let (alone, grown) =
+        (founding_entry(log_id(0, 0, 0), &["a".into()]), founding_entry(log_id(1, 1, 5), &["a".into(), "b".into()]));
+    let (log, heard) = (open(dir.path()), membership_of(&grown).unwrap());
+    log.remember(heard.clone()).unwrap();
+    log.append(vec![alone], || {});
+    log.close().await;
+    assert_eq!(open(dir.path()).testimony().membership, heard);
 }

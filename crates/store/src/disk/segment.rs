@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::{self, Header, PAGE, Pages};
 use super::small;
-use crate::raft::{Entry, LogId, Membership};
+use crate::raft::{Entry, LogId, Membership, membership_of};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Segment {
@@ -88,7 +88,7 @@ impl Segment {
         if self.leaders.last().is_none_or(|last| last.leader_id != entry.log_id.leader_id) {
             self.leaders.push(entry.log_id);
         }
-        self.memberships.extend(membership(entry));
+        self.memberships.extend(membership_of(entry));
         self.newest_unix_us = self.newest_unix_us.max(unix_us);
     }
 
@@ -112,11 +112,6 @@ impl Segment {
         small::save(&table_path(dir, self.first), self).ok();
         Ok(())
     }
-}
-
-pub fn membership(entry: &Entry) -> Option<Membership> {
-    let EntryPayload::Membership(nodes) = &entry.payload else { return None };
-    Some(Membership::new(Some(entry.log_id), nodes.clone()))
 }
 
 pub fn path(dir: &Path, first: u64) -> PathBuf {

@@ -96,7 +96,7 @@ async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replica>> 
 }
 
 impl Replica {
-    fn open(context: Arc<Context>, group: Group) -> io::Result<Arc<Self>> {
+    pub(super) fn open(context: Arc<Context>, group: Group) -> io::Result<Arc<Self>> {
         let is_shard = context.view.layout().is_some_and(|layout| group < layout.shards());
         let limits = Limits {
             bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
@@ -116,6 +116,7 @@ impl Replica {
             expiring: <_>::default(),
             unsaved_bytes: <_>::default(),
             applied: <_>::default(),
+            applied_membership: <_>::default(),
             appended: <_>::default(),
             raft: <_>::default(),
             floor: <_>::default(),
@@ -202,11 +203,13 @@ impl Replica {
         judge(self.context.id, &heard, &self.context.abandoned.lock())
     }
 
-    async fn hear(&self, opened: Instant) -> io::Result<()> {
+    async fn hear(self: &Arc<Self>, opened: Instant) -> io::Result<()> {
         let (context, began) = (&self.context, Instant::now());
         loop {
             match self.finding(opened) {
-                Finding::Join { vote, floor } => {
+                Finding::Join { vote, floor, membership } => {
+                    let replica = self.clone();
+                    blocking(move || replica.log.remember(membership)).await?;
                     *self.floor.lock() = floor;
                     return match vote.filter(|vote| self.log.vote() != Some(*vote)) {
                         Some(vote) => self.log.save_vote(vote).await,

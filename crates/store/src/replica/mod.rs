@@ -9,6 +9,8 @@ mod life;
 mod network;
 mod pipeline;
 mod storage;
+#[cfg(test)]
+mod storage_tests;
 
 use std::io;
 use std::ops::Range;
@@ -35,7 +37,7 @@ use crate::fleet::Fleet;
 use crate::layout::Layout;
 use crate::node::Context;
 use crate::protocol::{Inner, ReplicaStatus, Request};
-use crate::raft::{Command, Entry, Group, LogId, Note, Types};
+use crate::raft::{Command, Entry, Group, LogId, Membership, Note, Types, membership_of};
 use crate::rpc::Message;
 use crate::shard::{self, History, Horizon, Key, Placed};
 use crate::{blocking, unavailable};
@@ -54,6 +56,8 @@ pub struct Replica {
     /// The bytes of pack heads applied since the index was last saved, which a restart would read again.
     unsaved_bytes: AtomicU64,
     applied: watch::Sender<Option<LogId>>,
+    /// The newest membership among the applied entries.
+    applied_membership: Mutex<Membership>,
     /// Wakes the appends that have overtaken an earlier one.
     appended: Notify,
     raft: OnceLock<Raft>,
@@ -120,6 +124,8 @@ impl Replica {
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         if let Some(command) = Command::of(entry) {
             self.apply_command(command, entry.log_id.index)?;
+        } else if let Some(membership) = membership_of(entry) {
+            *self.applied_membership.lock() = membership;
         }
         if Command::of(entry).is_none_or(|command| command.pack.is_empty()) {
             self.expiring.pass_over(entry.log_id.index);
@@ -160,6 +166,7 @@ impl Replica {
             state.layout.iter().for_each(|layout| self.context.view.offer(layout));
             *self.fleet.lock() = state;
         }
+        *self.applied_membership.lock() = last.map(|id| self.log.membership_at(id.index)).unwrap_or_default();
         self.log.set_committed(last);
         self.applied.send_replace(last);
         Ok(())

@@ -32,19 +32,18 @@ impl RaftLogReader<Types> for Storage {
             Bound::Excluded(&end) => end,
             Bound::Unbounded => u64::MAX,
         };
-        next = next.max(self.0.log.purged().next_index());
         let mut entries = Vec::new();
-        loop {
+        next = next.max(self.0.log.purged().next_index());
+        while next < end.min(self.0.log.last().next_index()) {
             let more = self.limited_get_log_entries(next, end).await?;
-            if more.is_empty() {
-                return Ok(entries);
-            }
             next += more.len() as u64;
             entries.extend(more);
         }
+        Ok(entries)
     }
 
-    /// Waits for as long as a damaged entry cannot be repaired: an error would stop the whole replica.
+    /// The library forbids an empty answer, and asks only for entries that it has not purged or truncated. So an absent
+    /// entry is an error, which has the replica opened again. A damaged one is waited for until it is repaired.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         if start >= end {
             return Ok(Vec::new());
@@ -52,7 +51,7 @@ impl RaftLogReader<Types> for Storage {
         loop {
             match self.0.entries(start..end).await {
                 Ok(entries) => return Ok(entries),
-                Err(ReadError::Absent) => return Ok(Vec::new()),
+                Err(ReadError::Absent) => return Err(io::Error::other(format!("the log lacks entry {start}"))),
                 Err(ReadError::Damaged(id)) if self.0.closing.is_cancelled() => {
                     return Err(io::Error::other(format!("entry {id} is damaged")));
                 }
@@ -110,8 +109,7 @@ impl RaftStateMachine<Types> for Storage {
     type SnapshotBuilder = NextBase;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        let applied = self.0.applied();
-        Ok((applied, applied.map(|id| self.0.log.membership_at(id.index)).unwrap_or_default()))
+        Ok((self.0.applied(), self.0.applied_membership.lock().clone()))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -131,12 +129,15 @@ impl RaftStateMachine<Types> for Storage {
     /// A shard's snapshot stands for its expired entries only, so a new replica gets every other one from the log.
     async fn get_snapshot_builder(&mut self) -> NextBase {
         let replica = self.0.clone();
-        let (last, state) = match replica.index {
-            Some(_) => (replica.spent().min(replica.applied()), crate::encode(&replica.horizon()).into()),
-            None => (replica.applied(), crate::encode(&*replica.fleet.lock()).into()),
+        let base = if replica.index.is_some() {
+            let last = replica.spent().min(replica.applied());
+            let membership = last.map(|id| replica.log.membership_at(id.index)).unwrap_or_default();
+            Base { last, membership, state: crate::encode(&replica.horizon()).into() }
+        } else {
+            let (last, membership) = (replica.applied(), replica.applied_membership.lock().clone());
+            Base { last, membership, state: crate::encode(&*replica.fleet.lock()).into() }
         };
-        let membership = last.map(|id| replica.log.membership_at(id.index)).unwrap_or_default();
-        NextBase { replica, base: Base { last, membership, state } }
+        NextBase { replica, base }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, state: Bytes) -> io::Result<()> {

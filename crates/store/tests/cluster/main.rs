@@ -4,6 +4,7 @@ mod expiry;
 mod faults;
 mod harness;
 mod membership;
+mod old_disks;
 mod service;
 mod space;
 mod upgrade;

@@ -4,6 +4,11 @@
 //! acknowledged. Every quorum that it was part of had another voter in it. So before it takes any part in Raft it hears
 //! from every other voter, adopts their highest vote, and from then on backs no candidate whose log is behind theirs.
 
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod model_tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -24,7 +29,10 @@ pub enum Finding {
     /// The addresses of the voters still to be heard. None are named while no replica knows of the group.
     Waiting(Vec<String>),
     /// Start with this vote. Stand or vote only for a log that reaches `floor`.
-    Join { vote: Option<Vote>, floor: Option<LogId> },
+    ///
+    /// Testify to `membership` from now on, also after a restart. A replica that catches up passes through the group's
+    /// old memberships, and one of those may have no other voter to hear from.
+    Join { vote: Option<Vote>, floor: Option<LogId>, membership: Membership },
     /// Abandoned nodes took the quorum with them, and this replica has the best log that is left: it founds the group
     /// anew in this term.
     Refound { term: u64 },
@@ -57,7 +65,7 @@ pub fn judge(me: u64, heard: &BTreeMap<u64, Testimony>, abandoned: &BTreeSet<u64
     let floor = heard.iter().filter(|(id, _)| is_awaited(id)).filter_map(|(_, one)| one.last).max();
     // It may have forgotten entries that it proposed, so it never leads again in a term that it led before.
     let vote = vote.map(|vote| Vote { committed: vote.committed && vote.leader_id.node_id != me, ..vote });
-    Finding::Join { vote, floor }
+    Finding::Join { vote, floor, membership: membership.clone() }
 }
 
 #[cfg(test)]
@@ -87,7 +95,7 @@ mod tests {
         for a in [Testimony::default(), disk(1, "b", "abc", 0, 3)] {
             assert_eq!(a_finds(&[("a", a.clone()), ("b", b.clone())], ""), Finding::Waiting(vec!["c".into()]));
             let found = a_finds(&[("a", a), ("b", b.clone()), ("c", c.clone())], "");
-            assert_eq!(found, Finding::Join { vote: c.vote, floor: c.last });
+            assert_eq!(found, Finding::Join { vote: c.vote, floor: c.last, membership: c.membership.clone() });
         }
     }
 
@@ -102,14 +110,21 @@ mod tests {
         let a = disk(1, "b", "abc", 0, 3);
         for (b, abandoned) in [(disk(1, "b", "ab", 5, 9), ""), (disk(1, "b", "abc", 0, 9), "c")] {
             let found = a_finds(&[("a", a.clone()), ("b", b.clone())], abandoned);
-            assert_eq!(found, Finding::Join { vote: b.vote, floor: b.last });
+            assert_eq!(found, Finding::Join { vote: b.vote, floor: b.last, membership: b.membership });
         }
     }
 
     #[test]
     fn a_former_leader_does_not_resume_its_term() {
         let all = ["a", "b", "c"].map(|name| (name, disk(4, "a", "abc", 0, 9)));
-        assert_eq!(a_finds(&all, ""), Finding::Join { vote: Some(Vote::new(4, node_id("a"))), floor: all[0].1.last });
+        assert_eq!(
+            a_finds(&all, ""),
+            Finding::Join {
+                vote: Some(Vote::new(4, node_id("a"))),
+                floor: all[0].1.last,
+                membership: all[0].1.membership.clone()
+            }
+        );
     }
 
     #[test]
