@@ -210,6 +210,13 @@ impl Log {
         self.shared.state.lock().vote
     }
 
+    /// The index of the first entry that is not purged, if there is any.
+    pub fn first(&self) -> u64 {
+        let state = self.shared.state.lock();
+        let unwritten = state.recent.front().map(|(entry, _)| entry.log_id.index);
+        state.segments.front().map(|segment| segment.first).or(unwritten).unwrap_or(0).max(state.purged.next_index())
+    }
+
     pub fn last(&self) -> Option<LogId> {
         self.shared.state.lock().last()
     }

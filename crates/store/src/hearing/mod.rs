@@ -3,6 +3,8 @@
 //! A replica cannot tell that its disk is old or empty, so it may have forgotten votes that it cast and entries that it
 //! acknowledged. Every quorum that it was part of had another voter in it. So before it takes any part in Raft it hears
 //! from every other voter, adopts their highest vote, and from then on backs no candidate whose log is behind theirs.
+//!
+//! `model` checks the rule, and docs/store.md says how it departs from the Raft library's advice.
 
 #[cfg(test)]
 mod model;

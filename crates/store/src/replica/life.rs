@@ -36,6 +36,9 @@ const SAVE_TIME: Duration = Duration::from_secs(30);
 /// A replica is erased once the group has done without it for this long.
 const ERASE_AFTER: Duration = Duration::from_secs(3);
 
+/// Every node that knows of this one calls it within this time, even one that first has to give up a dead connection.
+const CALLERS_PATIENCE: Duration = Duration::from_millis(2500);
+
 /// Why a replica closes.
 enum End {
     Stop,
@@ -187,8 +190,13 @@ impl Replica {
 
     /// By the statuses asked for since `opened`.
     fn finding(&self, opened: Instant) -> Finding {
+        // A used disk that knows no other node may be a copy from before the cluster grew. The others will then call.
+        let peers = self.context.view.peers();
+        if peers.len() == 1 && self.log.vote().is_some() && self.context.started.elapsed() < CALLERS_PATIENCE {
+            return Finding::Waiting(Vec::new());
+        }
         let mut heard = BTreeMap::new();
-        for seen in self.context.view.peers().iter().map(|peer| peer.seen()) {
+        for seen in peers.iter().map(|peer| peer.seen()) {
             let Some(status) = seen.fresh() else {
                 if seen.was_tried { continue } else { return Finding::Waiting(Vec::new()) }
             };
@@ -250,6 +258,7 @@ impl Replica {
             enable_elect: self.log.last() >= *self.floor.lock(),
             enable_pre_vote: Some(true),
             enable_leader_restore: Some(false),
+            // The library leaves the safety of this to its user. `hearing` provides it.
             allow_log_reversion: Some(true),
             backoff: Some("50ms 100ms 200ms 200ms 200ms".into()),
             install_snapshot_timeout: 30_000,

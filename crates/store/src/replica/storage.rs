@@ -33,7 +33,7 @@ impl RaftLogReader<Types> for Storage {
             Bound::Unbounded => u64::MAX,
         };
         let mut entries = Vec::new();
-        next = next.max(self.0.log.purged().next_index());
+        next = next.max(self.0.log.first());
         while next < end.min(self.0.log.last().next_index()) {
             let more = self.limited_get_log_entries(next, end).await?;
             next += more.len() as u64;
