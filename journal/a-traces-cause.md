@@ -41,6 +41,8 @@ Each test case runs with 200 random splits, repeats and orders, and with the dig
 - **"A call with no reply was not answered."** A repeated call record outlived its reply, and a refused connection records a
   reply. The client span's own status code now decides where it has one.
 - **"A queue task's spans share its visit."** A stock SDK's do not. They are now recognised by their process and time.
+- **"A failed callee explains its caller's failure."** Two real FastAPI services showed otherwise: three requests timed out, and were counted
+  under the 503 that their callee gave half a second later. A callee that outlasts a call with no answer is now `missing`.
 
 ## Where the spans cannot tell
 

@@ -134,9 +134,12 @@ impl Node {
     }
 }
 
-/// The child whose failure became its parent's. A consumer's failure never does.
+/// The child whose failure became its parent's. A consumer's failure never does, nor one that came after its caller
+/// had given up.
 fn failed_child<'a>(nodes: &'a [Node], parent: &Node) -> Option<&'a Node> {
-    let children = nodes[node::children(nodes, parent.id)].iter();
+    let gave_up = parent.failure.as_ref().is_some_and(|failure| failure.is_answered == Some(false));
+    let is_in_time = |child: &&Node| !gave_up || child.duration_ns <= parent.duration_ns;
+    let children = nodes[node::children(nodes, parent.id)].iter().filter(is_in_time);
     decisive(children.filter(|child| child.failure.is_some() && !child.is(role::CONSUMER) && child.id != parent.id))
 }
 

@@ -154,7 +154,7 @@ fn a_refused_call_names_its_service_though_it_records_a_reply() {
 #[test]
 fn a_deadline_names_the_service_that_did_not_answer_and_the_call_that_gave_up() {
     let call = client("Rates/Lookup", 2, 40).failed("").with("rpc.grpc.status_code", "4").unanswered_by("");
-    failed_quote([call.over([server("rates", "lookup", 3, 900)]), http_send(45)])
+    failed_quote([call.over([server("rates", "lookup", 3, 900).failed("cancelled")]), http_send(45)])
         .blames(Basis::Missing, "rates lookup: gRPC 4")
         .gives(id("Rates/Lookup", 2), |it| it.cause.unwrap().site.span)
         .is_listed_as("gateway quote", 900, Some(50));
