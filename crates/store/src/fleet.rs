@@ -3,6 +3,8 @@
 //! [`Fleet`] is replicated, and changes only by [`Fleet::sync`] and [`Fleet::trigger`]. [`Dispatcher`] lives on the
 //! leader alone, and may be lost at any time.
 
+mod dispatcher;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
@@ -10,8 +12,10 @@ use backtrail_api::FleetHost;
 use backtrail_model::{
     Class, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RosterEntry, Text, TraceId, Trigger, TriggerId,
 };
-use backtrail_wire::store::{Manual, ManualOutcome, Sync, Synced};
+use backtrail_wire::store::{ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
+
+pub use self::dispatcher::Dispatcher;
 
 /// A host that is silent for this long has departed, and its pending triggers count as `origin_lost`.
 pub const EXPIRE_MS: u64 = 5 * 60_000;
@@ -25,7 +29,6 @@ const KEPT_EPOCHS: usize = 8;
 const KEPT_OUTCOMES: usize = 4096;
 /// The most that one sync adds to the fleet's clock, so that hosts do not expire while no coordinator could hear them.
 const LONGEST_STEP_MS: u64 = 2000;
-const HANDOVER_MS: u64 = 700;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fleet {
@@ -253,60 +256,6 @@ fn add(mut sum: Ledger, more: Ledger) -> Ledger {
         sums.zip(more).for_each(|(sum, more)| *sum = sum.saturating_add(more));
     }
     sum
-}
-
-/// Screens the coordinators' registrations, and gives each pending manual trigger to one coordinator.
-#[derive(Clone, Debug, Default)]
-pub struct Dispatcher {
-    synced_ms: BTreeMap<Text, u64>,
-    /// Each trigger's coordinator, and when the first one got it.
-    owners: BTreeMap<u64, (Text, u64)>,
-    /// For each host that a coordinator wants to give a new pool: the present one, and a roster version that has it.
-    contested: BTreeMap<HostId, (Epoch, u64)>,
-}
-
-impl Dispatcher {
-    /// Drops each registration that would replace a pool which its coordinator may not have known of. Epochs have no
-    /// order, so a delayed one could otherwise mark the live pool as lost. The coordinator gets the roster, and repeats
-    /// the registration if its pool still answers.
-    ///
-    /// No other new pool may reach `fleet` between this call and the sync.
-    pub fn screen(&mut self, fleet: &Fleet, sync: &mut Sync) {
-        sync.registered.retain(|info| {
-            let Some(present) = fleet.epoch_of(info).filter(|&present| present != info.epoch) else { return true };
-            let id = HostId::of(&info.name);
-            // The version is fixed at the first try, so that changes to other hosts cannot hold this one back for ever.
-            let known = self.contested.remove(&id).filter(|&(epoch, _)| epoch == present);
-            let version = known.map_or(fleet.roster_version(), |(_, version)| version);
-            if sync.roster_version < version {
-                self.contested.insert(id, (present, version));
-            }
-            sync.roster_version >= version
-        });
-    }
-
-    /// Answers a sync that `fleet` has applied. `now_ms` is on any steady clock.
-    pub fn answer(&mut self, fleet: &Fleet, sync: &Sync, now_ms: u64) -> Synced {
-        self.synced_ms.insert(sync.coordinator.clone(), now_ms);
-        self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < HANDOVER_MS);
-        self.owners.retain(|sequence, _| fleet.pending.contains_key(sequence));
-        self.contested.retain(|id, _| fleet.hosts.contains_key(id));
-        let hand_out = |&(trace, trigger): &(TraceId, Trigger)| {
-            let (owner, since_ms) =
-                self.owners.entry(trigger.id.sequence).or_insert((sync.coordinator.clone(), now_ms));
-            if !self.synced_ms.contains_key(owner) {
-                owner.clone_from(&sync.coordinator);
-            }
-            let waited_ms = now_ms.saturating_sub(*since_ms).try_into().unwrap_or(u32::MAX);
-            (*owner == sync.coordinator).then_some(Manual { trace, trigger, waited_ms })
-        };
-        let version = fleet.roster_version();
-        Synced {
-            roster: (sync.roster_version != version)
-                .then(|| (version, fleet.hosts.values().map(Host::entry).collect())),
-            manual: fleet.pending.values().filter_map(hand_out).collect(),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -1,0 +1,64 @@
+//! What the fleet's leader decides without consensus. It may be lost at any time.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::{Epoch, HostId, Text, TraceId, Trigger};
+use backtrail_wire::store::{Manual, Sync, Synced};
+
+use super::{Fleet, Host};
+
+const HANDOVER_MS: u64 = 700;
+
+/// Screens the coordinators' registrations, and gives each pending manual trigger to one coordinator.
+#[derive(Clone, Debug, Default)]
+pub struct Dispatcher {
+    synced_ms: BTreeMap<Text, u64>,
+    /// Each trigger's coordinator, and when the first one got it.
+    owners: BTreeMap<u64, (Text, u64)>,
+    /// For each host that a coordinator wants to give a new pool: the present one, and a roster version that has it.
+    contested: BTreeMap<HostId, (Epoch, u64)>,
+}
+
+impl Dispatcher {
+    /// Drops each registration that would replace a pool which its coordinator may not have known of. Epochs have no
+    /// order, so a delayed one could otherwise mark the live pool as lost. The coordinator gets the roster, and repeats
+    /// the registration if its pool still answers.
+    ///
+    /// No other new pool may reach `fleet` between this call and the sync.
+    pub fn screen(&mut self, fleet: &Fleet, sync: &mut Sync) {
+        sync.registered.retain(|info| {
+            let Some(present) = fleet.epoch_of(info).filter(|&present| present != info.epoch) else { return true };
+            let id = HostId::of(&info.name);
+            // The version is fixed at the first try, so that changes to other hosts cannot hold this one back for ever.
+            let known = self.contested.remove(&id).filter(|&(epoch, _)| epoch == present);
+            let version = known.map_or(fleet.roster_version(), |(_, version)| version);
+            if sync.roster_version < version {
+                self.contested.insert(id, (present, version));
+            }
+            sync.roster_version >= version
+        });
+    }
+
+    /// Answers a sync that `fleet` has applied. `now_ms` is on any steady clock.
+    pub fn answer(&mut self, fleet: &Fleet, sync: &Sync, now_ms: u64) -> Synced {
+        self.synced_ms.insert(sync.coordinator.clone(), now_ms);
+        self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < HANDOVER_MS);
+        self.owners.retain(|sequence, _| fleet.pending.contains_key(sequence));
+        self.contested.retain(|id, _| fleet.hosts.contains_key(id));
+        let hand_out = |&(trace, trigger): &(TraceId, Trigger)| {
+            let (owner, since_ms) =
+                self.owners.entry(trigger.id.sequence).or_insert((sync.coordinator.clone(), now_ms));
+            if !self.synced_ms.contains_key(owner) {
+                owner.clone_from(&sync.coordinator);
+            }
+            let waited_ms = now_ms.saturating_sub(*since_ms).try_into().unwrap_or(u32::MAX);
+            (*owner == sync.coordinator).then_some(Manual { trace, trigger, waited_ms })
+        };
+        let version = fleet.roster_version();
+        Synced {
+            roster: (sync.roster_version != version)
+                .then(|| (version, fleet.hosts.values().map(Host::entry).collect())),
+            manual: fleet.pending.values().filter_map(hand_out).collect(),
+        }
+    }
+}
