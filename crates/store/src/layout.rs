@@ -44,6 +44,19 @@ impl Layout {
         self.shards()
     }
 
+    /// The group's nodes in the order in which they should lead it. The groups of one leader pass to different nodes.
+    pub fn succession(&self, group: Group) -> Vec<String> {
+        let mut nodes = self.places.get(group as usize).cloned().unwrap_or_default();
+        if let [first, heirs @ ..] = &mut nodes[..]
+            && !heirs.is_empty()
+        {
+            let earlier = self.places[..group as usize].iter().filter(|nodes| nodes.first() == Some(first)).count();
+            heirs.sort();
+            heirs.rotate_left(earlier % heirs.len());
+        }
+        nodes
+    }
+
     /// The next layout: as even as the disks allow, with as few bytes moved as that takes. It may place every replica as
     /// this one does.
     pub fn with_members(&self, members: BTreeMap<String, Standing>, space: &Space) -> Self {

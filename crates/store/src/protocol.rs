@@ -10,6 +10,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::delays::Delay;
 use crate::disk::log::Base;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
@@ -142,6 +143,7 @@ pub struct Status {
     pub retention: Duration,
     pub is_stopping: bool,
     pub disk: Disk,
+    pub delays: Vec<Delay>,
     /// How many are in touch.
     pub coordinators: usize,
     /// When each coordinator last called any node, in Unix microseconds.

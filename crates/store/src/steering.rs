@@ -12,8 +12,8 @@ pub struct Seat {
     pub rank: Option<usize>,
     pub role: Option<Role>,
     pub health: Health,
-    /// It could lead well: its disk has room.
-    pub is_fit: bool,
+    pub is_full: bool,
+    pub is_slow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub enum Health {
     Silent,
     Behind,
     Current,
-    /// Current, answering promptly, and up for long enough to be given the lead.
+    /// Current, and quick for long enough to be given the lead.
     Steady,
 }
 
@@ -82,10 +82,10 @@ pub fn next_step(me: u64, seats: &[Seat]) -> Option<Step> {
     let remove =
         || having(Some(Role::Learner)).find(|seat| seat.rank.is_none()).map(|seat| Step::RemoveLearner(seat.id));
     let hand_over = || {
-        let heirs = || voters().filter(|seat| seat.id != me && seat.is_fit && seat.rank.is_some());
-        let heir = match voters().any(|seat| seat.id == me && seat.is_fit) {
-            true => heirs().find(|seat| seat.rank == Some(0) && seat.health == Health::Steady)?,
-            false => heirs().filter(|seat| seat.health >= Health::Current).min_by_key(|seat| seat.rank)?,
+        let heirs = || voters().filter(|seat| seat.id != me && !seat.is_full && !seat.is_slow && seat.rank.is_some());
+        let heir = match voters().any(|seat| seat.id == me && seat.is_full) {
+            true => heirs().filter(|seat| seat.health >= Health::Current).min_by_key(|seat| seat.rank)?,
+            false => heirs().find(|seat| seat.rank == Some(0) && seat.health == Health::Steady)?,
         };
         Some(Step::HandOver(heir.id))
     };
@@ -101,8 +101,14 @@ mod tests {
 
     /// Node 0 leads. Each seat is (rank, role, health).
     fn step(seats: &[(Option<usize>, Option<Role>, Health)]) -> Option<Step> {
-        let seats =
-            seats.iter().zip(0..).map(|(&(rank, role, health), id)| Seat { id, rank, role, health, is_fit: true });
+        let seats = seats.iter().zip(0..).map(|(&(rank, role, health), id)| Seat {
+            id,
+            rank,
+            role,
+            health,
+            is_full: false,
+            is_slow: false,
+        });
         next_step(0, &seats.collect::<Vec<_>>())
     }
 

@@ -1,7 +1,7 @@
 //! The store nodes as one process sees them. Each is asked for its status a few times a second, and that alone gives
 //! the layout, the leaders and who is alive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -20,9 +20,10 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::beat::{self, BEAT};
 use crate::bulk::Bulk;
+use crate::delays::find_slow;
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
-use crate::raft::Group;
+use crate::raft::{Group, node_id};
 use crate::rpc::{Dialer, Link, Message, outcome};
 use crate::unavailable;
 
@@ -30,7 +31,7 @@ use crate::unavailable;
 const HURRIED_POLL: Duration = Duration::from_millis(25);
 /// The longest time between two tries of a pack at the same leader.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// Readers try a node last once its status is this old.
+/// A poll has been missed once the last status is this old.
 const LATE: Duration = Duration::from_millis(600);
 /// A status counts for this long.
 const FRESH: Duration = Duration::from_millis(1500);
@@ -38,6 +39,8 @@ const FRESH: Duration = Duration::from_millis(1500);
 const POLL_PATIENCE: Duration = Duration::from_secs(2);
 /// A node that neither the settings nor the layout name is dropped after this long without an answer.
 const FORGET: Duration = Duration::from_secs(60);
+/// A node's round trip is the median of its last few, of which at most one is taken in each beat.
+const ROUND_TRIPS_KEPT: usize = 5;
 const MAX_PEERS: usize = 1024;
 
 pub struct Peer {
@@ -49,6 +52,18 @@ pub struct Peer {
     pub questions: Link,
     pub extents: Link,
     seen: Mutex<Seen>,
+    /// When each recent poll began, and how long it took.
+    round_trips: Mutex<VecDeque<(Instant, Duration)>>,
+    pace: Mutex<Pace>,
+}
+
+/// What [`find_slow`] has said of a node.
+#[derive(Clone, Copy, Default)]
+enum Pace {
+    #[default]
+    NeverSlow,
+    Slow,
+    QuickSince(Instant),
 }
 
 #[derive(Clone)]
@@ -97,6 +112,35 @@ impl Peer {
         self.seen.lock().asked.elapsed() > LATE
     }
 
+    pub fn is_slow(&self) -> bool {
+        matches!(*self.pace.lock(), Pace::Slow)
+    }
+
+    /// Whether it is slow, or was less than `time` ago.
+    pub fn was_slow_within(&self, time: Duration) -> bool {
+        match *self.pace.lock() {
+            Pace::NeverSlow => false,
+            Pace::Slow => true,
+            Pace::QuickSince(since) => since.elapsed() < time,
+        }
+    }
+
+    /// How long a poll takes. For a node that has missed one, it is the time since the last answered poll began.
+    pub fn round_trip(&self) -> Duration {
+        let mut times: Vec<_> = self.round_trips.lock().iter().map(|(_, took)| *took).collect();
+        times.resize(ROUND_TRIPS_KEPT, Duration::ZERO);
+        times.sort_unstable();
+        if self.is_late() { self.seen.lock().asked.elapsed() } else { times[ROUND_TRIPS_KEPT / 2] }
+    }
+
+    fn note_round_trip(&self, asked: Instant) {
+        let mut round_trips = self.round_trips.lock();
+        if round_trips.front().is_none_or(|(last, _)| asked - *last > BEAT / 2) {
+            round_trips.truncate(ROUND_TRIPS_KEPT - 1);
+            round_trips.push_front((asked, asked.elapsed()));
+        }
+    }
+
     /// Gives up a call to this node as soon as its status no longer counts.
     pub async fn while_live<T>(&self, call: impl Future<Output = Result<T, Unavailable>>) -> Result<T, Unavailable> {
         let silence = async {
@@ -122,6 +166,7 @@ pub struct View {
     layout: watch::Sender<Option<Arc<Layout>>>,
     leaders: watch::Sender<Vec<Option<String>>>,
     hurry: Arc<Notify>,
+    found_slow: Notify,
     this: Weak<Self>,
 }
 
@@ -138,6 +183,7 @@ impl View {
             layout: watch::Sender::default(),
             leaders: watch::Sender::default(),
             hurry: Arc::default(),
+            found_slow: Notify::new(),
             this: this.clone(),
         });
         view.seeds.iter().for_each(|seed| view.meet(seed));
@@ -162,9 +208,10 @@ impl View {
                 .into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, &self.readers_dialer));
         let (control, bulk) = (Link::new(address, &self.dialer), Bulk::new(address, &self.dialer));
-        let peer = Arc::new(Peer { address: address.into(), control, bulk, questions, extents, seen });
+        let (address, round_trips, pace) = (address.to_string(), <_>::default(), <_>::default());
+        let peer = Arc::new(Peer { address, control, bulk, questions, extents, seen, round_trips, pace });
         self.dialer.runtime.spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
-        peers.insert(address.into(), peer.clone());
+        peers.insert(peer.address.clone(), peer.clone());
         peer
     }
 
@@ -236,6 +283,29 @@ impl View {
         });
         let leaders: Vec<_> = leaders.collect();
         self.leaders.send_if_modified(|known| std::mem::replace(known, leaders) != *known);
+    }
+
+    fn judge_paces(&self) {
+        let live = self.live();
+        let slow = find_slow(&live.iter().map(|(_, status)| (node_id(&status.address), &status.delays[..])).collect());
+        for peer in self.peers() {
+            // A seed may be another name for a node.
+            let id = peer.seen().status.map_or(node_id(&peer.address), |status| node_id(&status.address));
+            let pace = &mut *peer.pace.lock();
+            match (*pace, slow.contains(&id)) {
+                (Pace::Slow, false) => *pace = Pace::QuickSince(Instant::now()),
+                (Pace::NeverSlow | Pace::QuickSince(_), true) => {
+                    *pace = Pace::Slow;
+                    self.found_slow.notify_waiters();
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns when a node is next found to be slow.
+    pub async fn until_found_slow(&self) {
+        self.found_slow.notified().await;
     }
 
     /// Calls the group's leader, again and again as it fails or changes, until it answers or `patience` runs out.
@@ -315,6 +385,7 @@ impl View {
         let answer = peer.control.exchange(request, POLL_PATIENCE).await;
         match answer.map(Message::open::<Result<Status, Unavailable>>) {
             Ok(Ok((Ok(status), _))) => {
+                peer.note_round_trip(asked);
                 status.layout.iter().for_each(|layout| self.offer(layout));
                 if peer.seen().is_down {
                     tracing::info!(store = peer.address, "a store node answers again");
@@ -352,6 +423,7 @@ impl View {
             self.peers.lock().remove(&peer.address);
         }
         self.find_leaders();
+        self.judge_paces();
         is_kept
     }
 }

@@ -262,11 +262,6 @@ impl Log {
         state.trim_recent();
     }
 
-    /// Whether a follower that falls any further behind would soon have to be served from the disk.
-    pub fn is_crowded(&self) -> bool {
-        self.shared.state.lock().recent_bytes > RECENT_BYTES / 2
-    }
-
     pub fn disk_bytes(&self) -> u64 {
         self.shared.state.lock().disk_bytes
     }
@@ -275,13 +270,22 @@ impl Log {
         self.shared.state.lock().unwritten_bytes
     }
 
-    /// For how long an entry that the others have committed has been waiting for this disk.
-    pub fn stalled_for(&self) -> Duration {
+    /// How long ago the entry was appended: zero if it has not been yet, and `RECENT_TIME` if it has left memory.
+    pub fn age(&self, index: u64) -> Duration {
+        let state = self.shared.state.lock();
+        let place = state.recent.front().and_then(|(first, _)| index.checked_sub(first.log_id.index));
+        match place.and_then(|place| state.recent.get(place as usize)) {
+            Some((_, since)) => since.elapsed(),
+            None if index < state.last().next_index() => RECENT_TIME,
+            None => Duration::ZERO,
+        }
+    }
+
+    /// For how long an entry has been waiting for the disk.
+    pub fn unwritten_for(&self) -> Duration {
         let state = self.shared.state.lock();
         let waiting = state.recent.iter().find(|(entry, _)| entry.log_id.index >= state.durable_next());
-        waiting
-            .filter(|(entry, _)| Some(entry.log_id) <= state.committed)
-            .map_or(Duration::ZERO, |(_, since)| since.elapsed())
+        waiting.map_or(Duration::ZERO, |(_, since)| since.elapsed())
     }
 
     /// The last entry of the closed, committed segments that hold nothing after `position`.

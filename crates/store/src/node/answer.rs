@@ -1,7 +1,7 @@
 //! A node's answers to coordinators, other nodes and operators.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use backtrail_api::{Store, Unavailable};
 use backtrail_model::TraceId;
@@ -36,7 +36,6 @@ impl Context {
             Request::Status { from, layout_version } => {
                 if let Some(address) = from.filter(|address| is_store && *address != self.address) {
                     self.view.meet(&address);
-                    *self.polled.lock() = Instant::now();
                 }
                 plain(self.status(layout_version))
             }

@@ -17,6 +17,7 @@ use super::WallClock;
 use super::metrics::Metrics;
 use super::notes::Notes;
 use crate::beat::{self, BEAT};
+use crate::delays::{Delay, Kind};
 use crate::fleet::Dispatcher;
 use crate::gathering::Gathering;
 use crate::layout::Layout;
@@ -31,7 +32,6 @@ use crate::{Config, blocking, disk, unavailable};
 const INDEX_CACHE_BYTES: u64 = 64 << 20;
 /// Left free on the file system, for votes, index merges and writes that are under way.
 const RESERVE_BYTES: u64 = 64 << 20;
-const UNREACHED: Duration = Duration::from_millis(1500);
 
 pub struct Context {
     pub name: String,
@@ -49,8 +49,6 @@ pub struct Context {
     max_disk: u64,
     pub started: Instant,
     pub stopping: CancellationToken,
-    /// When another store node last asked for this one's status.
-    pub polled: Mutex<Instant>,
     pub view: Arc<View>,
     pub metrics: Metrics,
     pub index_cache: Arc<lsm_tree::Cache>,
@@ -90,7 +88,6 @@ impl Context {
             max_disk: config.max_disk.unwrap_or(u64::MAX),
             started: Instant::now(),
             stopping: CancellationToken::new(),
-            polled: Instant::now().into(),
             metrics: Metrics::new(&node.metrics),
             index_cache: lsm_tree::Cache::with_capacity_bytes(INDEX_CACHE_BYTES).into(),
             replicas: <_>::default(),
@@ -107,11 +104,25 @@ impl Context {
         })
     }
 
-    /// Whether this node should lead nothing: it is stopping, or it reaches other nodes while none reaches it.
-    pub fn is_unfit_to_lead(&self) -> bool {
-        let is_unreached = self.polled.lock().elapsed() > UNREACHED;
-        self.stopping.is_cancelled()
-            || (is_unreached && self.view.live().iter().any(|(_, one)| one.address != self.address))
+    /// Whether the delays that the nodes measure point to this one.
+    pub fn is_slow(&self) -> bool {
+        self.view.peer(&self.address).is_slow()
+    }
+
+    /// This node's measurements, for [`crate::delays::find_slow`].
+    fn delays(&self) -> Vec<Delay> {
+        let (layout, replicas) = (self.view.layout(), self.replicas());
+        let others = layout.iter().flat_map(|layout| layout.members.keys()).filter(|other| **other != self.address);
+        let round_trips = others.map(|other| (Kind::RoundTrip, node_id(other), self.view.peer(other).round_trip()));
+        // A giant trace delays one shard. A slow follower is behind in all of them.
+        let mut least = BTreeMap::new();
+        for (follower, time) in replicas.iter().flat_map(|replica| replica.replication_delays().unwrap_or_default()) {
+            least.entry(follower).and_modify(|least: &mut Duration| *least = time.min(*least)).or_insert(time);
+        }
+        let replication = least.into_iter().map(|(follower, time)| (Kind::Replication, follower, time));
+        let disk = replicas.iter().map(|replica| replica.log.unwritten_for()).max();
+        let all = round_trips.chain(replication).chain(disk.map(|time| (Kind::Disk, self.id, time)));
+        all.map(|(kind, peer, time)| Delay { kind, peer, time }).collect()
     }
 
     pub fn group_dir(&self, group: Group) -> PathBuf {
@@ -122,9 +133,9 @@ impl Context {
         self.view.layout().ok_or_else(|| unavailable(format!("{} has not joined a cluster yet", self.name)))
     }
 
-    /// The nodes that should hold the group.
+    /// The nodes that should hold the group, in the order in which they should lead it.
     pub fn places(&self, group: Group) -> Vec<String> {
-        self.view.layout().and_then(|layout| layout.places.get(group as usize).cloned()).unwrap_or_default()
+        self.view.layout().map(|layout| layout.succession(group)).unwrap_or_default()
     }
 
     pub fn replica(&self, group: Group) -> Result<Arc<Replica>, Unavailable> {
@@ -181,6 +192,7 @@ impl Context {
             retention: self.retention,
             is_stopping: self.stopping.is_cancelled(),
             disk: self.disk(),
+            delays: self.delays(),
             coordinators: self.notes.coordinator_count(),
             coordinators_heard: self.notes.coordinators_heard(),
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),

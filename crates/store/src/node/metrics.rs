@@ -20,6 +20,7 @@ pub struct Metrics {
     pub leaderless_groups: IntGauge,
     pub led_groups: IntGauge,
     pub nodes_down: IntGauge,
+    pub nodes_slow: IntGauge,
     pub disk_used: IntGauge,
     pub disk_capacity: IntGauge,
     pub admits: IntGaugeVec,
@@ -44,6 +45,7 @@ impl Metrics {
             leaderless_groups: metrics.gauge("leaderless_groups", "The cluster's groups that cannot take writes."),
             led_groups: metrics.gauge("led_groups", "Groups that this node leads."),
             nodes_down: metrics.gauge("nodes_down", "Store nodes that do not answer this one."),
+            nodes_slow: metrics.gauge("nodes_slow", "Store nodes that answer, but are much slower than their peers."),
             disk_used: metrics.gauge("disk_used_bytes", "Bytes in the data folder."),
             disk_capacity: metrics.gauge("disk_capacity_bytes", "Bytes that the data folder may grow to."),
             clock_offset: metrics

@@ -9,6 +9,7 @@ use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
 use backtrail_pack::Extent;
 use bytes::Bytes;
 use foldhash::HashMap;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
@@ -37,13 +38,13 @@ impl Context {
         self.view.call_leader(group, &request.into(), None, PATIENCE).await
     }
 
-    /// The live nodes that hold some of the group: the leader, then the furthest ahead, and last any that are late.
+    /// The live nodes that hold some of the group: the leader, then the furthest ahead, and last any that are slow.
     fn holders(&self, group: Group) -> Vec<Arc<Peer>> {
         let live = self.view.live().into_iter();
         let mut holders: Vec<_> = live.filter_map(|(peer, one)| Some((one.replica(group)?.applied?, peer))).collect();
         let leader = self.view.leader(group).map(|leader| leader.address.clone());
         holders.sort_by_cached_key(|(applied, peer)| {
-            (peer.is_late(), leader.as_ref() != Some(&peer.address), std::cmp::Reverse(*applied))
+            (peer.is_late(), peer.is_slow(), leader.as_ref() != Some(&peer.address), std::cmp::Reverse(*applied))
         });
         holders.into_iter().map(|(_, peer)| peer).collect()
     }
@@ -66,19 +67,25 @@ impl Context {
         self.view.call_leader(shard, &request.into(), None, patience).await
     }
 
-    /// For each trace, the most revisions that any replica has applied.
+    /// For each trace, the most revisions that any replica has applied. Slow ones are asked only if the others lack a trace.
     async fn committed(&self, shard: Group, traces: &[TraceId]) -> Vec<Vec<Revision>> {
         let request = Inner::Histories { shard, traces: traces.into(), current: false };
         let (request, live) = (Message::new(&Request::from(request), []), self.view.live());
         let holders = live.iter().filter(|(_, status)| status.replica(shard).is_none_or(|one| one.applied.is_some()));
-        let calls = holders.map(|(peer, _)| peer.questions.call::<Vec<History>>(request.clone(), SHORT_PATIENCE));
+        let (slow, quick): (Vec<_>, Vec<_>) = holders.map(|(peer, _)| peer).partition(|peer| peer.is_slow());
         let mut most = vec![Vec::new(); traces.len()];
-        for (histories, _) in join_all(calls).await.into_iter().flatten() {
-            for (most, history) in most.iter_mut().zip(histories) {
-                match history {
-                    History::Revisions(revisions) if revisions.len() > most.len() => *most = revisions,
-                    _ => {}
+        for peers in [quick, slow] {
+            let calls = peers.iter().map(|peer| peer.questions.call::<Vec<History>>(request.clone(), SHORT_PATIENCE));
+            for (histories, _) in join_all(calls).await.into_iter().flatten() {
+                for (most, history) in most.iter_mut().zip(histories) {
+                    match history {
+                        History::Revisions(revisions) if revisions.len() > most.len() => *most = revisions,
+                        _ => {}
+                    }
                 }
+            }
+            if most.iter().all(|revisions| !revisions.is_empty()) {
+                break;
             }
         }
         most
@@ -144,7 +151,7 @@ impl Context {
         let lacking: Vec<_> = traces.into_iter().filter(|trace| !found.contains_key(trace)).collect();
         if !lacking.is_empty() {
             let (request, live) = (Message::new(&Request::from(Inner::Refusals(lacking)), []), self.view.live());
-            let others = live.iter().filter(|(_, status)| status.address != self.address);
+            let others = live.iter().filter(|(peer, status)| status.address != self.address && !peer.is_slow());
             let answers = join_all(others.map(|(peer, _)| peer.questions.call(request.clone(), SHORT_PATIENCE))).await;
             found.extend(answers.into_iter().flatten().flat_map(|(refusals, _)| keyed(refusals)));
         }
@@ -174,7 +181,7 @@ impl Store for Context {
 
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
         let all_known = |histories: Vec<History>| histories.into_iter().map(History::revisions).map(Ok).collect();
-        if self.view.leader(shard).is_some()
+        if self.view.leader(shard).is_some_and(|leader| !leader.is_slow())
             && let Ok(histories) = self.current(shard, traces, SHORT_PATIENCE).await
         {
             return all_known(histories);
@@ -261,11 +268,15 @@ impl Store for Context {
     }
 
     async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
-        match self.ask_here(shard, question.clone()).await {
-            Err(problem) if self.view.leader(shard).is_some() => {
-                let request = Message::new(&Request::from(Inner::Ask(shard)), [question]);
-                self.elsewhere(shard, request, ASK_PATIENCE, problem).await
-            }
+        let request = Message::new(&Request::from(Inner::Ask(shard)), [question.clone()]);
+        let elsewhere = |problem| self.elsewhere(shard, request.clone(), ASK_PATIENCE, problem);
+        if self.is_slow() {
+            return elsewhere(unavailable("no other replica answers"))
+                .or_else(|_| self.ask_here(shard, question))
+                .await;
+        }
+        match self.ask_here(shard, question).await {
+            Err(problem) if self.view.leader(shard).is_some() => elsewhere(problem).await,
             answer => answer,
         }
     }
@@ -297,6 +308,7 @@ impl Store for Context {
                 "address": address,
                 "up": fresh.is_some(),
                 "standing": standing,
+                "slow": fresh.is_some() && self.view.peer(address).is_slow(),
                 "replicas": places.count(),
                 "leads": replicas.clone().filter(|replica| replica.lead.is_some()).count(),
                 "waiting": replicas.filter(|replica| !replica.is_running).count(),

@@ -167,6 +167,7 @@ impl Context {
         metrics.leaderless_groups.set(self.leaderless_groups(layout) as i64);
         metrics.led_groups.set(self.replicas().iter().filter(|replica| replica.leadership().is_ok()).count() as i64);
         metrics.nodes_down.set(down.count() as i64);
+        metrics.nodes_slow.set(self.view.live().iter().filter(|(peer, _)| peer.is_slow()).count() as i64);
         metrics.disk_used.set(disk.used as i64);
         metrics.disk_capacity.set(disk.capacity as i64);
         for class in Class::ALL {

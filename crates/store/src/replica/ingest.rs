@@ -11,7 +11,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Replica;
 use crate::raft::Note;
@@ -19,8 +19,6 @@ use crate::shard::{Decision, decide};
 
 /// A leader whose own disk is this far behind takes no more packs for now.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
-const BUSY_DISK_BYTES: usize = 16 << 20;
-const FOLLOWER_PATIENCE: Duration = Duration::from_millis(250);
 const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 /// A larger pack pays for its own round of Raft.
 const GATHERED_BYTES: usize = 1 << 20;
@@ -67,14 +65,6 @@ impl Replica {
     pub async fn write(self: &Arc<Self>, pack: Bytes) -> Result<Vec<SealResult>, Unavailable> {
         let started = Instant::now();
         self.leadership()?;
-        // Serving a follower from a busy disk takes the bandwidth that it needs to catch up, so it gets a moment first.
-        while self.log.is_crowded()
-            && self.log.unwritten_bytes() > BUSY_DISK_BYTES
-            && started.elapsed() < FOLLOWER_PATIENCE
-        {
-            sleep(Duration::from_millis(10)).await;
-            self.release_entries();
-        }
         if self.log.unwritten_bytes() > MAX_UNWRITTEN_BYTES {
             return Err(self.problem("is waiting for its disk"));
         }

@@ -1,13 +1,10 @@
 //! What only a group's leader does: proposing, proving that it is current, and steering the membership.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_model::Class;
-use backtrail_node::throttled;
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
@@ -15,28 +12,26 @@ use openraft::{BasicNode, ChangeMembers, Instant as _, LogIdOptionExt, ReadPolic
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{Raft, Replica};
+use super::Replica;
 use crate::protocol::Lead;
 use crate::raft::{Command, Leader, LogId, Note, node_id};
 use crate::steering::{Health, Role, Seat, Step, next_step};
 
 /// A leader that no quorum has answered for this long takes no more work.
 const QUORUM_SILENCE: Duration = Duration::from_secs(2);
-/// A leader that hears nothing for this long stops its heartbeats. It hands over at the next beat but not sooner than
-/// `DEAF_DOUBT`, in which a process that was itself stalled hears again.
-const DEAF: Duration = Duration::from_millis(600);
-const DEAF_DOUBT: Duration = Duration::from_millis(150);
+/// The library refuses to change the membership of a leader that no quorum has answered for a little longer than this.
+const LEASE: Duration = Duration::from_millis(600);
 /// A replica is current if it has applied what its leader had this long ago.
 const LAG: Duration = Duration::from_secs(1);
 /// A node is gone once its address has refused connections for the first of these, or been silent for the second.
 /// Silence gets longer because a node that was only cut off could still be part of a quorum when it is back.
 const GONE_REFUSED: Duration = Duration::from_secs(2);
 const GONE_SILENT: Duration = Duration::from_secs(30);
-/// A leader whose disk is this far behind its followers' resigns.
-const DISK_STALL: Duration = Duration::from_secs(2);
 /// Barriers begin at least this far apart, which bounds the work that readers give Raft.
 const BARRIER_GAP: Duration = Duration::from_millis(3);
-const STEADY_UPTIME_MS: u64 = 10_000;
+/// A node that was slow or away is given the lead again after this long. A takeover can delay a shard by a second, so a
+/// node that flaps delays its shards for at most a tenth of the time.
+const PROBATION: Duration = Duration::from_secs(10);
 const STEP_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -45,7 +40,8 @@ pub struct Leading {
     barrier: tokio::sync::Mutex<Option<(Instant, LogId)>>,
     /// What was applied at each recent tick.
     applied: Mutex<VecDeque<(Instant, Option<u64>)>>,
-    pub is_deaf: Arc<AtomicBool>,
+    /// The last tick at which this replica did not lead.
+    followed: Mutex<Option<Instant>>,
 }
 
 impl Replica {
@@ -127,8 +123,9 @@ impl Replica {
             let (id, rank) = (node_id(address), places.iter().position(|place| place == address));
             let role = if membership.voter_ids().any(|voter| voter == id) { Role::Voter } else { Role::Learner };
             let health = if id == self.context.id { Health::Steady } else { self.health(address, lately) };
-            let is_fit = self.context.view.peer(address).fresh().is_none_or(|status| !status.disk.is_full());
-            (address.clone(), Seat { id, rank, role: membership.get_node(&id).map(|_| role), health, is_fit })
+            let peer = self.context.view.peer(address);
+            let (is_full, is_slow) = (peer.fresh().is_some_and(|status| status.disk.is_full()), peer.is_slow());
+            (address.clone(), Seat { id, rank, role: membership.get_node(&id).map(|_| role), health, is_full, is_slow })
         };
         membership.nodes().map(|(_, node)| &node.addr).chain(&places).map(seat).collect()
     }
@@ -140,11 +137,11 @@ impl Replica {
             return Health::Gone;
         }
         let status = seen.fresh().filter(|status| !status.is_stopping);
-        let health = match status.and_then(|status| Some((status.uptime_ms, status.replica(self.group)?))) {
-            Some((_, replica)) if !replica.is_running => Health::Silent,
-            Some((_, replica)) if replica.applied < lately => Health::Behind,
+        let health = match status.and_then(|status| status.replica(self.group)) {
+            Some(replica) if !replica.is_running => Health::Silent,
+            Some(replica) if replica.applied < lately => Health::Behind,
             // A leader that has just fallen silent still has a status that counts, and must not be given the lead back.
-            Some((uptime_ms, _)) if uptime_ms < STEADY_UPTIME_MS || peer.is_late() => Health::Current,
+            Some(_) if peer.was_slow_within(PROBATION) || peer.is_late() => Health::Current,
             Some(_) => Health::Steady,
             None => Health::Silent,
         };
@@ -176,56 +173,33 @@ impl Replica {
         Some(others.filter_map(|(id, had)| Some((address(id)?, next.saturating_sub(had.next_index())))).collect())
     }
 
-    pub(super) fn sample_applied(&self) {
+    /// If this replica leads, for how long it has waited for each other voter to acknowledge an entry.
+    pub fn replication_delays(&self) -> Option<Vec<(u64, Duration)>> {
+        let metrics = self.raft.get()?.metrics();
+        let (metrics, led_for) = (metrics.borrow_watched(), self.leading.followed.lock().as_ref()?.elapsed());
+        let (matched, voters) = (metrics.replication.as_ref()?, metrics.membership_config.voter_ids());
+        let delay = |id| Some((id, self.log.age(matched.get(&id)?.as_ref()?.index + 1).min(led_for)));
+        Some(voters.filter(|id| *id != self.context.id).filter_map(delay).collect())
+    }
+
+    pub(super) fn sample_progress(&self, is_leader: bool) {
+        if !is_leader {
+            *self.leading.followed.lock() = Some(Instant::now());
+        }
         let mut applied = self.leading.applied.lock();
         applied.retain(|(at, _)| at.elapsed() < LAG);
         applied.push_back((Instant::now(), self.applied().index()));
     }
 
-    /// If this replica leads, sends a heartbeat, or hands over if it has gone deaf. A deaf leader's heartbeats would keep
-    /// its followers from electing another.
-    pub(super) async fn keep_followers(&self, raft: &Raft, deaf_since: &mut Option<Instant>) -> anyhow::Result<()> {
-        let leader = raft.as_leader().ok();
-        let unheard = leader.as_ref().filter(|it| it.last_quorum_acked().is_none_or(|acked| acked.elapsed() > DEAF));
-        let Some(heir) = unheard.and_then(|_| self.heir_if_deaf(raft)) else {
-            *deaf_since = None;
-            self.leading.is_deaf.store(false, Relaxed);
-            if leader.is_some() {
-                raft.trigger().heartbeat().await?;
-            }
-            return Ok(());
-        };
-        let is_sure = deaf_since.get_or_insert_with(Instant::now).elapsed() > DEAF_DOUBT;
-        if is_sure && !self.leading.is_deaf.swap(true, Relaxed) {
-            throttled!(warn, group = self.group, "the leader hears no other replica, and hands over");
-            raft.trigger().transfer_leader(heir).await?;
-        }
-        Ok(())
-    }
-
-    /// The voter with the longest log, if a quorum without this replica is silent but not known to be dead.
-    fn heir_if_deaf(&self, raft: &Raft) -> Option<u64> {
-        let metrics = raft.metrics();
-        let metrics = metrics.borrow_watched();
-        let membership = metrics.membership_config.membership();
-        let is_silent = |id: &u64| {
-            let peer = membership.get_node(id).map(|node| self.context.view.peer(&node.addr));
-            *id != self.context.id && peer.is_some_and(|peer| peer.is_late() && peer.seen().refused.is_none())
-        };
-        let silent: Vec<_> = membership.voter_ids().filter(is_silent).collect();
-        let matched = metrics.replication.as_ref().filter(|_| 2 * silent.len() > membership.voter_ids().count())?;
-        silent.into_iter().max_by_key(|id| matched.get(id))
-    }
-
     /// Takes one step toward the layout, if this replica leads and there is one to take.
     pub(super) async fn steer(&self) -> Option<()> {
         self.leadership().ok()?;
-        if self.context.is_unfit_to_lead() || self.log.stalled_for() > DISK_STALL {
+        if self.context.stopping.is_cancelled() {
             return self.resign().await;
         }
         let (raft, seats, membership) = (self.raft().ok()?, self.seats(), self.log.membership_at(u64::MAX));
         // The library would refuse a step, and log that as an error.
-        let is_heard = raft.as_leader().ok()?.last_quorum_acked().is_some_and(|acked| acked.elapsed() < DEAF);
+        let is_heard = raft.as_leader().ok()?.last_quorum_acked().is_some_and(|acked| acked.elapsed() < LEASE);
         if *membership.log_id() > self.applied() || !(is_heard || membership.voter_ids().count() == 1) {
             return None;
         }
@@ -262,10 +236,8 @@ impl Replica {
         self.leadership().ok()?;
         let heirs = self.seats().into_values().filter(|seat| seat.id != self.context.id);
         let heirs = heirs.filter(|seat| seat.role == Some(Role::Voter) && seat.health >= Health::Current);
-        let (heir, raft) = (
-            heirs.min_by_key(|seat| (!seat.is_fit, seat.id.wrapping_mul(u64::from(self.group) + 1)))?,
-            self.raft().ok()?,
-        );
+        let (heir, raft) =
+            (heirs.min_by_key(|seat| (seat.is_full, seat.is_slow, seat.rank.is_none(), seat.rank))?, self.raft().ok()?);
         raft.trigger().transfer_leader(heir.id).await.ok()?;
         raft.wait(Some(STEP_PATIENCE)).current_leader(heir.id, "handing over").await.ok().map(drop)
     }

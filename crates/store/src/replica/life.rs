@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use backtrail_node::throttled;
+use futures::future::select;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, RaftLogReader, SnapshotPolicy};
 use tokio::time::sleep;
@@ -35,6 +37,8 @@ const SAVE_LOG_BYTES: u64 = 48 << 20;
 const SAVE_TIME: Duration = Duration::from_secs(30);
 /// A replica is erased once the group has done without it for this long.
 const ERASE_AFTER: Duration = Duration::from_secs(3);
+/// A slow node calls an election only when the others have had time for two of theirs: it may have the only log that can win.
+const SLOW_STANDS_AFTER: Duration = Duration::from_secs(2);
 
 /// Every node that knows of this one calls it within this time, even one that first has to give up a dead connection.
 const CALLERS_PATIENCE: Duration = Duration::from_millis(2500);
@@ -161,7 +165,8 @@ impl Replica {
         let steering = async {
             loop {
                 if self.steer().await.is_none() {
-                    beat::next(BEAT).await;
+                    self.take_over().await;
+                    select(pin!(beat::next(BEAT)), pin!(self.context.view.until_found_slow())).await;
                 }
             }
         };
@@ -272,20 +277,25 @@ impl Replica {
             ..Default::default()
         };
         let (context, storage) = (&self.context, Storage(self.clone()));
-        let network = Network { group: self.group, is_deaf: self.leading.is_deaf.clone(), context: context.clone() };
+        let network = Network { group: self.group, context: context.clone() };
         let raft = Raft::new(context.id, config.validate()?.into(), network, storage.clone(), storage).await?;
         Ok(self.raft.get_or_init(|| raft))
     }
 
     async fn tend(&self, raft: &Raft, opened: Instant) -> anyhow::Result<End> {
         let (context, began) = (&self.context, Instant::now());
-        let (mut needed, mut deaf_since) = (began, None);
+        let (mut needed, mut led) = (began, began);
         loop {
             raft.metrics().borrow_watched().running_state.clone()?;
-            self.keep_followers(raft, &mut deaf_since).await?;
-            self.sample_applied();
+            let is_leader = raft.as_leader().is_ok();
+            if is_leader {
+                raft.trigger().heartbeat().await?;
+            }
+            self.sample_progress(is_leader);
             self.release_entries();
-            if context.view.leader(self.group).is_none() {
+            if context.view.leader(self.group).is_some() {
+                led = Instant::now();
+            } else {
                 match self.finding(opened) {
                     // Each full hearing is enough alone, and a later one may ask for less.
                     Finding::Join { floor, .. } => {
@@ -296,7 +306,9 @@ impl Replica {
                     Finding::Waiting(_) => {}
                 }
             }
-            let may_stand = self.log.last() >= *self.floor.lock() && !context.is_unfit_to_lead();
+            let stands_back =
+                context.stopping.is_cancelled() || (context.is_slow() && led.elapsed() < SLOW_STANDS_AFTER);
+            let may_stand = self.log.last() >= *self.floor.lock() && !stands_back;
             if raft.runtime_config().is_elect_enabled() != may_stand {
                 raft.runtime_config().elect(may_stand);
             }

@@ -11,6 +11,7 @@ mod pipeline;
 mod storage;
 #[cfg(test)]
 mod storage_tests;
+mod succession;
 
 use std::io;
 use std::ops::Range;

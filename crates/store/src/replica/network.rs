@@ -1,7 +1,6 @@
 //! Raft's messages, sent and received.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
@@ -38,15 +37,12 @@ const UNPACED_BYTES: usize = 128 << 10;
 
 pub struct Network {
     pub group: Group,
-    /// Set while this replica leads, hears nothing and is handing over.
-    pub is_deaf: Arc<AtomicBool>,
     pub context: Arc<Context>,
 }
 
 pub struct Client {
     peer: Arc<Peer>,
     group: Group,
-    is_deaf: Arc<AtomicBool>,
     context: Arc<Context>,
 }
 
@@ -54,12 +50,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, _: u64, node: &BasicNode) -> Client {
-        Client {
-            peer: self.context.view.peer(&node.addr),
-            group: self.group,
-            is_deaf: self.is_deaf.clone(),
-            context: self.context.clone(),
-        }
+        Client { peer: self.context.view.peer(&node.addr), group: self.group, context: self.context.clone() }
     }
 }
 
@@ -131,10 +122,6 @@ impl Client {
         mut request: AppendEntriesRequest<Types>,
         may_overtake: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        // An append that is sent again would renew the follower's lease, as a heartbeat does.
-        if self.is_deaf.load(Relaxed) {
-            return Err(Unreachable::new(&crate::unavailable("the leader hears no other replica")).into());
-        }
         let packs = packs(&mut request.entries).map(std::mem::take).chain(may_overtake.then(Bytes::new)).collect();
         Ok(self.call::<Appended>(RaftRequest::Append(request), packs).await?.into())
     }
@@ -194,13 +181,9 @@ impl RaftNetworkV2<Types> for Client {
 
     async fn transfer_leader(
         &mut self,
-        mut request: TransferLeaderRequest<Types>,
+        request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        // The heir would wait in vain for a deaf leader's last entries. The election itself protects what is committed.
-        if self.is_deaf.load(Relaxed) {
-            request = TransferLeaderRequest::new(*request.from_leader(), *request.to_node_id(), None);
-        }
         Ok(self.call(RaftRequest::Transfer(request), Vec::new()).await?)
     }
 }

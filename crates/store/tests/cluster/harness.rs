@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
@@ -14,7 +14,8 @@ use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use serde_json::Value;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::WriteHalf;
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
@@ -25,12 +26,15 @@ pub const SHARDS: u32 = 3;
 /// Only a hang reaches this.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 const STICKS_AFTER: u64 = 100_000;
+const DETOUR: Duration = Duration::from_millis(200);
 
 pub struct Store {
     pub config: Config,
     running: Option<Running>,
     /// While it is set, nothing passes on connections that others opened to this node.
     cut: watch::Sender<bool>,
+    /// While it is set, what others send on those connections takes `DETOUR` longer.
+    pub is_far: Arc<AtomicBool>,
     /// Each of the next this many connections to bring it `STICKS_AFTER` bytes then passes nothing more to it.
     pub sticky_connections: Arc<AtomicUsize>,
 }
@@ -103,6 +107,7 @@ impl Cluster {
             config,
             running: None,
             cut: watch::Sender::new(false),
+            is_far: Arc::default(),
             sticky_connections: Arc::default(),
         });
         node
@@ -132,7 +137,13 @@ impl Cluster {
             .build()
             .unwrap();
         let ([listen, advertise, _], shutdown) = (ports(&store.config), CancellationToken::new());
-        runtime.spawn(relay(advertise, listen, store.cut.subscribe(), store.sticky_connections.clone()));
+        runtime.spawn(relay(
+            advertise,
+            listen,
+            store.cut.subscribe(),
+            store.sticky_connections.clone(),
+            store.is_far.clone(),
+        ));
         let running = backtrail_store::run(store.config.clone(), shutdown.clone());
         let task =
             runtime.spawn(async move { running.await.inspect_err(|error| eprintln!("node {node} failed: {error:#}")) });
@@ -175,6 +186,13 @@ impl Cluster {
     pub async fn get(&self, node: usize, path: &str) -> (u16, Value) {
         let Ok(response) = self.http.get(self.url(node, path)).send().await else { return (0, Value::Null) };
         (response.status().as_u16(), response.json().await.unwrap_or_default())
+    }
+
+    /// A node's entry in another's account of the cluster.
+    pub async fn describe(&self, node: usize) -> Value {
+        let teller = self.up().into_iter().find(|&other| other != node).unwrap();
+        let stores = self.get(teller, "/api/v1/cluster").await.1["stores"].clone();
+        stores.as_array().unwrap().iter().find(|store| store["address"] == self.address(node)).unwrap().clone()
     }
 
     /// The binary status: two bytes for each trace.
@@ -249,22 +267,29 @@ fn ports(config: &Config) -> [SocketAddr; 3] {
     [config.listen, config.advertise.as_ref().unwrap().parse().unwrap(), config.node.http.unwrap()]
 }
 
-async fn relay(from: SocketAddr, to: SocketAddr, cut: watch::Receiver<bool>, sticky: Arc<AtomicUsize>) {
+async fn relay(
+    from: SocketAddr,
+    to: SocketAddr,
+    cut: watch::Receiver<bool>,
+    sticky: Arc<AtomicUsize>,
+    is_far: Arc<AtomicBool>,
+) {
     let listener = tokio::net::TcpListener::bind(from).await.unwrap();
     loop {
         let (mut near, mut cut, sticky) = (listener.accept().await.unwrap().0, cut.clone(), sticky.clone());
+        let is_far = is_far.clone();
         tokio::spawn(async move {
             let mut far = tokio::net::TcpStream::connect(to).await.ok()?;
             near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
             let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
             let inward = async {
-                tokio::io::copy(&mut (&mut from_near).take(STICKS_AFTER), &mut to_far).await?;
+                carry((&mut from_near).take(STICKS_AFTER), &mut to_far, &is_far).await?;
                 if from_near.peek(&mut [0]).await? > 0
                     && sticky.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
                 {
                     std::future::pending::<()>().await;
                 }
-                tokio::io::copy(&mut from_near, &mut to_far).await
+                carry(from_near, &mut to_far, &is_far).await
             };
             let outward = tokio::io::copy(&mut from_far, &mut to_near);
             let mut copying = futures::future::select(Box::pin(inward), Box::pin(outward));
@@ -277,6 +302,18 @@ async fn relay(from: SocketAddr, to: SocketAddr, cut: watch::Receiver<bool>, sti
             }
         });
     }
+}
+
+async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, is_far: &AtomicBool) -> std::io::Result<()> {
+    let mut bytes = Vec::with_capacity(64 << 10);
+    while from.read_buf(&mut bytes).await? > 0 {
+        if is_far.load(Relaxed) {
+            sleep(DETOUR).await;
+        }
+        to.write_all(&bytes).await?;
+        bytes.clear();
+    }
+    Ok(())
 }
 
 pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {

@@ -6,5 +6,6 @@ mod harness;
 mod membership;
 mod old_disks;
 mod service;
+mod slow;
 mod space;
 mod upgrade;

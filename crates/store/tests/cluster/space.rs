@@ -5,14 +5,8 @@ use std::time::Duration;
 use backtrail_model::{Class, Seal};
 use backtrail_store::admin::Action;
 use backtrail_wire::store::SealResult;
-use serde_json::Value;
 
 use crate::harness::{Cluster, SHARDS, Writer, spans, until};
-
-async fn describe(cluster: &Cluster, node: usize) -> Value {
-    let stores = cluster.get(0, "/api/v1/cluster").await.1["stores"].clone();
-    stores.as_array().unwrap().iter().find(|store| store["address"] == cluster.address(node)).unwrap().clone()
-}
 
 /// Slow traces are the first that a lack of room refuses. They go to each shard in turn.
 async fn store_slow_traces(writer: &mut Writer, count: usize, shards: u32) {
@@ -39,7 +33,7 @@ async fn one_full_node_of_three_refuses_nothing_and_catches_up_when_it_has_room(
     let mut writer = cluster.writer();
     store_slow_traces(&mut writer, 30, SHARDS).await;
     until("the full node is left behind", async || cluster.metric(0, "missing_replicas").await >= 3).await;
-    until("it leads nothing", async || describe(&cluster, 2).await["leads"] == 0).await;
+    until("it leads nothing", async || cluster.describe(2).await["leads"] == 0).await;
     assert!(cluster.metric(2, "disk_used_bytes").await < 3 << 19, "it went on taking packs");
     cluster.check(&[2], &writer.stored).await;
 
@@ -66,13 +60,13 @@ async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
     assert!(refusal.to_string().contains("no room"), "{refusal}");
 
     cluster.crash(3).await;
-    until("the node is given up", async || describe(&cluster, 3).await["standing"] == "lost").await;
-    assert_eq!(describe(&cluster, 3).await["replicas"], 3, "its shards wait for room");
+    until("the node is given up", async || cluster.describe(3).await["standing"] == "lost").await;
+    assert_eq!(cluster.describe(3).await["replicas"], 3, "its shards wait for room");
     store_slow_traces(&mut writer, 4, 4).await;
 
     let added = cluster.add();
     cluster.run(added);
-    until("the new node takes them", async || describe(&cluster, 3).await["replicas"] == 0).await;
+    until("the new node takes them", async || cluster.describe(3).await["replicas"] == 0).await;
     cluster.settle().await;
     cluster.check(&[added], &writer.stored).await;
 }
