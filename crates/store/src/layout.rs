@@ -9,6 +9,8 @@ use crate::raft::Group;
 use crate::space::Space;
 
 pub const REPLICAS: usize = 3;
+/// At most this many lost nodes stay listed after their replicas have moved. Any other joins as a new node if it returns.
+const MAX_LOST: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -96,6 +98,10 @@ impl Layout {
             let lost = having(Standing::Lost).filter(|node| before.contains(node));
             nodes.extend(lost.take(REPLICAS - nodes.len()).cloned());
         }
+        let is_placed = |node: &String| places.iter().any(|nodes| nodes.contains(node));
+        let forgotten: Vec<_> =
+            having(Standing::Lost).filter(|node| !is_placed(node)).skip(MAX_LOST).cloned().collect();
+        let members = members.into_iter().filter(|(node, _)| !forgotten.contains(node)).collect();
         Self { version: self.version + 1, members, places }
     }
 }
@@ -256,6 +262,18 @@ mod tests {
                 assert!(now.iter().all(|node| before.contains(node) || *node == nodes[count - 1]));
             }
         }
+    }
+
+    #[test]
+    fn nodes_that_are_replaced_at_new_addresses_do_not_pile_up() {
+        let (nodes, space) = (addresses(200), Space::empty(&addresses(200), 13));
+        let mut layout = Layout::founding(&nodes[..3], 12);
+        for (old, new) in nodes.iter().zip(&nodes[3..]) {
+            let changes = [(old.clone(), Standing::Lost), (new.clone(), Standing::Active)];
+            layout = layout.with_members(layout.members.clone().into_iter().chain(changes).collect(), &space);
+        }
+        assert_eq!(layout.members.len(), 3 + MAX_LOST);
+        assert!(nodes[197..].iter().all(|node| load(&layout, node) == 13));
     }
 
     #[test]

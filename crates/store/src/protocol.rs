@@ -14,6 +14,7 @@ use crate::delays::Delay;
 use crate::disk::log::Base;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
+use crate::node::proxy::Get;
 use crate::raft::{Group, LogId, Types, Vote};
 use crate::shard::Horizon;
 use crate::space::Disk;
@@ -65,6 +66,8 @@ pub enum Inner {
     Entry(Group, LogId),
     /// With a question for the API: its answer.
     Ask(Group),
+    /// A slow node's HTTP request: the answer's status and headers, with its body.
+    Get(Get),
     Forwarded {
         shard: Group,
         position: u64,

@@ -24,6 +24,7 @@ use crate::delays::find_slow;
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
 use crate::raft::{Group, node_id};
+use crate::replica::CatchUp;
 use crate::rpc::{Dialer, Link, Message, outcome};
 use crate::unavailable;
 
@@ -51,6 +52,7 @@ pub struct Peer {
     /// For the API's questions, and for the bytes that it reads.
     pub questions: Link,
     pub extents: Link,
+    pub catch_up: CatchUp,
     seen: Mutex<Seen>,
     /// When each recent poll began, and how long it took.
     round_trips: Mutex<VecDeque<(Instant, Duration)>>,
@@ -208,8 +210,8 @@ impl View {
                 .into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, &self.readers_dialer));
         let (control, bulk) = (Link::new(address, &self.dialer), Bulk::new(address, &self.dialer));
-        let (address, round_trips, pace) = (address.to_string(), <_>::default(), <_>::default());
-        let peer = Arc::new(Peer { address, control, bulk, questions, extents, seen, round_trips, pace });
+        let (address, (catch_up, round_trips, pace)) = (address.to_string(), <_>::default());
+        let peer = Arc::new(Peer { address, control, bulk, questions, extents, catch_up, seen, round_trips, pace });
         self.dialer.runtime.spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
         peers.insert(peer.address.clone(), peer.clone());
         peer

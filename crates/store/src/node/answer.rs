@@ -86,6 +86,7 @@ impl Context {
                 plain(entry.ok_or_else(|| unavailable("this replica has no intact copy"))?)
             }
             Inner::Ask(shard) => Ok(Message::answer((), [Box::pin(self.ask_here(shard, only(packs)?)).await?])),
+            Inner::Get(get) => Box::pin(self.get_here(get)).await,
             Inner::Forwarded { shard, position } => {
                 plain(self.replica(shard)?.propose(&Note::Forwarded(position)).await?)
             }

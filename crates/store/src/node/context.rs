@@ -20,10 +20,10 @@ use crate::beat::{self, BEAT};
 use crate::delays::{Delay, Kind};
 use crate::fleet::Dispatcher;
 use crate::gathering::Gathering;
-use crate::layout::Layout;
+use crate::layout::{Layout, Standing};
 use crate::protocol::Status;
 use crate::raft::{Group, node_id};
-use crate::replica::{CatchUp, Replica};
+use crate::replica::Replica;
 use crate::rpc::Dialer;
 use crate::space::Disk;
 use crate::view::View;
@@ -64,10 +64,11 @@ pub struct Context {
     /// Held while a sync with a new pool is screened and committed.
     pub registering: tokio::sync::Mutex<()>,
     pub dispatcher: Mutex<Dispatcher>,
-    pub catch_up: CatchUp,
     pub syncs: Gathering<(), ()>,
     pub notes: Notes,
     pub api: Mutex<Option<Api>>,
+    /// The API's routes, for the requests that slow nodes pass on.
+    pub router: Mutex<Option<axum::Router>>,
 }
 
 impl Context {
@@ -97,10 +98,10 @@ impl Context {
             changing_layout: <_>::default(),
             registering: <_>::default(),
             dispatcher: <_>::default(),
-            catch_up: <_>::default(),
             syncs: <_>::default(),
             notes: <_>::default(),
             api: <_>::default(),
+            router: <_>::default(),
         })
     }
 
@@ -112,8 +113,10 @@ impl Context {
     /// This node's measurements, for [`crate::delays::find_slow`].
     fn delays(&self) -> Vec<Delay> {
         let (layout, replicas) = (self.view.layout(), self.replicas());
-        let others = layout.iter().flat_map(|layout| layout.members.keys()).filter(|other| **other != self.address);
-        let round_trips = others.map(|other| (Kind::RoundTrip, node_id(other), self.view.peer(other).round_trip()));
+        let members = layout.iter().flat_map(|layout| &layout.members);
+        let others = members.filter(|(other, standing)| **other != self.address && **standing != Standing::Lost);
+        let round_trips =
+            others.map(|(other, _)| (Kind::RoundTrip, node_id(other), self.view.peer(other).round_trip()));
         // A giant trace delays one shard. A slow follower is behind in all of them.
         let mut least = BTreeMap::new();
         for (follower, time) in replicas.iter().flat_map(|replica| replica.replication_delays().unwrap_or_default()) {

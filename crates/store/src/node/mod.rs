@@ -5,6 +5,7 @@ mod clock;
 mod context;
 mod metrics;
 mod notes;
+pub mod proxy;
 mod readers;
 mod store;
 mod upkeep;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
 use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
 use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
 pub use clock::WallClock;
@@ -130,7 +132,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     api.export_metrics(&node.metrics);
     let http = {
         let _on_their_threads = readers.enter();
-        node.serve_http(api.router(), shutdown.clone())?
+        let router = context.router.lock().insert(api.router()).clone();
+        node.serve_http(router.layer(from_fn_with_state(context.clone(), proxy::while_slow)), shutdown.clone())?
     };
     *context.api.lock() = Some(api.clone());
     let mut chores = JoinSet::new();
@@ -158,6 +161,7 @@ struct Untangle(Arc<Context>);
 impl Drop for Untangle {
     fn drop(&mut self) {
         self.0.api.lock().take();
+        self.0.router.lock().take();
         self.0.replicas().iter().for_each(|replica| self.0.set_replica(replica.group, None));
     }
 }

@@ -9,7 +9,6 @@ use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
 use backtrail_pack::Extent;
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures::TryFutureExt;
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
@@ -268,15 +267,11 @@ impl Store for Context {
     }
 
     async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
-        let request = Message::new(&Request::from(Inner::Ask(shard)), [question.clone()]);
-        let elsewhere = |problem| self.elsewhere(shard, request.clone(), ASK_PATIENCE, problem);
-        if self.is_slow() {
-            return elsewhere(unavailable("no other replica answers"))
-                .or_else(|_| self.ask_here(shard, question))
-                .await;
-        }
-        match self.ask_here(shard, question).await {
-            Err(problem) if self.view.leader(shard).is_some() => elsewhere(problem).await,
+        match self.ask_here(shard, question.clone()).await {
+            Err(problem) if self.view.leader(shard).is_some() => {
+                let request = Message::new(&Request::from(Inner::Ask(shard)), [question]);
+                self.elsewhere(shard, request, ASK_PATIENCE, problem).await
+            }
             answer => answer,
         }
     }

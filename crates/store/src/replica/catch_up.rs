@@ -1,6 +1,6 @@
-//! Pacing the entries that a node sends to replicas that are far behind, so that they yield to commits and heartbeats.
+//! Pacing the entries that a node sends to another that is slow or far behind, so that they yield to commits and heartbeats.
 //!
-//! All of a node's groups share one window of one to eight appends. It widens while appends are quick, and halves
+//! All groups share one window of one to eight appends to that node. It widens while appends are quick, and halves
 //! when one is slow, since that is the first sign of a queue in the network or at a disk.
 
 use std::time::{Duration, Instant};

@@ -62,12 +62,15 @@ fn packs(entries: &mut [Entry]) -> impl Iterator<Item = &mut Bytes> {
     })
 }
 
-/// Whether the entries are many bytes, and were committed long ago without this follower.
-fn is_catching_up(request: &AppendEntriesRequest<Types>, context: &Context) -> bool {
+/// Whether the entries were committed without this follower, and it is slow or they are old and many bytes.
+fn is_catching_up(request: &AppendEntriesRequest<Types>, follower: &Peer, context: &Context) -> bool {
     let commands = || request.entries.iter().filter_map(Command::of);
+    let is_far_behind = || {
+        commands().map(|command| command.pack.len()).sum::<usize>() > UNPACED_BYTES
+            && commands().map(|command| command.unix_us).max() < Some(context.now_us().saturating_sub(FAR_BEHIND_US))
+    };
     request.entries.last().is_some_and(|last| Some(last.log_id) <= request.leader_commit)
-        && commands().map(|command| command.pack.len()).sum::<usize>() > UNPACED_BYTES
-        && commands().map(|command| command.unix_us).max() < Some(context.now_us().saturating_sub(FAR_BEHIND_US))
+        && (follower.is_slow() || is_far_behind())
 }
 
 /// Whether a follower with this disk has to do without the entries.
@@ -107,14 +110,10 @@ impl Client {
         if self.peer.fresh().is_some_and(|status| lacks_room(status.disk, &request, &self.context.view, self.group)) {
             return Err(Unreachable::new(&crate::unavailable("the follower has a full disk")).into());
         }
-        if !is_catching_up(&request, &self.context) {
+        if !is_catching_up(&request, &self.peer, &self.context) {
             return self.append_now(request, may_overtake).await;
         }
-        // A dead follower must not hold the window that the others share.
-        if self.peer.fresh().is_none() {
-            return Err(Unreachable::new(&crate::unavailable("the follower is silent")).into());
-        }
-        Box::pin(self.context.catch_up.pace(self.append_now(request, may_overtake))).await
+        Box::pin(self.peer.catch_up.pace(self.append_now(request, may_overtake))).await
     }
 
     async fn append_now(

@@ -1,0 +1,77 @@
+//! Letting a quick node answer the reads and searches that reach a slow one.
+//!
+//! A read is several calls to other nodes and a whole block of traces, and a search is dozens of calls. Through a
+//! proxy either crosses the slow node's link once, with only its compressed answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::{self, Method, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use backtrail_api::Unavailable;
+use bytes::Bytes;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tower::ServiceExt;
+
+use super::Context;
+use crate::protocol::{self, Inner};
+use crate::rpc::Message;
+use crate::unavailable;
+
+/// Every node gives the same answers under these paths.
+const PROXIED: [&str; 4] = ["/api/v1/traces", "/api/v1/kinds", "/jaeger/", "/tempo/"];
+/// The slow node streams a longer answer itself.
+const MAX_BODY_BYTES: usize = 2 << 20;
+/// Longer than the API takes to give up on a search.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A GET that the slow node has already authorised.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Get {
+    uri: String,
+    accept: Vec<Vec<u8>>,
+}
+
+/// An answer's status and headers. Its body travels beside it, compressed.
+type Head = (u16, Vec<(String, Vec<u8>)>);
+
+pub async fn while_slow(State(context): State<Arc<Context>>, request: Request, next: Next) -> Response {
+    let is_shared =
+        request.method() == Method::GET && PROXIED.iter().any(|path| request.uri().path().starts_with(path));
+    if is_shared && context.is_slow() {
+        let accept = request.headers().get_all(header::ACCEPT).iter().map(|value| value.as_bytes().into()).collect();
+        if let Some(response) = context.get_elsewhere(Get { uri: request.uri().to_string(), accept }).await {
+            context.metrics.proxied.inc();
+            return response;
+        }
+    }
+    next.run(request).await
+}
+
+impl Context {
+    async fn get_elsewhere(&self, get: Get) -> Option<Response> {
+        let quick = self.view.live().into_iter().filter(|(peer, status)| !peer.is_slow() && !status.is_stopping);
+        let (peer, _) = quick.choose(&mut rand::rng())?;
+        let request = Message::new(&protocol::Request::from(Inner::Get(get)), []);
+        let ((status, headers), parts) = peer.while_live(peer.extents.call::<Head>(request, PATIENCE)).await.ok()?;
+        let body = zstd::bulk::decompress(parts.first()?, MAX_BODY_BYTES).ok()?;
+        let response = headers.into_iter().fold(Response::builder(), |head, (name, value)| head.header(name, value));
+        response.status(status).body(body.into()).ok()
+    }
+
+    pub(super) async fn get_here(&self, get: Get) -> Result<Message, Unavailable> {
+        let router = self.router.lock().clone().ok_or_else(|| unavailable("the API is not running"))?;
+        let request =
+            get.accept.into_iter().fold(http::Request::get(get.uri), |head, it| head.header(header::ACCEPT, it));
+        let Ok(response) = router.oneshot(request.body(Body::empty()).map_err(unavailable)?).await;
+        let (head, body) = response.into_parts();
+        let body = zstd::bulk::compress(&to_bytes(body, MAX_BODY_BYTES).await.map_err(unavailable)?, 1);
+        let headers = head.headers.iter().map(|(name, value)| (name.to_string(), value.as_bytes().into()));
+        let head: Head = (head.status.as_u16(), headers.collect());
+        Ok(Message::answer(head, [Bytes::from(body.map_err(unavailable)?)]))
+    }
+}
