@@ -42,6 +42,9 @@ const POLL_PATIENCE: Duration = Duration::from_secs(2);
 const FORGET: Duration = Duration::from_secs(60);
 /// A node's round trip is the median of its last few, of which at most one is taken in each beat.
 const ROUND_TRIPS_KEPT: usize = 5;
+/// A node that was slow or away is relied on again after this long. A takeover can delay a shard by a second, so a node
+/// that flaps delays its shards for at most a tenth of the time.
+const PROBATION: Duration = Duration::from_secs(10);
 const MAX_PEERS: usize = 1024;
 
 pub struct Peer {
@@ -118,13 +121,18 @@ impl Peer {
         matches!(*self.pace.lock(), Pace::Slow)
     }
 
-    /// Whether it is slow, or was less than `time` ago.
-    pub fn was_slow_within(&self, time: Duration) -> bool {
+    /// Zero while it is slow, and rising evenly to one over the [`PROBATION`] that follows.
+    pub fn recovery(&self) -> f64 {
         match *self.pace.lock() {
-            Pace::NeverSlow => false,
-            Pace::Slow => true,
-            Pace::QuickSince(since) => since.elapsed() < time,
+            Pace::NeverSlow => 1.0,
+            Pace::Slow => 0.0,
+            Pace::QuickSince(since) => since.elapsed().div_duration_f64(PROBATION).min(1.0),
         }
+    }
+
+    /// Whether it is slow, or was too lately to be relied on.
+    pub fn is_avoided(&self) -> bool {
+        self.recovery() < 1.0
     }
 
     /// How long a poll takes. For a node that has missed one, it is the time since the last answered poll began.

@@ -42,7 +42,7 @@ type Head = (u16, Vec<(String, Vec<u8>)>);
 pub async fn while_slow(State(context): State<Arc<Context>>, request: Request, next: Next) -> Response {
     let is_shared =
         request.method() == Method::GET && PROXIED.iter().any(|path| request.uri().path().starts_with(path));
-    if is_shared && context.is_slow() {
+    if is_shared && context.view.peer(&context.address).is_avoided() {
         let accept = request.headers().get_all(header::ACCEPT).iter().map(|value| value.as_bytes().into()).collect();
         if let Some(response) = context.get_elsewhere(Get { uri: request.uri().to_string(), accept }).await {
             context.metrics.proxied.inc();
@@ -54,7 +54,7 @@ pub async fn while_slow(State(context): State<Arc<Context>>, request: Request, n
 
 impl Context {
     async fn get_elsewhere(&self, get: Get) -> Option<Response> {
-        let quick = self.view.live().into_iter().filter(|(peer, status)| !peer.is_slow() && !status.is_stopping);
+        let quick = self.view.live().into_iter().filter(|(peer, status)| !peer.is_avoided() && !status.is_stopping);
         let (peer, _) = quick.choose(&mut rand::rng())?;
         let request = Message::new(&protocol::Request::from(Inner::Get(get)), []);
         let ((status, headers), parts) = peer.while_live(peer.extents.call::<Head>(request, PATIENCE)).await.ok()?;

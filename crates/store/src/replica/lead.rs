@@ -29,9 +29,6 @@ const GONE_REFUSED: Duration = Duration::from_secs(2);
 const GONE_SILENT: Duration = Duration::from_secs(30);
 /// Barriers begin at least this far apart, which bounds the work that readers give Raft.
 const BARRIER_GAP: Duration = Duration::from_millis(3);
-/// A node that was slow or away is given the lead again after this long. A takeover can delay a shard by a second, so a
-/// node that flaps delays its shards for at most a tenth of the time.
-const PROBATION: Duration = Duration::from_secs(10);
 const STEP_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -141,7 +138,7 @@ impl Replica {
             Some(replica) if !replica.is_running => Health::Silent,
             Some(replica) if replica.applied < lately => Health::Behind,
             // A leader that has just fallen silent still has a status that counts, and must not be given the lead back.
-            Some(_) if peer.was_slow_within(PROBATION) || peer.is_late() => Health::Current,
+            Some(_) if peer.is_avoided() || peer.is_late() => Health::Current,
             Some(_) => Health::Steady,
             None => Health::Silent,
         };

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, copy, files, spans, until};
+use crate::harness::{Cluster, SHARDS, copy, files, spans, until};
 
 fn flip(file: &Path, random: &mut StdRng) {
     let mut bytes = std::fs::read(file).unwrap();
@@ -21,6 +21,11 @@ fn flip(file: &Path, random: &mut StdRng) {
         bytes[used[random.random_range(0..used.len())]] ^= 1 << random.random_range(0..8);
         std::fs::write(file, bytes).unwrap();
     }
+}
+
+fn log_bytes(dir: &Path) -> u64 {
+    let logs = std::fs::read_dir(dir).unwrap().flatten().filter(|file| file.path().extension() == Some("log".as_ref()));
+    logs.map(|file| file.metadata().unwrap().len()).sum()
 }
 
 async fn voters_without(cluster: &Cluster, dead: usize) {
@@ -41,17 +46,26 @@ async fn voters_without(cluster: &Cluster, dead: usize) {
 async fn packs_go_round_stuck_connections_and_every_follower_gets_them() {
     let cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
-    // The client's first two tries stick, and so do the leader's to each follower.
-    cluster.stores.iter().for_each(|store| store.sticky_connections.store(2, Relaxed));
-    for _ in 0..6 {
-        let seal = writer.seal();
+    let leader = cluster.get(0, "/api/v1/cluster").await.1["groups"][0]["leader"].clone();
+    // The client's first two tries stick, and so do the leader's to each follower. One node is struck at a time, since a
+    // leader whose packs reach neither follower would be replaced before it sent them again.
+    let mut nodes = cluster.up();
+    nodes.sort_by_key(|&node| leader != cluster.address(node));
+    for &node in &nodes {
+        let sticky = &cluster.stores[node].sticky_connections;
+        sticky.store(2, Relaxed);
+        let seal = std::iter::repeat_with(|| writer.seal()).find(|seal| seal.trace.shard(SHARDS) == 0).unwrap();
         let name = seal.attempt.ticket.0.to_string();
         writer.stored.insert(seal.trace, name.clone());
         assert_eq!(writer.commit(Seal { spans: spans(&name, 300_000), ..seal }).await, SealResult::Committed);
+        let bytes = 250_000 * writer.stored.len() as u64;
+        for node in 0..3 {
+            until("every replica has the pack", async || log_bytes(&cluster.data(node).join("group-0")) > bytes).await;
+        }
+        assert_eq!(sticky.load(Relaxed), 0);
     }
     let mut resent = 0;
     for node in 0..3 {
-        until("the followers catch up", async || cluster.metric(node, "unapplied_entries").await == 0).await;
         resent += cluster.metric(node, "resent_packs_total").await;
     }
     assert!(resent >= 2, "leaders sent {resent} packs again");

@@ -35,7 +35,7 @@ pub struct Store {
     cut: watch::Sender<bool>,
     /// While it is set, what others send on those connections takes `DETOUR` longer.
     pub is_far: Arc<AtomicBool>,
-    /// Each of the next this many connections to bring it `STICKS_AFTER` bytes then passes nothing more to it.
+    /// Each of the next this many connections to bring it `STICKS_AFTER` more bytes then passes nothing more to it.
     pub sticky_connections: Arc<AtomicUsize>,
 }
 
@@ -283,13 +283,15 @@ async fn relay(
             near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
             let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
             let inward = async {
-                carry((&mut from_near).take(STICKS_AFTER), &mut to_far, &is_far).await?;
-                if from_near.peek(&mut [0]).await? > 0
-                    && sticky.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
-                {
-                    std::future::pending::<()>().await;
+                loop {
+                    carry((&mut from_near).take(STICKS_AFTER), &mut to_far, &is_far).await?;
+                    if from_near.peek(&mut [0]).await? == 0 {
+                        return std::io::Result::Ok(());
+                    }
+                    if sticky.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+                        std::future::pending::<()>().await;
+                    }
                 }
-                carry(from_near, &mut to_far, &is_far).await
             };
             let outward = tokio::io::copy(&mut from_far, &mut to_near);
             let mut copying = futures::future::select(Box::pin(inward), Box::pin(outward));
