@@ -44,3 +44,44 @@ on, and `backtrail stores abandon` ends it. Guessing would be the only automatic
   wrong twice: `no_such_revision` (b7f97cf), and `revision=latest`, where a history check with network cuts found 92
   stale answers in eight seeds (c8d9a77). Both now need a quorum.
 - The tests of rival seals passed with the leader's claims switched off, because one client put both in one pack (0d699d2).
+
+## Checking the rule with a model
+
+Until 0.4.0 the rule rested on the argument above and on fault tests, although openraft's FAQ warns against both of the things
+that it permits. `hearing/model.rs` is a small Raft with openraft's order of votes and joint consensus, whose replicas rejoin
+through the real `judge`. Stateright visits every state within a budget. Driving whole replicas in the simulator would have
+tested more code, but they use real threads and files, and random runs are unlikely to make the 17 exact steps below.
+
+| group | elections, writes, restarts | states | in the tests |
+| --- | --- | --- | --- |
+| Three voters, one of which may be demoted | 2, 0, 1 | 288,338 | yes |
+| One voter that grows to two | 3, 0, 2 | 181,253 | yes |
+| Two voters, with a disk copied at any moment | 2, 1, 1 | 62,070 | yes |
+| Three voters | 2, 1, 1 | 357,333 | run once |
+| Three voters | 3, 0, 1 | 1,146,381 | run once |
+| Three voters | 2, 0, 2 | 2,206,790 | run once |
+| Three voters and a learner | 2, 0, 1 | 2,384,344 | run once |
+
+Each election also writes an entry. None of these loses a committed one. Four planted bugs each do: no floor, not adopting the
+vote, hearing from only a majority, and forgetting the membership that was heard. The model leaves out `abandon`, which loses
+data by design, as well as snapshots and the move of a replica to a fourth node.
+
+The first version had 270,810 states for three voters, two elections and one restart. A replica that had joined went on listening
+one peer at a time. Making that later hearing one step left 75,497.
+
+**The fourth planted bug is 0.3.0's own rule.** A cluster is founded by A alone and grows. A is wiped, hears the others and starts to
+catch up. It gets entry 0, which says that A is the only voter, and restarts. Its floor was in memory, and by its log there is
+nobody to hear from, so it elects itself. This is the FAQ's warning on reused IDs, which the floor had covered for only one start.
+A replica now saves the membership that it heard. It drops it once its log has passed it: an uncommitted membership that was
+kept for ever would have it wait for a node that never got a vote.
+
+**One case is outside any hearing:** a copy of the disk from when A was alone. I had to exclude it from the model, so I tried it on a
+whole cluster, and A answered `unknown` for acknowledged traces in two runs of three. Nothing on A names another node, but the
+others poll it. So a node that knows no other now waits 2.5 s for a call, which is one stuck poll and a beat. That passed six runs of
+six. Such a copy that is restored where no other node reaches it still leads alone.
+
+## openraft's storage suite
+
+It needed two changes, neither of which a running store had shown. The state machine now keeps its own membership, where it had
+looked it up in the log. A full read starts at the first entry that the log has. The suite does not catch the empty answer to a
+limited read, which the trait forbids and the library only logs, so that has its own test, and is now an error.

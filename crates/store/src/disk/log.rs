@@ -192,14 +192,16 @@ impl Log {
 
     pub fn testimony(&self) -> Testimony {
         let state = self.shared.state.lock();
-        let known = [state.membership_at(u64::MAX), state.parting.clone()];
-        let membership = known.into_iter().max_by_key(|membership| *membership.log_id()).unwrap_or_default();
+        // A log that has passed the remembered membership either holds it, or shows that it was never committed.
+        let is_behind = *state.parting.log_id() > state.last();
+        let membership = if is_behind { state.parting.clone() } else { state.membership_at(u64::MAX) };
         Testimony { vote: state.vote, last: state.last(), membership }
     }
 
-    /// Keeps a membership for this replica's testimony, if it is newer than any that the replica has.
+    /// Keeps a membership for this replica's testimony, until its log has caught up with it.
     pub fn remember(&self, membership: Membership) -> io::Result<()> {
-        if membership.log_id() > self.testimony().membership.log_id() {
+        let Testimony { last, membership: known, .. } = self.testimony();
+        if *membership.log_id() > last.max(*known.log_id()) {
             small::save(&self.shared.dir.join("parting"), &membership)?;
             self.shared.state.lock().parting = membership;
         }

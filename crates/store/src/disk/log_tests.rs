@@ -104,13 +104,16 @@ async fn the_old_entries_end_at_the_first_young_one_and_a_date_from_the_future_h
 }
 
 #[tokio::test]
-async fn a_membership_that_was_heard_outlives_a_restart_in_the_middle_of_catching_up() {
+async fn a_membership_that_was_heard_outlives_a_restart_until_the_log_has_passed_it() {
     let dir = tempfile::tempdir().unwrap();
     let (alone, grown) =
         (founding_entry(log_id(0, 0, 0), &["a".into()]), founding_entry(log_id(1, 1, 5), &["a".into(), "b".into()]));
     let (log, heard) = (open(dir.path()), membership_of(&grown).unwrap());
     log.remember(heard.clone()).unwrap();
-    log.append(vec![alone], || {});
+    log.append(vec![alone.clone()], || {});
     log.close().await;
-    assert_eq!(open(dir.path()).testimony().membership, heard);
+    let log = open(dir.path());
+    assert_eq!(log.testimony().membership, heard);
+    log.append(vec![entry(2, 1, 0)], || {});
+    assert_eq!(Some(log.testimony().membership), membership_of(&alone));
 }

@@ -32,7 +32,7 @@ pub enum Finding {
     Waiting(Vec<String>),
     /// Start with this vote. Stand or vote only for a log that reaches `floor`.
     ///
-    /// Testify to `membership` from now on, also after a restart. A replica that catches up passes through the group's
+    /// Testify to `membership` until the log has passed it, also after a restart. A replica that catches up passes through the group's
     /// old memberships, and one of those may have no other voter to hear from.
     Join { vote: Option<Vote>, floor: Option<LogId>, membership: Membership },
     /// Abandoned nodes took the quorum with them, and this replica has the best log that is left: it founds the group

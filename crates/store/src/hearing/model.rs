@@ -156,11 +156,12 @@ impl Disk {
 
     fn testimony(&self) -> Testimony {
         let vote = self.vote.map(|((term, node), committed)| Vote { committed, ..Vote::new(term.into(), node.into()) });
-        let membership = self.voters().max(self.remembered).map(|(id, voters)| {
-            let sets = voters.map(|nodes| members(nodes).map(u64::from).collect::<BTreeSet<_>>());
-            let nodes: BTreeMap<_, _> = sets.iter().flatten().map(|&node| (node, BasicNode::default())).collect();
-            Membership::new(Some(real_id(id)), openraft::Membership::new(sets.into(), nodes).unwrap())
-        });
+        let membership =
+            self.remembered.filter(|(id, _)| Some(*id) > self.last()).or(self.voters()).map(|(id, voters)| {
+                let sets = voters.map(|nodes| members(nodes).map(u64::from).collect::<BTreeSet<_>>());
+                let nodes: BTreeMap<_, _> = sets.iter().flatten().map(|&node| (node, BasicNode::default())).collect();
+                Membership::new(Some(real_id(id)), openraft::Membership::new(sets.into(), nodes).unwrap())
+            });
         Testimony { vote, last: self.last().map(real_id), membership: membership.unwrap_or_default() }
     }
 }
@@ -194,9 +195,7 @@ impl Replica {
         }
         let leader = |vote: Vote| (vote.leader_id.term as u8, vote.leader_id.node_id as u8);
         (self.role, self.floor, self.disk.vote) = (Role::Follower, floor, vote.map(|it| (leader(it), it.committed)));
-        if let Some(id) =
-            membership.log_id().map(model_id).filter(|id| Some(*id) > self.disk.voters().map(|(id, _)| id))
-        {
+        if let Some(id) = membership.log_id().map(model_id).filter(|id| Some(*id) > self.disk.last()) {
             let set = |place: usize| membership.get_joint_config()[place].iter().map(|node| 1 << node).sum();
             self.disk.remembered = Some((id, [set(0), set(1)]));
         }
