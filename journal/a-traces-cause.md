@@ -71,3 +71,13 @@ Operations and attributes are too many for that, so they are still read, and the
 
 Sorting by the latest activity would have reordered every ordinary search, and sorting by the start buries a new failure under an old
 ID. So a trace matches any range that it overlaps, and is sorted by its start unless it was active over a minute later.
+
+## A timeout leaves no error on its call
+
+With the demo's `depots` service frozen, all 120 failed requests were put down to `routing GET /route: HTTP 504`, its healthy caller.
+The timeout had cancelled the call, a cancelled call is no error, and so the chain of failures ended one step early. A failure now
+points to an unanswered call that took half of its span's time or more and ended in the last tenth.
+
+The first version also spared the loser of a hedge, by asking whether another call was answered at that time. That depended on how the
+records were cut into pieces, since a reduction may drop the healthy winner. So a service that fails just after a hedge is put down to
+the replica that never answered.

@@ -41,7 +41,7 @@ impl<'a> Inquiry<'a> {
             origin = next;
         }
         let error = origin.failure.as_ref()?.label.clone();
-        Some(match self.missing_callee(origin) {
+        Some(match self.missing_callee(origin).or_else(|| self.abandoned_callee(origin)) {
             Some(site) => RootCause { basis: Basis::Missing, site, error },
             None => RootCause {
                 basis: if origin.is_running() { Basis::Missing } else { Basis::Failure },
@@ -102,6 +102,22 @@ impl<'a> Inquiry<'a> {
                 && (failed_child(self.nodes(), call).is_some() || self.missing_callee(call).is_some())
         };
         decisive(self.nodes().iter().filter(explains)).filter(|_| is_bare && visit.is(role::TOP) && !visit.is_running())
+    }
+
+    /// The service that a span was still waiting for when it failed. A timeout that cancels a call leaves no error on the
+    /// call's span. So the failure is put down to an unanswered call that took half of the span's time or more, and ended
+    /// in its last tenth.
+    fn abandoned_callee(&self, failed: &Node) -> Option<Site> {
+        let was_awaited = |call: &&Node| {
+            call.is(role::CALLS)
+                && !call.is(role::TOP)
+                && call.is_part_of(failed)
+                && call.duration_ns >= failed.duration_ns / 2
+                && call.end_unix_ns() >= failed.end_unix_ns() - failed.duration_ns / 10
+        };
+        let calls = self.nodes().iter().filter(was_awaited).filter(|_| !failed.is_running());
+        let abandoned = calls.filter_map(|call| Some((call.duration_ns, self.missing_callee(call)?)));
+        abandoned.max_by_key(|&(waited_ns, _)| waited_ns).map(|(_, callee)| callee)
     }
 
     /// The service that this span called, if it gave no answer or its spans are lost. The site's span is the caller's.

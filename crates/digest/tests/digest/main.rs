@@ -161,6 +161,23 @@ fn a_deadline_names_the_service_that_did_not_answer_and_the_call_that_gave_up() 
 }
 
 #[test]
+fn a_timeout_that_cancels_a_call_names_the_service_that_was_called() {
+    let cancelled = |from_ms, to_ms| client("GET depots", from_ms, to_ms).unanswered_by("depots");
+    let routing =
+        |calls: Vec<_>| failed_quote([call(server("routing", "route", 2, 42).http_500().over(calls)).http_500()]);
+    routing(vec![cancelled(5, 41), cancelled(6, 41)])
+        .counted_only()
+        .blames(Basis::Missing, "depots GET depots: HTTP 500");
+    routing(vec![cancelled(5, 41).over([server("depots", "capacity", 900, 905)])])
+        .counted_only()
+        .blames(Basis::Missing, "depots capacity: HTTP 500");
+    // A call that the failure itself cut short, and one that was given up long before the failure.
+    for calls in [vec![cancelled(35, 41)], vec![cancelled(3, 30)]] {
+        routing(calls).counted_only().blames(Basis::Failure, "routing route: HTTP 500");
+    }
+}
+
+#[test]
 fn a_call_that_was_answered_with_an_error_from_outside_the_fleet_is_a_failure() {
     let bank =
         call(server("bank", "pay", 3, 45).lost()).with("http.method", "POST").with("server.address", "bank.example");
