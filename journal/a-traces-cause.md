@@ -81,3 +81,8 @@ points to an unanswered call that took half of its span's time or more and ended
 The first version also spared the loser of a hedge, by asking whether another call was answered at that time. That depended on how the
 records were cut into pieces, since a reduction may drop the healthy winner. So a service that fails just after a hedge is put down to
 the replica that never answered.
+
+The same run showed two more wrong answers. The outage read as two kinds, of 90 and 30, because the thawed service got to some of its
+requests and those took its operation's name; the call now gives the name. And with only the agent of `rates` killed, a failure in `customs`
+behind it was put down to `rates`. A callee that answered was running, so the chain now goes on at a visit with no known parent that failed
+during the call. That compares two hosts' clocks; where they disagree, the cause stays at the gap.

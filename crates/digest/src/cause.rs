@@ -35,9 +35,8 @@ impl<'a> Inquiry<'a> {
         let mut origin = self.flagged_failure(title, trigger)?;
         // Spans may name each other as parents, so the walk is bounded.
         for _ in self.nodes() {
-            let Some(next) = failed_child(self.nodes(), origin).or_else(|| self.failed_dependency(origin)) else {
-                break;
-            };
+            let next = failed_child(self.nodes(), origin).or_else(|| self.failed_dependency(origin));
+            let Some(next) = next.or_else(|| self.failure_beyond_gap(origin)) else { break };
             origin = next;
         }
         let error = origin.failure.as_ref()?.label.clone();
@@ -104,6 +103,22 @@ impl<'a> Inquiry<'a> {
         decisive(self.nodes().iter().filter(explains)).filter(|_| is_bare && visit.is(role::TOP) && !visit.is_running())
     }
 
+    /// A callee that answered with an error was running, though its spans are lost. If a visit with no known parent
+    /// failed during the call, the failure most likely came from there, through the callee.
+    fn failure_beyond_gap(&self, call: &Node) -> Option<&'a Node> {
+        let was_answered = call.failure.as_ref()?.is_answered == Some(true);
+        let is_lost =
+            |gap: &Gap| gap.parent_span == call.id && !matches!(gap.reason, GapReason::Running | GapReason::Unverified);
+        let is_beyond = |visit: &&Node| {
+            visit.failure.is_some()
+                && visit.is(role::TOP)
+                && !visit.is(role::PLACED | role::CONSUMER)
+                && visit.start_unix_ns > call.start_unix_ns
+                && visit.end_unix_ns() <= call.end_unix_ns()
+        };
+        decisive(self.nodes().iter().filter(is_beyond)).filter(|_| was_answered && self.gaps.iter().any(is_lost))
+    }
+
     /// The service that a span was still waiting for when it failed. A timeout that cancels a call leaves no error on the
     /// call's span. So the failure is put down to an unanswered call that took half of the span's time or more, and ended
     /// in its last tenth.
@@ -116,8 +131,10 @@ impl<'a> Inquiry<'a> {
                 && call.end_unix_ns() >= failed.end_unix_ns() - failed.duration_ns / 10
         };
         let calls = self.nodes().iter().filter(was_awaited).filter(|_| !failed.is_running());
-        let abandoned = calls.filter_map(|call| Some((call.duration_ns, self.missing_callee(call)?)));
-        abandoned.max_by_key(|&(waited_ns, _)| waited_ns).map(|(_, callee)| callee)
+        let abandoned = calls.filter_map(|call| Some((call, self.missing_callee(call)?)));
+        let (call, callee) = abandoned.max_by_key(|(call, _)| call.duration_ns)?;
+        // The call names the operation, so that an outage is of one kind whether or not the callee got to its requests.
+        Some(Site { operation: call.name.clone(), ..callee })
     }
 
     /// The service that this span called, if it gave no answer or its spans are lost. The site's span is the caller's.

@@ -170,11 +170,20 @@ fn a_timeout_that_cancels_a_call_names_the_service_that_was_called() {
         .blames(Basis::Missing, "depots GET depots: HTTP 500");
     routing(vec![cancelled(5, 41).over([server("depots", "capacity", 900, 905)])])
         .counted_only()
-        .blames(Basis::Missing, "depots capacity: HTTP 500");
+        .blames(Basis::Missing, "depots GET depots: HTTP 500");
     // A call that the failure itself cut short, and one that was given up long before the failure.
     for calls in [vec![cancelled(35, 41)], vec![cancelled(3, 30)]] {
         routing(calls).counted_only().blames(Basis::Failure, "routing route: HTTP 500");
     }
+}
+
+#[test]
+fn a_failure_beyond_a_host_whose_spans_are_lost_is_still_the_cause() {
+    let customs = server("customs", "duty", 10, 30).http_500().over([inner("load tariffs", 12, 28).failed("no table")]);
+    let rates = server("rates", "lookup", 3, 40).http_500().over([call(customs).http_500()]).lost();
+    failed_quote([call(rates).with("http.method", "GET").http_500()])
+        .gap("rates-1", GapReason::Unreachable, id("call rates", 2))
+        .blames(Basis::Failure, "customs load tariffs: no table");
 }
 
 #[test]
