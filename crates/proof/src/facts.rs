@@ -1,0 +1,273 @@
+//! What is known of a trace's shape: its visits and calls, without the spans' bytes.
+//!
+//! Facts only grow. One visit may arrive over several streams, such as a new link or an earlier revision. Counts add up
+//! within a stream and never across streams, so a repeat cannot make a short visit look whole.
+//!
+//! Each fact has a `layer`: the stored revision that it was read from, or [`FRESH`].
+
+use std::borrow::Cow;
+
+use backtrail_model::record::LOOSE_VISIT;
+use backtrail_model::{Crumb, HostId, Text};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The layer of a fact that no stored revision has.
+pub const FRESH: u32 = u32::MAX;
+
+/// A call as a trail names it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallId {
+    #[serde(with = "postcard::fixint::le")]
+    pub span: u64,
+    pub number: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VisitId {
+    pub host: HostId,
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Begin {
+    /// From the `traceparent`; zero at the root.
+    #[serde(with = "postcard::fixint::le")]
+    pub parent_span: u64,
+    /// From the trail.
+    pub call: Option<CallId>,
+    pub caller: Option<Crumb>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Visit {
+    pub id: VisitId,
+    #[serde(skip)]
+    pub layer: u32,
+    /// Tells apart the streams from one host. It is zero for a stored fact.
+    #[serde(skip)]
+    pub stream: u32,
+    /// Of the pool that it was read from.
+    pub epoch_tag: u32,
+    pub begin: Option<Begin>,
+    /// The number of records that its end counts.
+    pub end: Option<u32>,
+    /// Its process died before all its records had reached the agent.
+    pub has_crashed: bool,
+    /// The spans, calls and replies that have arrived, apart from those that are [`Mark`]s.
+    pub records: u32,
+    pub spans: u32,
+}
+
+impl Visit {
+    pub fn new(id: VisitId) -> Self {
+        let (begin, end) = (None, None);
+        Self { id, layer: FRESH, stream: 0, epoch_tag: 0, begin, end, has_crashed: false, records: 0, spans: 0 }
+    }
+
+    fn absorb(&mut self, other: &Self, counts: impl Fn(u32, u32) -> u32) {
+        self.begin = self.begin.or(other.begin);
+        self.end = self.end.max(other.end);
+        self.has_crashed |= other.has_crashed;
+        self.records = counts(self.records, other.records);
+        self.spans = counts(self.spans, other.spans);
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.begin.is_some() && self.end == Some(self.records)
+    }
+
+    fn weight(&self) -> u64 {
+        let marks = [self.begin.is_some(), self.end.is_some(), self.has_crashed];
+        u64::from(self.records) + marks.into_iter().map(u64::from).sum::<u64>()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sent {
+    #[serde(with = "postcard::fixint::le")]
+    pub span: u64,
+    pub is_message: bool,
+    /// `None` where a direct reply names the receiver.
+    pub target: Option<Box<Target>>,
+}
+
+/// Where a call went, in its caller's words. Either may be empty, and the proof believes neither.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Target {
+    pub dialled: Text,
+    pub service: Text,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reply {
+    /// Without a trail, the reply came from outside the fleet or from a stock SDK, or the call failed to connect.
+    pub has_trail: bool,
+    pub replier: Option<Crumb>,
+    pub is_direct: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    pub visit: VisitId,
+    pub number: u32,
+    #[serde(skip)]
+    pub layer: u32,
+    pub sent: Option<Sent>,
+    pub reply: Option<Reply>,
+}
+
+/// A record that an exporter may have sent twice, known by its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub visit: VisitId,
+    #[serde(with = "postcard::fixint::le")]
+    pub hash: u64,
+    /// Zero unless the record is a span.
+    #[serde(with = "postcard::fixint::le")]
+    pub span: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub parent_span: u64,
+    #[serde(skip)]
+    pub layer: u32,
+}
+
+impl Mark {
+    /// Whether it is a stock SDK's span, which no visit counts.
+    pub fn is_loose(&self) -> bool {
+        self.visit.id == LOOSE_VISIT
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Facts {
+    pub visits: Vec<Visit>,
+    pub calls: Vec<Call>,
+    pub marks: Vec<Mark>,
+}
+
+impl Facts {
+    pub fn len(&self) -> usize {
+        self.visits.len() + self.calls.len() + self.marks.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Sorts the facts and joins those that are about one thing. The methods below need this done.
+    pub fn tidy(&mut self) {
+        self.visits.sort_by_key(|visit| (visit.id, visit.epoch_tag, visit.stream));
+        self.visits.dedup_by(|later, kept| {
+            let is_same = (later.id, later.epoch_tag, later.stream) == (kept.id, kept.epoch_tag, kept.stream);
+            if is_same {
+                kept.absorb(later, if kept.layer == FRESH { u32::saturating_add } else { u32::max });
+                kept.layer = kept.layer.max(later.layer);
+            }
+            is_same
+        });
+        self.calls.sort_by_key(|call| (call.visit, call.number, call.layer));
+        self.calls.dedup_by(|later, kept| {
+            let is_same = (later.visit, later.number) == (kept.visit, kept.number);
+            if is_same && (later.sent.is_some() > kept.sent.is_some() || later.reply.is_some() > kept.reply.is_some()) {
+                kept.sent = kept.sent.take().or(later.sent.take());
+                (kept.reply, kept.layer) = (kept.reply.or(later.reply), later.layer);
+            }
+            is_same
+        });
+        self.marks.sort();
+        self.marks.dedup_by_key(|mark| (mark.visit, mark.hash));
+    }
+
+    /// Adds the facts of a stored revision.
+    pub fn add_layer(&mut self, layer: u32, stored: Self) {
+        self.visits.extend(stored.visits.into_iter().map(|visit| Visit { layer, stream: 0, ..visit }));
+        self.calls.extend(stored.calls.into_iter().map(|call| Call { layer, ..call }));
+        self.marks.extend(stored.marks.into_iter().map(|mark| Mark { layer, ..mark }));
+    }
+
+    /// The facts that the revisions up to `layer` lack.
+    pub fn above(&self, layer: u32) -> Cow<'_, Self> {
+        if layer == 0 && self.visits.array_windows().all(|[a, b]| a.id != b.id) {
+            return Cow::Borrowed(self);
+        }
+        let of_pool = |streams: &[Visit]| {
+            let mut best = streams[0];
+            streams.iter().for_each(|other| best.absorb(other, u32::max));
+            (best.layer > layer || best != streams[0]).then_some(best)
+        };
+        let pools = self.visits.chunk_by(|a, b| (a.id, a.epoch_tag) == (b.id, b.epoch_tag));
+        Cow::Owned(Self {
+            visits: pools.filter_map(of_pool).collect(),
+            calls: self.calls.iter().filter(|call| call.layer > layer).cloned().collect(),
+            marks: self.marks.iter().filter(|mark| mark.layer > layer).copied().collect(),
+        })
+    }
+
+    /// Each visit once, in order: the most that any stream shows, with its marks counted in.
+    pub fn best_visits(&self) -> Cow<'_, [Visit]> {
+        if self.marks.is_empty() && self.visits.array_windows().all(|[a, b]| a.id != b.id) {
+            return Cow::Borrowed(&self.visits);
+        }
+        let best = |streams: &[Visit]| {
+            // A visit that outlived its pool is dated by the pool that has its beginning.
+            let mut best = *streams.iter().find(|visit| visit.begin.is_some()).unwrap_or(&streams[0]);
+            streams.iter().for_each(|other| best.absorb(other, u32::max));
+            let first = self.marks.partition_point(|mark| mark.visit < best.id);
+            for mark in self.marks[first..].iter().take_while(|mark| mark.visit == best.id) {
+                best.records += 1;
+                best.spans += u32::from(mark.span != 0);
+            }
+            best
+        };
+        self.visits.chunk_by(|a, b| a.id == b.id).map(best).collect()
+    }
+
+    /// Sorted.
+    pub fn whole_visits(&self) -> Vec<VisitId> {
+        self.best_visits().iter().filter(|visit| visit.is_whole()).map(|visit| visit.id).collect()
+    }
+
+    pub fn loose(&self) -> impl Iterator<Item = &Mark> {
+        self.marks.iter().filter(|mark| mark.is_loose())
+    }
+
+    pub fn has_host(&self, host: HostId) -> bool {
+        self.visits.binary_search_by_key(&host, |visit| visit.id.host).is_ok()
+            || self.marks.binary_search_by_key(&host, |mark| mark.visit.host).is_ok()
+    }
+
+    /// The number of distinct records, which grows exactly when something new has been collected.
+    pub fn weight(&self) -> u64 {
+        self.best_visits().iter().map(Visit::weight).sum::<u64>() + self.loose().count() as u64
+    }
+
+    pub fn spans(&self) -> u64 {
+        let counted = self.visits.chunk_by(|a, b| a.id == b.id).map(|streams| self.spans_of(streams));
+        counted.sum::<u64>() + self.marks.iter().filter(|mark| mark.span != 0).count() as u64
+    }
+
+    /// A visit that outlives its host's pool has its first spans in one pool and its last in the next. Some may have
+    /// been read into both, and then none is missing, so the visit's own count is the answer.
+    fn spans_of(&self, streams: &[Visit]) -> u64 {
+        let pools = streams.chunk_by(|a, b| a.epoch_tag == b.epoch_tag);
+        let sum = pools.filter_map(|pool| pool.iter().map(|visit| u64::from(visit.spans)).max()).sum();
+        let Some(records) = streams.iter().filter_map(|visit| visit.end).max().filter(|_| streams.len() > 1) else {
+            return sum;
+        };
+        let calls = &self.calls[self.calls.partition_point(|call| call.visit < streams[0].id)..];
+        let calls = calls.iter().take_while(|call| call.visit == streams[0].id);
+        let others: u64 = calls.map(|call| u64::from(call.sent.is_some()) + u64::from(call.reply.is_some())).sum();
+        sum.min(u64::from(records).saturating_sub(others))
+    }
+
+    /// Sorted.
+    pub fn hosts(&self) -> SmallVec<[HostId; 16]> {
+        let visited = self.visits.iter().map(|visit| visit.id.host);
+        let mut hosts: SmallVec<_> = visited.chain(self.loose().map(|mark| mark.visit.host)).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+}

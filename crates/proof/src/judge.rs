@@ -1,0 +1,111 @@
+//! From facts and witnesses to the obligations that are still open.
+
+use backtrail_model::HostId;
+
+use crate::Moment;
+use crate::facts::{Facts, Sent};
+use crate::lead::Lead;
+use crate::obligation::Obligation;
+use crate::roll_call::{RollCall, Since};
+use crate::search::Search;
+use crate::shape::{Edge, Shape};
+
+/// Everything that a verdict depends on.
+#[derive(Clone, Copy)]
+pub struct Case<'a> {
+    /// Tidy.
+    pub facts: &'a Facts,
+    /// When the latest of them became known.
+    pub changed_at: Moment,
+    /// No later than the oldest record among them was written.
+    pub born_at: Moment,
+    /// How far back to look where the request may have begun before that record.
+    pub before_birth: Since,
+    /// The search of the revision that this one builds on.
+    pub earlier: Option<&'a Search>,
+    /// The latest roll call that had the trace in it.
+    pub roll: Option<&'a RollCall>,
+    /// The operator's word that none of these calls can reach the stock SDKs of this host.
+    pub is_off_route: &'a dyn Fn(HostId, &[&Sent]) -> bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Verdict {
+    /// Empty exactly when the trace is complete.
+    pub open: Vec<Obligation>,
+    /// `None` where crumbs close every edge, so that no other host can have had a part.
+    pub search: Option<Search>,
+}
+
+impl Case<'_> {
+    pub fn judge<'l>(&self, leads: impl Iterator<Item = &'l Lead> + Clone) -> Verdict {
+        let shape = Shape::of(self.facts);
+        let mut open: Vec<Obligation> =
+            shape.visits.iter().filter(|visit| !visit.is_whole()).map(|&visit| Obligation::Visit(visit)).collect();
+        let has_entry = shape.has_root && shape.orphans.is_empty() && shape.outside_parents.is_empty();
+        let has_loose_spans = self.facts.loose().next().is_some();
+        // The facts form one tree that accounts for every host in it, so what a trail names no longer matters.
+        let is_closed = open.is_empty() && has_entry && !has_loose_spans && shape.edges.iter().all(|edge| edge.is_closed);
+        for lead in leads.clone() {
+            open.extend(lead.unread().map(Obligation::Unread));
+            if lead.has_evicted() && !(is_closed && self.facts.has_host(lead.host())) {
+                open.push(Obligation::Evicted(lead.host()));
+            }
+        }
+        if is_closed && open.is_empty() {
+            return Verdict::default();
+        }
+
+        let since = if has_entry { Since::at(self.born_at) } else { self.before_birth };
+        let fresh_roll = self.roll.filter(|roll| roll.asked_at() >= self.changed_at);
+        let is_owned = |&crumb: &_| !fresh_roll.is_some_and(|roll| roll.disowns(crumb, since));
+        open.extend(shape.edges.iter().filter_map(missing_receiver));
+        open.extend(shape.orphans.iter().filter_map(|begin| begin.caller).filter(is_owned).map(Obligation::Caller));
+        let absent = leads.filter_map(Lead::named).filter(|crumb| !self.facts.has_host(crumb.host));
+        open.extend(absent.filter(is_owned).map(Obligation::Named));
+        // A request that began here has no parent outside.
+        let inside = if shape.has_root { &shape.outside_parents[..] } else { &[] };
+        open.extend(shape.missing_hops.iter().chain(inside).map(|&span| Obligation::Span(span)));
+        if !shape.has_root && shape.outside_parents.is_empty() {
+            open.push(Obligation::Entry);
+        }
+        // With all else accounted for, a further visit can only have come from one of the open edges.
+        let only_edges_are_open = open.is_empty() && has_entry && !has_loose_spans && shape.missing_hops.is_empty();
+        let mut stock_hosts: Vec<HostId> = self.facts.loose().map(|mark| mark.visit.host).collect();
+        stock_hosts.dedup();
+        open.extend(stock_hosts.into_iter().map(Obligation::Counts));
+
+        let calls: Vec<&Sent> = shape.edges.iter().filter(|edge| !edge.is_closed).map(|edge| edge.sent).collect();
+        let search = self.search(since, |host| !(only_edges_are_open && (self.is_off_route)(host, &calls)));
+        open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
+        open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
+        open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
+        Verdict { open, search: Some(search) }
+    }
+
+    fn search(&self, since: Since, may_serve: impl Fn(HostId) -> bool) -> Search {
+        let mut search = match self.earlier {
+            Some(earlier) if earlier.reaches_back_to(since) => earlier.clone(),
+            Some(earlier) => Search { since, until: Moment::MIN, ..earlier.clone() },
+            None => Search::new(since),
+        };
+        if let Some(roll) = self.roll {
+            search.clear_silent(roll, &may_serve);
+            if search.until < self.changed_at {
+                search.extend(roll, &may_serve);
+            }
+        }
+        search
+    }
+}
+
+/// A call that ended with no trail in its reply may have left the fleet, so the roll call alone answers for it.
+fn missing_receiver(edge: &Edge<'_>) -> Option<Obligation> {
+    let had_receiver = edge.call.reply.is_none_or(|reply| reply.has_trail);
+    (edge.missing_replier.is_some() || (had_receiver && !edge.is_matched)).then(|| Obligation::Receiver {
+        caller: edge.call.visit.host,
+        sent: edge.sent.clone(),
+        is_answered: edge.call.reply.is_some(),
+        replier: edge.missing_replier,
+    })
+}

@@ -1,0 +1,63 @@
+//! What is known of one host's part in a trace, apart from the records that have arrived.
+
+use backtrail_model::{Crumb, HostId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lead {
+    host: HostId,
+    /// The epoch tag of the first crumb that named the host.
+    named: Option<u32>,
+    /// The epoch tag of the first pool that holds records which have not been read.
+    unread: Option<u32>,
+    has_evicted: bool,
+}
+
+impl Lead {
+    pub fn new(host: HostId) -> Self {
+        Self { host, named: None, unread: None, has_evicted: false }
+    }
+
+    /// A trail or a trigger says that this pool served the request.
+    pub fn name(&mut self, epoch_tag: u32) {
+        self.named.get_or_insert(epoch_tag);
+    }
+
+    /// This pool says that it holds records which it has not sent.
+    pub fn claim(&mut self, epoch_tag: u32) {
+        self.unread.get_or_insert(epoch_tag);
+    }
+
+    /// This pool has sent all that it holds. A new pool's empty piece does not answer for an old pool's claim.
+    pub fn read(&mut self, epoch_tag: u32) {
+        self.unread.take_if(|unread| *unread == epoch_tag);
+    }
+
+    /// The host says that it has evicted records of the trace.
+    pub fn evict(&mut self) {
+        self.has_evicted = true;
+    }
+
+    /// Adds what an earlier revision knew of the host.
+    pub fn absorb(&mut self, earlier: Self) {
+        debug_assert_eq!(self.host, earlier.host);
+        (self.named, self.unread) = (earlier.named.or(self.named), earlier.unread.or(self.unread));
+        self.has_evicted |= earlier.has_evicted;
+    }
+
+    pub fn host(&self) -> HostId {
+        self.host
+    }
+
+    pub fn named(&self) -> Option<Crumb> {
+        self.named.map(|epoch_tag| Crumb { host: self.host, epoch_tag })
+    }
+
+    pub fn unread(&self) -> Option<Crumb> {
+        self.unread.map(|epoch_tag| Crumb { host: self.host, epoch_tag })
+    }
+
+    pub fn has_evicted(&self) -> bool {
+        self.has_evicted
+    }
+}

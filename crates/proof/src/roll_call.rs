@@ -1,0 +1,130 @@
+//! A roll call's tally: which hosts have said "no more", and how far back each one's word reaches.
+//!
+//! One tally serves every trace of its round, and a trace pays only for the hosts that are in doubt.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use backtrail_model::{Crumb, Doubt, HostId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Moment;
+
+/// A host's word that it holds no record which it has not sent or claimed, given after it had read all its sources. Each
+/// moment is the latest at which that loss can have happened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Answer {
+    pub epoch_tag: u32,
+    /// Of the pools that the host had before.
+    pub former_epoch_tags: SmallVec<[u32; 2]>,
+    pub pool_lost_at: Option<Moment>,
+    /// When it last dropped a record without knowing whose.
+    pub dropped_at: Option<Moment>,
+    /// When the newest record that it has evicted and forgotten was written.
+    pub forgot_at: Option<Moment>,
+    /// When it left the roster without saying what it held. The coordinator answers in its place.
+    pub vanished_at: Option<Moment>,
+    /// A stock SDK on the host may hold a visit that its agent knows nothing of.
+    pub has_stock_sdk: bool,
+}
+
+/// The losses that count against a trace: those from these moments on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Since {
+    /// For a lost pool or dropped records.
+    pub lost: Moment,
+    /// For evictions that a host has forgotten, as every busy host does all the time.
+    pub forgot: Moment,
+}
+
+impl Since {
+    pub fn at(moment: Moment) -> Self {
+        Self { lost: moment, forgot: moment }
+    }
+}
+
+impl Answer {
+    /// The loss that keeps the answer from vouching for the time since then, if there is one.
+    pub fn loss(&self, since: Since) -> Option<Doubt> {
+        let counts = |at: Option<Moment>, since| at.is_some_and(|at| at >= since);
+        if counts(self.pool_lost_at, since.lost) {
+            Some(Doubt::Crashed)
+        } else if counts(self.dropped_at, since.lost) || counts(self.forgot_at, since.forgot) {
+            Some(Doubt::Evicted)
+        } else {
+            counts(self.vanished_at, since.lost).then_some(Doubt::Unreachable)
+        }
+    }
+
+    /// Whether it shows that no visit on the host issued the crumb. That visit may be of any age, so any loss from the
+    /// crumb's own pool counts.
+    fn disowns(&self, epoch_tag: u32, since: Since) -> bool {
+        let has_lost_any = self.dropped_at.or(self.forgot_at).or(self.vanished_at).is_some();
+        match epoch_tag == self.epoch_tag {
+            true => !has_lost_any && !self.has_stock_sdk,
+            false => !self.former_epoch_tags.contains(&epoch_tag) && self.loss(since) != Some(Doubt::Crashed),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RollCall {
+    asked_at: Moment,
+    awaited: BTreeSet<HostId>,
+    answers: BTreeMap<HostId, Answer>,
+    /// The hosts that have answered, by their latest loss of each sort.
+    lost: BTreeSet<(Moment, HostId)>,
+    forgot: BTreeSet<(Moment, HostId)>,
+    stock_hosts: BTreeSet<HostId>,
+}
+
+impl RollCall {
+    /// No host may be sent the question before `asked_at`.
+    pub fn new(asked_at: Moment, roster: impl IntoIterator<Item = HostId>) -> Self {
+        Self { asked_at, awaited: roster.into_iter().collect(), ..Self::default() }
+    }
+
+    /// Takes a host's answer. A trace that it holds must get its [`Lead::claim`](crate::Lead::claim) before it is judged.
+    pub fn hear(&mut self, host: HostId, answer: Answer) {
+        if !self.awaited.remove(&host) {
+            return;
+        }
+        self.lost.extend(answer.pool_lost_at.max(answer.dropped_at).max(answer.vanished_at).map(|at| (at, host)));
+        self.forgot.extend(answer.forgot_at.map(|at| (at, host)));
+        self.stock_hosts.extend(answer.has_stock_sdk.then_some(host));
+        self.answers.insert(host, answer);
+    }
+
+    pub fn asked_at(&self) -> Moment {
+        self.asked_at
+    }
+
+    pub fn awaited(&self) -> impl ExactSizeIterator<Item = HostId> + '_ {
+        self.awaited.iter().copied()
+    }
+
+    pub fn answer(&self, host: HostId) -> Option<&Answer> {
+        self.answers.get(&host)
+    }
+
+    /// The hosts that have answered, and have a stock SDK.
+    pub fn stock_hosts(&self) -> impl Iterator<Item = HostId> + '_ {
+        self.stock_hosts.iter().copied()
+    }
+
+    /// The hosts that are silent or have lost records. One may come twice.
+    pub(crate) fn unable(&self, since: Since) -> impl Iterator<Item = (HostId, Doubt)> + '_ {
+        let from = |moment| (moment, HostId(0))..;
+        let lossy = self.lost.range(from(since.lost)).chain(self.forgot.range(from(since.forgot)));
+        let lossy = lossy.filter_map(move |&(_, host)| Some((host, self.answers[&host].loss(since)?)));
+        self.awaited().map(|host| (host, Doubt::Unreachable)).chain(lossy)
+    }
+
+    /// Whether the crumb is forged, or from a host outside the roster.
+    pub(crate) fn disowns(&self, crumb: Crumb, since: Since) -> bool {
+        match self.answer(crumb.host) {
+            Some(answer) => answer.disowns(crumb.epoch_tag, since),
+            None => !self.awaited.contains(&crumb.host),
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The search for visits that nothing names: what the roll calls of all a trace's revisions have shown together.
+
+use backtrail_model::{Doubt, HostId};
+use serde::{Deserialize, Serialize};
+
+use crate::Moment;
+use crate::roll_call::{RollCall, Since};
+
+/// More hosts with a stock SDK than this are not listed one by one: in a fleet of them that would dwarf every trace.
+pub const MOST_LISTED: usize = 64;
+
+/// Every visit that began between `since` and `until` is among the facts or leads, or ran on a host in doubt.
+///
+/// A revision stores it, and the next one goes on from `until`. So a host that has vouched for the start of a long
+/// request is not asked to again, when it has long forgotten that time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Search {
+    pub since: Since,
+    pub until: Moment,
+    /// Sorted. Only [`Doubt::Unreachable`] can be cleared.
+    pub doubts: Vec<(HostId, Doubt)>,
+    /// Over [`MOST_LISTED`] hosts have a stock SDK that could have served the request.
+    pub has_many_stock_sdks: bool,
+}
+
+impl Search {
+    /// A search that has covered nothing yet.
+    pub(crate) fn new(since: Since) -> Self {
+        Self { since, until: Moment::MIN, doubts: Vec::new(), has_many_stock_sdks: false }
+    }
+
+    pub(crate) fn reaches_back_to(&self, since: Since) -> bool {
+        self.since.lost <= since.lost && self.since.forgot <= since.forgot
+    }
+
+    /// Takes the answers of the hosts that were silent before.
+    pub(crate) fn clear_silent(&mut self, roll: &RollCall, may_serve: impl Fn(HostId) -> bool) {
+        self.doubts.retain_mut(|(host, doubt)| {
+            let Some(answer) = roll.answer(*host).filter(|_| *doubt == Doubt::Unreachable) else { return true };
+            let no_counts = (answer.has_stock_sdk && may_serve(*host)).then_some(Doubt::NoCounts);
+            answer.loss(self.since).or(no_counts).map(|left| *doubt = left).is_some()
+        });
+    }
+
+    /// Extends the search to the moment of a later roll call.
+    pub(crate) fn extend(&mut self, roll: &RollCall, may_serve: impl Fn(HostId) -> bool) {
+        let since = Since { lost: self.since.lost.max(self.until), forgot: self.since.forgot.max(self.until) };
+        self.doubts.extend(roll.unable(since));
+        let stock: Vec<_> = roll.stock_hosts().filter(|&host| may_serve(host)).take(MOST_LISTED + 1).collect();
+        match stock.len() > MOST_LISTED {
+            true => self.has_many_stock_sdks = true,
+            false => self.doubts.extend(stock.into_iter().map(|host| (host, Doubt::NoCounts))),
+        }
+        self.doubts.sort_unstable();
+        self.doubts.dedup();
+        self.until = roll.asked_at();
+    }
+}

@@ -1,0 +1,128 @@
+//! Matches calls to visits. This needs only the facts, and nothing about the hosts.
+
+use std::borrow::Cow;
+
+use backtrail_model::{Crumb, HostId};
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use crate::facts::{Begin, Call, CallId, Facts, Sent, Visit};
+
+/// One call, and what was found of its receivers.
+#[derive(Debug)]
+pub(crate) struct Edge<'a> {
+    pub call: &'a Call,
+    pub sent: &'a Sent,
+    /// Some visit or span came from this call.
+    pub is_matched: bool,
+    /// The host that replied has no visit from this call.
+    pub missing_replier: Option<Crumb>,
+    /// Crumbs prove that the call had exactly one receiver, and that its visit is here.
+    pub is_closed: bool,
+}
+
+impl Edge<'_> {
+    fn id(&self) -> CallId {
+        CallId { span: self.sent.span, number: self.call.number }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Shape<'a> {
+    pub visits: Cow<'a, [Visit]>,
+    pub edges: SmallVec<[Edge<'a>; 16]>,
+    /// The visits whose trail names no call that is here. A root has no caller, and is not among them.
+    pub orphans: Vec<Begin>,
+    /// The parents of orphans and loose spans that nothing here accounts for.
+    pub outside_parents: Vec<u64>,
+    /// Spans that lie between a call and the visit that its trail reached, and are not here.
+    pub missing_hops: Vec<u64>,
+    pub has_root: bool,
+}
+
+impl<'a> Shape<'a> {
+    pub(crate) fn of(facts: &'a Facts) -> Self {
+        let edge = |call: &'a Call| {
+            let missing_replier = call.reply.and_then(|reply| reply.replier);
+            Some(Edge { call, sent: call.sent.as_ref()?, is_matched: false, missing_replier, is_closed: false })
+        };
+        let mut edges: SmallVec<_> = facts.calls.iter().filter_map(edge).collect();
+        edges.sort_unstable_by_key(Edge::id);
+        let (orphans, outside_parents, missing_hops) = Default::default();
+        let mut shape =
+            Self { visits: facts.best_visits(), edges, orphans, outside_parents, missing_hops, has_root: false };
+        let bare_parents = shape.match_trails();
+        if !(bare_parents.is_empty() && shape.missing_hops.is_empty() && facts.marks.is_empty()) {
+            shape.match_parents(facts, bare_parents);
+        }
+        shape
+    }
+
+    /// Matches each visit to the call that its trail names. Returns the parent and host of those that have no such call.
+    fn match_trails(&mut self) -> Vec<(u64, HostId)> {
+        let mut bare_parents = Vec::new();
+        for visit in self.visits.iter() {
+            let Some(begin) = visit.begin else { continue };
+            if begin.parent_span == 0 {
+                self.has_root = true;
+                continue;
+            }
+            let Some(place) = begin.call.and_then(|id| self.edges.binary_search_by_key(&id, Edge::id).ok()) else {
+                self.orphans.push(begin);
+                bare_parents.push((begin.parent_span, visit.id.host));
+                continue;
+            };
+            let edge = &mut self.edges[place];
+            let is_adjacent = begin.parent_span == edge.sent.span;
+            let is_replier = edge.missing_replier.is_some_and(|replier| replier.host == visit.id.host);
+            let is_direct = edge.call.reply.is_some_and(|reply| reply.is_direct);
+            edge.is_closed = !edge.is_matched && is_adjacent && is_replier && is_direct && !edge.sent.is_message;
+            edge.is_matched = true;
+            edge.missing_replier.take_if(|_| is_replier);
+            self.missing_hops.extend((!is_adjacent).then_some(begin.parent_span));
+        }
+        bare_parents
+    }
+
+    /// Matches by parent span alone. Calls that share a span cannot be told apart, so they are matched by number. No such
+    /// match closes an edge, so a wrong guess is caught by the roll call.
+    fn match_parents(&mut self, facts: &Facts, mut parents: Vec<(u64, HostId)>) {
+        // A visit with no trail can stand for one reply from its host: to a call of its parent span, or to any call
+        // if its parent made none, since a hop may lie between.
+        let mut spare_visits = HashMap::<(Option<u64>, HostId), usize>::default();
+        for visit in self.visits.iter() {
+            if let Some(Begin { parent_span: parent @ 1.., call: None, .. }) = visit.begin {
+                let is_caller = self.edges.binary_search_by_key(&parent, |edge| edge.sent.span).is_ok();
+                *spare_visits.entry((is_caller.then_some(parent), visit.id.host)).or_default() += 1;
+            }
+        }
+        let mut take_visit =
+            |key| spare_visits.get_mut(&key).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
+        parents.extend(facts.loose().map(|mark| (mark.parent_span, mark.visit.host)));
+        let mut spans: Vec<u64> = facts.marks.iter().map(|mark| mark.span).collect();
+        spans.sort_unstable();
+        self.missing_hops.retain(|hop| spans.binary_search(hop).is_err());
+        parents.sort_unstable();
+        for run in parents.chunk_by(|a, b| a.0 == b.0) {
+            let parent = run[0].0;
+            if parent == 0 {
+                self.has_root = true;
+                continue;
+            }
+            let first = self.edges.partition_point(|edge| edge.sent.span < parent);
+            let count = self.edges[first..].partition_point(|edge| edge.sent.span == parent);
+            let siblings = &mut self.edges[first..first + count];
+            // Answered calls take the receivers first: they are known to have had one.
+            let is_elsewhere = |replier: Crumb| run.binary_search(&(parent, replier.host)).is_err();
+            siblings.sort_by_key(|edge| (edge.call.reply.is_none(), edge.missing_replier.is_some_and(is_elsewhere)));
+            for edge in siblings.iter_mut().filter(|edge| !edge.is_matched).take(run.len()) {
+                edge.is_matched = true;
+                edge.missing_replier
+                    .take_if(|replier| take_visit((Some(parent), replier.host)) || take_visit((None, replier.host)));
+            }
+            if count == 0 && spans.binary_search(&parent).is_err() {
+                self.outside_parents.push(parent);
+            }
+        }
+    }
+}
