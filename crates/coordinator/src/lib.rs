@@ -1,46 +1,35 @@
-//! The coordinator: it admits triggers, walks breadcrumbs, proves completeness and seals traces.
+//! The coordinator: it admits triggers, walks breadcrumbs, and seals traces with the verdict of [`backtrail_proof`].
 //!
-//! [`Coordinator`] makes every decision, with no I/O and no clock. [`Intake`] prepares one link's messages for it.
-//! [`run`] joins them to sockets and to the store.
+//! Each layer uses only those above it in this table.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `time`, `ids`, `settings`, `stats` | Plain values |
+//! | `admission` | The limit on work in hand, and the order in which delayed traces go |
+//! | `fleet` | The hosts, their links, and the log of roll calls |
+//! | `intake` | Splits what a link has read into facts and span bytes |
+//! | `trace` | One trace, from its offer to its seal |
+//! | `part` | A share of the traces, which one thread works on at a time |
+//! | `coordinator` | [`Coordinator`]: all of the above as one state machine, with no I/O and no clock |
+//! | `shell` | [`run`]: sockets, threads and the store's client |
 
 mod admission;
-mod balance;
-mod collection;
 mod coordinator;
-mod credit;
-mod decide;
-mod edges;
-mod evidence;
-mod few;
 mod fleet;
-mod headline;
-mod inbound;
+mod ids;
 mod intake;
-mod late;
-mod links;
-mod newcomers;
 mod part;
-mod proof;
-mod recent;
-mod report;
-mod returns;
-mod roll;
-mod room;
-mod shared;
+mod settings;
 mod shell;
-mod skeleton;
-mod spool;
 mod stats;
-mod strangers;
-mod table;
 mod time;
-mod verdict;
-mod walk;
+mod trace;
 
 pub use coordinator::{Coordinator, MAX_TICK_INTERVAL};
-pub use fleet::LinkId;
+pub use fleet::LinkAction;
+pub use ids::LinkId;
 pub use intake::{Intake, IntakeError};
-pub use links::LinkAction;
-pub use shared::Settings;
+pub use settings::{Route, Settings};
 pub use shell::{Config, run};
 pub use stats::Stats;
+pub use trace::Progress;

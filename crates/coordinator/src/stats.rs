@@ -6,9 +6,9 @@ pub struct Stats {
     pub offers: u64,
     pub pieces: u64,
     pub record_bytes: u64,
-    /// Traces put on a roll call, and those of them put to the whole fleet.
+    /// Traces put on a roll call: for their proof, and to keep them pinned while they wait.
     pub rolled: u64,
-    pub rolled_fleet: u64,
+    pub held: u64,
     /// Committed revisions.
     pub complete: u64,
     pub unverified: u64,
@@ -16,32 +16,36 @@ pub struct Stats {
     pub later_revisions: u64,
     pub conflicts: u64,
     pub chunks: u64,
-    /// Offers and traces refused here, by class. Agents refuse more themselves, and the ledger counts both.
+    /// Offers and traces refused here, by class. The ledger also counts what agents refuse.
     pub refused: [u64; 3],
     pub traces: u64,
-    /// Traces that wait for the collection tier, not for their request or a silent host.
+    /// Traces that wait their turn, pinned on their hosts.
     pub backlog: u64,
-    /// Young traces whose pieces are on their way.
-    pub pulling: u64,
-    /// Stored traces for which a later revision is being worked on.
-    pub late_work: u64,
     pub held_bytes: u64,
+    /// The work in hand, and its limit, in span bytes.
+    pub in_hand_bytes: u64,
+    pub limit_bytes: u64,
     pub links: u64,
+    /// In the coordinator's table, linked or not.
+    pub hosts: u64,
     pub is_shedding: bool,
-    /// Out of 65,536 of its traces, those that agents are asked to offer elsewhere.
-    pub passed_on: u16,
-    /// The median time that hosts have lately taken to answer.
+    /// The median times that hosts have lately taken to answer, and the store to commit.
     pub round_trip_us: u64,
+    pub commit_us: u64,
 }
 
 impl Stats {
+    pub fn revisions(&self) -> u64 {
+        self.complete + self.unverified + self.partial
+    }
+
     /// Takes every figure that a part keeps from the sum of the parts'.
     pub(crate) fn sum_up<'a>(&mut self, parts: impl Iterator<Item = &'a Self> + Clone) {
         macro_rules! sum {
             ($($field:ident),*) => { $(self.$field = parts.clone().map(|part| part.$field).sum();)* };
         }
-        sum!(offers, rolled, rolled_fleet, complete, unverified, partial, later_revisions, conflicts, chunks);
-        sum!(traces, backlog, pulling, late_work, held_bytes);
+        sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
+        sum!(traces, backlog, held_bytes, in_hand_bytes);
         self.refused = std::array::from_fn(|class| parts.clone().map(|part| part.refused[class]).sum());
     }
 }

@@ -21,35 +21,17 @@ pub(crate) fn halved_to(longest: Time, least: Time) -> Time {
     longest >> (longest / least.max(1)).max(1).ilog2()
 }
 
-/// A host that owes an answer for this long is silent, and the walk goes on without it.
-pub(crate) const SILENCE: Time = millis(300);
-/// A congested link is seldom silent for this long.
-pub(crate) const PAUSE: Time = millis(1000);
-/// A trace with a running visit or a silent host is put on a roll call this long after its trigger.
+/// A host that owes an answer for this long is silent. Agents rest up to 100 ms between turns, and TCP takes 200 to
+/// 600 ms to repair a loss. It grows when most hosts are slow, since the cause is then here: see `Fleet::patience`.
+pub(crate) const SILENCE: Time = millis(1000);
+/// A trace that is not sealed this long after its trigger is put to every host, which pins it. With a round's interval
+/// (200 ms), a flush (100 ms) and an agent's rest (100 ms), that keeps promise 2 with 0.9 s to spare.
 pub(crate) const WALK_LIMIT: Time = millis(700);
-/// Likewise one whose hosts answer, and still owe pieces. It leaves time for the roll call to pin within 2 s.
-pub(crate) const SLOW_WALK_LIMIT: Time = millis(1000);
-/// After this process has stalled, no host is blamed for this long.
-pub(crate) const GRACE: Time = millis(1000);
-/// A trace should be pinned by then.
-pub(crate) const PIN_LIMIT: Time = millis(2000);
-/// The least time between the roll calls for a trace that is still running.
-pub(crate) const ROLL_AGAIN: Time = millis(500);
-/// A seal waits this long, from when it fell silent, for a host that could have received a call.
-pub(crate) const PATIENCE_UNNAMED: Time = millis(4000);
-/// Likewise for a host that the evidence names.
-pub(crate) const PATIENCE_NAMED: Time = millis(6000);
-/// Nothing that has yet to happen is waited for after this. The hosts in doubt are asked once more.
-pub(crate) const LAST_CALL: Time = millis(6400);
-/// Hosts that have long been silent are not waited for after this, which leaves time for a store failover.
+/// The seal's one deadline, from the trigger. Of the promised 10 s, it leaves 3 for a commit across a store's election.
 pub(crate) const DEADLINE: Time = millis(7000);
-/// A live host's link can stall for two seconds on a lossy network, so a shorter silence is no evidence.
-pub(crate) const STALL: Time = millis(2100);
-/// A host that may only have stalled is not waited for after this, which leaves time for a commit.
-pub(crate) const LAST_MOMENT: Time = millis(9300);
-/// A seal after this may be committed too late.
-pub(crate) const LAST_SEAL: Time = millis(9700);
-/// A trace should be readable by then.
-pub(crate) const PROMISE: Time = millis(10_000);
-/// A host that answers pings but not an ask is given up on after this long.
-pub(crate) const ANSWER_LIMIT: Time = millis(30_000);
+/// Nothing that has yet to happen is waited for after this, so that the last roll call ends by the deadline.
+pub(crate) const LAST_CALL: Time = DEADLINE - SILENCE;
+/// Promised: how soon a flagged trace is readable.
+pub(crate) const DELIVERY: Time = millis(10_000);
+/// The history that hosts keep by default, and so how long later work is watched for.
+pub(crate) const HORIZON: Time = millis(60_000);

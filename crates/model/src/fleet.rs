@@ -42,6 +42,8 @@ pub struct RosterEntry {
     pub lost_epochs: Vec<Epoch>,
     /// It deregistered or expired. It can still be named, but roll calls do not wait for it.
     pub departed: bool,
+    /// Where it has departed: at most how long before the roster was read.
+    pub departed_ms_ago: u64,
 }
 
 /// The durations of one operation's requests on one host since its last report.

@@ -19,4 +19,4 @@ pub use seal::{
     Attempt, Basis, Chunk, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
     TriggerNote, Wait,
 };
-pub use trigger::{Cause, Class, Counts, Ledger, Refusal, RefusalReason, Shedding, Trigger, TriggerId};
+pub use trigger::{Cause, Class, Counts, Ledger, Refusal, RefusalReason, Trigger, TriggerId};

@@ -1,6 +1,6 @@
 //! From facts and witnesses to the obligations that are still open.
 
-use backtrail_model::HostId;
+use backtrail_model::{Doubt, HostId};
 
 use crate::Moment;
 use crate::facts::{Facts, Sent};
@@ -45,7 +45,8 @@ impl Case<'_> {
         let has_entry = shape.has_root && shape.orphans.is_empty() && shape.outside_parents.is_empty();
         let has_loose_spans = self.facts.loose().next().is_some();
         // The facts form one tree that accounts for every host in it, so what a trail names no longer matters.
-        let is_closed = open.is_empty() && has_entry && !has_loose_spans && shape.edges.iter().all(|edge| edge.is_closed);
+        let is_closed =
+            open.is_empty() && has_entry && !has_loose_spans && shape.edges.iter().all(|edge| edge.is_closed);
         for lead in leads.clone() {
             open.extend(lead.unread().map(Obligation::Unread));
             if lead.has_evicted() && !(is_closed && self.facts.has_host(lead.host())) {
@@ -61,7 +62,7 @@ impl Case<'_> {
         let is_owned = |&crumb: &_| !fresh_roll.is_some_and(|roll| roll.disowns(crumb, since));
         open.extend(shape.edges.iter().filter_map(missing_receiver));
         open.extend(shape.orphans.iter().filter_map(|begin| begin.caller).filter(is_owned).map(Obligation::Caller));
-        let absent = leads.filter_map(Lead::named).filter(|crumb| !self.facts.has_host(crumb.host));
+        let absent = leads.clone().filter_map(Lead::named).filter(|crumb| !self.facts.has_host(crumb.host));
         open.extend(absent.filter(is_owned).map(Obligation::Named));
         // A request that began here has no parent outside.
         let inside = if shape.has_root { &shape.outside_parents[..] } else { &[] };
@@ -76,14 +77,20 @@ impl Case<'_> {
         open.extend(stock_hosts.into_iter().map(Obligation::Counts));
 
         let calls: Vec<&Sent> = shape.edges.iter().filter(|edge| !edge.is_closed).map(|edge| edge.sent).collect();
-        let search = self.search(since, |host| !(only_edges_are_open && (self.is_off_route)(host, &calls)));
+        let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
+        let search = self.search(since, evicting, |host| !(only_edges_are_open && (self.is_off_route)(host, &calls)));
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
         Verdict { open, search: Some(search) }
     }
 
-    fn search(&self, since: Since, may_serve: impl Fn(HostId) -> bool) -> Search {
+    fn search(
+        &self,
+        since: Since,
+        evicting: impl Iterator<Item = HostId>,
+        may_serve: impl Fn(HostId) -> bool,
+    ) -> Search {
         let mut search = match self.earlier {
             Some(earlier) if earlier.reaches_back_to(since) => earlier.clone(),
             Some(earlier) => Search { since, until: Moment::MIN, ..earlier.clone() },
@@ -92,6 +99,7 @@ impl Case<'_> {
         if let Some(roll) = self.roll {
             search.clear_silent(roll, &may_serve);
             if search.until < self.changed_at {
+                search.doubts.extend(evicting.map(|host| (host, Doubt::Evicted)));
                 search.extend(roll, &may_serve);
             }
         }

@@ -11,11 +11,14 @@ pub struct Lead {
     /// The epoch tag of the first pool that holds records which have not been read.
     unread: Option<u32>,
     has_evicted: bool,
+    /// It has evicted the trace since a revision took its piece, and a later visit may have gone with that.
+    #[serde(skip)]
+    pub(crate) may_have_evicted: bool,
 }
 
 impl Lead {
     pub fn new(host: HostId) -> Self {
-        Self { host, named: None, unread: None, has_evicted: false }
+        Self { host, named: None, unread: None, has_evicted: false, may_have_evicted: false }
     }
 
     /// A trail or a trigger says that this pool served the request.
@@ -36,6 +39,11 @@ impl Lead {
     /// The host says that it has evicted records of the trace.
     pub fn evict(&mut self) {
         self.has_evicted = true;
+    }
+
+    /// A stored revision has the host's piece, so what the host has evicted may be only that.
+    pub fn excuse_eviction(&mut self) {
+        self.may_have_evicted |= std::mem::take(&mut self.has_evicted);
     }
 
     /// Adds what an earlier revision knew of the host.

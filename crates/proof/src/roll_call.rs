@@ -103,6 +103,10 @@ impl RollCall {
         self.awaited.iter().copied()
     }
 
+    pub fn awaits(&self, host: HostId) -> bool {
+        self.awaited.contains(&host)
+    }
+
     pub fn answer(&self, host: HostId) -> Option<&Answer> {
         self.answers.get(&host)
     }
@@ -124,7 +128,7 @@ impl RollCall {
     pub(crate) fn disowns(&self, crumb: Crumb, since: Since) -> bool {
         match self.answer(crumb.host) {
             Some(answer) => answer.disowns(crumb.epoch_tag, since),
-            None => !self.awaited.contains(&crumb.host),
+            None => !self.awaits(crumb.host),
         }
     }
 }

@@ -25,6 +25,8 @@ const FORGET_MS: u64 = 7 * 24 * 3_600_000;
 const MAX_HOSTS: usize = 100_000;
 /// Further manual triggers are not accepted.
 const MAX_PENDING: usize = 10_000;
+/// Coordinators are told of a departed host for this long, which outlasts what any host remembers of its traces.
+const DEPARTED_LISTED_MS: u64 = 10 * 60_000;
 const KEPT_EPOCHS: usize = 8;
 const KEPT_OUTCOMES: usize = 4096;
 /// The most that one sync adds to the fleet's clock, so that hosts do not expire while no coordinator could hear them.
@@ -63,7 +65,7 @@ struct Host {
 impl Host {
     fn entry(&self) -> RosterEntry {
         let lost_epochs = self.lost.iter().map(|(epoch, _)| *epoch).collect();
-        RosterEntry { info: self.info.clone(), lost_epochs, departed: self.has_departed() }
+        RosterEntry { info: self.info.clone(), lost_epochs, departed: self.has_departed(), departed_ms_ago: 0 }
     }
 
     fn has_departed(&self) -> bool {
@@ -107,6 +109,17 @@ impl Fleet {
 
     fn epoch_of(&self, info: &HostInfo) -> Option<Epoch> {
         self.hosts.get(&HostId::of(&info.name)).map(|host| host.info.epoch)
+    }
+
+    /// The hosts that can have a part in a trace that is still being collected.
+    fn roster(&self) -> Vec<RosterEntry> {
+        let dated = |host: &Host| {
+            // A host reports as it leaves, and one that expired may have served until it did.
+            let heard_for_ms = if host.deregistered { LONGEST_STEP_MS } else { EXPIRE_MS };
+            let departed_ms_ago = self.clock_ms.saturating_sub(host.heard_clock_ms + heard_for_ms);
+            (departed_ms_ago < DEPARTED_LISTED_MS).then(|| RosterEntry { departed_ms_ago, ..host.entry() })
+        };
+        self.hosts.values().filter_map(dated).collect()
     }
 
     /// Never zero.

@@ -37,17 +37,6 @@ pub struct Codec {
 impl Codec {
     /// Appends the messages to `out`, as one frame or several.
     pub fn encode<T: Serialize>(&mut self, messages: &[T], compress: bool, out: &mut Vec<u8>) {
-        self.encode_with(messages, append, compress, out);
-    }
-
-    /// As [`Self::encode`], for messages that have a quicker way to be written than serde.
-    pub fn encode_with<T>(
-        &mut self,
-        messages: &[T],
-        append: impl Fn(&T, &mut Vec<u8>),
-        compress: bool,
-        out: &mut Vec<u8>,
-    ) {
         self.scratch.clear();
         for (place, message) in messages.iter().enumerate() {
             append(message, &mut self.scratch);

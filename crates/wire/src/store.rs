@@ -45,7 +45,7 @@ pub enum StoreReply {
     /// `None` if the trace has no revision.
     Prior {
         ticket: Ticket,
-        prior: Option<Prior>,
+        prior: Option<Box<Prior>>,
     },
     Sync(Box<Synced>),
     /// A store node was asked for a trace that it lacks, and wants to know whether it is being collected.
@@ -72,8 +72,21 @@ pub struct Prior {
     pub triggers: Vec<backtrail_model::TriggerNote>,
     pub gaps: Vec<backtrail_model::Gap>,
     pub headline: backtrail_model::Headline,
-    #[serde(with = "serde_bytes")]
-    pub skeleton: Vec<u8>,
+    /// Those of the revisions that [`Prior::chain`] gives, in that order.
+    pub skeletons: Vec<serde_bytes::ByteBuf>,
+}
+
+impl Prior {
+    /// The revision that a revision's skeleton builds on: its own number without the lowest set bit. Revision 6 has the
+    /// facts of 5 and 6, and builds on 4. So `n` revisions store each fact, and read a chain of, at most `log2(n)`.
+    pub fn parent(revision: u32) -> u32 {
+        revision & revision.wrapping_sub(1)
+    }
+
+    /// The revisions whose skeletons together hold all the facts of this one, newest first.
+    pub fn chain(revision: u32) -> impl Iterator<Item = u32> {
+        std::iter::successors(Some(revision), |&later| Some(Self::parent(later))).take_while(|&revision| revision > 0)
+    }
 }
 
 /// What a coordinator has learned since its last sync. Applying it twice is harmless.
@@ -105,6 +118,8 @@ pub enum ManualOutcome {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Synced {
+    /// The time that a majority of store nodes agree on, which dates every verdict.
+    pub unix_ms: u64,
     /// The whole roster and its version (never zero), if the coordinator's differs.
     pub roster: Option<(u64, Vec<RosterEntry>)>,
     /// Pending API triggers, whose host is [`HostId::API`]. Each goes to one coordinator, in every answer until it

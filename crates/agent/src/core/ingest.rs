@@ -138,5 +138,6 @@ impl Agent {
             pool.evicted.extend(&mut pool.memory, [hash], self.now.ms);
         }
         self.pins.mark_evicted(hash);
+        self.doubt_ending(hash);
     }
 }

@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
-use backtrail_model::{Class, HostId, Shedding, TraceId, rendezvous};
-use backtrail_wire::link::{INITIAL_CREDIT, ToAgent, ToCoordinator};
-use bytes::Bytes;
+use backtrail_model::{Class, HostId, TraceId, rendezvous};
+use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
 
 use super::pin::{Offered, Pin};
 use super::{Agent, Now};
@@ -14,12 +13,10 @@ const PING_AFTER_MS: u64 = 300;
 /// A host that was only asked leaves failing over to the trace's origin, and most traces are released by then.
 const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 const SILENT_AFTER_MS: u64 = 400;
-/// A coordinator dates the pool by when it reads the greeting, so one that waited this long for an answer is repeated.
-const STALE_HELLO_MS: u64 = 300;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
 
-/// An answer that needs no credit.
+/// An answer that never waits for an allowance, or for room on the link.
 #[derive(Debug)]
 pub enum Owed {
     /// The pin's hash.
@@ -28,28 +25,17 @@ pub enum Owed {
     Pong,
 }
 
-#[derive(Debug)]
-pub struct RollCall {
-    pub round: u64,
-    pub watched: u32,
-    pub fingerprints: Bytes,
-}
-
 #[derive(Debug, Default)]
 pub struct Link {
     id: HostId,
     pub up: bool,
     has_ended: bool,
-    /// When its greeting was sent, until it first answers.
-    greeted_ms: Option<u64>,
     /// Since when it has not answered a ping. It outlasts a reconnection, which a paused process also accepts.
     silent_ms: Option<u64>,
     pub draining: bool,
-    pub shedding: Shedding,
-    /// Out of 65,536 of its traces, those that it would rather leave to another.
-    pub passed_on: u16,
-    pub credit: i64,
-    /// Until then, a large piece expects more credit or allowance.
+    /// Its socket is full, so no further records are queued ahead of answers.
+    pub is_congested: bool,
+    /// Until then, a large piece expects a further allowance.
     pub streaming_until_ms: u64,
     /// Subscriptions and unanswered offers.
     pub outstanding: usize,
@@ -95,7 +81,7 @@ impl Link {
     }
 
     fn has_work(&self) -> bool {
-        !self.owed.is_empty() || self.credit > 0 && self.turns.iter().any(|turns| !turns.is_empty())
+        !self.owed.is_empty() || !self.is_congested && self.turns.iter().any(|turns| !turns.is_empty())
     }
 }
 
@@ -128,8 +114,8 @@ impl Links {
         Some(self.started_ms + STARTING_MS).filter(|&until_ms| now_ms < until_ms)
     }
 
-    /// The best of the coordinators that are live or still connecting. A draining one comes last, after one that
-    /// passes the trace on. Shares change, so one that is collecting `pin` or has its offer comes first: a refusal from
+    /// The best of the coordinators that are live or still connecting. A draining one comes last. One
+    /// that is collecting `pin` or has its offer comes first: a refusal from
     /// a second would end the triggers that the first is storing.
     pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
@@ -137,8 +123,7 @@ impl Links {
         let claim = |&(place, link): &(usize, &Link)| {
             let is_collecting = pin.is_some_and(|pin| pin.subscription(place).is_some());
             let is_offered = pin.and_then(|pin| pin.offered).is_some_and(|offered| usize::from(offered.link) == place);
-            let score = rendezvous(trace, link.id);
-            (!link.draining, is_collecting, is_offered, score as u16 >= link.passed_on, score)
+            (!link.draining, is_collecting, is_offered, rendezvous(trace, link.id))
         };
         usable.max_by_key(claim).map(|(place, _)| place)
     }
@@ -146,16 +131,6 @@ impl Links {
     /// It is draining, and another coordinator can take its offers.
     pub fn is_passed_over(&self, link: &Link) -> bool {
         link.draining && self.iter().any(|other| other.is_live() && !other.draining)
-    }
-
-    /// While any coordinator refuses errors, the others' room is for the errors that it passes on.
-    pub fn admits(&self, trace: TraceId, class: Class, kind: u32, now_ms: u64) -> bool {
-        let is_short_of_room = |link: &Link| link.is_live() && !link.draining && link.shedding.refuses_errors();
-        if class == Class::Slow && self.iter().any(is_short_of_room) {
-            return false;
-        }
-        self.iter().all(|link| link.shedding.class.is_none())
-            || self.owner(trace, None, now_ms).is_none_or(|owner| self[owner].shedding.admits(trace, class, kind))
     }
 
     pub fn live_subscriber(&self, pin: &Pin) -> Option<u16> {
@@ -181,7 +156,7 @@ impl Links {
         pin.subscriptions.drain(..).for_each(|subscription| self[usize::from(subscription.link)].outstanding -= 1);
     }
 
-    /// Queues each subscription that has records to send, or news that must not wait for credit.
+    /// Queues each subscription that has records to send, or news that must not wait for its turn.
     pub fn schedule(&mut self, hash: u64, pin: &mut Pin) {
         for subscription in &mut pin.subscriptions {
             let link = &mut self[usize::from(subscription.link)];
@@ -211,8 +186,7 @@ impl Agent {
         self.announce();
         let hello = self.hello();
         let link = &mut self.links[link];
-        (link.up, link.credit, link.quiet_ms) = (true, INITIAL_CREDIT.into(), now.ms);
-        link.greeted_ms = Some(now.ms);
+        (link.up, link.quiet_ms) = (true, now.ms);
         link.out.push(hello);
         if link.silent_ms.is_some() {
             link.silent_ms = Some(now.ms);
@@ -244,24 +218,22 @@ impl Agent {
         link.silent_ms.filter(|_| link.up).map(|since_ms| self.now.ms.saturating_sub(since_ms))
     }
 
-    pub fn awaits_credit(&self) -> bool {
-        self.links.iter().any(|link| link.credit <= 0 && link.turns.iter().any(|turns| !turns.is_empty()))
+    /// Says whether the link has output that its socket has not taken. Returns whether that frees records to be sent.
+    pub fn set_congested(&mut self, link: usize, is_congested: bool) -> bool {
+        let link = &mut self.links[link];
+        std::mem::replace(&mut link.is_congested, is_congested) && link.has_work()
     }
 
-    /// Whether a large trace is being pulled, so that its next credit or allowance should find the agent awake.
+    /// Whether a large trace is being pulled, so that its next allowance should find the agent awake.
     pub fn is_streaming(&self) -> bool {
         self.links.iter().any(|link| self.now.ms < link.streaming_until_ms)
     }
 
-    /// Notes a sign of life. A coordinator that can send but not receive goes on pinging, calling the roll and
-    /// changing its shedding, so those are none. Returns whether the link is up.
+    /// Notes a sign of life. A coordinator that can send but not receive goes on pinging and calling the
+    /// roll, so those are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
-        if self.links[place].greeted_ms.take().is_some_and(|greeted_ms| self.now.ms > greeted_ms + STALE_HELLO_MS) {
-            let hello = self.hello();
-            self.links[place].out.push(hello);
-        }
         let link = &mut self.links[place];
-        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall { .. } | ToAgent::Shed(_)) {
+        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall(_)) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
                 self.pins.touch_all();

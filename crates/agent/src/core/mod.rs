@@ -11,6 +11,7 @@ mod offers;
 mod pin;
 mod pins;
 mod report;
+mod roll_call;
 mod saved;
 mod sources;
 mod stream;
@@ -24,7 +25,7 @@ use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, Tra
 use backtrail_ring::Fired;
 use backtrail_rules::{Judge, Rules};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
-use links::{Links, Owed, RollCall};
+use links::{Links, Owed};
 use pins::Pins;
 use report::Reports;
 use saved::{Changes, Totals};
@@ -121,6 +122,8 @@ pub struct Agent {
     links: Links,
     reports: Reports,
     judge: Judge,
+    /// Stored or watched traces with work that found no room for its pin, and since when.
+    unpinned: Map<TraceId, u64>,
     /// When stale visits, sources and watches are next looked for.
     sweep_ms: u64,
 }
@@ -159,6 +162,7 @@ impl Agent {
             links: Links::new(&settings.coordinators, now.ms),
             reports: Reports::new(now.ms),
             judge: Judge::default(),
+            unpinned: new_map(key),
             sweep_ms: now.ms,
             pool,
             settings,
@@ -210,17 +214,15 @@ impl Agent {
             return;
         }
         match message {
-            ToAgent::Ask { trace, ticket, trigger } => self.ask(link, trace, ticket, trigger),
-            ToAgent::RollCall { round, watched, fingerprints } => {
-                self.links[link].roll_calls.push(Owed::RollAnswer(Box::new(RollCall { round, watched, fingerprints })));
+            ToAgent::Ask { trace, ticket, trigger, allowance } => self.ask(link, trace, ticket, trigger, allowance),
+            ToAgent::RollCall(call) => {
+                self.hold(link, &call.held);
+                self.links[link].roll_calls.push(Owed::RollAnswer(call));
             }
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
-            ToAgent::Credit(bytes) => self.links[link].credit += i64::from(bytes),
-            ToAgent::Allow { trace, ticket, bytes } => self.allow(link, trace, ticket, bytes),
-            ToAgent::Shed(shedding) => {
-                let link = &mut self.links[link];
-                (link.passed_on, link.shedding) = (shedding.passed_on().unwrap_or(link.passed_on), *shedding);
-            }
+            ToAgent::Allow { trace, ticket, allowance } => self.allow(link, trace, ticket, allowance),
+            ToAgent::HadExporters { delay_ms } => drop(self.ingest(now, &Batch::new(Feed::Exporter { delay_ms }))),
+            ToAgent::Welcome => self.links[link].out.push(ToCoordinator::Pong { sent_at_ms: now.ms }),
             ToAgent::Thresholds(thresholds) => self.judge.set_thresholds(thresholds, now.ms),
             ToAgent::Draining => {
                 self.links[link].draining = true;
@@ -272,6 +274,7 @@ impl Agent {
         self.sweep_ms = self.now.ms + (self.real_horizon_ms() / 16).clamp(50, 2_000);
         self.sweep_visits();
         self.expire_watches();
+        self.retry_late_work();
         self.expire_sources();
     }
 }

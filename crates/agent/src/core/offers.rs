@@ -48,6 +48,13 @@ impl Agent {
             return None;
         } else if let Some(orphaned_ms) = pin.orphaned_ms {
             orphaned_ms + ORPHAN_MS
+        } else if let Some((_, until_ms)) = pin.held {
+            if now_ms < until_ms {
+                return Some(until_ms);
+            }
+            // The trace was refused, or its coordinator and its origin are both gone.
+            self.end_pin(hash);
+            return None;
         } else {
             match (pin.ending, pin.unstored, self.visits.is_running(pin.trace)) {
                 // Retries of a trace that no coordinator knows end after half a minute, running or not.

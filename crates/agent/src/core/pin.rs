@@ -93,13 +93,15 @@ pub struct Pin {
     pub crumbs: Vec<Crumb>,
     /// `crumbs` and the age may lack what the records from before the pin say. See [`Pin::read_up`].
     pub unread: bool,
-    /// The piece's age at some moment, and that moment.
-    age: Option<(u64, u64)>,
+    /// No later than its earliest record was written.
+    pub began_at_ms: Option<u64>,
     pub pending: Vec<Pending>,
     /// From the last `Ask`, until a release.
     pub asked: Option<Trigger>,
     pub subscriptions: SmallVec<[Subscription; 1]>,
     pub offered: Option<Offered>,
+    /// The link whose roll call holds it for a trace that waits its turn, and until when.
+    pub held: Option<(u16, u64)>,
     /// When the last live subscriber vanished.
     pub orphaned_ms: Option<u64>,
     /// It has records that no acknowledged revision is known to have.
@@ -136,11 +138,12 @@ impl Pin {
             evicted: false,
             crumbs: Vec::new(),
             unread: false,
-            age: None,
+            began_at_ms: None,
             pending: Vec::new(),
             asked: None,
             subscriptions: SmallVec::new(),
             offered: None,
+            held: None,
             orphaned_ms: None,
             unstored: false,
             quiet_ms: now_ms,
@@ -165,9 +168,9 @@ impl Pin {
         (24 + triggers).max(Self::BASE_CHARGE)
     }
 
-    pub fn raise_class(&mut self) {
+    pub fn raise_class(&mut self, least: Class) {
         let classes = self.pending.iter().map(|pending| pending.class).chain(self.asked.map(|asked| asked.class));
-        self.class = classes.fold(self.class, Class::max);
+        self.class = classes.fold(self.class.max(least), Class::max);
     }
 
     /// Learns from the records that were there before the pin. Most pins never need it: their piece goes out whole,
@@ -199,11 +202,8 @@ impl Pin {
     }
 
     pub fn raise_age(&mut self, age_ms: u64, now_ms: u64) {
-        self.age = Some((age_ms.max(self.age_ms(now_ms)), now_ms));
-    }
-
-    pub fn age_ms(&self, now_ms: u64) -> u64 {
-        self.age.map_or(0, |(age_ms, then_ms)| age_ms + now_ms.saturating_sub(then_ms))
+        let began_at_ms = now_ms.saturating_sub(age_ms);
+        self.began_at_ms = Some(self.began_at_ms.map_or(began_at_ms, |known| known.min(began_at_ms)));
     }
 
     pub fn subscription(&self, link: usize) -> Option<usize> {

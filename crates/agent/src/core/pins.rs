@@ -8,6 +8,7 @@ use backtrail_model::{Class, ClusterKey, TraceId};
 
 use super::Now;
 use super::pin::{Part, Pin};
+use super::watch::Ending;
 use super::{Agent, Map, new_map};
 use crate::pool::log::Keeper;
 
@@ -83,9 +84,14 @@ impl Pins {
 
     /// Has the pin reviewed, and saved by the next commit. Room for any growth must have been made.
     pub fn changed(&mut self, hash: u64) {
+        self.raise(hash, Class::Slow);
+    }
+
+    /// As [`Pins::changed`], and the pin gets at least this class.
+    pub fn raise(&mut self, hash: u64, least: Class) {
         let Some(pin) = self.all.get_mut(&hash) else { return };
         self.carried[pin.class as usize] -= pin.carried;
-        pin.raise_class();
+        pin.raise_class(least);
         self.carried[pin.class as usize] += pin.carried;
         self.lowest = self.lowest.min(pin.class);
         let charge = pin.due_charge();
@@ -253,10 +259,12 @@ impl Keeper for Pins {
 impl Agent {
     /// A pin on all that the pool holds of the trace, not yet in the table. It takes the index alone.
     pub(super) fn gather(&mut self, trace: TraceId, hash: u64) -> Box<Pin> {
+        // What a revision has in full was not lost by being evicted.
+        let is_stored = matches!(self.ending(hash), Some(Ending::Stored(_)));
         let (mut pin, pool) = (Box::new(Pin::new(trace, self.now.ms)), &mut self.pool);
         pin.parts.extend(pool.log.extents(hash).map(|extent| Part { extent: Some(extent), carried: 0 }));
         pin.parts.reverse();
-        if let Some(earliest_ms) = pool.evicted.earliest_ms(&pool.memory, hash) {
+        if let Some(earliest_ms) = pool.evicted.earliest_ms(&pool.memory, hash).filter(|_| !is_stored) {
             pin.evicted = true;
             pin.raise_age(self.now.ms.saturating_sub(earliest_ms.max(pool.created_ms)), self.now.ms);
         }

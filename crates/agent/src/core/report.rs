@@ -1,7 +1,7 @@
 //! What the agent says about itself: its registration, its status and its sketches.
 
 use backtrail_model::{HostInfo, HostStatus, Refusal, TraceId};
-use backtrail_wire::link::ToCoordinator;
+use backtrail_wire::link::{Hello, ToCoordinator};
 
 use super::{Agent, Now};
 
@@ -13,8 +13,8 @@ const MOST_REFUSALS: usize = 4096;
 
 #[derive(Debug, Default)]
 pub struct Reports {
-    info: HostInfo,
-    /// `info` may no longer be right.
+    hello: Hello,
+    /// `hello` may no longer be right.
     pub info_stale: bool,
     /// The last status that was sent, when, and on which link.
     status: HostStatus,
@@ -80,13 +80,13 @@ impl Agent {
         if let Some(link) = self.status_link() {
             self.send_status(link);
         }
-        self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(ToCoordinator::Goodbye));
+        let goodbye = ToCoordinator::Goodbye { fingerprints: self.pool.fingerprints().into(), losses: self.losses() };
+        self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(goodbye.clone()));
         self.commit();
     }
 
     pub(super) fn hello(&self) -> ToCoordinator {
-        let (info, key_check) = (Box::new(self.reports.info.clone()), self.settings.key.check());
-        ToCoordinator::Hello { info, key_check, pool_age_ms: self.now.ms.saturating_sub(self.pool.created_ms) }
+        ToCoordinator::Hello(Box::new(self.reports.hello.clone()))
     }
 
     /// Tells every coordinator of a change in the host's registration.
@@ -102,8 +102,16 @@ impl Agent {
             export_delay_ms: self.totals.exporter.map_or(0, |(delay_ms, _)| delay_ms),
             uncounted: self.totals.loose_ms.is_some(),
         };
-        if info != self.reports.info {
-            self.reports.info = info;
+        let stock_services = if info.uncounted { self.sources.ownerless_services() } else { Vec::new() };
+        let hello = Hello {
+            info,
+            key_check: self.settings.key.check(),
+            pool_made_at_ms: self.pool.created_ms,
+            horizon_ms: self.settings.horizon_ms,
+            stock_services,
+        };
+        if hello != self.reports.hello {
+            self.reports.hello = hello;
             let hello = self.hello();
             self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(hello.clone()));
         }

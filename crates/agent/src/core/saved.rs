@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use backtrail_model::plain::append;
 use backtrail_model::record::kind;
-use backtrail_model::{Ledger, Source, TraceId, Trigger};
+use backtrail_model::{Class, Ledger, Source, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 
 use super::pin::{Pending, Pin};
@@ -151,7 +151,7 @@ impl Agent {
         for (hash, (trace, asked, pending)) in pins {
             let mut pin = self.gather(trace, hash);
             (pin.asked, pin.pending) = (asked, pending);
-            pin.raise_class();
+            pin.raise_class(Class::Slow);
             if !self.pins.restore(hash, pin) {
                 return Err(Unusable::Corrupt);
             }

@@ -112,8 +112,17 @@ impl Sources {
     }
 
     pub fn services(&self) -> Vec<Text> {
-        let services: BTreeSet<&Text> = self.iter().map(|(_, held)| &held.source.service).collect();
-        services.into_iter().cloned().collect()
+        self.services_where(|_| true)
+    }
+
+    /// Those of exporters, and of processes that have died.
+    pub fn ownerless_services(&self) -> Vec<Text> {
+        self.services_where(|held| held.process.is_none())
+    }
+
+    fn services_where(&self, is_wanted: impl Fn(&Held) -> bool) -> Vec<Text> {
+        let wanted = self.iter().filter(|(_, held)| is_wanted(held));
+        BTreeSet::from_iter(wanted.map(|(_, held)| &held.source.service)).into_iter().cloned().collect()
     }
 
     /// Makes sure that the table has a slot for a number that the pool uses. False if no table has such a number.

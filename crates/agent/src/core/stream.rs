@@ -1,11 +1,12 @@
-//! Answering a coordinator: subscriptions, pieces under credit, and roll calls.
+//! Answering a coordinator: subscriptions, and pieces within their allowance.
 
 use backtrail_model::record::Body;
-use backtrail_model::{Fingerprint, Source, Ticket, TraceId, Trigger};
-use backtrail_wire::link::{INITIAL_ALLOWANCE, MAX_PIECE_BYTES, Piece, RollAnswer, ToCoordinator};
+use backtrail_model::{Source, Ticket, TraceId, Trigger};
+use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
-use super::links::{Link, Owed, RollCall};
+use super::links::{Link, Owed};
 use super::pin::{Offered, Subscription};
+use super::watch::Ending;
 use super::{Agent, sources};
 
 /// One `advance` does about this much work on a link's turns, and as much on its answers, so that however far behind
@@ -20,14 +21,14 @@ const LARGE_ROUND_TRIP_MS: u64 = 2_000;
 const ROUND_TRIP_MS: u64 = 200;
 
 impl Agent {
-    pub(super) fn ask(&mut self, link: usize, trace: TraceId, ticket: Ticket, trigger: Trigger) {
+    pub(super) fn ask(&mut self, link: usize, trace: TraceId, ticket: Ticket, trigger: Trigger, allowance: u64) {
         let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
         if !self.pin(trace, hash, trigger.class, 0) {
             self.reports.pins_given_up += 1;
-            return self.links[link].out.push(ToCoordinator::GaveUp { ticket });
+            return self.links[link].out.push(ToCoordinator::GaveUp { trace });
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
-        let fresh = Subscription { link: link as u16, ticket, allowed: INITIAL_ALLOWANCE, ..Subscription::default() };
+        let fresh = Subscription { link: link as u16, ticket, ..Subscription::default() };
         let place = pin.subscription(link).unwrap_or_else(|| {
             self.links[link].outstanding += 1;
             pin.subscriptions.push(fresh.clone());
@@ -38,21 +39,22 @@ impl Agent {
             *subscription = fresh;
         }
         subscription.asks += 1;
+        subscription.allowed = subscription.allowed.max(allowance);
         subscription.owed = true;
         // An upgrade must not wait for its turn in the lower class.
         subscription.queued &= trigger.class <= pin.class;
-        (pin.asked, pin.ending) = (Some(trigger), false);
+        (pin.asked, pin.ending, pin.held) = (Some(trigger), false, None);
         if let Some(offered) = pin.offered.filter(|offered| usize::from(offered.link) == link) {
             self.links.set_offered(pin, Some(Offered { answered: true, ..offered }), now_ms);
         }
         self.pins.changed(hash);
     }
 
-    pub(super) fn allow(&mut self, link: usize, trace: TraceId, ticket: Ticket, bytes: u64) {
+    pub(super) fn allow(&mut self, link: usize, trace: TraceId, ticket: Ticket, allowance: u64) {
         let hash = self.settings.key.hash(trace);
         let Some(pin) = self.pins.get_mut(hash) else { return };
         if let Some(place) = pin.subscription(link).filter(|&place| pin.subscriptions[place].ticket == ticket) {
-            pin.subscriptions[place].allowed = bytes;
+            pin.subscriptions[place].allowed = allowance;
             self.links.schedule(hash, pin);
         }
     }
@@ -61,7 +63,7 @@ impl Agent {
     pub(super) fn serve(&mut self, link: usize) {
         let mut work = 0;
         while work < SLICE_BYTES
-            && self.links[link].credit > 0
+            && !self.links[link].is_congested
             && let Some(hash) = self.links[link].turns.iter_mut().rev().find_map(|turns| turns.pop_front())
         {
             work += self.send_piece(link, hash, true);
@@ -75,23 +77,13 @@ impl Agent {
             match owed {
                 Owed::Piece(hash) => work += self.send_piece(link, hash, false),
                 Owed::RollAnswer(call) => work += self.answer_roll_call(link, &call),
-                Owed::Pong => self.links[link].out.push(ToCoordinator::Pong),
+                Owed::Pong => self.links[link].out.push(ToCoordinator::Pong { sent_at_ms: self.now.ms }),
             }
         }
         self.trim_turns(link);
     }
 
-    /// Returns its work.
-    fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
-        let hits = self.pool.sift(&call.fingerprints).into_iter().filter(|&(_, called)| self.has_news(link, called));
-        let hits = hits.map(|(place, _)| place).collect();
-        let answer = RollAnswer { round: call.round, hits, loss_ms_ago: self.loss_ms_ago() };
-        self.links[link].out.push(ToCoordinator::RollAnswer(answer));
-        self.watch(&call.fingerprints, call.watched as usize);
-        call.fingerprints.len()
-    }
-
-    /// Subscriptions that end while a link has no credit leave their turns behind.
+    /// Subscriptions that end while a link is congested leave their turns behind.
     fn trim_turns(&mut self, place: usize) {
         let link = &mut self.links[place];
         for turns in link.turns.iter_mut().filter(|turns| turns.len() > 64 + 4 * link.outstanding) {
@@ -102,31 +94,15 @@ impl Agent {
         }
     }
 
-    /// Whether the host holds or has evicted anything with this fingerprint that the link has not been sent.
-    #[inline]
-    fn has_news(&self, link: usize, called: Fingerprint) -> bool {
-        let is_news = |hash| {
-            let Some(pin) = self.pins.get(hash) else { return true };
-            pin.subscription(link).is_none_or(|place| pin.subscriptions[place].caught_up != pin.version)
-        };
-        self.pool.log.matches(called).any(|(_, extent)| is_news(extent.hash))
-            || self.pool.evicted.matches(&self.pool.memory, called).any(is_news)
-    }
-
-    fn loss_ms_ago(&self) -> Option<u64> {
-        let loss_ms = self.totals.loss_ms.max(self.pool.evicted.forgotten_ms(&self.pool.memory));
-        loss_ms.map(|loss_ms| self.now.ms.saturating_sub(loss_ms))
-    }
-
     /// Sends the subscription's next records if it is its turn, and otherwise the piece that it may be owed. That is
-    /// empty unless there is credit for all of it. Returns its work.
+    /// empty unless all of it is small and the link has room. Returns its work.
     fn send_piece(&mut self, link: usize, hash: u64, is_turn: bool) -> usize {
-        let loss_ms_ago = self.loss_ms_ago();
+        let is_stored = self.ending(hash).is_some_and(Ending::is_stored);
         let Some(pin) = self.pins.get_mut(hash) else { return 0 };
         let Some(place) = pin.subscription(link) else { return 0 };
         let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
         let left = pin.bytes.saturating_sub(subscription.sent);
-        let may_send = is_turn || subscription.owed && link.credit > 0 && left <= MAX_PIECE_BYTES as u64;
+        let may_send = is_turn || subscription.owed && !link.is_congested && left <= MAX_PIECE_BYTES as u64;
         let has_records = may_send && std::mem::take(&mut subscription.queued) && subscription.caught_up != pin.version;
         if !std::mem::take(&mut subscription.owed) && !has_records {
             return 0;
@@ -195,20 +171,20 @@ impl Agent {
         if more {
             pin.read_up(&mut self.pool, self.now);
         }
+        let began_at_ms = pin.began_at_ms;
         let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + records.len());
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
-        link.credit -= records.len() as i64;
         self.reports.sent_bytes += records.len() as u64;
         link.out.push(ToCoordinator::Piece(Piece {
             ticket: subscription.ticket,
             asks: subscription.asks,
             records,
-            more,
+            left: if more { pin.bytes.saturating_sub(subscription.sent).max(1) } else { 0 },
             crumbs: if more { pin.crumbs[crumbs_sent.into()..].to_vec() } else { Vec::new() },
-            age_ms: pin.age_ms(self.now.ms),
+            began_at_ms,
             evicted: pin.evicted,
-            loss_ms_ago,
+            is_stored,
         }));
         work
     }

@@ -13,7 +13,7 @@ const MOST_PENDING: usize = 8;
 /// the offer is repeated this many times, after a wait that doubles.
 const UNFLAGGED_RETRIES: u8 = 5;
 const UNFLAGGED_RETRY_MS: u64 = 1_000;
-const LATER_RETRY_MS: u64 = 2_000;
+pub const LATER_RETRY_MS: u64 = 2_000;
 
 impl Agent {
     pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, cause: Cause) {
@@ -29,16 +29,11 @@ impl Agent {
             self.totals.ledger[class as usize].merged += 1;
             return;
         }
-        match self.pins.get_mut(hash) {
-            Some(pin) if pin.trace == trace && pin.pending.len() >= MOST_PENDING => {
-                if let Some(earlier) = pin.pending.iter_mut().rfind(|pending| pending.class == class) {
-                    earlier.repeats += 1;
-                    return self.pins.changed(hash);
-                }
-            }
-            Some(_) => {}
-            None if self.links.admits(trace, class, cause.kind(), self.now.ms) => {}
-            None => return self.refuse(trace, class, RefusalReason::Overload, 1),
+        if let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace && pin.pending.len() >= MOST_PENDING)
+            && let Some(earlier) = pin.pending.iter_mut().rfind(|pending| pending.class == class)
+        {
+            earlier.repeats += 1;
+            return self.pins.changed(hash);
         }
         if !self.pin(trace, hash, class, Pin::trigger_charge(&cause)) {
             return self.refuse(trace, class, RefusalReason::PinSpace, 1);
@@ -67,13 +62,16 @@ impl Agent {
             if let Some(asked) = pin.asked.filter(|_| pin.pending.is_empty()) {
                 self.refuse(pin.trace, asked.class, RefusalReason::PinSpace, 0);
             }
-            for subscription in &pin.subscriptions {
-                self.links[usize::from(subscription.link)]
-                    .out
-                    .push(ToCoordinator::GaveUp { ticket: subscription.ticket });
+            let subscribers = pin.subscriptions.iter().map(|subscription| subscription.link);
+            for link in subscribers.chain(pin.held.map(|(link, _)| link)) {
+                self.links[usize::from(link)].out.push(ToCoordinator::GaveUp { trace: pin.trace });
             }
             self.links.detach(&mut pin);
-            self.doubt_ending(self.settings.key.hash(pin.trace));
+            let hash = self.settings.key.hash(pin.trace);
+            if pin.unstored && pin.held.is_none() && (self.ending(hash).is_some() || self.was_called(hash)) {
+                self.put_off(pin.trace);
+            }
+            self.doubt_ending(hash);
         }
     }
 
@@ -105,9 +103,9 @@ impl Agent {
             Outcome::Stored { class, by, taken } => {
                 let whole = |ended: &Subscription| ended.caught_up == pin.version && taken >= ended.sent;
                 pin.unstored &= !ended.as_ref().is_some_and(whole);
-                (pin.asked, pin.denials, pin.ending) = (None, 0, false);
-                // A coordinator that answers a late offer without asking must not be offered it again at once.
-                pin.hold_ms = if was_late && ended.is_none() { now_ms + LATER_RETRY_MS } else { 0 };
+                (pin.asked, pin.held, pin.denials, pin.ending) = (None, None, 0, false);
+                // A coordinator that took nothing must not be offered the same again at once.
+                pin.hold_ms = if taken == 0 && (was_late || ended.is_some()) { now_ms + LATER_RETRY_MS } else { 0 };
                 self.links.set_offered(pin, None, now_ms);
                 let unstored = pin.unstored;
                 self.settle(hash, class, by);

@@ -4,6 +4,7 @@ use backtrail_model::record::Record;
 use backtrail_model::{Class, Fingerprint, TraceId};
 
 use super::Agent;
+use super::triggers::LATER_RETRY_MS;
 use crate::pool::chains::fingerprint;
 
 /// What is known of a trace whose pin has ended. It takes the place of the low bits of its hash.
@@ -17,6 +18,12 @@ pub enum Ending {
     Closed,
 }
 
+impl Ending {
+    pub fn is_stored(self) -> bool {
+        self != Self::Closed
+    }
+}
+
 const ENDINGS: [Ending; 5] = [
     Ending::Stored(Class::Slow),
     Ending::Stored(Class::Error),
@@ -27,6 +34,8 @@ const ENDINGS: [Ending; 5] = [
 const ENDING_BITS: u64 = 7;
 /// The buckets of this many fingerprints stay in the nearest cache.
 const WATCHED_TOGETHER: usize = 256;
+/// As many as the pool has traces, at about 500 bytes each.
+const POOL_BYTES_FOR_EACH_UNPINNED: usize = 512;
 
 impl Agent {
     pub(super) fn note_ending(&mut self, hash: u64, ending: Ending) {
@@ -48,10 +57,9 @@ impl Agent {
         }
     }
 
-    /// Watches the first `count` fingerprints of a roll call's batch.
-    pub(super) fn watch(&mut self, batch: &[u8], count: usize) {
-        let watched = batch.get(..count * Fingerprint::BYTES).unwrap_or(batch);
-        for group in watched.chunks(WATCHED_TOGETHER * Fingerprint::BYTES) {
+    /// Watches a batch of fingerprints.
+    pub(super) fn watch(&mut self, batch: &[u8]) {
+        for group in batch.chunks(WATCHED_TOGETHER * Fingerprint::BYTES) {
             self.pool.called.warm(Fingerprint::read_all(group));
             let hashes = Fingerprint::read_all(group).map(|fingerprint| fingerprint.0 << 24);
             self.pool.called.extend(&mut self.pool.memory, hashes, self.now.ms);
@@ -89,15 +97,37 @@ impl Agent {
             None if !self.was_called(hash) => return false,
             Some(Ending::Unsure) | None => Class::Slow,
         };
-        self.doubt_ending(hash);
         // Late work never takes the place of a trace that has no revision yet.
-        if !self.pin(trace, hash, Class::Slow, 0) {
-            self.reports.pins_given_up += 1;
-            return false;
+        let is_pinned = self.pin(trace, hash, Class::Slow, 0);
+        self.doubt_ending(hash);
+        match is_pinned {
+            true => self.pins.raise(hash, class),
+            false => self.put_off(trace),
         }
-        self.pins.get_mut(hash).expect("it was just pinned").class = class;
-        self.pins.changed(hash);
-        true
+        is_pinned
+    }
+
+    /// Remembers late work that has no pin, to pin what is left of it when there is room.
+    pub(super) fn put_off(&mut self, trace: TraceId) {
+        if self.unpinned.len() < self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED {
+            self.unpinned.entry(trace).or_insert(self.now.ms);
+        }
+    }
+
+    pub(super) fn retry_late_work(&mut self) {
+        let is_due = |&(_, &since_ms): &(&TraceId, &u64)| self.now.ms >= since_ms + LATER_RETRY_MS;
+        let due: Vec<TraceId> = self.unpinned.iter().filter(is_due).map(|(&trace, _)| trace).collect();
+        for trace in due {
+            let hash = self.settings.key.hash(trace);
+            if !self.pin(trace, hash, Class::Slow, 0) {
+                return;
+            }
+            self.unpinned.remove(&trace);
+            let pin = self.pins.get_mut(hash).expect("it was just pinned");
+            // If it has been evicted meanwhile, the next revision says so.
+            pin.unstored |= pin.evicted;
+            self.pins.changed(hash);
+        }
     }
 
     pub(super) fn expire_watches(&mut self) {

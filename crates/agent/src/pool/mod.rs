@@ -40,6 +40,10 @@ const LOG_CONTROL_AT: usize = 128;
 const HASHES_CONTROL_AT: usize = 256;
 const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
 
+/// The watches' share of the pool. In the default pool they then hold a storm in which every trace has an open edge:
+/// 75,000 a second for a minute, at 8 bytes each.
+const WATCH_SHARE: usize = 12;
+
 /// Why an agent did not keep the pool that it found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unusable {
@@ -115,7 +119,7 @@ impl Pool {
             region
         };
         let journal = Journal::new(JOURNAL_CONTROL_AT, take(2 * (size / 12).min(16 << 20)));
-        let [evicted, stored, called] = [(0, 32), (1, 128), (2, 64)]
+        let [evicted, stored, called] = [(0, 32), (1, 128), (2, WATCH_SHARE)]
             .map(|(place, share)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(size / share)));
         let packer = Packer::new(PACKER_CONTROL_AT, take(Packer::region_len(size)));
         let hot = take((size / 16).min(2 << 20));
@@ -123,6 +127,18 @@ impl Pool {
         let log = Log::new(LOG_CONTROL_AT, packer, hot, Region { at: cold_at, len: (size - cold_at) / 8 * 8 });
         let (epoch, created_ms) = (Epoch(memory.load(EPOCH_AT)), memory.load(CREATED_AT));
         Self { memory, epoch, created_ms, journal, log, evicted, stored, called, sieve: Sieve::default() }
+    }
+
+    /// Those of every trace that it holds or remembers evicting, as a sorted batch.
+    pub fn fingerprints(&self) -> Vec<u8> {
+        let index = self.log.index();
+        let held = index.numbers().map(|number| index.get(number).hash);
+        let evicted = self.evicted.numbers().map(|number| self.evicted.get(&self.memory, number));
+        let (mut all, mut batch): (Vec<_>, _) = (held.chain(evicted).map(chains::fingerprint).collect(), Vec::new());
+        all.sort_unstable();
+        all.dedup();
+        all.into_iter().for_each(|fingerprint| fingerprint.append_to(&mut batch));
+        batch
     }
 
     /// The fingerprints of a batch that the log or the evicted set may have, and their places in it.

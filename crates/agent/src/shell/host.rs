@@ -55,10 +55,12 @@ impl Host {
 
     /// Writes and reads what the links allow. Returns whether there is anything for a turn.
     pub fn poll_links(&mut self, context: &mut Context<'_>) -> bool {
+        let mut has_room = false;
         for (place, link) in self.links.iter_mut().enumerate() {
             link.poll(context, &mut self.codec, |event| self.events.push((place, event)));
+            has_room |= self.agent.set_congested(place, !link.is_flushed());
         }
-        !self.events.is_empty()
+        has_room || !self.events.is_empty()
     }
 
     pub fn take_export(&mut self, now: Now, export: backtrail_otlp::Batch) {
@@ -72,9 +74,8 @@ impl Host {
 
     /// Returns the time of the next turn.
     pub fn turn(&mut self, now: Now) -> u64 {
-        let asks = |(_, event): &(usize, Event)| {
-            matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall { .. }))
-        };
+        let asks =
+            |(_, event): &(usize, Event)| matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall(_)));
         if now.ms >= self.drain.due_ms() || self.events.iter().any(asks) {
             self.drain.run(&mut self.agent, now);
         }

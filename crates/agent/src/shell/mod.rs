@@ -198,7 +198,6 @@ impl Turns<'_> {
         is_done: &mut impl FnMut(&mut Host, Now) -> bool,
     ) -> Option<(u64, u64)> {
         let (mut host, now) = (lock(self.shared), now());
-        let sent_before = host.agent.sent_bytes();
         let next_ms = host.turn(now);
         if is_done(&mut host, now) {
             return None;
@@ -206,8 +205,7 @@ impl Turns<'_> {
         Some(if host.poll_links(context) || next_ms <= now.ms {
             (0, 0)
         } else if host.links.iter().all(Link::is_flushed) && !host.agent.is_streaming() {
-            let streamed_bytes = if host.agent.awaits_credit() { host.agent.sent_bytes() - sent_before } else { 0 };
-            (next_ms, self.pace.rest_ms(now.ms, streamed_bytes))
+            (next_ms, self.pace.rest_ms(now.ms))
         } else {
             (next_ms, 0)
         })

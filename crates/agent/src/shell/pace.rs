@@ -13,8 +13,6 @@ const STARVED_TURN_MS: u64 = 100;
 const STARVED_LATENESS: Duration = Duration::from_millis(1);
 /// Turns that need no rest after a quiet spell, which is more than one trace's walk takes.
 const BURST: u64 = 16;
-/// A turn that sends this much and runs out of credit is part of a stream, which a rest would slow.
-const LARGE_TURN_BYTES: u64 = 96 << 10;
 /// An exporter waits for each of its requests, so the thread does not sleep for this long after one.
 const AFTER_EXPORT_MS: u64 = 1_000;
 
@@ -41,12 +39,8 @@ impl Pace {
         self.lateness = (self.lateness * 15 + late_by.min(8 * STARVED_LATENESS)) / 16;
     }
 
-    /// How long to rest after a turn that ran out of credit after this many record bytes, or else zero.
-    pub fn rest_ms(&mut self, now_ms: u64, streamed_bytes: u64) -> u64 {
-        if streamed_bytes >= LARGE_TURN_BYTES {
-            self.paid_until_ms = self.paid_until_ms.min(now_ms + (BURST - 2) * TURN_MS);
-            return 0;
-        }
+    /// How long to rest after a turn.
+    pub fn rest_ms(&mut self, now_ms: u64) -> u64 {
         self.paid_until_ms = (self.paid_until_ms.max(now_ms) + TURN_MS).min(now_ms + (BURST + 1) * TURN_MS);
         let rest_ms = self.paid_until_ms.saturating_sub(now_ms + BURST * TURN_MS);
         if rest_ms == 0 || self.lateness < STARVED_LATENESS {
@@ -64,20 +58,20 @@ mod tests {
     #[test]
     fn only_a_lasting_stream_of_small_turns_is_slowed() {
         let (mut pace, mut now_ms) = (Pace::default(), 5_000);
-        let mut turn = |pace: &mut Pace, after_ms: u64, sent_bytes: u64| {
-            let rest_ms = pace.rest_ms(now_ms + after_ms, sent_bytes);
+        let mut turn = |pace: &mut Pace, after_ms: u64| {
+            let rest_ms = pace.rest_ms(now_ms + after_ms);
             now_ms += after_ms + rest_ms;
             rest_ms
         };
-        assert!((0..BURST).all(|_| turn(&mut pace, 0, 100) == 0));
-        assert!((0..100).all(|_| turn(&mut pace, 0, 100) == TURN_MS));
+        assert!((0..BURST).all(|_| turn(&mut pace, 0) == 0));
+        assert!((0..100).all(|_| turn(&mut pace, 0) == TURN_MS));
         pace.woke(Duration::from_secs(1));
-        assert_eq!(turn(&mut pace, 0, 100), TURN_MS);
+        assert_eq!(turn(&mut pace, 0), TURN_MS);
         (0..16).for_each(|_| pace.woke(3 * STARVED_LATENESS));
-        assert!((0..100).all(|_| turn(&mut pace, 0, 100) == STARVED_TURN_MS));
+        assert!((0..100).all(|_| turn(&mut pace, 0) == STARVED_TURN_MS));
         (0..32).for_each(|_| pace.woke(Duration::ZERO));
-        assert_eq!(turn(&mut pace, 0, 100), TURN_MS);
-        assert!((0..100).all(|_| turn(&mut pace, 0, 1 << 20) + turn(&mut pace, 0, 0) == 0));
-        assert!((0..100).all(|_| turn(&mut pace, TURN_MS, 100) == 0));
+        assert_eq!(turn(&mut pace, 0), TURN_MS);
+        turn(&mut pace, BURST * TURN_MS);
+        assert!((0..100).all(|_| turn(&mut pace, TURN_MS) == 0));
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use backtrail_model::{Fingerprint, Ticket, TraceId, Trigger};
 use backtrail_wire::frame::Codec;
-use backtrail_wire::link::{OfferReason, Outcome, ToAgent, ToCoordinator};
+use backtrail_wire::link::{OfferReason, Outcome, RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::uplink::{Received, Receiver};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
@@ -136,14 +136,15 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
     let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
     let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>)>::new();
     let mut receiver = Receiver::default();
-    let (mut tickets, mut replies) = (0, vec![ToAgent::Credit(32 << 20)]);
+    let (mut tickets, mut replies) = (0, vec![ToAgent::Welcome]);
     let (started, mut round) = (Instant::now(), 0);
     loop {
         if called > 0 {
             let count = ((started.elapsed().as_secs_f64() * called as f64) as u64).saturating_sub(round).max(1);
             let fingerprints = rand::random_iter().take(count as usize * Fingerprint::BYTES).collect();
             round += count;
-            replies.push(ToAgent::RollCall { round, watched: count as u32, fingerprints });
+            let asked = [fingerprints, <_>::default(), <_>::default()];
+            replies.push(ToAgent::RollCall(Box::new(RollCall { round, asked, ..RollCall::default() })));
         }
         let mut output = Vec::new();
         codec.encode(&std::mem::take(&mut replies), false, &mut output);
@@ -161,22 +162,21 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
                 OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => {
                     tickets += 1;
                     collections.insert(Ticket(tickets), (offer.trace, trigger, Vec::new()));
-                    replies.push(ToAgent::Ask { trace: offer.trace, ticket: Ticket(tickets), trigger });
+                    replies.push(ToAgent::Ask {
+                        trace: offer.trace,
+                        ticket: Ticket(tickets),
+                        trigger,
+                        allowance: u64::MAX,
+                    });
                 }
                 OfferReason::Late => {
                     replies.push(ToAgent::Release { trace: offer.trace, ticket: None, outcome: Outcome::Closed });
                 }
             },
             ToCoordinator::Piece(piece) => {
-                replies.push(ToAgent::Credit(piece.records.len() as u32));
                 let Some((trace, trigger, stream)) = collections.get_mut(&piece.ticket) else { return };
                 stream.extend(piece.records);
-                replies.extend(piece.more.then_some(ToAgent::Allow {
-                    trace: *trace,
-                    ticket: piece.ticket,
-                    bytes: u64::MAX,
-                }));
-                if !piece.more {
+                if piece.left == 0 {
                     seen(Seen::Trace(*trace, stream, piece.evicted));
                     let outcome =
                         Outcome::Stored { class: trigger.class, by: Some(trigger.id), taken: stream.len() as u64 };
@@ -185,7 +185,7 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
                 }
             }
             ToCoordinator::Ping => replies.push(ToAgent::Pong),
-            ToCoordinator::Goodbye => seen(Seen::Goodbye),
+            ToCoordinator::Goodbye { .. } => seen(Seen::Goodbye),
             _ => {}
         });
         input.drain(..used.unwrap());

@@ -2,26 +2,22 @@
 
 use std::time::Duration;
 
-use backtrail_model::Shedding;
-use backtrail_wire::link::{RollAnswer, ToAgent, ToCoordinator};
+use backtrail_wire::link::{ToAgent, ToCoordinator};
 use backtrail_wire::uplink::Received;
 
 use super::Coordinator;
-use crate::fleet::{HostIndex, LinkId};
-use crate::inbound::{Inbound, Read};
-use crate::intake::{Intake, IntakeError};
-use crate::part::{Errand, Senders};
-use crate::roll::RoundState;
-use crate::shared::Common;
-use crate::table::part_of_ticket;
-use crate::time::millis;
+use crate::fleet::Departure;
+use crate::ids::{HostIndex, LinkId};
+use crate::intake::{Inbound, Intake, IntakeError, Read};
+use crate::part::{Sender, Senders};
+use crate::trace::Common;
 
 impl Coordinator {
     pub fn handle_link_closed(&mut self, now: Duration, link: LinkId) {
         self.set_time(now);
         // Its last messages still count.
         self.take_turns(false);
-        self.links.forget(link, &mut self.common);
+        self.links.forget(link, &mut self.common.fleet, self.common.now);
     }
 
     /// Takes messages from one link, in order. A link begins with its first `Hello`. After an error, close it.
@@ -47,66 +43,35 @@ impl Coordinator {
         for (part, share) in self.parts.iter_mut().zip(shares).filter(|(_, share)| !share.items.is_empty()) {
             part.input.add(share, &senders);
         }
-        // The last places go to the offers that came first, whatever their part.
-        if self.common.stats.traces as usize + self.waiting() >= self.common.settings.max_traces {
-            self.take_turns(false);
-        }
     }
 
-    /// Returns the host, and the generation of its link.
-    fn handle_read(&mut self, read: &Read, messages: impl Iterator<Item = ToCoordinator>) -> Option<(HostIndex, u32)> {
+    fn handle_read(&mut self, read: &Read, messages: impl Iterator<Item = ToCoordinator>) -> Option<Sender> {
         let mut host = read.link.and_then(|link| self.links.host(link));
-        // Before its pongs are taken.
-        host.inspect(|&host| self.common.fleet[host].note_resumption(self.common.now));
         for message in messages {
             match (message, read.link, host) {
-                (ToCoordinator::Hello { info, key_check, pool_age_ms }, Some(link), _) => {
-                    let pool_born = self.common.now - millis(pool_age_ms);
-                    if let Some(new) = self.links.hello(link, *info, key_check, pool_born, &mut self.common) {
-                        self.welcome(new);
-                    }
+                (ToCoordinator::Hello(hello), Some(link), _) => {
+                    let Common { settings, fleet, rounds, now, .. } = &mut self.common;
+                    let new = self.links.hello(link, *hello, settings.cluster_key, (fleet, rounds), *now);
+                    new.filter(|_| self.is_draining).into_iter().for_each(|new| fleet.send(new, ToAgent::Draining));
                     host = self.links.host(link);
                 }
                 (message, _, Some(host)) => self.handle_message(host, message),
                 (_, _, None) => {}
             }
         }
-        let (host, Common { fleet, rolls, credit, stats, now, .. }) = (host?, &mut self.common);
-        if let Some(ago) = read.loss_ms_ago {
-            fleet[host].dropped_at = *now - millis(ago);
-            fleet.note_loss(host, *now - millis(ago));
-        }
-        if read.pieces > 0 {
-            stats.pieces += u64::from(read.pieces);
-            stats.record_bytes += u64::from(read.record_bytes);
-            credit.received(fleet, host, read.record_bytes, read.has_more, *now);
-        }
+        let (host, Common { fleet, now, .. }) = (host?, &mut self.common);
+        self.stats.pieces += u64::from(read.pieces);
+        self.stats.record_bytes += u64::from(read.record_bytes);
         if read.is_answering {
             fleet[host].link.iter_mut().for_each(|link| link.heard_at = *now);
-            rolls.catch_up(fleet, host, *now);
         }
-        Some((host, fleet[host].generation))
-    }
-
-    fn welcome(&mut self, host: HostIndex) {
-        // The ping tells the agent that it was accepted.
-        self.common.fleet.send(host, if self.is_draining { ToAgent::Draining } else { ToAgent::Ping });
-        if self.admission.is_shedding() || self.balance.passed_on() > 0 {
-            self.advertise(host);
-        }
-    }
-
-    pub(super) fn advertise(&mut self, host: HostIndex) {
-        let shedding = Some(self.admission.advertised.clone()).filter(|shedding| shedding.class.is_some());
-        for policy in [Shedding::passing_on(self.balance.passed_on())].into_iter().chain(shedding) {
-            self.common.fleet.send(host, ToAgent::Shed(Box::new(policy)));
-        }
+        Some(Sender { host, generation: fleet[host].generation, epoch_tag: fleet[host].info.epoch.tag() })
     }
 
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
-        let Common { fleet, now, .. } = &mut self.common;
+        let Common { fleet, rounds, now, .. } = &mut self.common;
         match message {
-            ToCoordinator::RollAnswer(answer) => self.handle_roll_answer(host, &answer),
+            ToCoordinator::RollAnswer(answer) => rounds.take_answer(fleet, host, &answer, *now),
             ToCoordinator::Status { status, refusals } => {
                 self.report.add_status(fleet[host].id, fleet[host].info.epoch, *status, refusals);
             }
@@ -117,27 +82,17 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
-            ToCoordinator::Pong => fleet[host].take_pong(),
-            ToCoordinator::Goodbye => {
-                fleet[host].departed = true;
+            ToCoordinator::Pong { sent_at_ms } => fleet[host].take_pong(sent_at_ms, *now),
+            ToCoordinator::Goodbye { fingerprints, losses } => {
+                fleet.depart(host, Departure { at: *now, farewell: Some((fingerprints, losses)) });
+                rounds.catch_up(fleet, host, *now);
                 self.report.departed.push(fleet[host].id);
             }
-            ToCoordinator::Hello { .. }
+            ToCoordinator::Hello(_)
             | ToCoordinator::Source { .. }
             | ToCoordinator::Piece(_)
             | ToCoordinator::Offer(_)
             | ToCoordinator::GaveUp { .. } => {}
-        }
-    }
-
-    fn handle_roll_answer(&mut self, host: HostIndex, answer: &RollAnswer) {
-        if let Some(traces) = self.strangers.answer(host, answer) {
-            return traces.for_each(|trace| self.returns.remember(host, trace, true));
-        }
-        let Common { rolls, fleet, .. } = &mut self.common;
-        let is_late = matches!(rolls.state(answer.round), RoundState::Sent(round) if round.is_settled);
-        for (ticket, trace) in rolls.answer(fleet, host, answer.round, &answer.hits) {
-            self.parts[part_of_ticket(ticket)].input.errands.push(Errand::Hit { host, ticket, trace, is_late });
         }
     }
 }

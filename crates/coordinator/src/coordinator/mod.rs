@@ -1,33 +1,30 @@
 //! The coordinator's decisions, as a state machine with no I/O and no clock.
 
 mod agents;
-mod replies;
+mod report;
 mod tick;
 mod turns;
 
 use std::time::Duration;
 
+use backtrail_model::TraceId;
 use backtrail_rules::Merger;
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::store::StoreRequest;
+use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
 
-use crate::admission::Admission;
-use crate::balance::Balance;
-use crate::fleet::LinkId;
-use crate::late::LateWindow;
-use crate::links::{LinkAction, Links};
-use crate::newcomers::Newcomers;
-use crate::part::Part;
-use crate::report::Report;
-use crate::returns::Returns;
-use crate::shared::{Common, Settings};
+use self::report::Report;
+use crate::admission::Limit;
+use crate::fleet::{Absences, LinkAction, Links};
+use crate::ids::{LinkId, PARTS, part_of_ticket, part_of_trace};
+use crate::part::{Errand, MAX_SLOTS, Part};
+use crate::settings::Settings;
 use crate::stats::Stats;
-use crate::strangers::Strangers;
-use crate::table::{MAX_SLOTS, PARTS};
-use crate::time::Time;
+use crate::time::{LONG_AGO, SILENCE, Time};
+use crate::trace::{Common, Progress};
 
-/// The longest that a caller may leave between ticks. A longer pause is taken as a stall of this process.
+/// The longest that a caller may leave between ticks. A much longer pause is taken as a stall of this process.
 pub const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Give it messages with `handle_*`, call [`Self::tick`], then take its output with `poll_*`.
 #[derive(Debug)]
 pub struct Coordinator {
@@ -37,38 +34,42 @@ pub struct Coordinator {
     threads: Option<rayon::ThreadPool>,
     is_sharing: bool,
     links: Links,
-    admission: Admission,
-    balance: Balance,
-    late_window: LateWindow,
+    limit: Limit,
+    /// How long this period's commits have taken.
+    commits: Vec<Time>,
+    absences: Absences,
     report: Report,
-    returns: Returns,
-    newcomers: Newcomers,
-    strangers: Strangers,
     merger: Merger,
+    to_store: Vec<StoreRequest>,
+    /// With the parts' figures as they were after their last turn.
+    stats: Stats,
+    refused_at: Time,
     ticked_at: Time,
     chores_at: Time,
+    swept_at: Time,
     is_draining: bool,
 }
 
 impl Coordinator {
     pub fn new(mut settings: Settings) -> Self {
-        settings.max_traces = settings.max_traces.min(MAX_SLOTS / 2);
+        settings.max_traces = settings.max_traces.min(MAX_SLOTS * PARTS);
         Self {
             merger: Merger::new(settings.merger),
-            common: Common::new(settings),
+            limit: Limit::new(settings.memory),
+            common: Common { settings, ..Common::default() },
             parts: std::array::from_fn(Part::new),
             threads: None,
             is_sharing: false,
             links: Links::default(),
-            admission: Admission::default(),
-            balance: Balance::default(),
-            late_window: LateWindow::default(),
+            commits: Vec::new(),
+            absences: Absences::default(),
             report: Report::default(),
-            returns: Returns::default(),
-            newcomers: Newcomers::default(),
-            strangers: Strangers::default(),
+            to_store: Vec::new(),
+            stats: Stats::default(),
+            refused_at: LONG_AGO,
             ticked_at: 0,
             chores_at: 0,
+            swept_at: 0,
             is_draining: false,
         }
     }
@@ -76,11 +77,18 @@ impl Coordinator {
     pub fn stats(&self) -> Stats {
         Stats {
             links: self.links.len() as u64,
-            passed_on: self.balance.passed_on(),
-            is_shedding: self.admission.is_shedding(),
-            round_trip_us: self.admission.pressure.round_trip() as u64,
-            ..self.common.stats
+            hosts: self.common.fleet.len() as u64,
+            limit_bytes: self.limit.bytes(),
+            is_shedding: self.common.now - self.refused_at < SILENCE,
+            round_trip_us: self.limit.round_trip() as u64,
+            commit_us: self.limit.commit() as u64,
+            ..self.stats
         }
+    }
+
+    /// Why the trace is not stored yet, if this coordinator is collecting it.
+    pub fn progress(&mut self, trace: TraceId) -> Option<Progress> {
+        self.parts[part_of_trace(trace)].progress(trace, &self.common)
     }
 
     /// Whether it has the store's roster, without which it cannot call the roll.
@@ -90,31 +98,41 @@ impl Coordinator {
 
     /// Whether it has no trace in progress and nothing to report.
     pub fn is_idle(&self) -> bool {
-        self.common.stats.traces == 0
-            && self.waiting() == 0
-            && self.report.is_idle()
-            && self.common.fleet.to_flush.iter().all(Vec::is_empty)
+        self.stats.traces == 0 && self.waiting() == 0 && self.report.is_idle() && self.common.fleet.is_flushed()
     }
 
-    /// The share of its time that the busiest thread between the links and this has lately been at work.
-    pub fn set_strain(&mut self, share: f64) {
-        // What one thread could not keep up with is no reason to refuse, while others stand by.
-        let has_more_threads = self.threads.is_some() && !self.is_sharing;
-        self.choose_sharing(share);
-        if !(has_more_threads && self.is_sharing) {
-            self.admission.pressure.strain = share;
-        }
-    }
-
-    /// Whether traces queue for its threads.
-    pub fn is_short_of_cpu(&self) -> bool {
-        self.admission.pressure.is_short_of_cpu(self.common.load())
+    /// Whether traces wait, or soon will, so that CPU is worth more than bytes or promptness.
+    pub fn is_hurried(&self) -> bool {
+        self.stats.backlog > 0 || self.limit.is_near_target()
     }
 
     /// Sends new offers to other coordinators, before a clean stop.
     pub fn drain(&mut self) {
         self.is_draining = true;
-        self.common.fleet.indices().for_each(|host| self.common.fleet.send(host, ToAgent::Draining));
+        self.common.fleet.broadcast(&ToAgent::Draining);
+    }
+
+    /// The roster is taken here, and the rest is passed to the part of its trace.
+    pub fn handle_store(&mut self, now: Duration, reply: StoreReply) {
+        self.set_time(now);
+        let part = match reply {
+            StoreReply::Sync(synced) => return self.handle_synced(*synced),
+            StoreReply::Chunk { attempt, .. } | StoreReply::Seal { attempt, .. } => part_of_ticket(attempt.ticket),
+            StoreReply::Prior { ticket, .. } => part_of_ticket(ticket),
+            StoreReply::IsPending { trace, .. } => part_of_trace(trace),
+        };
+        self.parts[part].input.replies.push(reply);
+    }
+
+    fn handle_synced(&mut self, Synced { unix_ms, roster, manual }: Synced) {
+        let Common { fleet, store_clock, now, .. } = &mut self.common;
+        store_clock.note_pong(self.report.sent_at(), unix_ms, *now);
+        if let Some((version, roster)) = roster {
+            fleet.load_roster(version, roster, *now);
+        }
+        for manual in self.report.synced(manual) {
+            self.parts[part_of_trace(manual.trace)].input.errands.push(Errand::Manual(manual));
+        }
     }
 
     pub fn poll_links(&mut self) -> std::vec::Drain<'_, (LinkId, LinkAction)> {
@@ -122,10 +140,16 @@ impl Coordinator {
     }
 
     pub fn poll_store(&mut self) -> std::vec::Drain<'_, StoreRequest> {
-        self.common.to_store.drain(..)
+        self.to_store.drain(..)
     }
 
     fn set_time(&mut self, now: Duration) {
-        self.common.now = now.as_micros() as Time;
+        let now = now.as_micros() as Time;
+        assert!(now >= self.common.now, "time does not go back");
+        // No host is blamed for the time in which this process could not hear it.
+        if now - self.ticked_at > SILENCE / 2 {
+            self.common.fleet.listening_since = self.common.fleet.listening_since.max(now);
+        }
+        self.common.now = now;
     }
 }

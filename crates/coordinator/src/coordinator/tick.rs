@@ -2,71 +2,71 @@
 
 use std::time::Duration;
 
-use crate::late;
-use crate::part::Errand;
-use crate::stats::Stats;
-use crate::table::{part_of_ticket, part_of_trace};
-use crate::time::{GRACE, Time, millis};
-
 use super::Coordinator;
+use crate::admission::Load;
+use crate::fleet::quantile;
+use crate::ids::{part_of_ticket, part_of_trace};
+use crate::part::Errand;
+use crate::time::{DELIVERY, Time, millis};
+use crate::trace::Common;
 
-const STALL: Time = millis(500);
-/// The period of the chores that look at every collection or host.
+/// The period of the chores that look at every host, and of the limit on work in hand.
 const CHORES_EVERY: Time = millis(100);
-/// When more than half of at least this many linked hosts are silent at once, the delay is more likely here.
-const CROWD: usize = 16;
+/// Stored traces that are judged again in one period, while nothing else waits: about a tenth of a core's work.
+const REVISITS: usize = 200;
 
 impl Coordinator {
-    /// Call it after each batch of input, and at least every [`MAX_TICK_INTERVAL`].
+    /// Call it after each batch of input, and at least every [`MAX_TICK_INTERVAL`](super::MAX_TICK_INTERVAL).
     pub fn tick(&mut self, now: Duration) {
         self.set_time(now);
         let now = self.common.now;
-        if now - std::mem::replace(&mut self.ticked_at, now) > STALL {
-            self.common.grace_until = now + GRACE;
-        }
-        self.links.stamp_pings(&mut self.common);
+        self.ticked_at = now;
         self.common.fleet.refresh();
         if now >= self.chores_at {
             self.chores_at = now + CHORES_EVERY;
             self.do_chores();
         }
         let mut woken = Vec::new();
-        self.common.rolls.tick(&mut self.common.fleet, now, &mut woken);
+        self.common.rounds.tick(&mut self.common.fleet, now, &mut woken);
         for ticket in woken {
             self.parts[part_of_ticket(ticket)].input.errands.push(Errand::Wake(ticket));
         }
         self.take_turns(true);
-        let common = &mut self.common;
-        if common.stats.held_bytes < common.settings.memory {
-            common.credit.give_back(&mut common.fleet, now);
+        if now - self.swept_at >= DELIVERY {
+            self.swept_at = now;
+            self.sweep_hosts();
         }
-        self.report.tick(common, || self.merger.thresholds(now as u64 / 1000));
-        self.links.flush(common, self.admission.is_shedding() || self.admission.pressure.is_strained());
+        let sync = self.report.tick(&self.common, || self.merger.thresholds(now as u64 / 1000));
+        self.to_store.extend(sync);
+        let is_hurried = self.is_hurried();
+        self.links.flush(&mut self.common.fleet, is_hurried, now);
     }
 
     fn do_chores(&mut self) {
-        let now = self.common.now;
-        let (load, Stats { complete, unverified, partial, .. }) = (self.common.load(), self.common.stats);
-        let has_new_share =
-            self.balance.tick(now, complete + unverified + partial, load, self.admission.pressure.is_strained());
-        if self.admission.tick(now, load) || has_new_share {
-            self.common.fleet.indices().for_each(|host| self.advertise(host));
-        }
+        let Common { settings, fleet, rounds, now, .. } = &mut self.common;
+        let blocked = self.parts.iter_mut().map(|part| std::mem::take(&mut part.budget.was_blocked));
+        let load = Load {
+            round_trip: fleet.measure(*now),
+            commit: quantile(&mut self.commits, 2),
+            in_hand_bytes: self.stats.in_hand_bytes,
+            is_blocked: blocked.fold(false, |any, one| any | one),
+        };
+        self.commits.clear();
+        self.limit.end_period(load);
+        rounds.trim(fleet, *now);
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
-        let linked = self.common.fleet.hosts.iter().filter(|host| host.link.is_some());
-        let silent = linked.filter(|host| host.is_silent(now)).count();
-        if self.links.len() >= CROWD && 2 * silent > self.links.len() {
-            self.common.grace_until = now + GRACE;
+        let has_room = !load.is_blocked && !self.limit.is_near_target() && !self.is_draining;
+        let room = if has_room { REVISITS.min(settings.max_traces.div_ceil(16)) } else { 0 };
+        for trace in self.absences.take_due(fleet, *now, room) {
+            self.parts[part_of_trace(trace)].input.errands.push(Errand::Revisit(trace));
         }
-        self.late_window.adjust(self.common.stats.late_work, self.admission.pressure.round_trip());
-        self.newcomers.review(&self.common.fleet, now, &mut self.returns);
-        self.strangers.review(&mut self.common.fleet, self.common.settings.cluster_key, now);
-        if late::may_begin(self.admission.is_shedding(), self.common.load(), &self.common.fleet) {
-            let room = self.late_window.room(self.common.stats.late_work) as usize;
-            for (host, trace) in self.returns.take(&self.common.fleet, now, room) {
-                self.parts[part_of_trace(trace)].input.errands.push(Errand::Return { host, trace });
-            }
+    }
+
+    fn sweep_hosts(&mut self) {
+        if self.common.fleet.has_forgotten_hosts() {
+            let in_use = self.parts.iter_mut().flat_map(|part| part.hosts_in_use()).collect();
+            self.common.fleet.free_places(&in_use);
         }
     }
 }

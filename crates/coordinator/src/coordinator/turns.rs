@@ -1,19 +1,17 @@
 //! The parts' turns: each works on its own traces while the fleet stands still, and then their effects are applied.
 
-use std::sync::Mutex;
-
 use rayon::iter::{IntoParallelRefMutIterator, ParallelIterator};
 use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
 
 use super::Coordinator;
-use crate::part::{Gate, Part};
-use crate::shared::{Common, Effect};
-use crate::table::PARTS;
+use crate::ids::{PARTS, part_of_ticket};
+use crate::part::{Errand, Part};
+use crate::trace::{Common, Effect};
 
 /// Less work than this, about two milliseconds', does not pay for waking other threads.
 const WORTH_SHARING: usize = 600;
-/// Traces that move between cores cost more. So one thread takes every turn until it is this busy, which is before
-/// admission would refuse for it, and again once the others leave it this idle.
+/// Traces that move between cores cost more. So one thread takes every turn until it is this busy, and
+/// again once the others leave it this idle.
 const SHARE_FROM: f64 = 0.85;
 const SHARE_DOWN_TO: f64 = 0.45;
 /// A burst of this much is shared before its strain has been measured.
@@ -27,7 +25,8 @@ impl Coordinator {
         Ok(())
     }
 
-    pub(super) fn choose_sharing(&mut self, strain: f64) {
+    /// The share of its time that the busiest thread between the links and this has lately been at work.
+    pub fn set_strain(&mut self, strain: f64) {
         self.is_sharing = strain >= if self.is_sharing { SHARE_DOWN_TO } else { SHARE_FROM };
     }
 
@@ -37,29 +36,28 @@ impl Coordinator {
 
     pub(super) fn take_turns(&mut self, decides: bool) {
         let is_much = self.waiting() >= if self.is_sharing { WORTH_SHARING } else { BURST };
-        let gate = Gate { admission: Mutex::new(&mut self.admission), late_window: &self.late_window };
-        let turn = |part: &mut Part| part.take_turn(&self.common, &gate, decides);
+        // A round's tally counts a host's answer, so its hits must reach their traces before those are judged.
+        for (host, epoch_tag, ticket) in self.common.rounds.hits.drain(..) {
+            self.parts[part_of_ticket(ticket)].input.errands.push(Errand::Hit { host, epoch_tag, ticket });
+        }
+        let turn = |part: &mut Part| part.take_turn(&self.common, self.limit.bytes(), decides);
         match self.threads.as_ref().filter(|_| is_much) {
             Some(threads) => threads.install(|| self.parts.par_iter_mut().for_each(turn)),
             None => self.parts.iter_mut().for_each(turn),
         }
-        self.common.stats.sum_up(self.parts.iter().map(|part| &part.stats));
-        let Common { settings, fleet, rolls, credit, to_store, now, .. } = &mut self.common;
+        let (refused, Common { fleet, rounds, now, .. }) = (self.stats.refused, &mut self.common);
+        self.stats.sum_up(self.parts.iter().map(|part| &part.stats));
+        if self.stats.refused != refused {
+            self.refused_at = *now;
+        }
         for Part { output, .. } in &mut self.parts {
-            to_store.append(&mut output.to_store);
-            output.round_trips.drain(..).for_each(|time| self.admission.pressure.note_round_trip(time));
+            self.to_store.append(&mut output.to_store);
+            self.commits.append(&mut output.commits);
             for effect in output.effects.drain(..) {
                 match effect {
                     Effect::Send(host, message) => fleet.send(host, message),
-                    Effect::Allowed { host, sent, ahead } => credit.allowed(fleet, host, sent, ahead, *now),
-                    Effect::Roll { ticket, trace, audience, watch } => {
-                        rolls.call((ticket, trace), settings.cluster_key.fingerprint(trace), &audience, watch);
-                    }
-                    Effect::Backlog { trace, has_joined } => self.admission.pressure.slices.note(trace, has_joined),
-                    Effect::Finished { had_queued } => self.admission.pressure.note_finished(had_queued),
-                    Effect::Absent { host, trace, is_named } => self.returns.remember(host, trace, is_named),
-                    Effect::PassedOver(trace, service) => self.newcomers.note(trace, &[service], *now),
-                    Effect::Crowded(trace, round) => self.strangers.note(trace, round, rolls),
+                    Effect::Roll(entrant) => rounds.enter(entrant),
+                    Effect::Absent(hosts, trace) => self.absences.remember(hosts, trace),
                     Effect::Refusal(refusal) => self.report.add_refusal(refusal),
                     Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
                     Effect::PutBack(trigger) => self.report.put_back(trigger),
@@ -74,7 +72,7 @@ mod tests {
     use std::time::Duration;
 
     use backtrail_model::{Cause, Class, ClusterKey, Epoch, HostId, HostInfo, Trigger, TriggerId};
-    use backtrail_wire::link::{Offer, OfferReason, ToAgent, ToCoordinator};
+    use backtrail_wire::link::{Hello, Offer, OfferReason, ToAgent, ToCoordinator};
 
     use super::*;
     use crate::{Intake, LinkAction, LinkId, Settings};
@@ -82,8 +80,12 @@ mod tests {
     fn asks_for_a_burst(threads: usize) -> Vec<ToAgent> {
         let mut core = Coordinator::new(Settings::default());
         core.use_threads(threads).unwrap();
-        let info = Box::new(HostInfo { name: "host".into(), epoch: Epoch(1), ..HostInfo::default() });
-        let hello = ToCoordinator::Hello { info, key_check: ClusterKey::default().check(), pool_age_ms: 0 };
+        let info = HostInfo { name: "host".into(), epoch: Epoch(1), ..HostInfo::default() };
+        let hello = ToCoordinator::Hello(Box::new(Hello {
+            info,
+            key_check: ClusterKey::default().check(),
+            ..Hello::default()
+        }));
         let offer = |sequence: u64| {
             let id = TriggerId { host: HostId::of("host"), epoch: Epoch(1), sequence };
             let (trigger, cause) = (Trigger { id, class: Class::Error, kind: 0, unix_us: 1 }, Cause::default());
@@ -92,7 +94,7 @@ mod tests {
         };
         let messages = [hello].into_iter().chain((1..=BURST as u64).map(offer)).collect();
         core.handle_agent(Duration::ZERO, LinkId(1), &mut Intake::default(), messages).unwrap();
-        core.tick(Duration::from_millis(10));
+        (1..=2).for_each(|tick| core.tick(Duration::from_millis(200 * tick)));
         assert_eq!(core.stats().traces, BURST as u64);
         let sent = core.poll_links().flat_map(|(_, action)| match action {
             LinkAction::Send(messages) => messages,

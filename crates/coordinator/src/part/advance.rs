@@ -1,24 +1,60 @@
-//! What happens to a part's collections as time passes.
+//! What happens to a part's collections as time passes and room comes free.
 
 use backtrail_model::Ticket;
 
 use super::Turn;
-use crate::collection::{Collection, Phase, Standing};
-use crate::decide::Next;
-use crate::shared::Effect;
-use crate::table::PARTS;
-use crate::time::{Time, millis};
+use crate::ids::PARTS;
+use crate::time::{NEVER, SILENCE, WALK_LIMIT};
+use crate::trace::{Charge, Collection, Next, Phase};
 
-/// A trace that waits for longer than this stops sharing buffers with those that arrived beside it. One that is merely
-/// slow does not: its neighbours are as slow, and the copy would cost most when there is least time.
-const DETACH_AFTER: Time = millis(1500);
-/// Waiting for hosts counts as backlog only after this long. Shedding cannot shorten a delay that load did not cause,
-/// and would otherwise go on until nothing was admitted.
-const PULL_ALLOWANCE: Time = millis(1500);
-/// Keeps a tick short, so that walks go on, and so that a busy core does not take itself for stalled.
+/// Keeps a tick to a few milliseconds, so that walks go on, and so that a busy core does not take itself for stalled.
 const DECISIONS_PER_TURN: usize = 1500;
 
-impl Turn<'_, '_> {
+impl Turn<'_> {
+    fn memory(&self) -> u64 {
+        self.shared.settings.memory / PARTS as u64
+    }
+
+    /// Starts the traces whose turn it is. Half the room stays for those that wait, so that a trace of a higher class can
+    /// always displace one.
+    pub(super) fn start_queued(&mut self) {
+        let most_started = self.shared.settings.max_traces.div_ceil(2 * PARTS);
+        while self.shared.stats.in_hand_bytes < self.limit_bytes.max(1)
+            && self.shared.stats.held_bytes < self.memory()
+            && self.table.len() - self.budget.queue.len() < most_started
+            && let Some(ticket) = self.budget.queue.next()
+        {
+            let collection = self.table.touch(ticket).expect("a queued trace has a collection");
+            let Phase::Queued(place) = collection.phase else { unreachable!("only a waiting trace is queued") };
+            self.budget.queue.remove(place, ticket);
+            collection.start(&mut self.shared);
+            self.recharge(ticket, Charge { all: self.budget.usual_bytes, bulk: 0 });
+        }
+        self.budget.was_blocked |= self.budget.queue.len() > 0;
+    }
+
+    /// Large traces share half the limit, so neither they nor the others can be starved.
+    pub(super) fn grant_in_line(&mut self) {
+        let most = (self.limit_bytes / 2).max(1);
+        while self.budget.bulk_bytes < most - most / 8
+            && let Some(ticket) = self.budget.line.pop_front()
+        {
+            let Some(collection) = self.table.get(ticket) else { continue };
+            collection.is_in_line = false;
+            let room = (most - self.budget.bulk_bytes) / (1 + self.budget.line.len().min(7) as u64);
+            let (granted, Charge { all, bulk }) = (collection.grant(room, &mut self.shared), collection.charge);
+            self.recharge(ticket, Charge { all: all + granted, bulk: bulk + granted });
+        }
+        self.budget.was_blocked |= !self.budget.line.is_empty();
+    }
+
+    pub(super) fn recharge(&mut self, ticket: Ticket, charge: Charge) {
+        let Some(collection) = self.table.get(ticket) else { return };
+        let former = std::mem::replace(&mut collection.charge, charge);
+        self.shared.stats.in_hand_bytes = self.shared.stats.in_hand_bytes + charge.all - former.all;
+        self.budget.bulk_bytes = self.budget.bulk_bytes + charge.bulk - former.bulk;
+    }
+
     pub(super) fn advance_due(&mut self) {
         let mut due = self.table.take_due(self.shared.now, DECISIONS_PER_TURN);
         self.each_fetched(
@@ -33,25 +69,18 @@ impl Turn<'_, '_> {
         let Some(collection) = self.table.get(ticket) else { return };
         collection.is_dirty = false;
         let next = collection.decide(&mut self.shared);
-        if matches!(next, Next::Wait(_)) && self.shared.now - collection.start > DETACH_AFTER {
+        // A trace that waits long stops sharing buffers with those that arrived beside it, which would soon be freed.
+        if matches!(next, Next::Wait(_)) && self.shared.now - collection.started_at > WALK_LIMIT + SILENCE {
             collection.spool.detach();
         }
-        let shared = &mut self.shared;
-        let is_young = shared.now - collection.start < PULL_ALLOWANCE
-            && shared.total(|stats| stats.held_bytes) < shared.settings.memory;
-        let standing = match next {
-            Next::Wait(_) => Standing::Waiting,
-            _ if collection.phase == Phase::Reading || collection.base.is_some() => Standing::Late,
-            Next::Work(_) if is_young => Standing::Pulling,
-            _ => Standing::Backlog,
-        };
-        collection.set_standing(standing, shared);
+        if collection.wants_grant(&self.shared.fleet) && !std::mem::replace(&mut collection.is_in_line, true) {
+            self.budget.line.push_back(ticket);
+        }
+        let charge = collection.due_charge(&next, self.budget.usual_bytes);
+        self.recharge(ticket, charge);
         match next {
+            Next::Work(NEVER) | Next::Wait(NEVER) => {}
             Next::Work(time) | Next::Wait(time) => self.table.wake_by(ticket, time),
-            Next::Store => {
-                let (trace, services) = (collection.trace, std::mem::take(&mut collection.sealed.narrowed_to));
-                services.into_iter().for_each(|service| shared.defer(Effect::PassedOver(trace, service)));
-            }
             Next::Unchanged => self.finish_stored(ticket),
             Next::Refuse(reason) => self.refuse(ticket, reason),
         }
@@ -60,14 +89,13 @@ impl Turn<'_, '_> {
     pub(super) fn do_chores(&mut self, has_new_links: bool) {
         self.recently.stored.age(self.shared.now);
         self.recently.refused.age(self.shared.now);
-        self.recently.refused_triggers.age(self.shared.now);
         if has_new_links {
-            let fleet = self.shared.fleet;
+            let fleet = &self.shared.fleet;
             let is_relinked = |collection: &&mut Collection| {
-                collection
-                    .walk
-                    .iter()
-                    .any(|asked| fleet[asked.host].link.is_some() && !asked.is_subscribed(&fleet[asked.host]))
+                let mut hosts = collection.walk.iter().map(|stream| (stream, &fleet[stream.host]));
+                collection.phase == Phase::Collecting
+                    && hosts
+                        .any(|(stream, host)| stream.is_wanted && host.link.is_some() && !stream.is_subscribed(host))
             };
             let tickets: Vec<Ticket> =
                 self.table.iter_mut().filter(is_relinked).map(|found| found.attempt.ticket).collect();
@@ -76,11 +104,11 @@ impl Turn<'_, '_> {
         self.relieve_memory();
     }
 
-    /// Sends the spans of unfinished traces ahead, oldest first, so that they can never fill the budget and leave
-    /// no credit for the pieces that would finish them.
+    /// Sends the spans of unfinished traces ahead, oldest first, so that they can never fill the memory and keep every
+    /// other trace waiting.
     fn relieve_memory(&mut self) {
-        let limit = self.shared.settings.memory / 2 / PARTS as u64;
-        if self.shared.stats.held_bytes < limit || self.shared.total(|stats| stats.held_bytes) < limit * PARTS as u64 {
+        let limit = self.memory() / 2;
+        if self.shared.stats.held_bytes < limit {
             return;
         }
         let mut unfinished: Vec<&mut Collection> = self
@@ -92,7 +120,7 @@ impl Turn<'_, '_> {
         if buffered < limit {
             return;
         }
-        unfinished.sort_by_key(|collection| collection.start);
+        unfinished.sort_by_key(|collection| collection.started_at);
         for collection in unfinished {
             if buffered < limit - limit / 8 {
                 break;

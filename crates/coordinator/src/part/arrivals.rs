@@ -1,89 +1,78 @@
-//! What hosts say of a trace: offers, pieces, and answers to roll calls.
+//! What hosts and the query API say of a trace: offers, pieces and triggers.
 
-use backtrail_model::{Cause, Class, RefusalReason, Ticket, TraceId, Trigger};
+use backtrail_model::{Attempt, Cause, Class, HostId, Refusal, RefusalReason, Text, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, ToAgent};
+use backtrail_wire::store::{Manual, ManualOutcome};
 
-use super::{Senders, Turn};
-use crate::collection::{Collection, Phase, Standing};
-use crate::fleet::HostIndex;
-use crate::inbound::{Digest, Facts, Item, Share};
-use crate::late;
-use crate::shared::Effect;
-use crate::time::{LAST_CALL, Time, millis};
+use super::{Sender, Senders, Turn};
+use crate::admission::{Admission, Place};
+use crate::ids::{HostIndex, PARTS};
+use crate::intake::{Item, Share};
+use crate::time::millis;
+use crate::trace::{Collection, Effect, Phase};
 
-impl Turn<'_, '_> {
+/// Work on stored traces queues as one more kind of slow trace.
+const LATE_WORK: (Class, u32) = (Class::Slow, 0);
+
+impl Turn<'_> {
     pub(super) fn handle_share(&mut self, Share { mut items, mut facts }: Share, senders: &Senders) {
         let ticket = |(_, item): &(u32, Item)| match item {
-            Item::Piece(digest) => Some(digest.ticket),
+            Item::Piece(piece) => Some(piece.ticket),
             _ => None,
         };
         let fetch = |collection: &Collection, &(read, _): &(u32, Item)| {
-            senders[read as usize].inspect(|&(host, _)| collection.fetch_for_piece(host));
+            senders[read as usize].inspect(|sender| collection.fetch_for_piece(sender.host));
         };
         self.each_fetched(items.drain(..), ticket, fetch, |turn, (read, item)| {
-            let fleet = turn.shared.fleet;
-            // A link that has been replaced or closed since loses its last messages, as any link may.
-            let stands = |&(host, generation): &(HostIndex, u32)| {
-                fleet[host].link.is_some() && fleet[host].generation == generation
-            };
-            let Some((host, _)) = senders[read as usize].filter(stands) else { return };
+            let fleet = &turn.shared.common().fleet;
+            let Some(Sender { host, generation, epoch_tag }) = senders[read as usize] else { return };
+            let is_replaced = fleet[host].link.is_none() || fleet[host].generation != generation;
             match item {
-                Item::Piece(digest) => turn.handle_piece(host, digest, &mut facts),
+                // A link that has been replaced loses its last messages, as any link may. But its answer to a roll call
+                // may have been counted, and that vouched for this piece.
+                Item::Piece(piece) if is_replaced => {
+                    turn.table
+                        .touch(piece.ticket)
+                        .into_iter()
+                        .for_each(|found| found.hit(host, epoch_tag, &mut turn.shared));
+                }
+                _ if is_replaced => {}
+                Item::Piece(piece) => {
+                    let ticket = piece.ticket;
+                    if turn
+                        .table
+                        .get(ticket)
+                        .is_some_and(|found| found.add_piece(host, piece, &mut facts, &mut turn.shared))
+                    {
+                        turn.table.touch(ticket);
+                    }
+                }
                 Item::Offer(offer) => turn.handle_offer(host, *offer),
-                Item::GaveUp(ticket) => turn.handle_gave_up(host, ticket),
+                Item::GaveUp(trace) => turn.handle_gave_up(host, trace),
             }
         });
     }
 
-    fn handle_gave_up(&mut self, host: HostIndex, ticket: Ticket) {
+    fn handle_gave_up(&mut self, host: HostIndex, trace: TraceId) {
+        let Some(ticket) = self.table.ticket_of(trace) else { return };
         match self.table.get(ticket) {
             Some(collection) if collection.phase == Phase::Sealing => {
                 collection.has_lost_pin = true;
-                collection.walk.entry(host).taken = 0;
+                collection.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
             }
             _ => self.refuse(ticket, RefusalReason::PinSpace),
         }
     }
 
-    fn handle_piece(&mut self, host: HostIndex, digest: Digest, facts: &mut Facts) {
-        let (shared, ticket) = (&mut self.shared, digest.ticket);
-        let Some(collection) = self.table.get(ticket) else { return };
-        if let Some(asked) = collection.walk.get(host).filter(|asked| asked.is_unanswered())
-            && shared.now >= shared.grace_until
-            && !shared.fleet[host].has_paused_since(asked.first_asked_at)
-        {
-            shared.output.round_trips.push(shared.now - asked.first_asked_at);
-        }
-        collection.add_piece(host, digest, facts, shared);
-        if !collection.is_still_pulling() {
-            self.table.touch(ticket);
-        }
+    pub(super) fn handle_revisit(&mut self, trace: TraceId) {
+        let Ok(ticket) = self.find_or_admit(trace, None, 0) else { return };
+        self.table.touch(ticket).expect("it was just found or opened").is_recheck = true;
     }
 
-    pub(super) fn handle_hit(&mut self, host: HostIndex, ticket: Ticket, trace: TraceId, is_late: bool) {
-        if let Some(collection) = self.table.touch(ticket) {
-            collection.refresh(host, &mut self.shared);
-            collection.walk.entry(host).claim();
-            collection.walk.entry(host).stop_trailing();
-        } else if is_late {
-            // The trace was sealed without this host, which nothing led it to suspect.
-            self.shared.defer(Effect::Absent { host, trace, is_named: true });
-        }
-    }
-
-    pub(super) fn handle_return(&mut self, host: HostIndex, trace: TraceId) {
-        let ticket = self.table.ticket_of(trace).unwrap_or_else(|| self.open(trace, 0, true));
-        let collection = self.table.touch(ticket).expect("it was just found or opened");
-        collection.is_recheck = true;
-        collection.refresh(host, &mut self.shared);
-    }
-
-    fn handle_offer(&mut self, host: HostIndex, offer: Offer) {
+    fn handle_offer(&mut self, host: HostIndex, Offer { trace, reason, waited_ms, crumbs }: Offer) {
         self.shared.stats.offers += 1;
-        let Offer { trace, reason, waited_ms, crumbs } = offer;
         // An ask pins a trace on a host that holds nothing of it, too.
-        let is_orphaned = matches!(reason, OfferReason::Orphaned { .. });
-        let holds_records = !(is_orphaned && crumbs.is_empty());
+        let holds_records = !(matches!(reason, OfferReason::Orphaned { .. }) && crumbs.is_empty());
         let (trigger, cause) = match reason {
             OfferReason::Fired { trigger, cause } => (Some(trigger), cause),
             OfferReason::Orphaned { trigger } => (Some(trigger), Cause::default()),
@@ -95,84 +84,77 @@ impl Turn<'_, '_> {
         };
         let shared = &mut self.shared;
         let collection = self.table.touch(ticket).expect("it was just found or opened");
-        // After a failover, the oldest trigger need not be the first to arrive.
-        if collection.base.is_none() && collection.phase == Phase::Collecting {
-            collection.start = collection.start.min(shared.now - millis(waited_ms.into()));
+        if let Some(trigger) = trigger {
+            collection.add_trigger(trigger, cause, shared);
         }
-        match (trigger, &mut collection.rolled) {
-            (Some(trigger), _) => collection.add_trigger(trigger, cause, shared.fleet),
-            // What began after the roll call may have company.
-            (None, Some(rolled)) => rolled.is_outdated = true,
-            (None, None) => {}
+        // The host may have evicted its late work before it could pin it.
+        collection.is_recheck |= trigger.is_none();
+        collection.offered_by(host, holds_records, shared);
+        collection.follow(&crumbs, shared);
+    }
+
+    pub(super) fn handle_manual(&mut self, Manual { trace, trigger, waited_ms }: Manual) {
+        let ticket = match self.find_or_admit(trace, Some(trigger), waited_ms) {
+            Ok(ticket) => ticket,
+            Err(Outcome::Refused { class, reason }) => {
+                self.shared.defer(Effect::Refusal(Refusal { trace, class, reason, host: HostId::API }));
+                return self.shared.defer(Effect::Manual(trigger.id, ManualOutcome::Refused(reason)));
+            }
+            Err(_) => return self.shared.defer(Effect::PutBack(trigger.id)),
+        };
+        let collection = self.table.touch(ticket).expect("it was just found or opened");
+        // A seal in flight cannot list it.
+        if collection.phase == Phase::Sealing {
+            return self.shared.defer(Effect::PutBack(trigger.id));
         }
-        let origin = trigger.filter(|_| is_orphaned).map(|trigger| trigger.id.host);
-        collection.origins.extend(origin.filter(|origin| !collection.origins.contains(origin)));
-        let is_late_work = collection.is_late_trigger(shared.now - millis(waited_ms.into()));
-        // An ask that is still on its way answers this offer. Another would keep a slow host owing for ever.
-        if !collection.walk.get(host).is_some_and(|asked| asked.is_ask_on_its_way(&shared.fleet[host])) {
-            // A stream that is open brings new records unasked, however often a stalling link repeats its offer.
-            let is_repeat = shared.now >= collection.start + LAST_CALL && collection.walk.get(host).is_some();
-            collection.ask_for(host, is_late_work || is_repeat, shared);
-        }
-        collection.walk.entry(host).has_late_work |= trigger.is_none();
-        if holds_records {
-            collection.walk.entry(host).claim();
-        }
-        if collection.phase != Phase::Reading {
-            collection.follow(&crumbs, is_late_work, shared);
-        }
+        let cause = Cause { rule: Text::const_new("manual"), ..Cause::default() };
+        collection.add_trigger(trigger, cause, &mut self.shared);
+        collection.triggers.manual.push(trigger.id);
+        collection.is_recheck = true;
     }
 
     /// The trace's collection, or the answer to an offer that gets none.
-    pub(super) fn find_or_admit(
-        &mut self,
-        trace: TraceId,
-        trigger: Option<Trigger>,
-        waited_ms: u32,
-    ) -> Result<Ticket, Outcome> {
+    fn find_or_admit(&mut self, trace: TraceId, trigger: Option<Trigger>, waited_ms: u32) -> Result<Ticket, Outcome> {
+        let (class, kind) = trigger.map_or(LATE_WORK, |trigger| (trigger.class, trigger.kind));
+        let (place, fired_at) =
+            (Place { class, kind, since: self.shared.now }, self.shared.now - millis(waited_ms.into()));
         if let Some(ticket) = self.table.ticket_of(trace) {
+            let collection = self.table.get(ticket).expect("a listed trace has a collection");
+            // After a failover, the oldest trigger need not be the first to arrive.
+            if collection.base.is_none() {
+                collection.fired_at = collection.fired_at.min(fired_at);
+            }
+            if let Phase::Queued(former) = collection.phase
+                && former.class < class
+            {
+                self.budget.queue.remove(former, ticket);
+                self.budget.queue.push(place, ticket);
+                collection.phase = Phase::Queued(place);
+            }
             return Ok(ticket);
         }
-        let (load, is_stored) = (self.shared.load(), self.recently.stored.contains(trace.spread(0)));
-        if let Some(Trigger { id, class, kind, .. }) = trigger {
-            let key = |class: Class| trace.spread(id.host.0 << 2 | class as u64);
-            let own_key = trace.spread(id.host.0 ^ id.sequence.rotate_left(32));
-            let was_refused = self.recently.refused_triggers.contains(own_key)
-                || Class::ALL[class as usize..].iter().any(|&class| self.recently.refused.contains(key(class)));
-            let is_admitted = match is_stored {
-                true => load.fullness < 1.0,
-                false => !was_refused && self.gate.admission().admit(trace, class, kind, load, self.shared.now),
-            };
-            if !is_admitted {
-                self.recently.refused_triggers.insert(own_key);
-                if !was_refused {
-                    self.recently.refused.insert(key(class));
-                }
-                self.shared.stats.refused[class as usize] += 1;
+        let is_stored = self.recently.stored.contains(trace.spread(0));
+        let is_new = trigger.is_some() && !is_stored;
+        let was_refused = |&class: &Class| self.recently.refused.contains(trace.spread(class as u64));
+        let room = self.shared.settings.max_traces.div_ceil(PARTS);
+        let admission = match is_new && Class::ALL[class as usize..].iter().any(was_refused) {
+            true => Admission::Refuse,
+            false => self.budget.queue.admit(trace, place, room.saturating_sub(self.table.len()), room),
+        };
+        match admission {
+            Admission::Admit => {}
+            Admission::Displace(victim) => self.refuse(victim, RefusalReason::Overload),
+            Admission::Refuse if is_new => {
+                self.note_refusal(trace, class, RefusalReason::Overload);
                 return Err(Outcome::Refused { class, reason: RefusalReason::Overload });
             }
-        } else if !self.has_room_for_late_work() {
-            return Err(Outcome::Later);
+            Admission::Refuse => return Err(Outcome::Later),
         }
-        let reads_first = is_stored || trigger.is_none();
-        let waited = if reads_first { 0 } else { millis(waited_ms.into()) };
-        Ok(self.open(trace, waited, reads_first))
-    }
-
-    fn has_room_for_late_work(&self) -> bool {
-        let (shared, is_shedding) = (&self.shared, self.gate.admission().is_shedding());
-        let in_hand = shared.total(|stats| stats.late_work);
-        late::may_begin(is_shedding, shared.load(), shared.fleet) && self.gate.late_window.room(in_hand) > 0
-    }
-
-    fn open(&mut self, trace: TraceId, waited: Time, reads_first: bool) -> Ticket {
-        let ticket = self.table.open(trace, self.shared.settings.sealer, self.shared.now - waited);
-        self.shared.stats.traces += 1;
-        let collection = self.table.touch(ticket).expect("it was just opened");
-        if reads_first {
-            collection.read_store(&mut self.shared);
-        }
-        collection.set_standing(if reads_first { Standing::Late } else { Standing::Pulling }, &mut self.shared);
-        ticket
+        let sealer = self.shared.settings.sealer;
+        let ticket =
+            self.table.open(trace, |ticket| Collection::new(trace, Attempt { sealer, ticket }, place, fired_at));
+        self.table.get(ticket).expect("it was just opened").is_known_stored = is_stored;
+        self.budget.queue.push(place, ticket);
+        Ok(ticket)
     }
 }

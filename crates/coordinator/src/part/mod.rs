@@ -1,44 +1,54 @@
 //! One share of the traces. Parts have no state in common that they change, so they can take their turns side by side.
+//! Each has an equal share of the memory, of the room for traces and of the limit on work in hand.
 
 mod advance;
 mod arrivals;
 mod outcomes;
+mod recent;
+mod table;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use backtrail_model::{Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
-use crate::admission::Admission;
-use crate::collection::Collection;
-use crate::fleet::HostIndex;
-use crate::inbound::Share;
-use crate::late::LateWindow;
-use crate::recent::Recent;
-use crate::shared::{Common, Output, Shared};
+use self::recent::Recent;
+pub(crate) use self::table::MAX_SLOTS;
+use self::table::{FETCHED_AT_ONCE, Table};
+use crate::admission::Queue;
+use crate::ids::{HostIndex, PARTS};
+use crate::intake::Share;
 use crate::stats::Stats;
-use crate::table::{FETCHED_AT_ONCE, Table};
-use crate::time::millis;
+use crate::time::HORIZON;
+use crate::trace::{Collection, Common, Output, Progress, Shared};
 
-/// For each read of a batch, its host and the generation of its link.
-pub(crate) type Senders = Arc<[Option<(HostIndex, u32)>]>;
+/// The host, link and pool that one read came from.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sender {
+    pub host: HostIndex,
+    pub generation: u32,
+    pub epoch_tag: u32,
+}
+
+/// For each read of a batch.
+pub(crate) type Senders = Arc<[Option<Sender>]>;
+
+/// What a trace is taken to hold until some have been measured: the design's 40 spans of 500 bytes.
+const USUAL_BYTES: u64 = 20_000;
 
 #[derive(Debug)]
 pub(crate) enum Errand {
-    /// A host said at a roll call that it holds the trace. `is_late` if the round had settled without it.
+    /// A pool said at a roll call that it holds the trace.
     Hit {
         host: HostIndex,
+        epoch_tag: u32,
         ticket: Ticket,
-        trace: TraceId,
-        is_late: bool,
     },
-    /// A host that the trace was sealed without is back.
-    Return {
-        host: HostIndex,
-        trace: TraceId,
-    },
+    /// The hosts that the trace was sealed without are back.
+    Revisit(TraceId),
     Manual(Manual),
-    /// The trace's roll call has news.
+    /// The trace's roll call has settled.
     Wake(Ticket),
     Chores {
         has_new_links: bool,
@@ -65,12 +75,23 @@ impl Input {
 #[derive(Debug, Default)]
 struct Memory {
     /// So that a late trigger reads the store before it pulls anything. A wrong answer either way costs only time.
-    stored: Recent<{ millis(30_000) }>,
-    /// By trace, origin and class. A refusal ends the origin's other triggers for the trace too, so those that were
-    /// already on their way must not store it.
-    refused: Recent<{ millis(1000) }>,
-    /// By trigger. Its origin repeats the offer until the refusal arrives, which takes seconds on a congested link.
-    refused_triggers: Recent<{ millis(15_000) }>,
+    stored: Recent<{ HORIZON / 2 }>,
+    /// By trace and class. Whole traces are refused, so another trigger or a repeated offer must not store it.
+    refused: Recent<{ HORIZON / 4 }>,
+}
+
+/// The part's share of admission.
+#[derive(Debug, Default)]
+pub(crate) struct Budget {
+    queue: Queue,
+    /// The large traces that wait for a grant.
+    line: VecDeque<Ticket>,
+    /// The part of `Stats::in_hand_bytes` that is bulk.
+    bulk_bytes: u64,
+    /// A moving mean of the traces' span bytes.
+    usual_bytes: u64,
+    /// Some trace has waited for the limit since this was last cleared.
+    pub was_blocked: bool,
 }
 
 /// Aligned so that no two parts write to one cache line.
@@ -79,35 +100,27 @@ struct Memory {
 pub(crate) struct Part {
     table: Table,
     recently: Memory,
+    pub budget: Budget,
     pub input: Input,
     pub output: Output,
     pub stats: Stats,
 }
 
-/// What every part asks before it opens a collection.
-pub(crate) struct Gate<'a> {
-    pub admission: Mutex<&'a mut Admission>,
-    pub late_window: &'a LateWindow,
-}
-
-impl<'a> Gate<'a> {
-    fn admission(&self) -> MutexGuard<'_, &'a mut Admission> {
-        self.admission.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
 /// A part at work.
-struct Turn<'a, 'g> {
+struct Turn<'a> {
     table: &'a mut Table,
     recently: &'a mut Memory,
+    budget: &'a mut Budget,
+    /// This part's share of the limit on work in hand.
+    limit_bytes: u64,
     shared: Shared<'a>,
-    gate: &'a Gate<'g>,
 }
 
 impl Part {
     pub(crate) fn new(number: usize) -> Self {
         let (recently, input, output, stats) = Default::default();
-        Self { table: Table::new(number), recently, input, output, stats }
+        let budget = Budget { usual_bytes: USUAL_BYTES, ..Budget::default() };
+        Self { table: Table::new(number), recently, budget, input, output, stats }
     }
 
     /// About how many things its next turn will do.
@@ -116,10 +129,19 @@ impl Part {
         items + replies.len() + errands.len() + self.table.dirty()
     }
 
+    pub(crate) fn progress(&mut self, trace: TraceId, common: &Common) -> Option<Progress> {
+        Some(self.table.get(self.table.ticket_of(trace)?)?.progress(common))
+    }
+
+    pub(crate) fn hosts_in_use(&mut self) -> impl Iterator<Item = HostIndex> {
+        self.table.iter_mut().flat_map(|collection| collection.walk.iter().map(|stream| stream.host))
+    }
+
     /// Takes its input, and then if `decides` advances the collections that are due.
-    pub(crate) fn take_turn(&mut self, common: &Common, gate: &Gate<'_>, decides: bool) {
-        let Self { table, recently, input, output, stats } = self;
-        let mut turn = Turn { table, recently, shared: Shared::new(common, stats, output), gate };
+    pub(crate) fn take_turn(&mut self, common: &Common, limit_bytes: u64, decides: bool) {
+        let Self { table, recently, budget, input, output, stats } = self;
+        let (limit_bytes, shared) = (limit_bytes / PARTS as u64, Shared::new(common, stats, output));
+        let mut turn = Turn { table, recently, budget, limit_bytes, shared };
         input.items = 0;
         let mut shares = input.shares.drain(..);
         while let Some((share, senders)) = shares.next() {
@@ -138,12 +160,17 @@ impl Part {
         );
         input.errands.drain(..).for_each(|errand| turn.run_errand(errand));
         if decides {
+            turn.start_queued();
             turn.advance_due();
+            turn.grant_in_line();
         }
+        (stats.traces, stats.backlog) = (table.len() as u64, budget.queue.len() as u64);
+        let is_at_rest = stats.held_bytes == 0 && stats.in_hand_bytes == 0 && budget.bulk_bytes == 0;
+        assert!(stats.traces > 0 || is_at_rest, "every byte that is counted belongs to a trace");
     }
 }
 
-impl Turn<'_, '_> {
+impl Turn<'_> {
     /// Handles the items in order, having fetched the collections of a few at a time.
     fn each_fetched<T>(
         &mut self,
@@ -160,10 +187,12 @@ impl Turn<'_, '_> {
 
     fn run_errand(&mut self, errand: Errand) {
         match errand {
-            Errand::Hit { host, ticket, trace, is_late } => self.handle_hit(host, ticket, trace, is_late),
-            Errand::Return { host, trace } => self.handle_return(host, trace),
+            Errand::Hit { host, epoch_tag, ticket } => {
+                self.table.touch(ticket).into_iter().for_each(|found| found.hit(host, epoch_tag, &mut self.shared));
+            }
+            Errand::Revisit(trace) => self.handle_revisit(trace),
             Errand::Manual(manual) => self.handle_manual(manual),
-            Errand::Wake(ticket) => drop(self.table.touch(ticket)),
+            Errand::Wake(ticket) => self.table.touch(ticket).into_iter().for_each(Collection::stop_awaiting),
             Errand::Chores { has_new_links } => self.do_chores(has_new_links),
         }
     }

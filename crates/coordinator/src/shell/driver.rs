@@ -3,22 +3,26 @@
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
+use backtrail_model::TraceId;
 use backtrail_node::Node;
 use backtrail_store::StoreClient;
 use backtrail_wire::store::StoreReply;
 use foldhash::HashSet;
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use super::lanes::Lanes;
 use super::metrics::CoreMetrics;
 use super::strain::Strain;
-use crate::inbound::Inbound;
-use crate::links::PHASE_STEP;
+use crate::fleet::PHASE_STEP;
+use crate::intake::Inbound;
 use crate::time::{Time, next_beat};
-use crate::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL};
+use crate::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL, Progress};
 
 /// A core that has not taken its input for this long is stuck, and its agents should turn to another coordinator.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// Traces that wait while the busiest thread is busier than this are waiting for CPU, and not for bytes.
+const HURRIED_STRAIN: f64 = 0.7;
 /// A stopping coordinator abandons what is left after this long. Agents offer it to another.
 const DRAIN_LIMIT: Duration = Duration::from_secs(9);
 
@@ -27,9 +31,10 @@ pub(super) enum Event {
     Messages(Box<Inbound>),
     Closed(LinkId),
     Store(Vec<StoreReply>),
+    Explain(TraceId, oneshot::Sender<Option<Progress>>),
 }
 
-/// The core's input. Credit bounds the span bytes in it.
+/// The core's input. The limit on work in hand bounds the span bytes in it.
 #[derive(Default)]
 pub(super) struct Inbox {
     /// The events, and whether the core is asleep until the next.
@@ -100,7 +105,7 @@ impl Driver {
             let woke = Instant::now();
             if let Some(share) = strain.measure(woke) {
                 self.core.set_strain(share);
-                self.store.set_hurried(self.core.is_short_of_cpu());
+                self.store.set_hurried(share > HURRIED_STRAIN && self.core.is_hurried());
             }
             events.drain(..).for_each(|event| self.handle(woke - began, event));
             // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
@@ -140,6 +145,7 @@ impl Driver {
                 self.links.remove(&link);
                 self.core.handle_link_closed(now, link);
             }
+            Event::Explain(trace, asker) => drop(asker.send(self.core.progress(trace))),
             Event::Store(replies) => replies.into_iter().for_each(|reply| self.core.handle_store(now, reply)),
         }
     }

@@ -16,8 +16,8 @@ use tokio::io::AsyncWrite;
 use tokio_util::io::poll_read_buf;
 
 use super::driver::{Event, Inbox};
-use crate::inbound::Inbound;
-use crate::{Intake, LinkId};
+use crate::ids::LinkId;
+use crate::intake::{Inbound, Intake};
 
 /// An agent that lets this much pile up is hung up on.
 const MOST_UNSENT: usize = 16 << 20;
@@ -106,7 +106,7 @@ impl Link {
         let waker = std::mem::replace(&mut self.waker, Waker::noop().clone());
         let written = SCRATCH.with_borrow_mut(|Scratch { codec, bytes, .. }| {
             bytes.clear();
-            codec.encode_with(messages, ToAgent::append_to, false, bytes);
+            codec.encode(messages, false, bytes);
             self.traffic.sent.inc_by(bytes.len() as u64);
             self.write(&mut Context::from_waker(&waker), bytes)
         });
@@ -198,10 +198,10 @@ impl Link {
     }
 
     fn check_name(&self, message: &ToCoordinator) -> anyhow::Result<()> {
-        if let ToCoordinator::Hello { info, .. } = message
-            && !self.peer.may_be_named(&info.name)
+        if let ToCoordinator::Hello(hello) = message
+            && !self.peer.may_be_named(&hello.info.name)
         {
-            bail!("its certificate is not for the name {:?}", info.name);
+            bail!("its certificate is not for the name {:?}", hello.info.name);
         }
         Ok(())
     }

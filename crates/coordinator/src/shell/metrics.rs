@@ -16,22 +16,22 @@ const COUNTERS: [(&str, &str, Reading); 8] = [
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
     ("roll_calls_total", "Times that a trace was put on a roll call.", |stats| stats.rolled),
-    ("fleet_roll_calls_total", "Times that a trace was put to every host.", |stats| stats.rolled_fleet),
+    ("holds_total", "Times that hosts were told to keep a waiting trace pinned.", |stats| stats.held),
     ("later_revisions_total", "Revisions committed after a trace's first.", |stats| stats.later_revisions),
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 7] = [
-    ("traces", "Traces being collected.", |stats| stats.traces),
-    ("backlog", "Traces that wait for pieces or for the store.", |stats| stats.backlog),
+const GAUGES: [(&str, &str, Reading); 9] = [
+    ("traces", "Traces being collected, or waiting their turn.", |stats| stats.traces),
+    ("backlog", "Traces that wait their turn, pinned on their hosts.", |stats| stats.backlog),
     ("held_bytes", "Span bytes that the store has not acknowledged.", |stats| stats.held_bytes),
     ("agents", "Agents with a link.", |stats| stats.links),
     ("round_trip_microseconds", "The median time from asking a host to reading its answer.", |stats| {
         stats.round_trip_us
     }),
-    ("passed_on_percent", "The share of its traces that agents are asked to offer elsewhere.", |stats| {
-        (u64::from(stats.passed_on) * 100).div_ceil(65_536)
-    }),
+    ("commit_microseconds", "The median time that the store takes to commit.", |stats| stats.commit_us),
+    ("in_hand_bytes", "The work in hand, in span bytes.", |stats| stats.in_hand_bytes),
+    ("limit_bytes", "The limit on the work in hand, past which traces wait.", |stats| stats.limit_bytes),
     ("shedding", "1 while new traces are being refused for overload.", |stats| stats.is_shedding.into()),
 ];
 

@@ -2,6 +2,7 @@
 //! client packs and sends on the runtime's threads.
 
 mod driver;
+mod http;
 mod lanes;
 mod link;
 mod metrics;
@@ -20,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use self::driver::{Driver, Event, Inbox};
 use self::lanes::Lanes;
 use self::strain::Strain;
-use crate::{Coordinator, LinkId, Settings};
+use crate::{Coordinator, LinkId, Route, Settings};
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "coordinator")]
@@ -39,12 +40,16 @@ pub struct Config {
     /// Span bytes to hold before pulls are delayed. The process needs about twice this at its busiest.
     #[arg(long, env = "BACKTRAIL_MEMORY", default_value = "2GiB", value_parser = memory)]
     pub memory: u64,
-    /// Traces to collect at once, at about 3 kB each. Slow traces are refused at 70% of this, and errors at 95%.
-    #[arg(long, env = "BACKTRAIL_MAX_TRACES", default_value_t = 500_000, value_parser = clap::value_parser!(u32).range(1..=524_288))]
+    /// Traces to collect or keep waiting at once, at about 3 kB each. Past this they are refused, slow ones first.
+    #[arg(long, env = "BACKTRAIL_MAX_TRACES", default_value_t = 500_000, value_parser = clap::value_parser!(u32).range(1..=4_000_000))]
     pub max_traces: u32,
-    /// How long to wait for a parent or callee that left no trail, in case a stock OpenTelemetry SDK holds its spans.
+    /// How long to wait for a hop that a trail shows, in case a stock OpenTelemetry SDK that has never exported holds its span.
     #[arg(long, env = "BACKTRAIL_EXPORT_DELAY", default_value = "6s", value_parser = parse::duration)]
     pub export_delay: Duration,
+    /// Declares that a service with a stock SDK is reached only by calls that name it or dial ADDRESS, so that traces
+    /// with no such call can be complete. Repeatable. A wrong route can make a partial trace look complete.
+    #[arg(long = "route", env = "BACKTRAIL_ROUTE", value_name = "SERVICE[=ADDRESS]", value_delimiter = ',')]
+    pub routes: Vec<Route>,
     #[command(flatten)]
     pub merger: MergerConfig,
 }
@@ -67,9 +72,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     config.stores.iter().try_for_each(|address| node.security.check_dialable(address))?;
     let listener = node.security.listen(config.listen, &[Role::Agent])?;
     let stopped = CancellationToken::new();
-    let http = node.serve_http(axum::Router::new(), stopped.clone())?;
     let (store, mut replies) = StoreClient::start(&config.stores, &node);
     let inbox = Arc::new(Inbox::default());
+    let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
     let lanes = Lanes::start(config.worker_threads(), &inbox, &link::Traffic::new(&node.metrics), &mut strain)?;
     let mut core = Coordinator::new(Settings {
@@ -79,6 +84,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         memory: config.memory,
         max_traces: config.max_traces as usize,
         export_delay: config.export_delay,
+        routes: config.routes.clone(),
         merger: config.merger,
     });
     core.use_threads(config.worker_threads())?;

@@ -10,7 +10,7 @@ use backtrail_model::{
     Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, RosterEntry, Seal, Source, Ticket, TraceId,
     Trigger, TriggerId,
 };
-use backtrail_wire::link::{Offer, OfferReason, Outcome, Piece, RollAnswer, ToAgent, ToCoordinator};
+use backtrail_wire::link::{Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, ToAgent, ToCoordinator};
 use backtrail_wire::store::{Manual, Prior, SealResult, StoreReply, StoreRequest, Synced};
 
 pub const TRACE: TraceId = TraceId([7; 16]);
@@ -40,7 +40,6 @@ pub struct Host {
     pub is_rejected: bool,
     pub has_evicted: bool,
     pub rolls_heard: usize,
-    pub is_watching: bool,
     pub released: Vec<Outcome>,
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
@@ -108,11 +107,12 @@ impl Rig {
     pub fn start(&mut self, host: usize) {
         self.links += 1;
         self.hosts[host].link = Some((LinkId(self.links), Intake::default()));
-        let (info, key_check) = (Box::new(self.hosts[host].info.clone()), ClusterKey::default().check());
+        let (info, key_check) = (self.hosts[host].info.clone(), ClusterKey::default().check());
         let source =
             Box::new(Source { service: info.services.first().cloned().unwrap_or_default(), ..Source::default() });
-        let pool_age_ms = self.now_ms - self.hosts[host].pool_born_ms;
-        self.send(host, ToCoordinator::Hello { info, key_check, pool_age_ms });
+        let (pool_made_at_ms, stock_services) = (self.hosts[host].pool_born_ms, info.services.clone());
+        let hello = Hello { info, key_check, pool_made_at_ms, horizon_ms: 60_000, stock_services };
+        self.send(host, ToCoordinator::Hello(Box::new(hello)));
         self.send(host, ToCoordinator::Source { number: 0, source });
     }
 
@@ -314,10 +314,9 @@ impl Rig {
             ticket: *ticket,
             asks: *asks,
             records,
-            more: host.has_more,
-            age_ms: host.oldest_ms.map_or(0, |oldest_ms| self.now_ms - oldest_ms),
+            left: host.has_more.into(),
+            began_at_ms: host.oldest_ms,
             evicted: host.has_evicted,
-            loss_ms_ago: host.lost_ms.map(|lost_ms| self.now_ms - lost_ms),
             ..Piece::default()
         };
         self.send(index, ToCoordinator::Piece(piece));
@@ -331,22 +330,27 @@ impl Rig {
                 host.stream = Some((ticket, asks + 1, sent));
                 self.send_piece(index);
             }
-            ToAgent::RollCall { round, fingerprints, watched } => {
-                let ours = Fingerprint::read_all(&fingerprints)
-                    .position(|one| one == ClusterKey::default().fingerprint(TRACE));
+            ToAgent::RollCall(call) => {
+                let mut asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch));
+                let ours = asked.position(|one| one == ClusterKey::default().fingerprint(TRACE));
                 host.rolls_heard += usize::from(ours.is_some());
-                host.is_watching |= ours.is_some_and(|place| place < watched as usize);
-                let is_hit = host.stream.is_none() && (host.has_evicted || !host.records.is_empty());
+                let is_hit = match host.stream {
+                    Some((_, _, sent)) => sent < host.records.len(),
+                    None => host.has_evicted || !host.records.is_empty(),
+                };
                 let hits = ours.filter(|_| is_hit).map(|place| place as u32).into_iter().collect();
-                let loss_ms_ago = host.lost_ms.map(|lost_ms| self.now_ms - lost_ms);
-                self.send(index, ToCoordinator::RollAnswer(RollAnswer { round, hits, loss_ms_ago }));
+                let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: None };
+                self.send(
+                    index,
+                    ToCoordinator::RollAnswer(RollAnswer { round: call.round, hits, losses, watch_ms: 60_000 }),
+                );
             }
             ToAgent::Release { outcome, .. } => {
                 host.stream = None;
                 host.released.push(outcome);
             }
-            ToAgent::Allow { bytes, .. } => host.allowed = bytes,
-            ToAgent::Ping => self.send(index, ToCoordinator::Pong),
+            ToAgent::Allow { allowance, .. } => host.allowed = allowance,
+            ToAgent::Welcome | ToAgent::Ping => self.send(index, ToCoordinator::Pong { sent_at_ms: self.now_ms }),
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
         }
@@ -380,15 +384,12 @@ impl Rig {
                 StoreReply::Chunk { attempt: chunk.attempt, index: chunk.index, result: Ok(()) }
             }
             StoreRequest::Prior { ticket, .. } => {
-                let prior =
-                    self.revisions.last().cloned().map(|(at, Seal { triggers, gaps, headline, skeleton, .. })| Prior {
-                        revision: self.revisions.len() as u32,
-                        age_ms: self.now_ms - at,
-                        triggers,
-                        gaps,
-                        headline,
-                        skeleton,
-                    });
+                let revision = self.revisions.len() as u32;
+                let skeleton = |number: u32| self.revisions[number as usize - 1].1.skeleton.clone().into();
+                let prior = self.revisions.last().cloned().map(|(at, Seal { triggers, gaps, headline, .. })| {
+                    let skeletons = Prior::chain(revision).map(skeleton).collect();
+                    Box::new(Prior { revision, age_ms: self.now_ms - at, triggers, gaps, headline, skeletons })
+                });
                 StoreReply::Prior { ticket, prior }
             }
             StoreRequest::Sync(sync) => {
@@ -396,7 +397,11 @@ impl Rig {
                 sync.registered.into_iter().for_each(|info| self.register(info));
                 let roster =
                     (sync.roster_version != self.roster_version).then(|| (self.roster_version, self.roster.clone()));
-                StoreReply::Sync(Box::new(Synced { roster, manual: self.manual.into_iter().collect() }))
+                StoreReply::Sync(Box::new(Synced {
+                    unix_ms: self.now_ms,
+                    roster,
+                    manual: self.manual.into_iter().collect(),
+                }))
             }
             other => panic!("unexpected {other:?}"),
         };

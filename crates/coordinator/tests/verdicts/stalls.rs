@@ -137,7 +137,7 @@ fn a_repeated_offer_does_not_turn_an_eviction_into_late_work() {
 /// Runs while the host answers something every 100 ms, as one does that is far behind with other traces.
 fn run_hearing(rig: &mut Rig, host: usize, ms: u64) {
     for _ in 0..ms / 100 {
-        rig.send(host, ToCoordinator::RollAnswer(RollAnswer { round: u64::MAX, hits: Vec::new(), loss_ms_ago: None }));
+        rig.send(host, ToCoordinator::RollAnswer(RollAnswer { round: u64::MAX, ..RollAnswer::default() }));
         rig.run(100);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use backtrail_model::{Epoch, HostId, Text, TraceId, Trigger};
 use backtrail_wire::store::{Manual, Sync, Synced};
 
-use super::{Fleet, Host};
+use super::Fleet;
 
 const HANDOVER_MS: u64 = 700;
 
@@ -56,8 +56,8 @@ impl Dispatcher {
         };
         let version = fleet.roster_version();
         Synced {
-            roster: (sync.roster_version != version)
-                .then(|| (version, fleet.hosts.values().map(Host::entry).collect())),
+            unix_ms: fleet.synced_unix_ms,
+            roster: (sync.roster_version != version).then(|| (version, fleet.roster())),
             manual: fleet.pending.values().filter_map(hand_out).collect(),
         }
     }

@@ -132,12 +132,18 @@ impl Context {
         replica.barrier().await?;
         let Some(History::Revisions(revisions)) = replica.histories(vec![trace]).await?.pop() else { return Ok(None) };
         let Some(latest) = revisions.last() else { return Ok(None) };
-        let location = latest.seal.location;
-        let block = self.read(shard, latest.seal.position, location.block).await?;
-        let content = blocking(move || Content::read(&block, location.slot)).await.map_err(unavailable)?;
-        let Evidence { gaps, triggers, headline, skeleton, .. } = content.evidence.unwrap_or_default();
+        let revision = revisions.len() as u32;
+        let mut chain = Vec::new();
+        for number in Prior::chain(revision) {
+            let seal = &revisions[number as usize - 1].seal;
+            let (block, slot) = (self.read(shard, seal.position, seal.location.block).await?, seal.location.slot);
+            let content = blocking(move || Content::read(&block, slot)).await.map_err(unavailable)?;
+            chain.push(content.evidence.unwrap_or_default());
+        }
+        let skeletons = chain.iter_mut().map(|evidence| std::mem::take(&mut evidence.skeleton).into()).collect();
+        let Evidence { gaps, triggers, headline, .. } = chain.swap_remove(0);
         let age_ms = self.now_us().saturating_sub(latest.committed_unix_us) / 1000;
-        Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, gaps, headline, skeleton }))
+        Ok(Some(Prior { revision, age_ms, triggers, gaps, headline, skeletons }))
     }
 
     async fn sync(&self, mut sync: Box<Sync>) -> Result<Synced, Unavailable> {
@@ -158,7 +164,8 @@ impl Context {
             propose(sync.clone()).await?;
         }
         let now_ms = self.started.elapsed().as_millis() as u64;
-        Ok(self.dispatcher.lock().answer(&replica.fleet.lock().fleet, &sync, now_ms))
+        let synced = self.dispatcher.lock().answer(&replica.fleet.lock().fleet, &sync, now_ms);
+        Ok(Synced { unix_ms: self.now_us() / 1000, ..synced })
     }
 
     async fn bootstrap(self: Arc<Self>, founders: Vec<String>, shards: u32) -> Result<(), Unavailable> {

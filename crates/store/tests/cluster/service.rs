@@ -42,7 +42,7 @@ async fn a_loser_learns_the_prior_and_its_chunks_appear_only_in_the_next_revisio
     assert_eq!(writer.commit(winner.clone()).await, SealResult::Committed);
     assert_eq!(writer.commit(loser.clone()).await, SealResult::Conflict);
     let StoreReply::Prior { prior, .. } = writer.ask(StoreRequest::Prior { trace, ticket }).await else { panic!() };
-    assert_eq!(prior.map(|prior| (prior.revision, prior.skeleton)), Some((1, winner.skeleton.clone())));
+    assert_eq!(prior.map(|prior| (prior.revision, prior.skeletons[0].to_vec())), Some((1, winner.skeleton.clone())));
     assert_eq!(writer.commit(Seal { base: 1, ..loser }).await, SealResult::Committed);
     assert_eq!(writer.commit(winner).await, SealResult::Committed);
     for node in 0..3 {

@@ -27,7 +27,7 @@ fn new_pool(now: Now) -> Rig {
 
 fn age_ms(rig: &mut Rig, trace: u64) -> u64 {
     rig.ask(0, trace, Class::Error);
-    rig.pieces().pop().unwrap().age_ms
+    rig.now.ms - rig.pieces().pop().unwrap().began_at_ms.unwrap()
 }
 
 #[test]
@@ -67,17 +67,4 @@ fn an_exporters_begin_from_before_the_pool_is_not_taken_for_a_hung_request() {
     rig.now = at(5_500 + HORIZON_MS / 2, LEAD_MS);
     rig.advance();
     assert_eq!([1, 2].map(|trace| rig.is_pinned(trace)), [false, true]);
-}
-
-#[test]
-fn a_greeting_that_is_answered_late_is_sent_again_with_the_pools_present_age() {
-    let mut rig = new_pool(at(1_000, LEAD_MS));
-    rig.receive(0, ToAgent::Ping);
-    rig.now.ms += 4_000;
-    [0, 1, 1].into_iter().for_each(|link| rig.receive(link, ToAgent::Ping));
-    let ages = rig.sent.iter().filter_map(|(link, message)| match message {
-        ToCoordinator::Hello { pool_age_ms, .. } => Some((*link, *pool_age_ms)),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(ages.filter(|(link, _)| *link < 2)), [(0, 0), (1, 0), (1, 4_000)]);
 }

@@ -10,7 +10,7 @@ mod visits;
 
 use backtrail_model::record::{Body, Header, Record, records};
 use backtrail_model::{Cause, Counts, RefusalReason, Ticket, Trigger, TriggerId, rendezvous};
-use backtrail_wire::link::{Offer, OfferReason, Outcome, Piece, RollAnswer};
+use backtrail_wire::link::{Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
@@ -89,6 +89,22 @@ fn sorted_records(bytes: &[u8]) -> Vec<Vec<u8>> {
     all
 }
 
+const ALLOWANCE: u64 = 128 << 10;
+
+fn ask(trace: u64, ticket: u64, class: Class) -> ToAgent {
+    ToAgent::Ask { trace: id(trace), ticket: Ticket(ticket), trigger: foreign(class), allowance: ALLOWANCE }
+}
+
+/// About slow traces.
+fn roll_call(asked: &[u64], held: &[u64]) -> ToAgent {
+    let batches = |traces: &[u64]| {
+        let mut batch = Vec::new();
+        traces.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut batch));
+        [batch.into(), <_>::default(), <_>::default()]
+    };
+    ToAgent::RollCall(Box::new(RollCall { round: 5, asked: batches(asked), held: batches(held) }))
+}
+
 struct Rig {
     agent: Agent,
     now: Now,
@@ -165,7 +181,7 @@ impl Rig {
     }
 
     fn ask(&mut self, link: usize, trace: u64, class: Class) {
-        self.receive(link, ToAgent::Ask { trace: id(trace), ticket: Ticket(trace), trigger: foreign(class) });
+        self.receive(link, ask(trace, trace, class));
     }
 
     fn release(&mut self, link: usize, trace: u64, outcome: Outcome) {
@@ -197,19 +213,18 @@ impl Rig {
         self.take(|_, message| if let ToCoordinator::Piece(piece) = message { Some(piece.clone()) } else { None })
     }
 
-    fn allow(&mut self, link: usize, trace: u64, bytes: u64) {
-        self.receive(link, ToAgent::Allow { trace: id(trace), ticket: Ticket(trace), bytes });
+    fn allow(&mut self, link: usize, trace: u64, allowance: u64) {
+        self.receive(link, ToAgent::Allow { trace: id(trace), ticket: Ticket(trace), allowance });
     }
 
-    /// Asks for a trace with ample credit. Returns its whole stream, and whether any of it was evicted.
+    /// Asks for a trace with an ample allowance. Returns its whole stream, and whether any of it was evicted.
     fn pull(&mut self, link: usize, trace: u64) -> (Vec<u8>, bool) {
-        self.receive(link, ToAgent::Credit(u32::MAX));
         self.ask(link, trace, Class::Error);
         self.allow(link, trace, u64::MAX);
         self.wait(0);
         let pieces: Vec<_> = self.pieces().into_iter().filter(|piece| piece.ticket == Ticket(trace)).collect();
         let last = pieces.last().expect("every ask is answered");
-        assert!(!last.more);
+        assert_eq!(last.left, 0);
         (pieces.iter().flat_map(|piece| &piece.records).copied().collect(), last.evicted)
     }
 
@@ -220,10 +235,8 @@ impl Rig {
         stream
     }
 
-    fn call_roll(&mut self, link: usize, traces: &[u64], watched: u32) -> RollAnswer {
-        let mut batch = Vec::new();
-        traces.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut batch));
-        self.receive(link, ToAgent::RollCall { round: 5, watched, fingerprints: batch.into() });
+    fn call_roll(&mut self, link: usize, traces: &[u64]) -> RollAnswer {
+        self.receive(link, roll_call(traces, &[]));
         let pick =
             |_, message: &_| if let ToCoordinator::RollAnswer(answer) = message { Some(answer.clone()) } else { None };
         let [answer] = self.take(pick).try_into().unwrap();

@@ -1,6 +1,6 @@
 //! Triggers, offers, failover and the ledger.
 
-use backtrail_model::{Refusal, Shedding};
+use backtrail_model::Refusal;
 
 use super::*;
 
@@ -67,12 +67,12 @@ fn a_paused_owner_is_replaced_after_700_ms_whether_or_not_it_had_asked() {
 }
 
 #[test]
-fn a_deaf_owner_is_replaced_though_it_goes_on_pinging_and_shedding() {
+fn a_deaf_owner_is_replaced_though_it_goes_on_pinging_and_calling_the_roll() {
     let ([first, second, _], mut rig) = (owners(1), flagged(1, Class::Error));
     rig.paused[first] = true;
     for _ in 0..7 {
         rig.receive(first, ToAgent::Ping);
-        rig.receive(first, ToAgent::Shed(<_>::default()));
+        rig.receive(first, roll_call(&[], &[]));
         rig.wait(100);
     }
     assert_eq!(rig.offered_to(), [first, second]);
@@ -221,68 +221,20 @@ fn a_flood_of_triggers_for_one_trace_is_bounded_and_balances() {
 }
 
 #[test]
-fn a_coordinator_that_is_behind_keeps_only_its_share_and_what_it_is_collecting() {
-    let mut rig = Rig::new(16 * MIN_POOL_BYTES);
-    let traces: Vec<u64> = (1..2000).filter(|&trace| owners(trace)[0] == 0).take(220).collect();
-    let (collected, new) = traces.split_at(20);
-    collected.iter().for_each(|&trace| rig.ask(0, trace, Class::Slow));
-    let shedding = Shedding { class: Some(Class::Slow), other_kinds: u16::MAX, ..Shedding::default() };
-    for policy in [Shedding::passing_on(u16::MAX / 2), shedding] {
-        rig.receive(0, ToAgent::Shed(Box::new(policy)));
-    }
-    collected.iter().for_each(|&trace| rig.fire(trace, Class::Error));
-    assert_eq!(rig.offered_to(), [0; 20]);
-    new.iter().for_each(|&trace| rig.fire(trace, Class::Error));
-    let offered = rig.offered_to();
-    let kept = offered.iter().filter(|&&link| link == 0).count();
-    assert!(offered.len() == 200 && (80..120).contains(&kept), "{kept} of {}", offered.len());
-}
-
-#[test]
-fn a_second_trigger_follows_the_first_offer_when_shares_change() {
-    let (mut rig, owner) = (flagged(1, Class::Slow), owners(1)[0]);
-    rig.receive(owner, ToAgent::Shed(Box::new(Shedding::passing_on(u16::MAX))));
-    rig.fire(1, Class::Slow);
-    assert_eq!(rig.offered_to(), [owner; 2]);
-}
-
-#[test]
 fn an_error_stays_with_the_coordinator_that_refused_only_the_slow_trigger_before_it() {
     let (mut rig, owner) = (flagged(1, Class::Slow), owners(1)[0]);
     rig.fire(1, Class::Error);
     assert_eq!(rig.offered_to(), [owner; 2]);
-    rig.receive(owner, ToAgent::Shed(Box::new(Shedding::passing_on(u16::MAX))));
     rig.answer_offer(owner, 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
     assert!(rig.offers().is_empty() && rig.is_pinned(1));
 }
 
 #[test]
-fn no_slow_trace_is_offered_anywhere_while_one_coordinator_refuses_errors() {
-    let mut rig = Rig::new(MIN_POOL_BYTES);
-    let mut elsewhere = (1..).filter(|&trace| owners(trace)[0] != 0);
-    let mut is_offered = |policy: &Shedding, class| {
-        rig.receive(0, ToAgent::Shed(Box::new(policy.clone())));
-        rig.fire(elsewhere.next().unwrap(), class);
-        !rig.offers().is_empty()
-    };
-    let mut policy = Shedding { class: Some(Class::Error), other_kinds: u16::MAX, ..Shedding::default() };
-    assert!(is_offered(&policy, Class::Slow));
-    policy.note_errors_refused();
-    assert!(!is_offered(&policy, Class::Slow) && is_offered(&policy, Class::Error));
-    assert!(is_offered(&Shedding::default(), Class::Slow));
-}
-
-#[test]
-fn shed_triggers_are_refused_here_and_reported_unless_the_trace_is_pinned() {
-    let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.ask(0, 2, Class::Slow);
-    let shedding = Shedding { class: Some(Class::Error), other_kinds: u16::MAX, ..Shedding::default() };
-    (0..LINKS).for_each(|link| rig.receive(link, ToAgent::Shed(Box::new(shedding.clone()))));
-    [(1, Class::Slow), (2, Class::Slow), (3, Class::Error)]
-        .into_iter()
-        .for_each(|(trace, class)| rig.fire(trace, class));
+fn refused_triggers_are_reported() {
+    let mut rig = flagged(1, Class::Slow);
+    rig.answer_offer(owners(1)[0], 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+    rig.fire(2, Class::Slow);
     rig.ingest(Batch { dropped_triggers: [4, 0, 0], ..Batch::new(PROCESS) });
-    assert_eq!(rig.offers().iter().map(|(_, offer)| offer.trace).collect::<Vec<_>>(), [id(2), id(3)]);
     rig.sent.clear();
     rig.wait(1_000);
     let [(status, refusals)] = rig

@@ -3,7 +3,13 @@
 use super::*;
 
 fn gave_up(rig: &mut Rig) -> Vec<u64> {
-    rig.take(|_, message| if let ToCoordinator::GaveUp { ticket } = message { Some(ticket.0) } else { None })
+    rig.take(|_, message| {
+        if let ToCoordinator::GaveUp { trace } = message {
+            (0..10_000).find(|&number| id(number) == *trace)
+        } else {
+            None
+        }
+    })
 }
 
 #[test]
@@ -106,7 +112,7 @@ fn a_record_too_large_for_the_pool_marks_its_trace_and_spares_its_neighbours() {
     rig.record(&[span(1, 0, 50), span(1, 1, 20_000), span(2, 0, 50)]);
     assert_eq!([rig.pull(0, 1), rig.pull(0, 2)], [(span(1, 0, 50), true), (span(2, 0, 50), false)]);
     assert_eq!(rig.agent.status().dropped_records, 1);
-    assert_eq!(rig.call_roll(1, &[3], 0).loss_ms_ago, None);
+    assert_eq!(rig.call_roll(1, &[3]).losses, <_>::default());
 }
 
 #[test]

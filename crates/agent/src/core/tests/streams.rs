@@ -1,7 +1,7 @@
-//! Subscriptions, credit, roll calls and late records.
+//! Subscriptions, allowances, roll calls and late records.
 
 use backtrail_model::proto::{Value, write_field};
-use backtrail_wire::link::{INITIAL_ALLOWANCE, INITIAL_CREDIT, MAX_PIECE_BYTES};
+use backtrail_wire::link::{HOLD_MS, Losses, MAX_PIECE_BYTES};
 
 use super::*;
 
@@ -21,7 +21,7 @@ fn a_subscription_gets_each_record_once_and_a_new_ticket_starts_again() {
     rig.record(&[span(1, 0, 50), span(2, 0, 50), span(1, 1, 50)]);
     rig.ask(0, 1, Class::Error);
     rig.record(&[span(1, 2, 50)]);
-    rig.receive(0, ToAgent::Ask { trace: id(1), ticket: Ticket(77), trigger: foreign(Class::Error) });
+    rig.receive(0, ask(1, 77, Class::Error));
     let spans = |numbers: std::ops::Range<u64>| numbers.flat_map(|number| span(1, number, 50)).collect::<Vec<_>>();
     let got: Vec<_> = rig.pieces().into_iter().map(|piece| (piece.ticket.0, piece.asks, piece.records)).collect();
     assert_eq!(got, [(1, 1, vec![]), (1, 1, spans(0..2)), (1, 2, vec![]), (1, 2, spans(2..3)), (77, 1, spans(0..3))]);
@@ -38,8 +38,8 @@ fn a_source_is_defined_once_with_the_host_before_its_first_piece_and_its_service
     rig.ask(0, 2, Class::Error);
     use ToCoordinator::{Hello, Piece, Source};
     let sent = rig.take(|link, message| (link == 0).then(|| message.clone()));
-    let [Hello { info, .. }, Source { number: 0, source }, Piece(_), Piece(_)] = &sent[..] else { panic!("{sent:?}") };
-    assert_eq!((info.services.as_slice(), source.host.as_str()), (["rates".into()].as_slice(), "host"));
+    let [Hello(hello), Source { number: 0, source }, Piece(_), Piece(_)] = &sent[..] else { panic!("{sent:?}") };
+    assert_eq!((hello.info.services.as_slice(), source.host.as_str()), (["rates".into()].as_slice(), "host"));
     assert_eq!(source.resource, b"\n\x13\n\x09host.name\x12\x06\n\x04host");
     assert_eq!(&sources::with_host((**source).clone(), &"host".into()), &**source);
 }
@@ -52,7 +52,7 @@ fn an_exporter_is_announced_while_it_is_recent() {
     rig = rig.restart();
     rig.wait(11 * HORIZON_MS);
     let announced = rig.take(|link, message| match message {
-        ToCoordinator::Hello { info, .. } if link == 0 => Some((info.export_delay_ms, info.uncounted)),
+        ToCoordinator::Hello(hello) if link == 0 => Some((hello.info.export_delay_ms, hello.info.uncounted)),
         _ => None,
     });
     assert_eq!(announced, [(5_500, true), (0, false)]);
@@ -62,11 +62,11 @@ fn an_exporter_is_announced_while_it_is_recent() {
 fn a_plugins_heartbeat_makes_its_host_one_that_cannot_say_no() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.ingest(Batch::new(Feed::Exporter { delay_ms: 700 }));
-    assert!(matches!(rig.agent.hello(), ToCoordinator::Hello { info, .. } if info.uncounted));
+    assert!(matches!(rig.agent.hello(), ToCoordinator::Hello(hello) if hello.info.uncounted));
 }
 
 #[test]
-fn without_credit_an_ask_still_gets_its_crumbs_and_with_it_higher_classes_go_first_in_turns() {
+fn on_a_full_link_an_ask_still_gets_its_crumbs_and_then_higher_classes_go_first_in_turns() {
     let mut rig = Rig::new(16 << 20);
     for trace in 1..=4 {
         rig.record(&(0..300).map(|number| span(trace, number, 468)).collect::<Vec<_>>());
@@ -75,17 +75,18 @@ fn without_credit_an_ask_still_gets_its_crumbs_and_with_it_higher_classes_go_fir
     rig.record(&[reply]);
     rig.ask(0, 1, Class::Slow);
     rig.allow(0, 1, u64::MAX);
-    let sent: usize = rig.pieces().iter().map(|piece| piece.records.len()).sum();
-    assert!((INITIAL_CREDIT as usize..INITIAL_CREDIT as usize + MAX_PIECE_BYTES).contains(&sent));
+    rig.pieces();
+    rig.agent.set_congested(0, true);
     rig.ask(0, 2, Class::Slow);
     let [piece] = rig.pieces().try_into().unwrap();
-    assert_eq!((piece.records.len(), piece.more, piece.crumbs), (0, true, vec![crumb]));
+    assert_eq!((piece.records.len(), piece.left > 0, piece.crumbs), (0, true, vec![crumb]));
     rig.ask(0, 3, Class::Error);
     rig.ask(0, 4, Class::Error);
     rig.pieces();
-    assert_eq!(rig.call_roll(0, &[1, 2], 0).hits, [1], "only the first has been sent in full");
+    assert_eq!(rig.call_roll(0, &[1, 2]).hits, [1], "only the first has been sent in full");
     (2..=4).for_each(|trace| rig.allow(0, trace, u64::MAX));
-    rig.receive(0, ToAgent::Credit(10 << 20));
+    assert!(rig.agent.set_congested(0, false));
+    rig.wait(0);
     let pieces = rig.pieces();
     assert!(pieces.iter().all(|piece| piece.records.len() <= MAX_PIECE_BYTES && piece.crumbs.is_empty()));
     assert_eq!(pieces.iter().map(|piece| piece.ticket.0).collect::<Vec<_>>(), [3, 4, 3, 4, 3, 4, 2, 2, 2]);
@@ -95,11 +96,10 @@ fn without_credit_an_ask_still_gets_its_crumbs_and_with_it_higher_classes_go_fir
 fn a_stream_stops_at_its_allowance_and_others_pass_it() {
     let mut rig = Rig::new(16 << 20);
     rig.record(&(0..2000).map(|number| span(1, number, 468)).chain([span(2, 0, 50)]).collect::<Vec<_>>());
-    rig.receive(0, ToAgent::Credit(10 << 20));
     rig.ask(0, 1, Class::Error);
     let sent = |rig: &mut Rig| rig.pieces().iter().map(|piece| piece.records.len() as u64).sum::<u64>();
     let first = sent(&mut rig);
-    assert!((INITIAL_ALLOWANCE..INITIAL_ALLOWANCE + MAX_PIECE_BYTES as u64).contains(&first));
+    assert!((ALLOWANCE..ALLOWANCE + MAX_PIECE_BYTES as u64).contains(&first));
     rig.ask(0, 2, Class::Slow);
     assert_eq!(sent(&mut rig), span(2, 0, 50).len() as u64);
     rig.allow(0, 1, u64::MAX);
@@ -114,22 +114,26 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
     rig.fill(2_300_000);
     rig.record(&[span(2, 0, 50), span(3, 0, 50)]);
     rig.ask(0, 3, Class::Error);
-    assert_eq!(rig.call_roll(0, &[9, 1, 2, 3], 0), RollAnswer { round: 5, hits: vec![1, 2], loss_ms_ago: None });
-    assert_eq!(rig.call_roll(1, &[3], 0).hits, [0]);
+    assert_eq!(
+        rig.call_roll(0, &[9, 1, 2, 3]),
+        RollAnswer { round: 5, hits: vec![1, 2], losses: Losses::default(), watch_ms: HORIZON_MS }
+    );
+    assert_eq!(rig.call_roll(1, &[3]).hits, [0]);
     assert_eq!(rig.pull(0, 1), (vec![], true));
     rig.wait(500);
     rig.fill(5 << 20);
     rig.wait(300);
-    assert_eq!(rig.call_roll(0, &[], 0).loss_ms_ago, Some(300), "it has forgotten some evictions");
+    assert_eq!(rig.call_roll(0, &[]).losses, Losses { dropped_at_ms: None, forgot_at_ms: Some(rig.now.ms - 300) });
     rig.ingest(Batch { dropped_records: 1, ..Batch::new(PROCESS) });
+    let dropped_at_ms = Some(rig.now.ms);
     rig.wait(40);
-    assert_eq!(rig.restart().call_roll(0, &[], 0).loss_ms_ago, Some(41));
+    assert_eq!(rig.restart().call_roll(0, &[]).losses.dropped_at_ms, dropped_at_ms);
 }
 
 #[test]
 fn a_watched_trace_is_offered_when_it_arrives_and_let_go_after_half_a_minute_of_denials() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.call_roll(0, &[1, 2, 3], 2);
+    rig.call_roll(0, &[1, 2]);
     rig = rig.restart();
     rig.record(&[span(1, 0, 50), span(3, 0, 50)]);
     let owner = owners(1)[0];
@@ -146,6 +150,43 @@ fn a_watched_trace_is_offered_when_it_arrives_and_let_go_after_half_a_minute_of_
     rig.wait(HORIZON_MS);
     rig.record(&[span(2, 0, 50)]);
     assert!(!rig.is_pinned(2), "the watch lasts one horizon");
+}
+
+#[test]
+fn a_hit_is_pinned_at_once_and_offered_if_no_ask_follows() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[span(1, 0, 50), span(2, 0, 50)]);
+    rig.store(2, Class::Error, None);
+    assert_eq!(rig.call_roll(0, &[1, 2]).hits, [0], "a revision has all of the second");
+    assert!(rig.is_pinned(1) && !rig.is_pinned(2) && rig.offers().is_empty());
+    rig.wait(2_050);
+    assert_eq!(Vec::from_iter(rig.offers().into_iter().map(|(_, offer)| offer.trace)), [id(1)]);
+}
+
+#[test]
+fn a_held_trace_outlives_the_history_until_its_hold_ends_and_sends_nothing() {
+    let mut rig = Rig::new(1 << 20);
+    rig.record(&[span(1, 0, 50), span(2, 0, 50)]);
+    rig.receive(0, roll_call(&[], &[1, 2, 3]));
+    rig.fill(5 << 20);
+    rig.wait(HOLD_MS / 3);
+    rig.receive(0, roll_call(&[], &[1]));
+    rig.wait(HOLD_MS - 100);
+    assert!(rig.is_pinned(1) && !rig.is_pinned(2) && !rig.is_pinned(3));
+    assert!(rig.offers().is_empty() && rig.pieces().is_empty());
+    assert_eq!(rig.pull(0, 1), (span(1, 0, 50), false));
+}
+
+#[test]
+fn late_work_that_finds_no_room_for_its_pin_is_offered_once_there_is_some() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.call_roll(0, &[1]);
+    (2..400).for_each(|trace| rig.ask(0, trace, Class::Error));
+    rig.record(&[span(1, 0, 50)]);
+    assert!(!rig.is_pinned(1));
+    (2..400).for_each(|trace| rig.release(0, trace, stored(0)));
+    rig.wait(5_000);
+    assert!(rig.offers().iter().any(|(_, offer)| (offer.trace, &offer.reason) == (id(1), &OfferReason::Late)));
 }
 
 #[test]
@@ -206,35 +247,34 @@ fn a_ping_is_answered_after_the_pieces_and_answers_of_its_frame() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.sent.clear();
     rig.agent.receive(rig.now, 0, ToAgent::Ping);
-    rig.agent.receive(rig.now, 0, ToAgent::RollCall { round: 1, watched: 9, fingerprints: vec![1, 2].into() });
+    rig.agent.receive(rig.now, 0, roll_call(&[2], &[]));
     rig.ask(0, 1, Class::Slow);
     use ToCoordinator::{Piece, Pong, RollAnswer};
-    assert!(matches!(rig.sent[..], [(0, Piece(_)), (0, RollAnswer(_)), (0, Pong)]), "{:?}", rig.sent);
+    assert!(matches!(rig.sent[..], [(0, Piece(_)), (0, RollAnswer(_)), (0, Pong { .. })]), "{:?}", rig.sent);
 }
 
 #[test]
 fn a_heap_of_asks_is_pinned_at_once_and_answered_in_slices_before_its_ping() {
-    for credit in [0, u32::MAX] {
+    for is_congested in [true, false] {
         let mut rig = Rig::new(64 << 20);
         let replies: Vec<_> = (1..=3_000).map(|trace| reply_from(trace, trace)).collect();
         replies.iter().zip(1..).for_each(|((reply, _), trace)| rig.record(&[reply.clone(), span(trace, 0, 1_500)]));
-        rig.receive(0, ToAgent::Credit(credit));
+        rig.agent.set_congested(0, is_congested);
         rig.sent.clear();
         for trace in 1..=3_000 {
-            let trigger = foreign(Class::Slow);
-            rig.agent.receive(rig.now, 0, ToAgent::Ask { trace: id(trace), ticket: Ticket(trace), trigger });
+            rig.agent.receive(rig.now, 0, ask(trace, trace, Class::Slow));
         }
         assert!((1..=3_000).all(|trace| rig.is_pinned(trace)));
         rig.receive(0, ToAgent::Ping);
         assert!(rig.sent.len() < 600 && rig.agent.deadline_ms() <= rig.now.ms, "{} at once", rig.sent.len());
         rig.wait(0);
-        assert_eq!(rig.sent.last(), Some(&(0, ToCoordinator::Pong)));
+        assert_eq!(rig.sent.last(), Some(&(0, ToCoordinator::Pong { sent_at_ms: rig.now.ms })));
         let mut pieces = rig.pieces();
         pieces.sort_by_key(|piece| piece.ticket.0);
         assert_eq!(pieces.len(), 3_000);
         for (piece, (reply, crumb)) in pieces.iter().zip(&replies) {
-            assert!(if piece.more {
-                credit == 0 && piece.crumbs == [*crumb]
+            assert!(if piece.left > 0 {
+                is_congested && piece.crumbs == [*crumb]
             } else {
                 piece.records.starts_with(reply)
             });

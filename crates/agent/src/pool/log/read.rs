@@ -111,11 +111,16 @@ impl Log {
         extent: u64,
         trace: TraceId,
     ) -> impl Iterator<Item = (Record<'a>, &'a [u8])> {
+        self.read_all(memory, extent).filter(move |(record, _)| record.header.trace == trace)
+    }
+
+    /// The same, with the records of other traces that lie among them.
+    pub fn read_all<'a>(&'a mut self, memory: &'a Memory, extent: u64) -> impl Iterator<Item = (Record<'a>, &'a [u8])> {
         let extent = self.index.get(extent);
         let number = self.first_block.wrapping_add(extent.blocks_after(self.first_block) as u32);
         let bytes = self.raw(memory, number, extent.range(self.block(number).head.valid_len as usize));
         squeeze::warm(bytes);
-        records(bytes).flatten().filter(move |(record, _)| record.header.trace == trace)
+        records(bytes).flatten()
     }
 
     /// A range of a block's valid bytes.

@@ -1,0 +1,87 @@
+//! Roll calls: pinning the traces that a batch of fingerprints names, and saying which the host has.
+
+use backtrail_model::{Class, Fingerprint, TraceId};
+use backtrail_wire::link::{HOLD_MS, Losses, RollAnswer, RollCall, ToCoordinator};
+use bytes::Bytes;
+
+use super::Agent;
+use super::triggers::LATER_RETRY_MS;
+use super::watch::Ending;
+
+impl Agent {
+    /// Returns its work, in bytes.
+    pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
+        let (mut hits, mut before) = (Vec::new(), 0);
+        for (class, batch) in Class::ALL.into_iter().zip(&call.asked).filter(|(_, batch)| !batch.is_empty()) {
+            for (place, called) in self.pool.sift(batch) {
+                if self.has_news(link, called) {
+                    hits.push(before + place);
+                    self.pin_hit(called, class);
+                }
+            }
+            self.watch(batch);
+            before += (batch.len() / Fingerprint::BYTES) as u32;
+        }
+        let oldest_watch_ms = self.pool.called.forgotten_ms(&self.pool.memory);
+        let watch_ms =
+            oldest_watch_ms.map_or(u64::MAX, |ms| self.now.ms.saturating_sub(ms)).min(self.settings.horizon_ms);
+        let answer = RollAnswer { round: call.round, hits, losses: self.losses(), watch_ms };
+        self.links[link].out.push(ToCoordinator::RollAnswer(answer));
+        before as usize * Fingerprint::BYTES
+    }
+
+    /// Pins the traces that wait their turn at a coordinator, or renews their pins.
+    pub(super) fn hold(&mut self, link: usize, batches: &[Bytes; Class::ALL.len()]) {
+        for (class, batch) in Class::ALL.into_iter().zip(batches).rev().filter(|(_, batch)| !batch.is_empty()) {
+            for (_, called) in self.pool.sift(batch) {
+                let Some((trace, hash)) = self.find(called) else { continue };
+                if !self.pin(trace, hash, class, 0) {
+                    self.reports.pins_given_up += 1;
+                    self.links[link].out.push(ToCoordinator::GaveUp { trace });
+                    continue;
+                }
+                // Late work must still be offered when the hold has ended.
+                let is_watched = self.ending(hash).is_some() || self.was_called(hash);
+                let held = (!is_watched).then_some((link as u16, self.now.ms + HOLD_MS));
+                self.pins.get_mut(hash).expect("it was just pinned").held = held;
+                self.pins.raise(hash, class);
+            }
+        }
+    }
+
+    pub(super) fn losses(&self) -> Losses {
+        Losses { dropped_at_ms: self.totals.loss_ms, forgot_at_ms: self.pool.evicted.forgotten_ms(&self.pool.memory) }
+    }
+
+    /// Whether the host holds or has evicted anything with this fingerprint that neither the link nor the store has.
+    #[inline]
+    fn has_news(&self, link: usize, called: Fingerprint) -> bool {
+        let is_news = |hash| match self.pins.get(hash) {
+            Some(pin) => pin.subscription(link).is_none_or(|place| pin.subscriptions[place].caught_up != pin.version),
+            None => !matches!(self.ending(hash), Some(Ending::Stored(_) | Ending::Closed)),
+        };
+        self.pool.log.matches(called).any(|(_, extent)| is_news(extent.hash))
+            || self.pool.evicted.matches(&self.pool.memory, called).any(is_news)
+    }
+
+    /// Pins the trace for the `Ask` that should follow. If none does, the pin is offered as late work.
+    fn pin_hit(&mut self, called: Fingerprint, class: Class) {
+        let Some((trace, hash)) = self.find(called) else { return };
+        if !self.pin(trace, hash, class, 0) {
+            return self.put_off(trace);
+        }
+        let pin = self.pins.get_mut(hash).expect("it was just pinned");
+        (pin.held, pin.hold_ms) = (None, pin.hold_ms.max(self.now.ms + LATER_RETRY_MS));
+        self.pins.raise(hash, class);
+    }
+
+    /// The newest trace in the pool with this fingerprint, and its hash.
+    fn find(&mut self, called: Fingerprint) -> Option<(TraceId, u64)> {
+        let (number, hash) = self.pool.log.matches(called).map(|(number, extent)| (number, extent.hash)).next()?;
+        if let Some(pin) = self.pins.get(hash) {
+            return Some((pin.trace, hash));
+        }
+        let mut traces = self.pool.log.read_all(&self.pool.memory, number).map(|(record, _)| record.header.trace);
+        traces.find(|&trace| self.settings.key.hash(trace) == hash).map(|trace| (trace, hash))
+    }
+}

@@ -1,0 +1,150 @@
+//! The limit on the work in hand, in span bytes. Queueing delay drives it.
+//!
+//! Whatever is short (this machine's CPU, its link, the hosts' CPU or the store) shows as delay, so no cause needs a
+//! rule of its own. The delays are medians: one slow host or shard holds up only its own traces.
+
+use crate::time::{Time, millis};
+
+/// The queueing allowed in a round trip to a host. A walk takes about four, and should pin in half of the promised 2 s.
+const ROUND_TRIP_TARGET: Time = millis(250);
+/// The queueing allowed in a commit: twice the longest that the store's client gathers a pack.
+const COMMIT_TARGET: Time = millis(500);
+/// About 200 traces, which no machine that is worth running takes long over.
+const LEAST_BYTES: u64 = 4 << 20;
+/// The factors for one period of 100 ms. A change takes about three periods to show, so these move the queue by about
+/// half in that time. Near the target the limit grows slowly, so that it settles.
+const SHRINK: f64 = 0.85;
+const GROW: f64 = 1.25;
+const GROW_NEAR_TARGET: f64 = 1.04;
+
+/// What one period showed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Load {
+    pub round_trip: Option<Time>,
+    /// `None` if nothing was committed.
+    pub commit: Option<Time>,
+    pub in_hand_bytes: u64,
+    /// Some trace waited for the limit.
+    pub is_blocked: bool,
+}
+
+/// A delay, and the part of it that is not queueing.
+#[derive(Clone, Copy, Debug, Default)]
+struct Delay {
+    latest: Time,
+    least: Option<Time>,
+}
+
+impl Delay {
+    /// Returns the queueing. A delay that remains with almost nothing in hand is not this coordinator's to shorten.
+    fn note(&mut self, sample: Option<Time>, is_unloaded: bool) -> Time {
+        let Some(sample) = sample else { return 0 };
+        let least = self.least.filter(|_| !is_unloaded).map_or(sample, |least| least.min(sample));
+        *self = Self { latest: sample, least: Some(least) };
+        sample - least
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Limit {
+    bytes: u64,
+    memory: u64,
+    round_trip: Delay,
+    commit: Delay,
+    /// The greater of the two queueing delays, as a share of its target.
+    pressure: f64,
+}
+
+impl Limit {
+    pub(crate) fn new(memory: u64) -> Self {
+        let (round_trip, commit) = Default::default();
+        let limit = Self { bytes: 0, memory, round_trip, commit, pressure: 0.0 };
+        Self { bytes: limit.resting_bytes(), ..limit }
+    }
+
+    /// Where it rests while nothing waits. With the default memory, that is half a second of a storm.
+    fn resting_bytes(&self) -> u64 {
+        self.memory / 8
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub(crate) fn round_trip(&self) -> Time {
+        self.round_trip.latest
+    }
+
+    pub(crate) fn commit(&self) -> Time {
+        self.commit.latest
+    }
+
+    pub(crate) fn is_near_target(&self) -> bool {
+        self.pressure > 0.5
+    }
+
+    pub(crate) fn end_period(&mut self, load: Load) {
+        let least = LEAST_BYTES.min(self.resting_bytes());
+        let is_unloaded = self.bytes == least && load.in_hand_bytes <= 2 * least;
+        let round_trip = self.round_trip.note(load.round_trip, is_unloaded) as f64 / ROUND_TRIP_TARGET as f64;
+        let commit = self.commit.note(load.commit, is_unloaded) as f64 / COMMIT_TARGET as f64;
+        self.pressure = round_trip.max(commit);
+        let scaled = |factor: f64| (self.bytes as f64 * factor) as u64;
+        self.bytes = if self.pressure > 1.0 {
+            // A limit that is far above the work in hand halves, since it has no effect until it is reached.
+            scaled(SHRINK).min(load.in_hand_bytes.max(self.bytes / 2)).max(least)
+        } else {
+            let most = if load.is_blocked && load.commit.is_some() { self.memory / 2 } else { self.resting_bytes() };
+            let grown = scaled(if self.is_near_target() { GROW_NEAR_TARGET } else { GROW }).min(most);
+            // Above its resting place, it sinks back once nothing waits.
+            grown.max(if load.is_blocked { self.bytes } else { scaled(1.0 / GROW_NEAR_TARGET) })
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// A bottleneck of so many bytes a second behind a fixed delay, with endless demand. The delay is seen two periods
+    /// late. Returns the share of the bottleneck that is used, and the longest round trip, once it has settled.
+    fn saturate(limit: &mut Limit, bytes_per_s: f64, fixed: Time) -> (f64, Time) {
+        let (mut seen, mut used, mut longest) = (VecDeque::from([fixed; 2]), 0.0, 0);
+        for period in 0..300 {
+            let in_hand_bytes = limit.bytes();
+            let queued = in_hand_bytes as f64 / bytes_per_s * 1e6;
+            seen.push_back(fixed.max(queued as Time));
+            limit.end_period(Load { round_trip: seen.pop_front(), commit: Some(0), in_hand_bytes, is_blocked: true });
+            if period >= 100 {
+                (used, longest) = (used + (queued / fixed as f64).min(1.0) / 200.0, longest.max(seen[1]));
+            }
+        }
+        (used, longest)
+    }
+
+    #[test]
+    fn it_keeps_any_bottleneck_busy_with_a_short_queue() {
+        let mut limit = Limit::new(2 << 30);
+        for bytes_per_s in [50e6, 900e6, 25e6, 300e6] {
+            let (used, longest) = saturate(&mut limit, bytes_per_s, millis(50));
+            assert!(used > 0.99 && longest < millis(450), "{bytes_per_s}: {used} {longest}");
+        }
+    }
+
+    #[test]
+    fn a_delay_that_load_did_not_cause_does_not_hold_it_down() {
+        let mut limit = Limit::new(2 << 30);
+        saturate(&mut limit, 200e6, millis(10));
+        let (used, _) = saturate(&mut limit, 200e6, millis(600));
+        assert!(used > 0.85, "{used}");
+    }
+
+    #[test]
+    fn it_does_not_grow_while_the_store_commits_nothing() {
+        let mut limit = Limit::new(2 << 30);
+        (0..100).for_each(|_| limit.end_period(Load { is_blocked: true, ..Load::default() }));
+        assert_eq!(limit.bytes(), 256 << 20);
+    }
+}

@@ -1,0 +1,166 @@
+//! The traces that wait their turn, in one order: by class, then in turns between kinds, then newest first.
+//!
+//! Newest first keeps fresh traces within their 10 s, and the older ones take the room that is left. Refusal follows the
+//! same order from its other end: the lowest class, a kind with at least its share of that class, then the ID's hash.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use backtrail_model::{Class, Ticket, TraceId};
+
+use crate::time::Time;
+
+/// The last tenth of the room is shared out by the hash of the ID. Most refusals are then of new offers, which cost
+/// nothing, and few are of traces that hosts have already pinned.
+const RATIONED_SHARE: usize = 10;
+
+/// Where a trace stands in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub class: Class,
+    pub kind: u32,
+    pub since: Time,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Admit,
+    /// Admit it, once this trace has been refused.
+    Displace(Ticket),
+    Refuse,
+}
+
+#[derive(Debug, Default)]
+struct Kinds {
+    queues: BTreeMap<u32, BTreeSet<(Time, Ticket)>>,
+    len: usize,
+    /// The kinds that were last served, and last displaced from.
+    served: u32,
+    displaced: u32,
+}
+
+impl Kinds {
+    fn in_turn_after(&self, kind: u32) -> impl Iterator<Item = (u32, &BTreeSet<(Time, Ticket)>)> {
+        let later = self.queues.range((Bound::Excluded(kind), Bound::Unbounded));
+        later.chain(self.queues.range(..=kind)).map(|(&kind, queue)| (kind, queue))
+    }
+
+    fn has_its_share(&self, kind: u32) -> bool {
+        self.queues.get(&kind).is_some_and(|queue| queue.len() >= self.len / self.queues.len())
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Queue([Kinds; Class::ALL.len()]);
+
+impl Queue {
+    pub(crate) fn len(&self) -> usize {
+        self.0.iter().map(|kinds| kinds.len).sum()
+    }
+
+    pub(crate) fn push(&mut self, place: Place, ticket: Ticket) {
+        let kinds = &mut self.0[place.class as usize];
+        let is_new = kinds.queues.entry(place.kind).or_default().insert((place.since, ticket));
+        assert!(is_new, "a trace is queued once");
+        kinds.len += 1;
+    }
+
+    pub(crate) fn remove(&mut self, place: Place, ticket: Ticket) {
+        let kinds = &mut self.0[place.class as usize];
+        let queue = kinds.queues.get_mut(&place.kind).expect("a queued trace's kind is listed");
+        assert!(queue.remove(&(place.since, ticket)), "the trace was queued");
+        if queue.is_empty() {
+            kinds.queues.remove(&place.kind);
+        }
+        kinds.len -= 1;
+    }
+
+    /// The trace whose turn it is. The caller removes it.
+    pub(crate) fn next(&mut self) -> Option<Ticket> {
+        let kinds = self.0.iter_mut().rfind(|kinds| kinds.len > 0)?;
+        let (kind, queue) = kinds.in_turn_after(kinds.served).next()?;
+        let &(_, ticket) = queue.last()?;
+        kinds.served = kind;
+        Some(ticket)
+    }
+
+    /// Decides on a new trace, when `free` of `room` places are left.
+    pub(crate) fn admit(&mut self, trace: TraceId, place: Place, free: usize, room: usize) -> Admission {
+        let rationed = room.div_ceil(RATIONED_SHARE);
+        if free >= rationed {
+            return Admission::Admit;
+        }
+        let lowest = self.0.iter().position(|kinds| kinds.len > 0).filter(|&lowest| lowest <= place.class as usize);
+        match lowest.filter(|&lowest| lowest < place.class as usize || !self.0[lowest].has_its_share(place.kind)) {
+            None if usize::from(trace.shed_rank()) * rationed < free << 16 => Admission::Admit,
+            None => Admission::Refuse,
+            Some(_) if free > 0 => Admission::Admit,
+            Some(lowest) => {
+                let kinds = &mut self.0[lowest];
+                let victim = kinds.in_turn_after(kinds.displaced).find(|&(kind, _)| kinds.has_its_share(kind));
+                let (kind, queue) = victim.expect("some kind has at least the mean");
+                let &(_, oldest) = queue.first().expect("no kind's queue is empty");
+                kinds.displaced = kind;
+                Admission::Displace(oldest)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROOM: usize = 1000;
+
+    /// Offers each (class, kind, traces a step) for 2,000 steps and serves ten a step. Returns for each how many were
+    /// served in their own step, and how many were refused.
+    fn run(demand: &[(Class, u32, u64)]) -> Vec<(u64, u64)> {
+        let (mut queue, mut places, mut counts) =
+            (Queue::default(), Vec::<(Place, usize)>::new(), vec![(0, 0); demand.len()]);
+        for since in 0..2000 {
+            for (source, &(class, kind, count)) in demand.iter().enumerate() {
+                for _ in 0..count {
+                    let (place, ticket) = (Place { class, kind, since }, Ticket(places.len() as u64));
+                    places.push((place, source));
+                    match queue.admit(u128::from(ticket.0 + 1).into(), place, ROOM - queue.len(), ROOM) {
+                        Admission::Admit => queue.push(place, ticket),
+                        Admission::Refuse => counts[source].1 += 1,
+                        Admission::Displace(victim) => {
+                            queue.remove(places[victim.0 as usize].0, victim);
+                            counts[places[victim.0 as usize].1].1 += 1;
+                            queue.push(place, ticket);
+                        }
+                    }
+                }
+            }
+            for _ in 0..10 {
+                let Some(ticket) = queue.next() else { break };
+                let (place, source) = places[ticket.0 as usize];
+                queue.remove(place, ticket);
+                counts[source].0 += u64::from(place.since == since);
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn slow_traces_are_refused_before_any_error() {
+        let counts = run(&[(Class::Slow, 1, 20), (Class::Error, 2, 8)]);
+        assert_eq!(counts[1], (16_000, 0));
+        assert!(counts[0].1 >= 36_000 - ROOM as u64);
+    }
+
+    #[test]
+    fn a_rare_error_is_neither_delayed_nor_refused_by_a_flood_of_another() {
+        let counts = run(&[(Class::Error, 1, 100), (Class::Error, 2, 1), (Class::Slow, 3, 5)]);
+        assert_eq!(counts[1], (2000, 0));
+        assert_eq!(counts[2].0, 0);
+    }
+
+    #[test]
+    fn most_of_what_is_served_under_overload_is_fresh() {
+        let [(fresh, _)] = run(&[(Class::Error, 1, 30)])[..] else { panic!() };
+        assert!(fresh > 16_000, "{fresh} of 20,000");
+    }
+}

@@ -1,0 +1,60 @@
+//! How another node's clock stands to the coordinator's, as two bounds: a host's boot clock, or the store's time of day.
+//!
+//! A pong was made after its ping left and before it was read, so each one bounds the offset. The quickest lately gives
+//! the tightest bounds, and a slow one leaves them as they were.
+
+use crate::time::{LONG_AGO, Time, millis};
+
+/// Clocks drift apart by at most one part in this many: twice NTP's greatest slew, which is 500 ppm.
+const DRIFT: Time = 1000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RemoteClock(Option<Bounds>);
+
+/// The coordinator's time less the remote one, as it was at `measured_at`.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    least: Time,
+    most: Time,
+    measured_at: Time,
+}
+
+impl RemoteClock {
+    fn bounds(self, now: Time) -> Option<(Time, Time)> {
+        let Bounds { least, most, measured_at } = self.0?;
+        let drift = (now - measured_at) / DRIFT;
+        Some((least - drift, most + drift))
+    }
+
+    pub(crate) fn note_pong(&mut self, pinged_at: Time, remote_ms: u64, now: Time) {
+        let (least, most) = (pinged_at - millis(remote_ms.saturating_add(1)), now - millis(remote_ms));
+        let narrowed = self.bounds(now).map(|known| (known.0.max(least), known.1.min(most)));
+        // Bounds that contradict each other show that a clock has stood still, as a paused virtual machine's may.
+        let (least, most) = narrowed.filter(|(least, most)| least <= most).unwrap_or((least, most));
+        self.0 = Some(Bounds { least, most, measured_at: now });
+    }
+
+    /// No later than the remote time was.
+    pub(crate) fn earliest(self, remote_ms: u64, now: Time) -> Time {
+        self.bounds(now).map_or(LONG_AGO, |(least, _)| millis(remote_ms) + least)
+    }
+
+    /// The remote time, in microseconds, at one of the coordinator's own. Zero if it is not known.
+    pub(crate) fn remote_us(self, time: Time, now: Time) -> u64 {
+        self.bounds(now).map_or(0, |(least, most)| (time - least.midpoint(most)).max(0) as u64)
+    }
+
+    /// No earlier than the remote time was.
+    pub(crate) fn latest(self, remote_ms: u64, now: Time) -> Time {
+        self.bounds(now).map_or(now, |(_, most)| (millis(remote_ms.saturating_add(1)) + most).min(now))
+    }
+}
+
+#[test]
+fn a_pong_that_was_held_up_does_not_blur_the_dates() {
+    let mut clock = RemoteClock::default();
+    clock.note_pong(millis(1000), 51_002, millis(1004));
+    clock.note_pong(millis(2000), 52_002, millis(9000));
+    let (earliest, latest) = (clock.earliest(51_500, millis(9000)), clock.latest(51_500, millis(9000)));
+    assert!((millis(1480)..=millis(1500)).contains(&earliest) && (millis(1500)..=millis(1520)).contains(&latest));
+}

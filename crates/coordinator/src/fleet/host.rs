@@ -1,0 +1,153 @@
+//! One host: who it is, whether it answers, and what its word is worth.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use backtrail_model::{Epoch, HostId, HostInfo, Text};
+use backtrail_proof::Answer;
+use backtrail_wire::link::{Losses, ToAgent};
+use bytes::Bytes;
+
+use super::clock::RemoteClock;
+use crate::ids::LinkId;
+use crate::time::{Time, millis};
+
+const LOST_EPOCHS_KEPT: usize = 8;
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub id: LinkId,
+    pub outbox: Vec<ToAgent>,
+    /// The outbox holds something that a walk is waiting for.
+    pub is_urgent: bool,
+    /// When each unanswered ping was sent.
+    pub pings: VecDeque<Time>,
+    pub heard_at: Time,
+    /// How long the last ping took.
+    pub round_trip: Time,
+    /// The number and size of each round that it has been sent and has not answered.
+    pub rounds: VecDeque<(u64, usize)>,
+}
+
+impl Link {
+    pub(super) fn new(id: LinkId, now: Time) -> Self {
+        let (outbox, pings, rounds) = Default::default();
+        Self { id, outbox, is_urgent: false, pings, heard_at: now, round_trip: 0, rounds }
+    }
+}
+
+/// How a host left the roster.
+#[derive(Clone, Debug)]
+pub(crate) struct Departure {
+    pub at: Time,
+    /// From its goodbye, if this coordinator had one.
+    pub farewell: Option<(Bytes, Losses)>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Host {
+    pub id: HostId,
+    pub info: HostInfo,
+    pub stock_services: Vec<Text>,
+    /// How long it watches a stored trace, once it has said.
+    pub horizon: Option<Time>,
+    /// Every other pool that is known of. Until `info` is registered, one of them may prove to be the live one.
+    pub lost_epochs: Vec<Epoch>,
+    /// The pools that the store's roster shows as lost, which never come back, and the one that it shows as live.
+    pub barred_epochs: Vec<Epoch>,
+    pub(super) stored_epoch: Option<Epoch>,
+    /// Epochs have no order. Once this many more pings are answered, `info`'s pool is known to have outlived the
+    /// stored one.
+    pub(super) pongs_wanted: usize,
+    pub departure: Option<Departure>,
+    /// The store's roster has `info`.
+    pub(super) is_registered: bool,
+    /// Neither the roster nor a link has it, so its place is free once no trace refers to it.
+    pub(super) is_forgotten: bool,
+    /// Apart, since it changes with every frame, and other cores read the rest.
+    pub link: Option<Box<Link>>,
+    /// Counts the host's links from one, and so names each one's streams.
+    pub generation: u32,
+    /// The pool that was on the latest of them.
+    pub(super) linked_epoch: Option<Epoch>,
+    pub(super) down_since: Time,
+    pub clock: RemoteClock,
+    pub(super) pool_made_at_ms: u64,
+    /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
+    pub(super) rounds_unsent: BTreeSet<u64>,
+}
+
+impl Host {
+    /// Since when the host has owed an answer without being heard.
+    pub(crate) fn quiet_since(&self) -> Option<Time> {
+        match &self.link {
+            Some(link) => link.pings.front().map(|&sent| sent.max(link.heard_at)),
+            None => Some(self.down_since),
+        }
+    }
+
+    /// Whether it has not been heard since then, and owes nothing that would show it to be silent.
+    pub(crate) fn is_idle_since(&self, time: Time) -> bool {
+        self.link.as_deref().is_some_and(|link| link.pings.is_empty() && link.outbox.is_empty() && link.heard_at < time)
+    }
+
+    pub(crate) fn has_lost(&self, epoch_tag: u32) -> bool {
+        epoch_tag != self.info.epoch.tag() && self.lost_epochs.iter().any(|epoch| epoch.tag() == epoch_tag)
+    }
+
+    pub(crate) fn export_delay(&self) -> Time {
+        millis(self.info.export_delay_ms.into())
+    }
+
+    pub(crate) fn take_pong(&mut self, sent_at_ms: u64, now: Time) {
+        let Some(link) = &mut self.link else { return };
+        let Some(pinged_at) = link.pings.pop_front() else { return };
+        link.round_trip = now - pinged_at;
+        self.clock.note_pong(pinged_at, sent_at_ms, now);
+        self.pongs_wanted = self.pongs_wanted.saturating_sub(1);
+    }
+
+    /// Whether the store has yet to take the pool that is on the link, and would drop its reports.
+    pub(crate) fn is_joining(&self) -> bool {
+        self.link.is_some()
+            && self.stored_epoch != Some(self.info.epoch)
+            && !self.barred_epochs.contains(&self.info.epoch)
+    }
+
+    pub(crate) fn should_register(&self) -> bool {
+        !self.is_registered && self.departure.is_none() && self.pongs_wanted == 0
+    }
+
+    pub(super) fn lose(&mut self, epoch: Epoch) {
+        if epoch != self.info.epoch && !self.lost_epochs.contains(&epoch) {
+            self.lost_epochs.push(epoch);
+            self.lost_epochs.drain(..self.lost_epochs.len().saturating_sub(LOST_EPOCHS_KEPT));
+        }
+    }
+
+    /// The witness that its answer to a roll call gives. A host's first pool lost nothing by beginning.
+    pub(super) fn answer(&self, losses: Losses, now: Time) -> Answer {
+        let date = |host_ms| self.clock.latest(host_ms, now);
+        Answer {
+            epoch_tag: self.info.epoch.tag(),
+            former_epoch_tags: self.lost_epochs.iter().map(|epoch| epoch.tag()).collect(),
+            pool_lost_at: (!self.lost_epochs.is_empty()).then(|| date(self.pool_made_at_ms)),
+            dropped_at: losses.dropped_at_ms.map(date),
+            forgot_at: losses.forgot_at_ms.map(date),
+            vanished_at: None,
+            has_stock_sdk: self.info.uncounted,
+        }
+    }
+
+    /// The witness that stands in for a host that has left. What a stock SDK had yet to export went with it.
+    pub(super) fn answer_in_absence(&self, departure: &Departure) -> Answer {
+        match departure.farewell {
+            Some((_, losses)) if !self.info.uncounted => self.answer(losses, departure.at),
+            _ => Answer {
+                pool_lost_at: None,
+                vanished_at: Some(departure.at),
+                has_stock_sdk: false,
+                ..self.answer(Losses::default(), departure.at)
+            },
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Agents' links as the core sees them: who is on each, and when what is queued for it goes out.
+
+use backtrail_model::{ClusterKey, Text};
+use backtrail_wire::link::{Hello, ToAgent};
+use foldhash::HashMap;
+
+use super::host::Link;
+use super::{Fleet, PHASES, Rounds};
+use crate::ids::{HostIndex, LinkId};
+use crate::time::{Time, halved_to, millis, next_beat};
+
+/// A frame costs both ends a system call, so the flush interval grows with the links, to keep to about this many a
+/// second.
+const FRAMES_PER_S: Time = 8000;
+/// Or to this, when the coordinator is short of time.
+const FRAMES_PER_S_STRAINED: Time = 1000;
+const MAX_FLUSH_INTERVAL: Time = millis(100);
+pub(crate) const PHASE_STEP: Time = MAX_FLUSH_INTERVAL / PHASES as Time;
+/// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
+const AWAIT_ANSWER: Time = millis(150);
+/// A link that owes an answer for this long is closed, which bounds what is queued for it.
+const CLOSE_AFTER: Time = millis(30_000);
+
+/// What the core wants done on a link.
+#[derive(Debug, PartialEq, Eq)]
+pub enum LinkAction {
+    Send(Vec<ToAgent>),
+    /// Close it, after what was sent before.
+    Close,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Links {
+    hosts: HashMap<LinkId, HostIndex>,
+    pub actions: Vec<(LinkId, LinkAction)>,
+    /// Some host has a new link since this was last cleared.
+    pub has_news: bool,
+    flushed_at: Time,
+}
+
+impl Links {
+    pub(crate) fn len(&self) -> usize {
+        self.hosts.len()
+    }
+
+    pub(crate) fn host(&self, link: LinkId) -> Option<HostIndex> {
+        self.hosts.get(&link).copied()
+    }
+
+    /// Returns the host if the link is new.
+    pub(crate) fn hello(
+        &mut self,
+        id: LinkId,
+        hello: Hello,
+        key: ClusterKey,
+        (fleet, rounds): (&mut Fleet, &mut Rounds),
+        now: Time,
+    ) -> Option<HostIndex> {
+        let (known, info) = (self.host(id), &hello.info);
+        let admitted = match hello.key_check == key.check() {
+            true => fleet.admit(&info.name, now),
+            false => Err("its cluster key differs from the coordinator's"),
+        };
+        let checked = admitted.and_then(|index| match known {
+            Some(known) if known != index || fleet[index].info.epoch != info.epoch => {
+                Err("it changed its name or epoch on one link")
+            }
+            _ if fleet[index].barred_epochs.contains(&info.epoch) => {
+                Err("another pool has registered under its name since; give it a name of its own, or remove its pool")
+            }
+            _ => Ok(index),
+        });
+        let index = match checked {
+            Ok(index) => index,
+            Err(reason) => {
+                self.actions.push((id, LinkAction::Send(vec![ToAgent::Rejected(Text::const_new(reason))])));
+                self.close(id, fleet, now);
+                return None;
+            }
+        };
+        if known.is_some() {
+            fleet.hello(index, hello);
+            return None;
+        }
+        if let Some(former) = fleet[index].link.as_ref().map(|link| link.id) {
+            self.close(former, fleet, now);
+        }
+        if fleet[index].linked_epoch.replace(info.epoch) != Some(info.epoch) || fleet[index].departure.is_some() {
+            rounds.rewind(fleet, index, now);
+        }
+        let mut link = Box::new(Link::new(id, now));
+        link.pings.push_back(now);
+        self.actions.push((id, LinkAction::Send(vec![ToAgent::Welcome])));
+        self.hosts.insert(id, index);
+        self.has_news = true;
+        (fleet[index].link, fleet[index].generation) = (Some(link), fleet[index].generation + 1);
+        fleet.hello(index, hello);
+        rounds.catch_up(fleet, index, now);
+        if fleet.listening_since > now && fleet.is_gathered() {
+            fleet.listening_since = now;
+        }
+        Some(index)
+    }
+
+    fn close(&mut self, id: LinkId, fleet: &mut Fleet, now: Time) {
+        self.actions.push((id, LinkAction::Close));
+        self.forget(id, fleet, now);
+    }
+
+    pub(crate) fn forget(&mut self, id: LinkId, fleet: &mut Fleet, now: Time) {
+        let Some(index) = self.hosts.remove(&id) else { return };
+        let host = &mut fleet[index];
+        host.down_since = host.quiet_since().unwrap_or(now);
+        let link = host.link.take().expect("a listed link is its host's");
+        host.rounds_unsent.extend(link.rounds.iter().map(|&(number, _)| number));
+    }
+
+    fn send(&mut self, link: &mut Link, now: Time) {
+        let room = link.outbox.len() + 4;
+        let mut messages = std::mem::replace(&mut link.outbox, Vec::with_capacity(room.min(64)));
+        let wants_answer = |message: &ToAgent| {
+            matches!(message, ToAgent::Ask { .. } | ToAgent::Allow { .. } | ToAgent::RollCall(_) | ToAgent::Ping)
+        };
+        if messages.iter().any(wants_answer) {
+            messages.retain(|message| !matches!(message, ToAgent::Ping));
+            messages.push(ToAgent::Ping);
+            link.pings.push_back(now);
+        }
+        link.is_urgent = false;
+        self.actions.push((link.id, LinkAction::Send(messages)));
+    }
+
+    /// Releases, which no walk waits for, go with the next urgent frame or with the slowest of the beats.
+    pub(crate) fn flush(&mut self, fleet: &mut Fleet, is_strained: bool, now: Time) {
+        let before = std::mem::replace(&mut self.flushed_at, now);
+        let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
+        let interval = halved_to(MAX_FLUSH_INTERVAL, self.len() as Time * millis(1000) / per_s);
+        let lazy_interval = MAX_FLUSH_INTERVAL.max(Rounds::interval(fleet));
+        for phase in 0..PHASES {
+            let offset = phase as Time * PHASE_STEP % interval.max(PHASE_STEP);
+            let is_due = |period| next_beat(before - offset, period) <= now - offset;
+            if is_due(interval) {
+                self.flush_phase(phase, is_due(lazy_interval), fleet, now);
+            }
+        }
+    }
+
+    fn flush_phase(&mut self, phase: usize, is_lazy_due: bool, fleet: &mut Fleet, now: Time) {
+        let mut dead = Vec::new();
+        fleet.to_flush[phase].retain(|&index| {
+            let host = &mut fleet.hosts[index as usize];
+            let is_dead = host.quiet_since().is_some_and(|since| now - since.max(fleet.listening_since) > CLOSE_AFTER);
+            let Some(link) = host.link.as_mut().filter(|link| !link.outbox.is_empty()) else { return false };
+            let is_awaited = link.pings.back().is_some_and(|&sent| now - sent < AWAIT_ANSWER);
+            if is_dead {
+                dead.push(link.id);
+            } else if !is_awaited && (link.is_urgent || is_lazy_due) {
+                self.send(link, now);
+            } else {
+                return true;
+            }
+            false
+        });
+        dead.into_iter().for_each(|id| self.close(id, fleet, now));
+    }
+}

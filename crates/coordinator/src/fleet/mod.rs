@@ -1,0 +1,158 @@
+//! The hosts, as one coordinator sees them.
+
+mod absences;
+mod clock;
+mod host;
+mod links;
+mod roster;
+mod rounds;
+
+use backtrail_model::fetch::fetch_end;
+use backtrail_model::{HostId, Text};
+use backtrail_proof::Sent;
+use backtrail_wire::link::ToAgent;
+use foldhash::HashMap;
+
+pub(crate) use self::absences::Absences;
+pub(crate) use self::clock::RemoteClock;
+pub(crate) use self::host::{Departure, Host};
+pub use self::links::LinkAction;
+pub(crate) use self::links::{Links, PHASE_STEP};
+pub(crate) use self::rounds::{Entrant, Round, Rounds};
+use crate::ids::HostIndex;
+use crate::time::{SILENCE, Time};
+
+/// Hosts get their frames at this many moments of the flush interval, chosen by their ID. So an agent wakes once for all
+/// its coordinators, and no queue in the network gets a whole fleet's frames at once.
+const PHASES: usize = 32;
+/// A host is silent only once it has taken this many times as long as the quickest quarter of the fleet.
+const OUTLIER: Time = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct Fleet {
+    /// A vacant place has the ID zero.
+    hosts: Vec<Host>,
+    vacant: Vec<HostIndex>,
+    by_id: HashMap<HostId, HostIndex>,
+    /// `None` where several hosts claim the address.
+    by_address: HashMap<Text, Option<HostIndex>>,
+    /// The longest that a stock SDK on any host may hold a span.
+    export_delay: Time,
+    /// The last two are out of date.
+    has_changed: bool,
+    /// Zero until the store's roster has been read. Before that no roll call proves anything.
+    pub roster_version: u64,
+    /// Silence counts only from then, since before that this coordinator was stalled or had just started.
+    pub listening_since: Time,
+    /// How long the quickest quarter of the hosts take to answer.
+    quick_round_trip: Time,
+    /// By phase, the hosts whose outbox may hold something.
+    to_flush: [Vec<HostIndex>; PHASES],
+}
+
+impl std::ops::Index<HostIndex> for Fleet {
+    type Output = Host;
+
+    fn index(&self, index: HostIndex) -> &Host {
+        &self.hosts[index as usize]
+    }
+}
+
+impl std::ops::IndexMut<HostIndex> for Fleet {
+    fn index_mut(&mut self, index: HostIndex) -> &mut Host {
+        &mut self.hosts[index as usize]
+    }
+}
+
+impl Fleet {
+    pub(crate) fn find(&self, id: HostId) -> Option<HostIndex> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub(crate) fn get(&self, id: HostId) -> Option<&Host> {
+        self.find(id).map(|index| &self[index])
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (HostIndex, &Host)> {
+        (0..).zip(&self.hosts).filter(|(_, host)| host.id != HostId::API)
+    }
+
+    fn indices(&self) -> Vec<HostIndex> {
+        self.iter().map(|(index, _)| index).collect()
+    }
+
+    /// The one host that a dialled `name`, `ip` or either with `:port` stands for.
+    pub(crate) fn dialled_by(&self, sent: &Sent) -> Option<HostIndex> {
+        let dialled = &sent.target.as_ref()?.dialled;
+        let known = |address: &str| self.by_address.get(address).copied();
+        known(dialled).or_else(|| known(dialled.rsplit_once(':')?.0.trim_matches(['[', ']']))).flatten()
+    }
+
+    pub(crate) fn export_delay(&self) -> Time {
+        self.export_delay
+    }
+
+    /// Whether an answer that has been owed since then is overdue. When most hosts are slow the cause is more likely
+    /// here, so the wait grows with theirs, and this coordinator's own trouble is never blamed on a host.
+    pub(crate) fn is_overdue(&self, owed_since: Time, now: Time) -> bool {
+        now >= self.overdue_at(owed_since)
+    }
+
+    pub(crate) fn overdue_at(&self, owed_since: Time) -> Time {
+        owed_since.max(self.listening_since) + SILENCE.max(OUTLIER * self.quick_round_trip)
+    }
+
+    pub(crate) fn is_silent(&self, host: &Host, now: Time) -> bool {
+        host.quiet_since().is_some_and(|since| self.is_overdue(since, now))
+    }
+
+    /// Queues a message, unless the host has no link.
+    pub(crate) fn send(&mut self, index: HostIndex, message: ToAgent) {
+        let Host { id, link: Some(link), .. } = &mut self.hosts[index as usize] else { return };
+        if link.outbox.is_empty() {
+            self.to_flush[id.0 as usize % PHASES].push(index);
+        }
+        link.is_urgent |= !matches!(message, ToAgent::Release { ticket: Some(_), .. });
+        link.outbox.push(message);
+        fetch_end(&link.outbox);
+    }
+
+    pub(crate) fn broadcast(&mut self, message: &ToAgent) {
+        self.indices().into_iter().for_each(|index| self.send(index, message.clone()));
+    }
+
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.to_flush.iter().all(Vec::is_empty)
+    }
+
+    /// Measures the hosts' round trips, counting an unanswered ping at its age. Returns the median of those that are in
+    /// use. While some host is late, the idle ones are pinged, to tell its trouble from this coordinator's.
+    pub(crate) fn measure(&mut self, now: Time) -> Option<Time> {
+        let (mut all, mut in_use, mut is_any_late) = (Vec::new(), Vec::new(), false);
+        for (host, link) in self.hosts.iter().filter_map(|host| Some((host, host.link.as_deref()?))) {
+            let owed = link.pings.front().map(|&sent| now - sent.max(self.listening_since));
+            let round_trip = link.round_trip.max(owed.unwrap_or(0));
+            let is_idle = owed.is_none() && now - link.heard_at > SILENCE;
+            all.push(if is_idle { 0 } else { round_trip });
+            in_use.extend((!is_idle && !self.is_silent(host, now)).then_some(round_trip));
+            is_any_late |= owed > Some(SILENCE / OUTLIER);
+        }
+        if is_any_late {
+            let idle = self.iter().filter(|(_, host)| host.is_idle_since(now - SILENCE / 2));
+            let idle: Vec<_> = idle.map(|(index, _)| index).collect();
+            idle.into_iter().for_each(|index| self.send(index, ToAgent::Ping));
+        }
+        self.quick_round_trip = quantile(&mut all, 4).unwrap_or(0);
+        quantile(&mut in_use, 2)
+    }
+}
+
+/// The value that one in `parts` of the samples are below.
+pub(crate) fn quantile(samples: &mut [Time], parts: usize) -> Option<Time> {
+    let place = samples.len().checked_sub(1)? / parts;
+    Some(*samples.select_nth_unstable(place).1)
+}

@@ -1,0 +1,178 @@
+//! Who is in the fleet: what hosts say of themselves, and the store's roster.
+
+use backtrail_model::{Epoch, HostId, HostInfo, RosterEntry, Text};
+use backtrail_wire::link::{Hello, ToAgent};
+use foldhash::HashSet;
+
+use super::clock::RemoteClock;
+use super::{Departure, Fleet, Host};
+use crate::ids::HostIndex;
+use crate::time::{HORIZON, Time, millis};
+
+/// How long agents may take to dial a coordinator that has just started: their keep-alive probes take this long to find
+/// that an old link is dead.
+const REDIAL: Time = millis(3000);
+
+impl Fleet {
+    /// Finds or adds the host, or says why it cannot join.
+    pub(super) fn admit(&mut self, name: &Text, now: Time) -> Result<HostIndex, &'static str> {
+        let id = HostId::of(name);
+        match self.find(id) {
+            Some(index) if self[index].info.name == *name => Ok(index),
+            Some(_) => Err("its name has the same short ID as another host's; rename one of them"),
+            None => {
+                let index = self.vacant.pop().unwrap_or_else(|| {
+                    self.hosts.push(Host::default());
+                    self.hosts.len() as HostIndex - 1
+                });
+                let info = HostInfo { name: name.clone(), ..HostInfo::default() };
+                self[index] = Host { id, info, down_since: now, ..Host::default() };
+                self.by_id.insert(id, index);
+                Ok(index)
+            }
+        }
+    }
+
+    /// Takes a registration from the host itself.
+    pub(super) fn hello(&mut self, index: HostIndex, hello: Hello) {
+        let Hello { info, pool_made_at_ms, horizon_ms, stock_services, .. } = hello;
+        let host = &mut self[index];
+        host.is_registered &= host.info == info && host.departure.is_none();
+        (host.departure, host.is_forgotten) = (None, false);
+        (host.pool_made_at_ms, host.stock_services) = (pool_made_at_ms, stock_services);
+        host.horizon = Some(millis(horizon_ms));
+        let (is_new_pool, former) = (host.info.epoch != info.epoch, host.info.clone());
+        let is_in_doubt = is_new_pool || host.pongs_wanted > 0;
+        self.describe(index, info);
+        self.pass_on_exporters(index, &former);
+        if is_in_doubt {
+            self.challenge(index);
+        }
+    }
+
+    /// A stock SDK outlives its agent's pool, and a new pool would not know of it until its next export.
+    fn pass_on_exporters(&mut self, index: HostIndex, former: &HostInfo) {
+        let info = &mut self[index].info;
+        if former.epoch != info.epoch && former.uncounted && !info.uncounted {
+            (info.uncounted, info.export_delay_ms) = (true, former.export_delay_ms);
+            self.has_changed = true;
+            self.send(index, ToAgent::HadExporters { delay_ms: former.export_delay_ms });
+        }
+    }
+
+    /// Asks for a sign that the host's pool has outlived the stored one. A link can outlast its pool, and a `Hello`
+    /// can be read late, so only the answer to a ping that is sent from now on will do.
+    fn challenge(&mut self, index: HostIndex) {
+        let host = &mut self[index];
+        if host.stored_epoch.is_none_or(|stored| stored == host.info.epoch) {
+            host.pongs_wanted = 0;
+        } else {
+            host.pongs_wanted = 1 + host.link.as_ref().map_or(0, |link| link.pings.len());
+            self.send(index, ToAgent::Ping);
+        }
+    }
+
+    /// Takes the store's roster. What a connected host says of itself is newer.
+    pub(crate) fn load_roster(&mut self, version: u64, roster: Vec<RosterEntry>, now: Time) {
+        let is_first = std::mem::replace(&mut self.roster_version, version) == 0;
+        let listed: HashSet<HostId> = roster.iter().map(|entry| HostId::of(&entry.info.name)).collect();
+        for host in self.hosts.iter_mut().filter(|host| host.id != HostId::API && !listed.contains(&host.id)) {
+            let was_listed = std::mem::take(&mut host.is_registered);
+            if host.link.is_none() && (was_listed || now - host.down_since > HORIZON) {
+                host.departure.get_or_insert(Departure { at: now, farewell: None });
+                host.is_forgotten = true;
+            }
+        }
+        roster.into_iter().for_each(|entry| self.take_entry(entry, now));
+        self.has_changed = true;
+        if is_first && !self.is_gathered() {
+            self.listening_since = now + REDIAL;
+        }
+    }
+
+    /// Whether every host has dialled this coordinator.
+    pub(super) fn is_gathered(&self) -> bool {
+        self.iter().all(|(_, host)| host.link.is_some() || host.departure.is_some())
+    }
+
+    fn take_entry(&mut self, entry: RosterEntry, now: Time) {
+        let Ok(index) = self.admit(&entry.info.name, now) else { return };
+        let host = &mut self[index];
+        let stored_epoch = entry.info.epoch;
+        let is_replaced = host.stored_epoch.replace(stored_epoch) != Some(stored_epoch);
+        host.barred_epochs.clone_from(&entry.lost_epochs);
+        host.is_forgotten = false;
+        // A pool that went away before it could register expires with the stored one.
+        let has_expired = entry.departed && host.pongs_wanted > 0;
+        let has_said_goodbye = host.departure.as_ref().is_some_and(|departure| departure.farewell.is_some());
+        let is_ours_newer = host.link.is_some() || (!host.is_registered && host.generation > 0 && !has_expired);
+        // A link can outlast its pool, and then the store's epoch is the live one.
+        let is_ours_lost = entry.lost_epochs.contains(&host.info.epoch);
+        if is_ours_newer && !is_ours_lost {
+            host.is_registered = host.info == entry.info && (!entry.departed || has_said_goodbye);
+            self.pass_on_exporters(index, &entry.info);
+        } else if host.link.is_none() {
+            // For a moment, the roster may be older than the goodbye.
+            let stays = entry.departed || (has_said_goodbye && !is_replaced && now - host.down_since < REDIAL);
+            let departure = Departure { at: now - millis(entry.departed_ms_ago), farewell: None };
+            host.departure = stays.then(|| host.departure.take().filter(|_| !is_ours_lost).unwrap_or(departure));
+            host.is_registered = true;
+            self.describe(index, entry.info);
+        }
+        let lost = entry.lost_epochs.into_iter().chain((!is_ours_lost).then_some(stored_epoch));
+        lost.for_each(|epoch| self[index].lose(epoch));
+        if is_replaced || self[index].info.epoch == stored_epoch {
+            self.challenge(index);
+        }
+    }
+
+    fn describe(&mut self, index: HostIndex, info: HostInfo) {
+        let host = &mut self.hosts[index as usize];
+        self.has_changed |= host.info != info;
+        host.lost_epochs.retain(|&epoch| epoch != info.epoch);
+        let former = std::mem::replace(&mut host.info, info).epoch;
+        if former != host.info.epoch && former != Epoch::default() {
+            host.lose(former);
+            host.clock = RemoteClock::default();
+        }
+    }
+
+    pub(crate) fn depart(&mut self, index: HostIndex, departure: Departure) {
+        (self[index].departure, self.has_changed) = (Some(departure), true);
+    }
+
+    pub(crate) fn has_forgotten_hosts(&self) -> bool {
+        self.hosts.iter().any(|host| host.is_forgotten)
+    }
+
+    /// Frees the places of forgotten hosts, apart from those that a trace still refers to.
+    pub(crate) fn free_places(&mut self, in_use: &HashSet<HostIndex>) {
+        for (index, host) in (0..).zip(&mut self.hosts) {
+            if host.is_forgotten && !in_use.contains(&index) {
+                self.by_id.remove(&std::mem::take(host).id);
+                self.vacant.push(index);
+                self.has_changed = true;
+            }
+        }
+    }
+
+    /// Brings the lookups up to date with the registrations.
+    pub(crate) fn refresh(&mut self) {
+        if !std::mem::take(&mut self.has_changed) {
+            return;
+        }
+        let mut by_address = std::mem::take(&mut self.by_address);
+        by_address.clear();
+        // A host that has left gives its addresses up to those that are here.
+        let mut hosts: Vec<_> = self.iter().collect();
+        hosts.sort_by_key(|(_, host)| host.departure.is_some());
+        for (index, host) in hosts {
+            for address in host.info.addresses.iter().chain([&host.info.name]) {
+                let owner = by_address.entry(address.clone()).or_insert(Some(index));
+                *owner = owner.filter(|&owner| owner == index || host.departure.is_some());
+            }
+        }
+        let present = self.hosts.iter().filter(|host| host.departure.is_none());
+        (self.export_delay, self.by_address) = (present.map(Host::export_delay).max().unwrap_or(0), by_address);
+    }
+}

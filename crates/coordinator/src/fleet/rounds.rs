@@ -1,0 +1,230 @@
+//! The log of roll calls. Each round puts a batch of traces to every host, and each host has a cursor in the log.
+//!
+//! The log is also the watch for late work. A host that was away gets the rounds that it missed, and a new pool gets
+//! those of the last horizon, newest first. Each then pins what it holds of them, and watches the rest.
+
+use std::collections::VecDeque;
+
+use backtrail_model::{Class, Fingerprint, Ticket};
+use backtrail_proof::RollCall as Tally;
+use backtrail_wire::link::{HOLD_MS, RollAnswer, RollCall, ToAgent};
+use bytes::Bytes;
+
+use super::Fleet;
+use crate::ids::HostIndex;
+use crate::time::{DELIVERY, HORIZON, Time, halved_to, millis, next_beat};
+
+/// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds.
+const INTERVALS: (Time, Time) = (millis(10), millis(200));
+/// A host gets no further round while this much is unanswered, so that a replay leaves room for asks.
+const MOST_BYTES_UNANSWERED: usize = 1 << 20;
+/// What a round counts for besides its fingerprints: about an agent's work to answer an empty one.
+const ROUND_BYTES: usize = 4 << 10;
+/// Five minutes, the time for a silent host to leave the roster, of a storm in which every trace has an open edge.
+const MOST_LOGGED_BYTES: usize = 300 * 75_000 * Fingerprint::BYTES;
+
+/// A trace for the next round. With a ticket it is asked about, and without one it is only held.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entrant {
+    pub fingerprint: Fingerprint,
+    pub class: Class,
+    pub ticket: Option<Ticket>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Round {
+    pub asked_at: Time,
+    call: RollCall,
+    /// Those of the traces asked about, in order, until no seal can be waiting for the round.
+    tickets: Vec<Ticket>,
+    /// Likewise. A round that was called without the roster has none.
+    pub tally: Option<Box<Tally>>,
+    /// Every host has answered, or is not worth waiting for.
+    pub is_settled: bool,
+    /// The least time for which a host that has answered will watch.
+    pub watch: Time,
+}
+
+impl Round {
+    fn bytes(&self) -> usize {
+        self.call.asked.iter().chain(&self.call.held).map(Bytes::len).sum()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Rounds {
+    /// The number of the first of `log`. The round being filled follows the last.
+    first: u64,
+    log: VecDeque<Round>,
+    bytes: usize,
+    /// The rounds before these numbers have given up their tallies, and have settled.
+    tallied_from: u64,
+    unsettled_from: u64,
+    filling: Vec<Entrant>,
+    next_at: Time,
+    /// Hosts that hold a trace of a round, for the caller to take.
+    pub hits: Vec<(HostIndex, u32, Ticket)>,
+}
+
+impl Rounds {
+    pub(crate) fn next_number(&self) -> u64 {
+        self.first + self.log.len() as u64
+    }
+
+    pub(crate) fn enter(&mut self, entrant: Entrant) {
+        self.filling.push(entrant);
+    }
+
+    /// `None` if it is still being filled, or has been forgotten.
+    pub(crate) fn get(&self, number: u64) -> Option<&Round> {
+        self.log.get(number.checked_sub(self.first)? as usize)
+    }
+
+    fn get_mut(&mut self, number: u64) -> Option<&mut Round> {
+        self.log.get_mut(number.checked_sub(self.first)? as usize)
+    }
+
+    pub(crate) fn interval(fleet: &Fleet) -> Time {
+        halved_to(INTERVALS.1, (fleet.len() as Time * 100).max(INTERVALS.0))
+    }
+
+    /// Starts the next round if it is due, and adds the traces of rounds that have settled to `woken`.
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time, woken: &mut Vec<Ticket>) {
+        let is_due = now >= std::mem::replace(&mut self.next_at, next_beat(now, Self::interval(fleet)));
+        if is_due && !self.filling.is_empty() {
+            self.start(fleet, now);
+        }
+        self.settle(fleet, now, woken);
+    }
+
+    fn start(&mut self, fleet: &mut Fleet, now: Time) {
+        let (number, mut tickets) = (self.next_number(), Vec::new());
+        let (mut asked, mut held): ([Vec<u8>; 3], [Vec<u8>; 3]) = Default::default();
+        self.filling.sort_by_key(|entrant| entrant.class);
+        for Entrant { fingerprint, class, ticket } in self.filling.drain(..) {
+            fingerprint.append_to(&mut if ticket.is_some() { &mut asked } else { &mut held }[class as usize]);
+            tickets.extend(ticket);
+        }
+        let has_tally = fleet.roster_version != 0 && !tickets.is_empty();
+        let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
+        let call = RollCall { round: number, asked: asked.map(Bytes::from), held: held.map(Bytes::from) };
+        let round = Round { asked_at: now, call, tickets, tally, is_settled: false, watch: HORIZON };
+        self.bytes += round.bytes();
+        self.log.push_back(round);
+        for index in fleet.indices() {
+            fleet[index].rounds_unsent.insert(number);
+            self.catch_up(fleet, index, now);
+        }
+    }
+
+    /// A round waits for no host that is silent, or that still owes an overdue round. So a dead or slow host costs
+    /// other traces one wait, and not one in every round.
+    fn settle(&mut self, fleet: &Fleet, now: Time, woken: &mut Vec<Ticket>) {
+        for number in self.unsettled_from..self.next_number() {
+            let Some(round) = self.get(number).filter(|round| !round.is_settled) else { continue };
+            let recent = self.log.iter().rev().take((self.next_number() - self.tallied_from) as usize);
+            let mut overdue = recent.filter(|round| fleet.is_overdue(round.asked_at, now));
+            let overdue = overdue.find_map(|round| round.tally.as_deref());
+            let is_given_up = |id| {
+                overdue.is_some_and(|tally| tally.awaits(id))
+                    || fleet.get(id).is_none_or(|host| fleet.is_silent(host, now))
+            };
+            if fleet.is_overdue(round.asked_at, now)
+                || round.tally.as_ref().is_none_or(|tally| tally.awaited().all(is_given_up))
+            {
+                woken.extend(&round.tickets);
+                self.log[(number - self.first) as usize].is_settled = true;
+            }
+        }
+        while self.get(self.unsettled_from).is_some_and(|round| round.is_settled) {
+            self.unsettled_from += 1;
+        }
+    }
+
+    /// Drops what no trace and no host can need any more.
+    pub(crate) fn trim(&mut self, fleet: &mut Fleet, now: Time) {
+        while let Some(round) = self.get_mut(self.tallied_from)
+            && round.is_settled
+            && now - round.asked_at > DELIVERY.max(2 * (fleet.overdue_at(now) - now))
+        {
+            (round.tally, round.tickets) = (None, Vec::new());
+            self.tallied_from += 1;
+        }
+        let cursors = fleet.iter().filter_map(|(_, host)| host.rounds_unsent.first().copied());
+        let needed_from = cursors.min().unwrap_or(u64::MAX);
+        while let Some(round) = self.log.front()
+            && self.first < self.tallied_from
+            && (self.bytes > MOST_LOGGED_BYTES || (self.first < needed_from && now - round.asked_at > HORIZON))
+        {
+            self.bytes -= round.bytes();
+            self.log.pop_front();
+            self.first += 1;
+        }
+        if needed_from < self.first {
+            fleet.hosts.iter_mut().for_each(|host| host.rounds_unsent = host.rounds_unsent.split_off(&self.first));
+        }
+    }
+
+    /// A new pool has heard of no trace, so it gets every round that is still watched.
+    pub(super) fn rewind(&self, fleet: &mut Fleet, index: HostIndex, now: Time) {
+        let watched = (self.first..).zip(&self.log).filter(|(_, round)| now - round.asked_at <= HORIZON);
+        fleet[index].rounds_unsent.extend(watched.map(|(number, _)| number));
+    }
+
+    /// Sends a host the rounds that it has not had, or answers them for one that has left.
+    pub(crate) fn catch_up(&mut self, fleet: &mut Fleet, index: HostIndex, now: Time) {
+        if fleet[index].departure.is_some() {
+            return self.answer_in_absence(fleet, index);
+        }
+        let Some(link) = &fleet[index].link else { return };
+        let mut unanswered: usize = link.rounds.iter().map(|&(_, bytes)| bytes).sum();
+        while unanswered < MOST_BYTES_UNANSWERED
+            && let Some(number) = fleet[index].rounds_unsent.pop_last()
+        {
+            let Some(round) = self.get(number) else { continue };
+            let mut call = Box::new(round.call.clone());
+            if now - round.asked_at > millis(HOLD_MS) / 3 {
+                // They have been renewed since, if they still wait.
+                call.held = Default::default();
+            }
+            unanswered += ROUND_BYTES + round.bytes();
+            fleet[index].link.iter_mut().for_each(|link| link.rounds.push_back((number, ROUND_BYTES + round.bytes())));
+            fleet.send(index, ToAgent::RollCall(call));
+        }
+    }
+
+    fn answer_in_absence(&mut self, fleet: &mut Fleet, index: HostIndex) {
+        let host = &mut fleet[index];
+        let unanswered = host.link.iter_mut().flat_map(|link| link.rounds.drain(..)).map(|(number, _)| number);
+        let numbers: Vec<u64> = unanswered.chain(std::mem::take(&mut host.rounds_unsent)).collect();
+        let Some(departure) = &host.departure else { return };
+        let held =
+            departure.farewell.as_ref().map_or(&[][..], |(held, _)| held.as_chunks::<{ Fingerprint::BYTES }>().0);
+        let is_held =
+            |wanted| held.binary_search_by_key(&Some(wanted), |one| Fingerprint::read_all(one).next()).is_ok();
+        for place in numbers.into_iter().filter_map(|number| number.checked_sub(self.first)) {
+            let Round { call, tickets, tally: Some(tally), .. } = &mut self.log[place as usize] else { continue };
+            if !held.is_empty() {
+                let asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch)).zip(&*tickets);
+                let hits = asked.filter(|&(fingerprint, _)| is_held(fingerprint));
+                self.hits.extend(hits.map(|(_, &ticket)| (index, host.info.epoch.tag(), ticket)));
+            }
+            tally.hear(host.id, host.answer_in_absence(departure));
+        }
+    }
+
+    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {
+        let host = &mut fleet[index];
+        let Some(link) = &mut host.link else { return };
+        if link.rounds.pop_front_if(|(number, _)| *number == answer.round).is_none() {
+            return;
+        }
+        if let Some(round) = answer.round.checked_sub(self.first).and_then(|place| self.log.get_mut(place as usize)) {
+            let tickets = answer.hits.iter().filter_map(|&place| round.tickets.get(place as usize));
+            self.hits.extend(tickets.map(|&ticket| (index, host.info.epoch.tag(), ticket)));
+            round.watch = round.watch.min(millis(answer.watch_ms));
+            round.tally.iter_mut().for_each(|tally| tally.hear(host.id, host.answer(answer.losses, now)));
+        }
+        self.catch_up(fleet, index, now);
+    }
+}

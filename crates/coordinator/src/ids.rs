@@ -1,0 +1,21 @@
+//! How a coordinator numbers its links, hosts and traces.
+
+use backtrail_model::{Ticket, TraceId};
+
+/// One connection from an agent. The caller numbers them, and never uses a number twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// A host's place in the fleet's table.
+pub(crate) type HostIndex = u32;
+
+/// The traces are split into this many parts, which can take their turns side by side.
+pub(crate) const PARTS: usize = 4;
+
+pub(crate) fn part_of_ticket(ticket: Ticket) -> usize {
+    ticket.0 as usize % PARTS
+}
+
+pub(crate) fn part_of_trace(trace: TraceId) -> usize {
+    (trace.spread(0) >> 32) as usize % PARTS
+}

@@ -1,0 +1,71 @@
+//! What an operator can choose.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use backtrail_model::{ClusterKey, Text};
+use backtrail_proof::Sent;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub name: Text,
+    pub cluster_key: ClusterKey,
+    /// Drawn at random for each process. It names this coordinator's attempts.
+    pub sealer: u64,
+    /// The span bytes that it may hold. Past this, traces wait pinned on their hosts.
+    pub memory: u64,
+    /// Traces being collected or waiting their turn; about 3 kB each, apart from their spans.
+    pub max_traces: usize,
+    /// How long to wait for a hop that a trail shows, in case a stock SDK that has never exported holds its span.
+    pub export_delay: Duration,
+    pub routes: Vec<Route>,
+    pub merger: backtrail_rules::MergerConfig,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            name: "coordinator".into(),
+            cluster_key: ClusterKey::default(),
+            sealer: 0,
+            memory: 2 << 30,
+            max_traces: 500_000,
+            export_delay: Duration::from_secs(6),
+            routes: Vec::new(),
+            merger: backtrail_rules::MergerConfig::default(),
+        }
+    }
+}
+
+/// An operator's word that a service is reached only by calls that name it, or that dial this address.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub service: Text,
+    /// With no port, it stands for every port.
+    pub address: Option<Text>,
+}
+
+impl Route {
+    /// A call that says nothing of its receiver may be on any route.
+    pub(crate) fn may_carry(&self, call: &Sent) -> bool {
+        let Some(target) = call.target.as_deref().filter(|to| !(to.service.is_empty() && to.dialled.is_empty())) else {
+            return true;
+        };
+        let without_port = target.dialled.rsplit_once(':').map_or("", |(host, _)| host);
+        let is_dialled =
+            |address: &Text| [&*target.dialled, without_port].iter().any(|name| address.eq_ignore_ascii_case(name));
+        target.service == self.service || self.address.as_ref().is_some_and(is_dialled)
+    }
+}
+
+impl FromStr for Route {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (service, address) = text.split_once('=').map_or((text, None), |(service, to)| (service, Some(to.trim())));
+        if service.trim().is_empty() || address == Some("") {
+            return Err("give SERVICE or SERVICE=ADDRESS, as in billing=billing.internal:8080");
+        }
+        Ok(Self { service: service.trim().into(), address: address.map(Into::into) })
+    }
+}

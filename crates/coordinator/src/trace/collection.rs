@@ -1,0 +1,348 @@
+//! One trace being collected: what arrives for it. [`super::decide`] chooses what happens next.
+
+use backtrail_digest::Digest;
+use backtrail_model::fetch::{fetch, fetch_end};
+use backtrail_model::{Attempt, Cause, Class, Crumb, HostId, TraceId, Trigger};
+use backtrail_proof::{Call, Facts, Visit, VisitId};
+use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::StoreRequest;
+
+use super::grants::FIRST_ALLOWANCE;
+use super::seal::Sealed;
+use super::skeleton::Base;
+use super::spool::{CHUNK_BYTES, Spool};
+use super::triggers::Triggers;
+use super::walk::{Stream, Walk};
+use super::{Common, Shared, USUAL};
+use crate::admission::Place;
+use crate::ids::HostIndex;
+use crate::intake::{Arrival, Contents};
+use crate::time::{NEVER, SILENCE, Time, millis};
+
+/// The limits of one trace, over all its revisions.
+const MAX_TRACE_BYTES: u64 = 8 << 30;
+const MAX_FACTS: usize = 8_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Waiting its turn, pinned by its fingerprint.
+    Queued(Place),
+    /// Waiting for the store to say what it has of the trace. No further bytes are asked for meanwhile.
+    Reading,
+    Collecting,
+    Sealing,
+}
+
+/// What a collection counts for in the limit on work in hand, in span bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Charge {
+    pub all: u64,
+    /// The part of it that was granted beyond the first allowances.
+    pub bulk: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Collection {
+    pub trace: TraceId,
+    pub attempt: Attempt,
+    pub phase: Phase,
+    /// When an agent got the trigger, and when the trace's turn came.
+    pub fired_at: Time,
+    pub started_at: Time,
+    /// No later than the oldest record that is known of was written.
+    pub(super) born_at: Time,
+    pub triggers: Triggers,
+    pub walk: Walk,
+    pub(super) facts: Facts,
+    /// The facts' weight when they were last judged, and when it last grew.
+    pub(super) weight: u64,
+    pub(super) changed_at: Time,
+    /// When records last came, and from which host.
+    pub(super) last_records: Option<(Time, HostIndex)>,
+    pub(super) digest: Digest,
+    pub spool: Spool,
+    /// Sorted visits whose spans need not be kept again.
+    pub(super) whole: Vec<VisitId>,
+    pub base: Option<Box<Base>>,
+    /// Something shows that the store has a revision.
+    pub is_known_stored: bool,
+    /// When the store was last asked what it has.
+    pub read_at: Option<Time>,
+    /// Judge the trace again even if nothing new has arrived.
+    pub is_recheck: bool,
+    pub is_over_limit: bool,
+    /// A host gave up its pin while the seal was in flight. Its stream has ended, so no further seal can be made.
+    pub has_lost_pin: bool,
+    /// The last round that the trace was asked about in.
+    pub(super) round: Option<u64>,
+    /// The rounds that it has been in since the last call.
+    pub(super) closing_rounds: u8,
+    /// When its pins must next be made or renewed, if it is still waiting then.
+    pub(super) hold_at: Time,
+    /// No verdict can change what is done before this visit ends or this time comes.
+    pub(super) awaited: Option<(VisitId, Time)>,
+    pub sealed: Sealed,
+    pub charge: Charge,
+    /// It is in its part's line for grants.
+    pub is_in_line: bool,
+    pub wake_at: Time,
+    pub is_dirty: bool,
+    /// The last decision was to wait for pieces, and set a timer.
+    pub(super) was_pulling: bool,
+    /// The asks that no piece has answered yet, on any link.
+    asks_open: u32,
+}
+
+impl Collection {
+    pub(crate) fn new(trace: TraceId, attempt: Attempt, place: Place, fired_at: Time) -> Self {
+        Self {
+            trace,
+            attempt,
+            phase: Phase::Queued(place),
+            fired_at,
+            started_at: NEVER,
+            born_at: fired_at,
+            triggers: Triggers::new(),
+            walk: Walk::default(),
+            facts: Facts::default(),
+            weight: 0,
+            changed_at: place.since,
+            last_records: None,
+            digest: Digest::default(),
+            spool: Spool::default(),
+            whole: Vec::new(),
+            base: None,
+            is_known_stored: false,
+            read_at: None,
+            is_recheck: false,
+            is_over_limit: false,
+            has_lost_pin: false,
+            round: None,
+            closing_rounds: 0,
+            hold_at: fired_at,
+            awaited: None,
+            sealed: Sealed::default(),
+            charge: Charge::default(),
+            is_in_line: false,
+            wake_at: NEVER,
+            is_dirty: false,
+            was_pulling: false,
+            asks_open: 0,
+        }
+    }
+
+    /// The trace's turn has come.
+    pub(crate) fn start(&mut self, shared: &mut Shared) {
+        assert!(matches!(self.phase, Phase::Queued(_)), "a collection starts once");
+        (self.phase, self.started_at) = (Phase::Collecting, shared.now);
+        self.facts.visits.reserve(USUAL);
+        self.facts.calls.reserve(USUAL);
+        if self.is_known_stored || self.triggers.first.is_none() {
+            self.read_store(shared);
+        }
+    }
+
+    pub(crate) fn read_store(&mut self, shared: &mut Shared) {
+        (self.phase, self.read_at) = (Phase::Reading, Some(shared.now));
+        shared.output.to_store.push(StoreRequest::Prior { trace: self.trace, ticket: self.attempt.ticket });
+    }
+
+    pub(crate) fn add_trigger(&mut self, trigger: Trigger, cause: Cause, shared: &mut Shared) {
+        self.triggers.first.get_or_insert(trigger);
+        self.triggers.class = self.triggers.class.max(trigger.class);
+        self.triggers.unplaced.push((trigger, cause));
+        self.place_triggers(shared);
+    }
+
+    /// A rule's trigger shows its origin's part in the request, whoever passed it on. A manual one may be for any ID.
+    pub(super) fn place_triggers(&mut self, shared: &mut Shared) {
+        let fleet = &shared.common().fleet;
+        while let Some((trigger, cause)) = self.triggers.unplaced.pop_if(|(trigger, _)| {
+            trigger.id.host == HostId::API || fleet.find(trigger.id.host).is_some() || fleet.roster_version != 0
+        }) {
+            self.triggers.list(trigger, cause, fleet);
+            if let Some(origin) = fleet.find(trigger.id.host).filter(|_| trigger.class != Class::Manual) {
+                self.stream(origin, shared).lead.name(trigger.id.epoch.tag());
+                self.visit(origin, shared);
+            }
+        }
+    }
+
+    pub(super) fn stream(&mut self, index: HostIndex, shared: &Shared) -> &mut Stream {
+        let id = shared.fleet[index].id;
+        let stream = self.walk.entry(index, id);
+        stream.is_stored |= self.base.as_ref().is_some_and(|base| base.has_host(id));
+        stream
+    }
+
+    /// An offer is answered with an ask, at the next decision, even while the trace waits. Otherwise it would be repeated.
+    pub(crate) fn offered_by(&mut self, index: HostIndex, holds_records: bool, shared: &mut Shared) {
+        let host = &shared.common().fleet[index];
+        let stream = self.stream(index, shared);
+        // An open stream brings what is new unasked, so an offer on it says nothing more.
+        if holds_records && !stream.is_subscribed(host) {
+            stream.lead.claim(host.info.epoch.tag());
+        }
+        // An ask that is still on its way will do. Another would keep a slow host owing for ever.
+        stream.is_offering |= !(stream.is_subscribed(host) && stream.asks_open() > 0);
+        stream.is_wanted = true;
+    }
+
+    /// A pool says at a roll call that it holds records which it has not sent.
+    pub(crate) fn hit(&mut self, index: HostIndex, epoch_tag: u32, shared: &mut Shared) {
+        let host = &shared.common().fleet[index];
+        let stream = self.stream(index, shared);
+        stream.lead.claim(epoch_tag);
+        stream.make_due();
+        stream.is_wanted = true;
+        if !(stream.is_subscribed(host) && stream.asks_open() > 0) {
+            self.ask(index, shared);
+        }
+    }
+
+    /// What the trace waits for may have changed.
+    pub(crate) fn stop_awaiting(&mut self) {
+        self.awaited = None;
+    }
+
+    /// Asks a host, or asks it again. One with no link is asked when it has one.
+    pub(super) fn ask(&mut self, index: HostIndex, shared: &mut Shared) {
+        let host = &shared.common().fleet[index];
+        let allowance = if matches!(self.phase, Phase::Collecting | Phase::Sealing) { FIRST_ALLOWANCE } else { 0 };
+        let Some(trigger) = self.triggers.first.filter(|_| host.link.is_some()) else { return };
+        let stream = self.stream(index, shared);
+        let (is_second_stream, before) = (![0, host.generation].contains(&stream.generation), stream.asks_open());
+        stream.count_ask(host, allowance);
+        self.asks_open = stream.asks_open() + self.asks_open - before;
+        shared.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger, allowance });
+        if is_second_stream {
+            self.facts.tidy();
+            self.whole = self.facts.whole_visits();
+        }
+    }
+
+    /// Asks each host whose offer has no answer yet. Once the trace's turn has come, it also asks each wanted host that
+    /// has no stream which may send.
+    pub(super) fn ask_wanted(&mut self, shared: &mut Shared) {
+        let is_unasked = |stream: &&Stream| {
+            let host = &shared.fleet[stream.host];
+            let may_send = stream.is_subscribed(host) && stream.allowed > 0;
+            host.link.is_some()
+                && (stream.is_offering || (stream.is_wanted && !may_send && self.phase == Phase::Collecting))
+        };
+        let hosts: Vec<HostIndex> = self.walk.iter().filter(is_unasked).map(|stream| stream.host).collect();
+        hosts.into_iter().for_each(|host| self.ask(host, shared));
+    }
+
+    pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
+        for &crumb in crumbs {
+            if !self.walk.has_followed(crumb)
+                && let Some(index) = shared.fleet.find(crumb.host)
+            {
+                self.stream(index, shared).lead.name(crumb.epoch_tag);
+                self.visit(index, shared);
+            }
+        }
+    }
+
+    /// Adds a host to the walk, unless a stored revision has its piece: then only an obligation brings it in.
+    fn visit(&mut self, index: HostIndex, shared: &mut Shared) {
+        let stream = self.stream(index, shared);
+        if !stream.is_stored
+            && !std::mem::replace(&mut stream.is_wanted, true)
+            && matches!(self.phase, Phase::Collecting | Phase::Sealing)
+        {
+            self.ask(index, shared);
+        }
+    }
+
+    /// Returns whether the trace should be looked at. Most pieces are not a trace's last.
+    pub(crate) fn add_piece(
+        &mut self,
+        index: HostIndex,
+        piece: Arrival,
+        contents: &mut Contents,
+        shared: &mut Shared,
+    ) -> bool {
+        let Common { fleet, now, .. } = shared.common();
+        let host = &fleet[index];
+        let Some(stream) = self.walk.get_mut(index).filter(|stream| stream.is_subscribed(host)) else { return false };
+        if self.is_over_limit {
+            return false;
+        }
+        let (before, epoch_tag) = (stream.asks_open(), host.info.epoch.tag());
+        stream.count_piece(&piece, epoch_tag);
+        self.asks_open = self.asks_open + stream.asks_open() - before;
+        self.is_known_stored |= piece.is_stored;
+        if let Some(began_at_ms) = piece.began_at_ms {
+            // A loose span reaches its host only once it has ended, and has waited in an exporter.
+            let unseen =
+                if piece.longest_loose_ms > 0 { millis(piece.longest_loose_ms) + host.export_delay() } else { 0 };
+            let began_at = host.clock.earliest(began_at_ms, *now) - unseen;
+            // Dating the stored records again, a little differently, must not undo the stored search.
+            if self.base.is_none() || began_at < self.born_at - SILENCE {
+                self.born_at = self.born_at.min(began_at);
+            }
+        }
+        if piece.record_bytes > 0 {
+            self.last_records = Some((*now, index));
+        }
+        let visits = &contents.visits[piece.visits.range()];
+        self.awaited.take_if(|(id, _)| {
+            visits.iter().any(|visit| visit.id == *id && (visit.end.is_some() || visit.has_crashed))
+        });
+        self.facts.visits.extend(visits.iter().map(|visit| Visit { stream: host.generation, epoch_tag, ..*visit }));
+        self.facts.marks.extend_from_slice(&contents.marks[piece.marks.range()]);
+        self.digest.merge(piece.digest);
+        for (visit, group) in contents.spans[piece.spans.range()].iter_mut().filter_map(Option::take) {
+            if let Some(group) = Base::unstored(self.base.as_deref(), &self.whole, visit, group) {
+                self.spool.push(visit, group, shared);
+            }
+        }
+        self.follow(&contents.crumbs[piece.crumbs.range()], shared);
+        for call in &mut contents.calls[piece.calls.range()] {
+            let unanswered = call.sent.as_ref().filter(|_| call.reply.is_none_or(|reply| reply.replier.is_none()));
+            if let Some(host) = unanswered.and_then(|sent| fleet.dialled_by(sent)) {
+                self.visit(host, shared);
+            }
+            self.facts.calls.push(Call { sent: call.sent.take(), ..*call });
+        }
+        self.is_over_limit = self.bytes() > MAX_TRACE_BYTES || self.facts.len() > MAX_FACTS;
+        if self.spool.buffered >= CHUNK_BYTES {
+            self.spill(shared);
+        }
+        !(self.was_pulling && self.asks_open > 0) || piece.left > 0 || piece.is_stored || self.is_over_limit
+    }
+
+    /// Span bytes in this collection and in the revisions before it.
+    pub(super) fn bytes(&self) -> u64 {
+        self.spool.total + self.base.as_ref().map_or(0, |base| base.bytes)
+    }
+
+    pub(crate) fn spill(&mut self, shared: &mut Shared) {
+        if self.phase == Phase::Collecting && self.spool.buffered > 0 {
+            self.spool.spill(self.trace, self.attempt, self.triggers.class, shared);
+        }
+    }
+
+    pub(crate) fn fetch_for_piece(&self, host: HostIndex) {
+        self.walk.get(host).inspect(|&stream| fetch(stream));
+        self.walk.fetch_end();
+        fetch_end(&self.facts.visits);
+        fetch_end(&self.facts.calls);
+        self.spool.fetch_ends();
+    }
+
+    pub(crate) fn fetch_for_decision(&self) {
+        fetch(self.walk.iter().as_slice());
+        fetch(&self.facts.visits[..]);
+        fetch(&self.facts.calls[..]);
+        fetch(&self.triggers.notes[..]);
+    }
+
+    pub(crate) fn fetch_for_end(&self) {
+        fetch(self.walk.iter().as_slice());
+        fetch(&self.facts.calls[..]);
+        self.spool.lent_to.as_deref().inspect(|&seal| fetch(seal));
+    }
+}

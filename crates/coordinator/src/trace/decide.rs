@@ -1,0 +1,252 @@
+//! What a collection does next: wait, call the roll, or seal.
+//!
+//! ```text
+//! trigger      WALK_LIMIT                                    LAST_CALL        DEADLINE
+//!    │ walk        │ every host is asked, which pins            │ last roll call   │
+//!    ├─────────────┼────────────────────────────────────────────┼──────────────────┤
+//!    seal as soon as no obligation is open, or every open one has expired and a roll call has followed
+//! ```
+//!
+//! Only records that a live host already holds can take a seal past the deadline: they are never cut off.
+
+use backtrail_model::{Class, HostId, RefusalReason};
+use backtrail_proof::{Case, Obligation, RollCall, Sent, Since, Verdict};
+use backtrail_wire::link::{HOLD_MS, ToAgent};
+
+use super::collection::{Collection, Phase};
+use super::reasons::{Finding, Reasons};
+use super::{Common, Effect, Shared};
+use crate::fleet::{Entrant, Round};
+use crate::ids::HostIndex;
+use crate::time::{DELIVERY, HORIZON, LAST_CALL, LONG_AGO, NEVER, SILENCE, Time, WALK_LIMIT, millis};
+
+/// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
+const HOLD_AFTER: Time = WALK_LIMIT / 2;
+/// The rounds after the last call: one for what is there, and one more if that brought the end of the request.
+const MOST_CLOSING_ROUNDS: u8 = 2;
+
+pub(crate) enum Next {
+    /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
+    Work(Time),
+    /// It waits for its turn, its request, a roll call or a silent host.
+    Wait(Time),
+    /// The stored revision already has all that was found.
+    Unchanged,
+    Refuse(RefusalReason),
+}
+
+/// Where the trace's last roll call stands.
+enum Roll<'a> {
+    /// There has been none, or none that proves anything.
+    None,
+    Pending,
+    Settled(&'a RollCall),
+}
+
+impl Collection {
+    pub(crate) fn decide(&mut self, shared: &mut Shared) -> Next {
+        self.was_pulling = false;
+        self.place_triggers(shared);
+        if self.phase == Phase::Collecting && self.is_known_stored && self.read_at.is_none() {
+            self.read_store(shared);
+        }
+        self.ask_wanted(shared);
+        match self.phase {
+            Phase::Queued(_) => Next::Wait(self.keep_pinned(shared)),
+            Phase::Reading => Next::Work(self.keep_pinned(shared)),
+            Phase::Sealing => Next::Work(NEVER),
+            Phase::Collecting => self.collect(shared),
+        }
+    }
+
+    /// Bytes may be delayed, but pins may not. Returns when to do this again: soon at first, for the visits of a request
+    /// that is still running.
+    fn keep_pinned(&mut self, shared: &mut Shared) -> Time {
+        if self.triggers.notes.is_empty() && self.triggers.unplaced.is_empty() {
+            return NEVER;
+        }
+        let (now, due_at) = (shared.now, self.hold_at.max(self.fired_at + HOLD_AFTER));
+        if now < due_at {
+            return due_at;
+        }
+        let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
+        shared.defer(Effect::Roll(Entrant { fingerprint, class: self.triggers.class, ticket: None }));
+        shared.stats.held += 1;
+        self.hold_at = now + (8 * (now - self.fired_at)).min(millis(HOLD_MS) / 3);
+        self.hold_at
+    }
+
+    fn collect(&mut self, shared: &mut Shared) -> Next {
+        let (common, now) = (shared.common(), shared.now);
+        // A trace that was delayed or taken over still gets the time for its walk.
+        let last_call = (self.fired_at + LAST_CALL).max(self.started_at + WALK_LIMIT);
+        let has_roster = common.fleet.roster_version != 0;
+        if now >= last_call && self.closing_rounds == 0 && has_roster {
+            self.call_closing_roll(shared);
+        }
+        let pin_at = if self.round.is_some() { NEVER } else { self.pin_at() };
+        let look_at = if self.closing_rounds == 0 && now < last_call { last_call } else { NEVER }.min(now + SILENCE);
+        if let Some(silent_at) = self.pull(shared) {
+            self.was_pulling = true;
+            return Next::Work(self.pin_by(pin_at, shared).min(look_at).min(silent_at));
+        }
+        if let Some((_, until)) = self.awaited.filter(|&(_, until)| now < until && !self.is_over_limit) {
+            return Next::Wait(until);
+        }
+        self.weigh();
+        if self.base.as_ref().is_some_and(|base| self.weight <= base.weight) && !self.is_recheck {
+            return self.seal(None, shared);
+        }
+        let roll = self.roll(common);
+        let tally = if let Roll::Settled(tally) = roll { Some(tally) } else { None };
+        let verdict = self.judge(tally, common);
+        // Whoever triggers a stored trace by hand wants it looked for again.
+        let is_sought = !self.triggers.manual.is_empty() && verdict.search.is_some() && tally.is_none();
+        if (verdict.open.is_empty() && !is_sought) || (self.is_over_limit && has_roster) {
+            return self.seal(Some((verdict, tally)), shared);
+        }
+        if self.ask_named_hosts(&verdict, shared) && self.closing_rounds == 0 {
+            return Next::Work(self.pin_by(pin_at, shared).min(look_at));
+        }
+        if matches!(roll, Roll::Pending) || !has_roster {
+            return Next::Wait(self.pin_by(pin_at, shared).min(look_at));
+        }
+        let findings = Reasons::new(self, &verdict, tally, common).findings();
+        let expiry = findings.iter().map(|finding| finding.expiry).max().unwrap_or(LONG_AGO).min(last_call);
+        let running = running_visit(&findings);
+        if now < expiry && self.closing_rounds == 0 {
+            let until = self.pin_by(pin_at, shared).min(look_at).min(expiry);
+            // A running request's records stream in all the while, and a verdict on each would cost more than the rest.
+            self.awaited = running.map(|visit| (visit, until));
+            return Next::Wait(until);
+        }
+        let is_fresh = tally.is_some_and(|tally| tally.asked_at() >= self.changed_at.max(expiry.min(now)));
+        match self.closing_rounds {
+            0 if !is_fresh => self.call_roll(shared),
+            _ if tally.is_none() => self.call_roll(shared),
+            1..MOST_CLOSING_ROUNDS if running.is_none() && verdict.open.contains(&Obligation::RollCall) => {
+                self.call_closing_roll(shared);
+            }
+            _ => return self.seal(Some((verdict, tally)), shared),
+        }
+        Next::Wait(look_at)
+    }
+
+    /// When the fleet is asked about a trace that is still not sealed. One that was held has its pins already.
+    fn pin_at(&self) -> Time {
+        let is_held = self.hold_at > self.fired_at;
+        WALK_LIMIT + if is_held { self.started_at } else { self.fired_at }
+    }
+
+    /// Calls the roll if the time has come. Returns when to look again for it.
+    fn pin_by(&mut self, pin_at: Time, shared: &mut Shared) -> Time {
+        if shared.now < pin_at {
+            return pin_at;
+        }
+        self.call_roll(shared);
+        NEVER
+    }
+
+    /// If a host that answers owes records that the seal waits for, returns when it may have fallen silent.
+    fn pull(&self, shared: &mut Shared) -> Option<Time> {
+        let Common { fleet, now, .. } = shared.common();
+        let mut silent_at = None;
+        for stream in self.walk.iter().filter(|stream| stream.owes() && (self.closing_rounds == 0 || stream.is_due())) {
+            let host = &fleet[stream.host];
+            if stream.is_subscribed(host) && !fleet.is_silent(host, *now) && !self.is_over_limit {
+                // A host that stops while it owes no pong would never count as silent.
+                if host.is_idle_since(now - SILENCE / 2) {
+                    shared.send(stream.host, ToAgent::Ping);
+                }
+                silent_at = silent_at.max(Some(fleet.overdue_at(host.quiet_since().unwrap_or(*now))));
+            }
+        }
+        silent_at
+    }
+
+    pub(super) fn weigh(&mut self) {
+        self.facts.tidy();
+        let weight = self.facts.weight();
+        if weight > self.weight {
+            self.changed_at = self.changed_at.max(self.last_records.map_or(LONG_AGO, |(at, _)| at));
+        }
+        self.weight = weight;
+    }
+
+    pub(super) fn last_round<'a>(&self, common: &'a Common) -> Option<&'a Round> {
+        common.rounds.get(self.round?)
+    }
+
+    fn roll<'a>(&self, common: &'a Common) -> Roll<'a> {
+        match self.last_round(common) {
+            None if self.round == Some(common.rounds.next_number()) => Roll::Pending,
+            Some(Round { is_settled: false, .. }) => Roll::Pending,
+            Some(Round { tally: Some(tally), .. }) => Roll::Settled(tally),
+            _ => Roll::None,
+        }
+    }
+
+    pub(super) fn judge(&self, roll: Option<&RollCall>, common: &Common) -> Verdict {
+        let is_off_route = |id: HostId, calls: &[&Sent]| {
+            let services = common.fleet.get(id).map_or(&[][..], |host| &host.stock_services);
+            let is_avoided = |service| {
+                let mut routes = common.settings.routes.iter().filter(|route| route.service == service).peekable();
+                routes.peek().is_some() && !routes.any(|route| calls.iter().any(|call| route.may_carry(call)))
+            };
+            !services.is_empty() && services.iter().all(is_avoided)
+        };
+        let case = Case {
+            facts: &self.facts,
+            changed_at: self.changed_at,
+            born_at: self.born_at,
+            // A parent that is not here may be as old as any host's history. A busy host forgets sooner than that, so for
+            // what it has forgotten the margin is the least history in which a trace can be delivered at all.
+            before_birth: Since { lost: self.born_at - HORIZON, forgot: self.born_at - DELIVERY },
+            earlier: self.base.as_ref().and_then(|base| base.search.as_ref()),
+            roll,
+            is_off_route: &is_off_route,
+        };
+        let strays = self.base.iter().flat_map(|base| &base.stray_leads);
+        case.judge(self.walk.iter().map(|stream| &stream.lead).chain(strays))
+    }
+
+    /// No live host is blamed without having been asked. Returns whether there is an answer to wait for.
+    fn ask_named_hosts(&mut self, verdict: &Verdict, shared: &mut Shared) -> bool {
+        let fleet = &shared.common().fleet;
+        let named = |obligation: &Obligation| match obligation {
+            Obligation::Receiver { sent, replier: None, .. } => fleet.dialled_by(sent),
+            _ => fleet.find(obligation.named_host()?),
+        };
+        let mut has_asked = false;
+        for index in verdict.open.iter().filter_map(named).collect::<Vec<HostIndex>>() {
+            if !std::mem::replace(&mut self.stream(index, shared).is_wanted, true) {
+                self.ask(index, shared);
+                has_asked |= fleet[index].link.is_some();
+            }
+        }
+        has_asked
+    }
+
+    fn call_closing_roll(&mut self, shared: &mut Shared) {
+        (self.closing_rounds, self.awaited) = (self.closing_rounds + 1, None);
+        self.walk.iter_mut().filter(|stream| stream.owes()).for_each(|stream| stream.make_due());
+        self.call_roll(shared);
+    }
+
+    fn call_roll(&mut self, shared: &mut Shared) {
+        let number = shared.rounds.next_number();
+        if self.round.replace(number) != Some(number) {
+            let (fingerprint, ticket) =
+                (shared.settings.cluster_key.fingerprint(self.trace), Some(self.attempt.ticket));
+            // Late work never takes the place of a trace that has no revision yet.
+            let class = if self.base.is_some() { Class::Slow } else { self.triggers.class };
+            shared.defer(Effect::Roll(Entrant { fingerprint, class, ticket }));
+            shared.stats.rolled += 1;
+        }
+    }
+}
+
+/// A visit that has not ended: the entry, if that is one.
+fn running_visit(findings: &[Finding]) -> Option<backtrail_proof::VisitId> {
+    findings.iter().filter_map(|finding| Some((finding.gap.parent_span != 0, finding.running?))).min().map(|(_, id)| id)
+}

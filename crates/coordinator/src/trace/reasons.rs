@@ -1,0 +1,322 @@
+//! Why each open obligation is open, in words, and until when waiting can still discharge it.
+//!
+//! This table cannot change a verdict: every list of open obligations gives at least one gap, and an empty one none.
+//!
+//! For a host that the evidence names, the first row that holds gives the reason.
+//!
+//! | the host | reason | expiry |
+//! | --- | --- | --- |
+//! | lost the pool that had the records, or left with it | `crashed` | at once |
+//! | has not answered | `unreachable` | when it has been silent for as long as a seal can wait |
+//! | evicted or dropped records in the request's time | `evicted` | at once |
+//! | none of these | `running`, or `unanswered` for a call | the last call |
+//!
+//! A host that nothing names is `unverified`. It is waited for only if it is live and has an exporter.
+
+use backtrail_model::{Crumb, Doubt, Gap, GapReason, HostId, Text};
+use backtrail_proof::{Answer, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
+use compact_str::format_compact;
+
+use super::Common;
+use super::collection::Collection;
+use crate::fleet::Host;
+use crate::time::{LAST_CALL, LONG_AGO, NEVER, Time};
+
+/// A revision lists at most this many gaps with the same host and reason.
+const MOST_ALIKE: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Finding {
+    /// Its host is filled in by [`Reasons::gaps`].
+    pub gap: Gap,
+    pub host: Option<HostId>,
+    pub expiry: Time,
+    /// The visit whose end it waits for.
+    pub running: Option<VisitId>,
+}
+
+fn finding(host: Option<HostId>, reason: GapReason, detail: impl Into<Text>, expiry: Time) -> Finding {
+    let gap = Gap { host: None, reason, cause: None, detail: detail.into(), parent_span: 0 };
+    Finding { gap, host, expiry, running: None }
+}
+
+fn doubt(host: Option<HostId>, cause: Doubt, detail: &'static str, expiry: Time) -> Finding {
+    let mut found = finding(host, GapReason::Unverified, Text::const_new(detail), expiry);
+    found.gap.cause = Some(cause);
+    found
+}
+
+pub(super) struct Reasons<'a> {
+    collection: &'a Collection,
+    verdict: &'a Verdict,
+    roll: Option<&'a RollCall>,
+    common: &'a Common,
+}
+
+impl<'a> Reasons<'a> {
+    pub(super) fn new(
+        collection: &'a Collection,
+        verdict: &'a Verdict,
+        roll: Option<&'a RollCall>,
+        common: &'a Common,
+    ) -> Self {
+        Self { collection, verdict, roll, common }
+    }
+
+    pub(super) fn findings(&self) -> Vec<Finding> {
+        // These say only that something is missing. A finding that says what, or where, makes them needless.
+        let is_vague = |obligation: &&Obligation| {
+            matches!(obligation, Obligation::Entry | Obligation::Span(_) | Obligation::RollCall)
+        };
+        let open = &self.verdict.open;
+        let mut findings: Vec<Finding> =
+            open.iter().filter(|open| !is_vague(open)).map(|open| self.explain(open)).collect();
+        let is_running = findings.iter().any(|found| found.gap.reason == GapReason::Running);
+        let is_explained = !findings.is_empty();
+        let is_needed = |open: &&Obligation| if **open == Obligation::RollCall { !is_running } else { !is_explained };
+        findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
+        assert_eq!(findings.is_empty(), open.is_empty(), "reasons cannot change a verdict");
+        findings
+    }
+
+    fn explain(&self, obligation: &Obligation) -> Finding {
+        let (fired_at, fleet) = (self.collection.fired_at, &self.common.fleet);
+        let exported_at =
+            |host| fired_at + fleet.get(host).filter(|host| host.link.is_some()).map_or(0, Host::export_delay);
+        match *obligation {
+            Obligation::Visit(visit) => {
+                let mut found = self.short_visit(&visit);
+                found.gap.parent_span = visit.begin.map_or(0, |begin| begin.parent_span);
+                found
+            }
+            Obligation::Receiver { caller, ref sent, is_answered, replier } => {
+                let mut found = self.missing_receiver(caller, sent, is_answered, replier);
+                found.gap.parent_span = sent.span;
+                found
+            }
+            Obligation::Caller(crumb) => self.missing_visit(crumb, "made a call, but has no record of it"),
+            Obligation::Named(crumb) => self.missing_visit(crumb, "served this request, but has no record of it"),
+            Obligation::Unread(crumb) => self.out_of_reach(crumb).unwrap_or_else(|| {
+                finding(Some(crumb.host), GapReason::Running, "recorded more as the trace was being sealed", NEVER)
+            }),
+            Obligation::Evicted(host) => {
+                finding(Some(host), GapReason::Evicted, "evicted records of this request", LONG_AGO)
+            }
+            Obligation::Counts(host) => {
+                doubt(Some(host), Doubt::NoCounts, "its SDK keeps no counts", exported_at(host))
+            }
+            Obligation::NoMore(host, cause @ Doubt::NoCounts) => doubt(
+                Some(host),
+                cause,
+                "has an SDK that keeps no counts; nothing shows that it served this request",
+                exported_at(host),
+            ),
+            Obligation::NoMore(host, cause) => {
+                let detail = match cause {
+                    Doubt::Crashed => "lost its pool about then; nothing shows that it served this request",
+                    Doubt::Evicted => "lost records about then; nothing shows that they were of this request",
+                    _ => "did not answer the roll call; nothing shows that it served this request",
+                };
+                doubt(Some(host), cause, detail, LONG_AGO)
+            }
+            Obligation::NoMoreFromStockSdks => {
+                let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
+                doubt(None, Doubt::NoCounts, detail, fired_at + fleet.export_delay())
+            }
+            Obligation::Entry => doubt(None, Doubt::NoCounts, "the request's entry was not found", LONG_AGO),
+            Obligation::Span(_) => {
+                let expiry = fired_at + self.common.settings.export_delay.as_micros() as Time;
+                doubt(None, Doubt::NoCounts, "a span inside this request was not found, and no host has it", expiry)
+            }
+            Obligation::RollCall => {
+                let host = self.collection.last_records.map(|(_, host)| fleet[host].id);
+                finding(host, GapReason::Running, "recorded more after the last roll call", LONG_AGO)
+            }
+        }
+    }
+
+    fn answer(&self, host: HostId) -> Option<&Answer> {
+        self.roll?.answer(host)
+    }
+
+    fn since(&self) -> Since {
+        self.verdict.search.as_ref().map_or(Since::at(self.collection.born_at), |search| search.since)
+    }
+
+    fn has_evicted(&self, host: HostId) -> bool {
+        let stream = self.common.fleet.find(host).and_then(|index| self.collection.walk.get(index));
+        stream.is_some_and(|stream| stream.has_evicted || stream.lead.has_evicted())
+    }
+
+    /// The first two rows of the table.
+    fn out_of_reach(&self, Crumb { host: id, epoch_tag }: Crumb) -> Option<Finding> {
+        let crashed = |detail| Some(finding(Some(id), GapReason::Crashed, Text::const_new(detail), LONG_AGO));
+        match self.common.fleet.get(id) {
+            Some(host) if host.has_lost(epoch_tag) => crashed("lost its pool, and its part of this request with it"),
+            Some(Host { departure: Some(departure), .. }) if departure.farewell.is_some() => {
+                crashed("left the fleet, and took its part of this request with it")
+            }
+            _ => self.unreachable(id),
+        }
+    }
+
+    fn unreachable(&self, id: HostId) -> Option<Finding> {
+        let Common { fleet, now, .. } = self.common;
+        let unreachable = |expiry| finding(Some(id), GapReason::Unreachable, "did not answer in time", expiry);
+        let Some(index) = fleet.find(id).filter(|&index| fleet[index].departure.is_none()) else {
+            return Some(unreachable(LONG_AGO));
+        };
+        let host = &fleet[index];
+        let is_away = host.link.is_none() || fleet.is_silent(host, *now);
+        let owes = self.collection.walk.get(index).is_none_or(|stream| stream.generation == 0 || stream.owes());
+        let has_answered = self.roll.map(|roll| !roll.awaits(id));
+        (has_answered == Some(false) || (is_away && (owes || has_answered.is_none())))
+            .then(|| unreachable(host.quiet_since().unwrap_or(*now) + LAST_CALL))
+    }
+
+    /// The third row. Records from a pool that is still there were not lost with an earlier one.
+    fn loss(&self, id: HostId, since: Since, pool: Option<u32>, detail: &'static str) -> Option<Finding> {
+        let loss = self.answer(id).and_then(|answer| match pool == Some(answer.epoch_tag) {
+            true => Answer { pool_lost_at: None, ..answer.clone() }.loss(since),
+            false => answer.loss(since),
+        });
+        match loss {
+            _ if self.has_evicted(id) => {
+                Some(finding(Some(id), GapReason::Evicted, "evicted records of this request", LONG_AGO))
+            }
+            Some(Doubt::Crashed) => {
+                Some(finding(Some(id), GapReason::Crashed, "lost its pool during this request", LONG_AGO))
+            }
+            Some(_) => Some(finding(Some(id), GapReason::Evicted, Text::const_new(detail), LONG_AGO)),
+            None => None,
+        }
+    }
+
+    /// Whether the host may yet get records from an exporter.
+    fn has_exporter(&self, id: HostId) -> bool {
+        self.common.fleet.get(id).is_some_and(|host| host.info.uncounted)
+    }
+
+    fn short_visit(&self, visit: &Visit) -> Finding {
+        let id = visit.id.host;
+        if visit.has_crashed {
+            return finding(Some(id), GapReason::Crashed, "its process died during the visit", LONG_AGO);
+        }
+        // A missing beginning may be of any age, and may have gone into an earlier pool.
+        let since = if visit.begin.is_some() { Since::at(self.collection.born_at) } else { self.since() };
+        let pool = visit.begin.filter(|_| !self.has_exporter(id)).map(|_| visit.epoch_tag);
+        let found = self.out_of_reach(Crumb { host: id, epoch_tag: visit.epoch_tag });
+        let found = found.or_else(|| self.loss(id, since, pool, "dropped records during the visit"));
+        let is_out_of_time = |host: &Host| self.common.now >= self.collection.changed_at + host.export_delay();
+        match (found, visit.end) {
+            // The rest of the visit may still come.
+            (Some(found), None) if found.gap.reason == GapReason::Evicted => Finding { expiry: NEVER, ..found },
+            (Some(found), _) => found,
+            (None, None) => Finding {
+                running: Some(visit.id),
+                ..finding(Some(id), GapReason::Running, "the visit had not ended", NEVER)
+            },
+            (None, Some(_)) if self.is_settled(id) && self.common.fleet.get(id).is_some_and(is_out_of_time) => {
+                finding(Some(id), GapReason::Evicted, "no longer has all of the visit's records", LONG_AGO)
+            }
+            (None, Some(_)) => {
+                finding(Some(id), GapReason::Running, "had yet to send some of the visit's records", NEVER)
+            }
+        }
+    }
+
+    /// Whether the host has been heard, and has sent all that it holds, since the latest fact.
+    fn is_settled(&self, id: HostId) -> bool {
+        let is_unread = |open: &Obligation| matches!(open, Obligation::Unread(crumb) if crumb.host == id);
+        self.roll.is_some_and(|roll| roll.asked_at() >= self.collection.changed_at)
+            && !self.verdict.open.iter().any(is_unread)
+    }
+
+    /// The visit that issued a crumb may be of any age, so where nothing else explains it any loss does.
+    fn missing_visit(&self, crumb: Crumb, detail: &'static str) -> Finding {
+        let (id, pool) = (crumb.host, Some(crumb.epoch_tag));
+        let is_final = self.is_settled(id) && !self.has_exporter(id);
+        let found = self.out_of_reach(crumb).or_else(|| self.loss(id, self.since(), pool, detail));
+        found
+            .or_else(|| self.loss(id, Since::at(LONG_AGO), pool, detail).filter(|_| is_final))
+            .unwrap_or_else(|| finding(Some(id), GapReason::Running, "had yet to send its visit", NEVER))
+    }
+
+    fn missing_receiver(&self, caller: HostId, sent: &Sent, is_answered: bool, replier: Option<Crumb>) -> Finding {
+        let fleet = &self.common.fleet;
+        let dialled = fleet.dialled_by(sent).map(|index| fleet[index].id);
+        let named = match replier.filter(|crumb| fleet.find(crumb.host).is_some()) {
+            Some(crumb) => {
+                // A cache can replay a reply, so a host that has lost nothing and has no such visit never had the call.
+                let found = self.missing_visit(crumb, "answered a call, but has no record of it");
+                let is_denied = self.is_settled(crumb.host) && !self.has_exporter(crumb.host);
+                Some(found).filter(|found| !(found.gap.reason == GapReason::Running && is_denied))
+            }
+            // A dialled host may never have had the call, so only a loss during the request is evidence against it.
+            None => dialled.and_then(|id| {
+                let since = Since::at(self.collection.born_at);
+                self.unreachable(id)
+                    .or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
+            }),
+        };
+        named.unwrap_or_else(|| {
+            let sort = if sent.is_message { "a message" } else { "a call" };
+            let target = match sent.target.as_deref().map_or(("", ""), |to| (to.service.as_str(), to.dialled.as_str()))
+            {
+                ("", "") => Text::default(),
+                (name, "") | ("", name) => format_compact!(" to {name}"),
+                (service, dialled) => format_compact!(" to {service} at {dialled}"),
+            };
+            let caller = fleet.get(caller).map_or("a departed host", |host| &host.info.name);
+            let detail = format_compact!("{caller} sent {sort}{target}, and no host that answered has it");
+            finding(dialled, GapReason::Unanswered, detail, if is_answered { LONG_AGO } else { NEVER })
+        })
+    }
+
+    /// The findings as a revision lists them.
+    pub(super) fn gaps(&self, findings: &[Finding]) -> Vec<Gap> {
+        let is_loss = |found: &&Finding| {
+            matches!(found.gap.reason, GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable)
+        };
+        let mut blamed: Vec<HostId> = findings.iter().filter(is_loss).filter_map(|found| found.host).collect();
+        blamed.sort_unstable();
+        let is_listed = |found: &&Finding| {
+            found.gap.reason != GapReason::Unverified
+                || found.host.is_none_or(|host| blamed.binary_search(&host).is_err())
+        };
+        let name = |id| Some(self.common.fleet.get(id)?.info.name.clone());
+        let gap = |found: &Finding| Gap { host: found.host.and_then(name), ..found.gap.clone() };
+        let mut all: Vec<Gap> = findings.iter().filter(is_listed).map(gap).collect();
+        fn sort(gap: &Gap) -> (GapReason, Option<Doubt>, &Option<Text>) {
+            (gap.reason, gap.cause, &gap.host)
+        }
+        all.sort_by(|a, b| (sort(a), a.parent_span).cmp(&(sort(b), b.parent_span)));
+        all.dedup_by(|a, b| (sort(a), a.parent_span) == (sort(b), b.parent_span));
+        let mut gaps = Vec::new();
+        for same_cause in all.chunk_by(|a, b| (a.reason, a.cause) == (b.reason, b.cause)) {
+            if same_cause[0].cause.is_some_and(|cause| cause != Doubt::NoCounts) && same_cause.len() > MOST_LISTED {
+                gaps.push(crowd(same_cause));
+            } else {
+                same_cause.chunk_by(|a, b| a.host == b.host).for_each(|alike| list_alike(alike, &mut gaps));
+            }
+        }
+        gaps.sort();
+        gaps
+    }
+}
+
+/// A zone's worth of gaps in every trace would overload the tier just when it is needed, so one gap names them all.
+fn crowd(doubts: &[Gap]) -> Gap {
+    let names: Vec<&str> = doubts.iter().filter_map(|gap| gap.host.as_deref()).collect();
+    let detail = format_compact!("each of {} hosts {}: {}", doubts.len(), doubts[0].detail, names.join(", "));
+    Gap { host: None, detail, ..doubts[0].clone() }
+}
+
+fn list_alike(alike: &[Gap], gaps: &mut Vec<Gap>) {
+    // A gap that has a place in the tree says all that one without it would.
+    let placed = &alike[usize::from(alike.len() > 1 && alike[0].parent_span == 0)..];
+    gaps.extend(placed.iter().take(MOST_ALIKE).cloned());
+    if let (Some(last), left @ 1..) = (gaps.last_mut(), placed.len().saturating_sub(MOST_ALIKE)) {
+        last.detail = format_compact!("{} (and {left} more like it)", last.detail);
+    }
+}

@@ -1,0 +1,176 @@
+//! Turning a verdict into a revision.
+
+use std::sync::Arc;
+
+use backtrail_model::{Class, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal};
+use backtrail_proof::{Lead, Obligation, RollCall, Verdict};
+use backtrail_store::shard::MAX_REVISIONS;
+use backtrail_wire::store::{Prior, StoreRequest};
+
+use super::collection::{Collection, Phase};
+use super::reasons::{Finding, Reasons};
+use super::skeleton::Head;
+use super::{Next, Shared};
+use crate::time::{HORIZON, NEVER, SILENCE, Time};
+
+/// What a seal in flight will have settled.
+#[derive(Debug, Default)]
+pub(crate) struct Sealed {
+    pub class: Option<Class>,
+    pub at: Time,
+    pub is_complete: bool,
+    pub is_partial: bool,
+    /// The trace is worth judging again when all the hosts of one of these lists are back.
+    pub absent: Vec<Box<[HostId]>>,
+}
+
+/// Whether the gap can close with no new record.
+pub(super) fn may_close(gap: &Gap) -> bool {
+    matches!(gap.reason, GapReason::Unreachable | GapReason::Running) || gap.cause == Some(Doubt::Unreachable)
+}
+
+/// Whether a verdict on the same spans is worth a revision: a gap that was open is settled, or a loss has come to light.
+fn is_news(gaps: &[Gap], stored: &[Gap]) -> bool {
+    let open = |gaps: &[Gap]| {
+        let count = |reason| gaps.iter().filter(|gap| gap.reason == reason && may_close(gap)).count();
+        [GapReason::Unreachable, GapReason::Running, GapReason::Unverified].map(count)
+    };
+    let is_new_loss = |gap: &Gap| gap.reason == GapReason::Evicted && !stored.iter().any(|old| old.host == gap.host);
+    (gaps.is_empty() && !stored.is_empty()) || open(gaps) < open(stored) || gaps.iter().any(is_new_loss)
+}
+
+fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
+    let silent = |reason| {
+        let found = findings.iter().filter(|found| found.gap.reason == reason && may_close(&found.gap));
+        let mut hosts: Vec<HostId> = found.filter_map(|found| found.host).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    };
+    let (named, mut unnamed) = (silent(GapReason::Unreachable), silent(GapReason::Unverified));
+    unnamed.retain(|host| named.binary_search(host).is_err());
+    let lists = named.into_iter().map(|host| Box::from([host])).chain([unnamed.into_boxed_slice()]);
+    lists.filter(|hosts| !hosts.is_empty()).collect()
+}
+
+impl Collection {
+    /// With no verdict, nothing has changed since the stored revision, unless it is the class.
+    pub(super) fn seal(&mut self, judged: Option<(Verdict, Option<&RollCall>)>, shared: &mut Shared) -> Next {
+        let common = shared.common();
+        let is_judged = judged.is_some();
+        let (verdict, roll) = judged.unwrap_or_else(|| (self.judge(None, common), None));
+        let reasons = Reasons::new(self, &verdict, roll, common);
+        let findings = reasons.findings();
+        let mut gaps = reasons.gaps(&findings);
+        if self.weight == 0 && self.base.is_none() {
+            if let Some(next) = self.nothing_found(&gaps, shared) {
+                return next;
+            }
+        } else if !self.spool.is_flushed() {
+            return Next::Work(NEVER);
+        }
+        self.is_over_limit |= self.base.as_ref().is_some_and(|base| base.revision + 1 >= MAX_REVISIONS);
+        gaps.extend(self.limits_reached());
+        self.sealed = Sealed { class: Some(self.triggers.class), at: shared.now, ..Sealed::default() };
+        self.sealed.absent = if is_judged { absent_hosts(&findings) } else { Vec::new() };
+        self.walk.iter_mut().for_each(|stream| stream.taken = stream.received);
+        match self
+            .base
+            .as_deref()
+            .filter(|base| self.weight <= base.weight && !(is_judged && is_news(&gaps, &base.gaps)))
+        {
+            Some(base) if self.triggers.class <= base.class => return Next::Unchanged,
+            Some(base) => gaps.clone_from(&base.gaps),
+            // No end of a visit will bring these hosts back, so their own late offers must.
+            None => {
+                let unfinished =
+                    findings.iter().filter(|found| found.gap.reason == GapReason::Running && found.running.is_none());
+                for host in unfinished.filter_map(|found| common.fleet.find(found.host?)) {
+                    self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
+                }
+            }
+        }
+        self.sealed.is_complete = gaps.is_empty();
+        self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
+        self.send_seal(verdict, gaps, shared);
+        Next::Work(NEVER)
+    }
+
+    /// A trace with no spans is stored only to name a host that is known to have had some.
+    fn nothing_found(&mut self, gaps: &[Gap], shared: &mut Shared) -> Option<Next> {
+        if self.read_at.is_none_or(|read_at| shared.now - read_at > SILENCE) {
+            self.read_store(shared);
+            return Some(Next::Work(NEVER));
+        }
+        if gaps.iter().any(|gap| gap.reason != GapReason::Unverified) {
+            return None;
+        }
+        // A silent host may have it all, so the trigger stays pending for as long as that host would keep it.
+        let may_turn_up = gaps.iter().any(may_close) && shared.now < self.fired_at + HORIZON;
+        Some(if may_turn_up { Next::Wait(shared.now + SILENCE) } else { Next::Refuse(RefusalReason::NotFound) })
+    }
+
+    fn limits_reached(&self) -> impl Iterator<Item = Gap> + use<> {
+        let gap =
+            |reason, cause, detail: &str| Gap { host: None, reason, cause, detail: detail.into(), parent_span: 0 };
+        let over = "the trace has reached its limit of size or of revisions, and nothing more is collected";
+        let unread = "the proof of an earlier revision was too large to keep, or in an older format";
+        let lacks_facts = self.base.as_ref().is_some_and(|base| base.lacks_facts);
+        let over = self.is_over_limit.then(|| gap(GapReason::Evicted, None, over));
+        over.into_iter().chain(lacks_facts.then(|| gap(GapReason::Unverified, Some(Doubt::Evicted), unread)))
+    }
+
+    fn send_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, shared: &mut Shared) {
+        let (common, now) = (shared.common(), shared.now);
+        std::mem::take(&mut self.triggers.unplaced)
+            .into_iter()
+            .for_each(|(trigger, cause)| self.triggers.list(trigger, cause, &common.fleet));
+        let base = self.base.as_ref().map_or(0, |base| base.revision);
+        let as_of = verdict.search.as_ref().map_or(now, |search| search.until.max(self.born_at));
+        let watches = self.walk.iter().filter_map(|stream| common.fleet[stream.host].horizon);
+        let watch = watches.chain(self.last_round(common).map(|round| round.watch)).min().unwrap_or(HORIZON);
+        let head = Head {
+            first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
+            bytes: self.bytes(),
+            is_closed: self.is_over_limit,
+            sealer: self.attempt.sealer,
+            sealed_at: now,
+            sealed_unix_ms: common.store_clock.remote_us(now, now) / 1000,
+            born_at: self.born_at,
+            changed_at: self.changed_at,
+            leads: self.open_leads(&verdict.open),
+            search: verdict.search,
+            digest: self.digest.compacted(),
+        };
+        let counts =
+            (self.facts.spans().max(self.base.as_ref().map_or(0, |base| base.spans)), self.facts.hosts().len());
+        let seal = Arc::new(Seal {
+            trace: self.trace,
+            attempt: self.attempt,
+            base,
+            class: self.triggers.class,
+            chunks: self.spool.chunks,
+            spans: self.spool.lend(),
+            headline: Headline {
+                spans: counts.0,
+                hosts: counts.1 as u32,
+                ..self.digest.finish(&gaps, &self.triggers.notes)
+            },
+            gaps,
+            triggers: self.triggers.notes.clone(),
+            as_of_unix_us: common.store_clock.remote_us(as_of, now),
+            watched_until_unix_us: common.store_clock.remote_us(as_of + watch, now),
+            skeleton: head.encode(&self.facts.above(Prior::parent(base + 1))),
+        });
+        (self.phase, self.spool.lent_to) = (Phase::Sealing, Some(Arc::clone(&seal)));
+        shared.output.to_store.push(StoreRequest::Seal(seal));
+    }
+
+    fn open_leads(&self, open: &[Obligation]) -> Vec<Lead> {
+        let mut named: Vec<HostId> = open.iter().filter_map(Obligation::named_host).collect();
+        named.sort_unstable();
+        let strays = self.base.iter().flat_map(|base| base.stray_leads.iter().copied());
+        let leads = self.walk.iter().map(|stream| stream.lead).chain(strays);
+        leads.filter(|lead| named.binary_search(&lead.host()).is_ok()).collect()
+    }
+}

@@ -1,0 +1,75 @@
+//! The state that all of a coordinator's collections share, and how a collection sees it during its part's turn.
+
+use backtrail_model::{HostId, Refusal, TraceId, TriggerId};
+use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::{ManualOutcome, StoreRequest};
+
+use crate::fleet::{Entrant, Fleet, RemoteClock, Rounds};
+use crate::ids::HostIndex;
+use crate::settings::Settings;
+use crate::stats::Stats;
+use crate::time::Time;
+
+#[derive(Debug, Default)]
+pub(crate) struct Common {
+    pub settings: Settings,
+    pub now: Time,
+    pub fleet: Fleet,
+    pub rounds: Rounds,
+    /// The time of day that the store's nodes agree on. A coordinator's own wall clock dates nothing.
+    pub store_clock: RemoteClock,
+}
+
+/// A change to what the parts share, which is made once they have all had their turn.
+#[derive(Debug)]
+pub(crate) enum Effect {
+    Send(HostIndex, ToAgent),
+    Roll(Entrant),
+    /// The trace was sealed without these hosts, and is to be judged again when they are all back.
+    Absent(Box<[HostId]>, TraceId),
+    Refusal(Refusal),
+    Manual(TriggerId, ManualOutcome),
+    PutBack(TriggerId),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Output {
+    pub effects: Vec<Effect>,
+    pub to_store: Vec<StoreRequest>,
+    /// From sending a seal or a chunk to its acknowledgement.
+    pub commits: Vec<Time>,
+}
+
+pub(crate) struct Shared<'a> {
+    common: &'a Common,
+    /// This part's.
+    pub stats: &'a mut Stats,
+    pub output: &'a mut Output,
+}
+
+impl std::ops::Deref for Shared<'_> {
+    type Target = Common;
+
+    fn deref(&self) -> &Common {
+        self.common
+    }
+}
+
+impl<'a> Shared<'a> {
+    pub(crate) fn new(common: &'a Common, stats: &'a mut Stats, output: &'a mut Output) -> Self {
+        Self { common, stats, output }
+    }
+
+    /// The same as dereferencing, for use beside a change to the output.
+    pub(crate) fn common(&self) -> &'a Common {
+        self.common
+    }
+
+    pub(crate) fn defer(&mut self, effect: Effect) {
+        self.output.effects.push(effect);
+    }
+
+    pub(crate) fn send(&mut self, host: HostIndex, message: ToAgent) {
+        self.defer(Effect::Send(host, message));
+    }
+}

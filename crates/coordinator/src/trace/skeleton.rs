@@ -1,0 +1,187 @@
+//! What a revision keeps of its proof, so that any coordinator can make the next one.
+//!
+//! A skeleton is a version byte and then postcard: a [`Head`], and the facts that the revisions up to
+//! [`Prior::parent`] lack.
+
+use backtrail_digest::Digest;
+use backtrail_model::proto::{self, Fields, Value};
+use backtrail_model::record::kind;
+use backtrail_model::{Class, Epoch, Gap, HostId, SpanGroup, Trigger, TriggerId, plain};
+use backtrail_proof::{Facts, Lead, Search, Since, VisitId};
+use backtrail_wire::store::Prior;
+use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
+
+use super::Shared;
+use super::collection::Collection;
+use crate::intake::mark_hash;
+use crate::time::{HORIZON, Time, millis};
+
+const VERSION: u8 = 2;
+/// Half of what the store takes in one seal. Larger facts are left out, and later revisions say so in a gap.
+const MOST_BYTES: usize = 64 << 20;
+
+/// Every moment in it is on the clock of the process that sealed it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Head {
+    /// The trigger that stored the trace.
+    pub first: Trigger,
+    /// Span bytes in this revision and all before it.
+    pub bytes: u64,
+    /// The trace takes no further revision.
+    pub is_closed: bool,
+    #[serde(with = "postcard::fixint::le")]
+    pub sealer: u64,
+    pub sealed_at: Time,
+    /// The same moment by the store's clock, or zero.
+    pub sealed_unix_ms: u64,
+    pub born_at: Time,
+    pub changed_at: Time,
+    pub search: Option<Search>,
+    /// Of the hosts that an open obligation names.
+    pub leads: Vec<Lead>,
+    pub digest: Digest,
+}
+
+impl Head {
+    pub(super) fn encode(&self, facts: &Facts) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(512 + 48 * facts.len());
+        plain::append(&(VERSION, self), &mut bytes);
+        let head_len = bytes.len();
+        plain::append(facts, &mut bytes);
+        if bytes.len() > MOST_BYTES {
+            bytes.truncate(head_len);
+        }
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {
+        let (head, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+        Some((head, postcard::from_bytes(rest).ok()))
+    }
+}
+
+/// The latest stored revision.
+#[derive(Debug)]
+pub(crate) struct Base {
+    pub(super) revision: u32,
+    pub(super) class: Class,
+    pub(super) bytes: u64,
+    pub(super) weight: u64,
+    pub(super) spans: u64,
+    pub(super) gaps: Vec<Gap>,
+    pub(super) search: Option<Search>,
+    /// Of hosts that the fleet has forgotten.
+    pub(super) stray_leads: Vec<Lead>,
+    /// Some of its facts could not be read, so no later revision can account for all its spans.
+    pub(super) lacks_facts: bool,
+    /// Sorted.
+    hosts: Vec<HostId>,
+    /// The spans that came through an exporter, by their visit and hash.
+    marks: HashSet<(VisitId, u64)>,
+}
+
+impl Base {
+    pub(super) fn has_host(&self, host: HostId) -> bool {
+        self.hosts.binary_search(&host).is_ok()
+    }
+
+    /// The spans of a group that are neither in a visit that is `whole` already, nor in the base.
+    pub(super) fn unstored(
+        base: Option<&Self>,
+        whole: &[VisitId],
+        visit: VisitId,
+        group: SpanGroup,
+    ) -> Option<SpanGroup> {
+        if whole.binary_search(&visit).is_ok() {
+            return None;
+        }
+        let Some(marks) = base.map(|base| &base.marks).filter(|marks| !marks.is_empty()) else { return Some(group) };
+        let (mut bytes, mut count) = (Vec::new(), 0);
+        for (number, span) in Fields::new(&group.bytes) {
+            if !matches!(span, Value::Bytes(span) if marks.contains(&(visit, mark_hash(kind::SPAN, span)))) {
+                proto::write_field(&mut bytes, number, span);
+                count += 1;
+            }
+        }
+        (count > 0).then(|| SpanGroup { source: group.source, count, bytes: bytes.into() })
+    }
+}
+
+impl Collection {
+    /// Builds on a stored revision. Returns false if no later one can be made.
+    pub(crate) fn build_on(&mut self, prior: Prior, shared: &mut Shared) -> bool {
+        let (mut stored, mut head, mut lacks_facts) = (Facts::default(), None, false);
+        for (layer, skeleton) in Prior::chain(prior.revision).zip(&prior.skeletons) {
+            let (its_head, facts) = Head::decode(skeleton).unzip();
+            head = head.or(its_head.filter(|_| layer == prior.revision));
+            match facts.flatten() {
+                Some(facts) => {
+                    stored.add_layer(layer, facts.clone());
+                    self.facts.add_layer(layer, facts);
+                }
+                None => lacks_facts = true,
+            }
+        }
+        stored.tidy();
+        let mut base = Base {
+            revision: prior.revision,
+            class: prior.triggers.iter().map(|note| note.class).fold(Class::Slow, Class::max),
+            bytes: 0,
+            weight: stored.weight(),
+            spans: prior.headline.spans,
+            gaps: prior.gaps,
+            search: None,
+            stray_leads: Vec::new(),
+            lacks_facts,
+            hosts: stored.hosts().into_vec(),
+            marks: stored.marks.iter().filter(|mark| mark.span != 0).map(|mark| (mark.visit, mark.hash)).collect(),
+        };
+        let whole = stored.whole_visits();
+        self.spool.sift(|visit, group| Base::unstored(Some(&base), &whole, visit, group), shared);
+        self.facts.tidy();
+        self.whole = self.facts.whole_visits();
+        for stream in self.walk.iter_mut().filter(|stream| base.has_host(stream.lead.host())) {
+            stream.is_stored = true;
+            stream.is_wanted &= stream.generation != 0 || stream.lead.unread().is_some();
+            stream.lead.excuse_eviction();
+        }
+        // No origin counts a trigger with this ID as the one that stored the trace.
+        let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence: 0 };
+        let first = head.as_ref().map_or(Trigger { id, class: base.class, kind: 0, unix_us: 0 }, |head| head.first);
+        self.triggers.build_on(first, prior.triggers);
+        self.is_recheck |= base.gaps.iter().any(super::seal::may_close);
+        (self.awaited, self.weight) = (None, base.weight);
+        let is_closed = head.as_ref().is_some_and(|head| head.is_closed);
+        let leads = head.map(|head| self.take_head(head, &mut base, prior.age_ms, shared)).unwrap_or_default();
+        self.base = Some(Box::new(base));
+        for lead in leads {
+            match shared.fleet.find(lead.host()) {
+                Some(index) => self.stream(index, shared).lead.absorb(lead),
+                None => self.base.iter_mut().for_each(|base| base.stray_leads.push(lead)),
+            }
+        }
+        !is_closed
+    }
+
+    /// Moves the head's moments onto this coordinator's clock, erring early, and returns its leads.
+    fn take_head(&mut self, head: Head, base: &mut Base, age_ms: u64, shared: &Shared) -> Vec<Lead> {
+        // The store dates a revision by its commit, which an outage can put long after its seal.
+        let committed_at = self.read_at.unwrap_or(shared.now) - millis(age_ms);
+        let sealed_at = match head.sealer == self.attempt.sealer {
+            true => head.sealed_at,
+            false if head.sealed_unix_ms == 0 => committed_at - HORIZON,
+            false => committed_at.min(shared.store_clock.earliest(head.sealed_unix_ms, shared.now)),
+        };
+        let moved = |moment: Time| moment.saturating_add(sealed_at - head.sealed_at);
+        (self.born_at, self.changed_at) = (self.born_at.min(moved(head.born_at)), moved(head.changed_at));
+        base.bytes = head.bytes;
+        base.search = head.search.map(|search| Search {
+            since: Since { lost: moved(search.since.lost), forgot: moved(search.since.forgot) },
+            until: moved(search.until),
+            ..search
+        });
+        self.digest.merge(head.digest);
+        head.leads
+    }
+}

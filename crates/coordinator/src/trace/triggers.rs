@@ -1,0 +1,53 @@
+//! The triggers of one trace.
+
+use backtrail_model::{Cause, Class, HostId, Text, Trigger, TriggerId, TriggerNote};
+
+use crate::fleet::Fleet;
+
+/// A revision lists this many triggers, and beyond them only the first of a higher class.
+const MOST_LISTED: usize = 32;
+
+#[derive(Debug)]
+pub(crate) struct Triggers {
+    /// The one that stores the trace, and that asks carry. `None` until the trace is known to be flagged.
+    pub first: Option<Trigger>,
+    pub class: Class,
+    pub notes: Vec<TriggerNote>,
+    /// Those whose origin has yet to be found in the roster, and put in the walk.
+    pub unplaced: Vec<(Trigger, Cause)>,
+    /// Those from the query API that wait for this collection.
+    pub manual: Vec<TriggerId>,
+}
+
+impl Triggers {
+    pub(crate) fn new() -> Self {
+        Self { first: None, class: Class::Slow, notes: Vec::new(), unplaced: Vec::new(), manual: Vec::new() }
+    }
+
+    pub(crate) fn list(&mut self, trigger: Trigger, cause: Cause, fleet: &Fleet) {
+        let unlisted = if trigger.id.host == HostId::API { "api" } else { "unknown" };
+        let host = fleet.get(trigger.id.host).map_or(Text::const_new(unlisted), |origin| origin.info.name.clone());
+        self.add_note(TriggerNote { host, class: trigger.class, unix_us: trigger.unix_us, cause });
+    }
+
+    /// Puts a stored revision's triggers before these.
+    pub(crate) fn build_on(&mut self, first: Trigger, stored: Vec<TriggerNote>) {
+        let class = self.class;
+        (self.first, self.class) = (Some(first), stored.iter().map(|note| note.class).fold(first.class, Class::max));
+        std::mem::replace(&mut self.notes, stored).into_iter().for_each(|note| self.add_note(note));
+        self.class = self.class.max(class);
+    }
+
+    fn add_note(&mut self, note: TriggerNote) {
+        let same =
+            |known: &TriggerNote| (known.unix_us, known.class, &known.host) == (note.unix_us, note.class, &note.host);
+        let is_highest = self.notes.iter().all(|known| known.class < note.class);
+        self.class = self.class.max(note.class);
+        match self.notes.iter().position(same) {
+            // An orphaned pin's offer knows the trigger but not its cause.
+            Some(place) if self.notes[place].cause == Cause::default() => self.notes[place] = note,
+            None if self.notes.len() < MOST_LISTED || is_highest => self.notes.push(note),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The hosts that one collection has heard of, and how far each has answered.
+
+use backtrail_model::fetch::fetch_end;
+use backtrail_model::{Crumb, HostId};
+use backtrail_proof::Lead;
+use foldhash::HashMap;
+
+use super::USUAL;
+use super::few::Few;
+use crate::fleet::Host;
+use crate::ids::HostIndex;
+use crate::intake::Arrival;
+
+/// One host of the walk, and its stream of records.
+#[derive(Debug)]
+pub(crate) struct Stream {
+    pub host: HostIndex,
+    pub lead: Lead,
+    /// The link that the stream is on, or zero if the host has not been asked.
+    pub generation: u32,
+    asks: u32,
+    answered: u32,
+    /// What the host last said it had yet to send.
+    pub left: u64,
+    /// Record bytes: those received on this stream, those that it may send, and those that the seal covers.
+    pub received: u64,
+    pub allowed: u64,
+    pub taken: u64,
+    /// What the seal waits for after the last call.
+    due: Due,
+    /// It is to be asked. A host whose piece is stored is left alone until something calls for it.
+    pub is_wanted: bool,
+    /// It has made an offer that no ask has answered.
+    pub is_offering: bool,
+    pub is_stored: bool,
+    pub has_evicted: bool,
+}
+
+/// The records that a host held at the last roll call are never cut off. Those that it records later hold up no seal,
+/// since a request may run for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Due {
+    Nothing,
+    /// As much as its next piece says that it holds.
+    Unmeasured,
+    Bytes(u64),
+}
+
+impl Stream {
+    fn new(host: HostIndex, id: HostId) -> Self {
+        Self {
+            host,
+            lead: Lead::new(id),
+            generation: 0,
+            asks: 0,
+            answered: 0,
+            left: 0,
+            received: 0,
+            allowed: 0,
+            taken: 0,
+            due: Due::Nothing,
+            is_wanted: false,
+            is_offering: false,
+            is_stored: false,
+            has_evicted: false,
+        }
+    }
+
+    pub(crate) fn is_subscribed(&self, host: &Host) -> bool {
+        host.link.is_some() && self.generation == host.generation
+    }
+
+    pub(crate) fn asks_open(&self) -> u32 {
+        self.asks.saturating_sub(self.answered)
+    }
+
+    /// Whether the host has an ask to answer or records to send.
+    pub(crate) fn owes(&self) -> bool {
+        self.asks_open() > 0 || self.left > 0
+    }
+
+    pub(crate) fn is_due(&self) -> bool {
+        self.due != Due::Nothing
+    }
+
+    pub(crate) fn make_due(&mut self) {
+        self.due = Due::Unmeasured;
+    }
+
+    /// Counts an ask on the host's present link, which starts a new stream if the link is new.
+    pub(crate) fn count_ask(&mut self, host: &Host, allowance: u64) {
+        if self.generation != host.generation {
+            let Self { lead, due, is_wanted, is_stored, has_evicted, .. } = *self;
+            let due = if due == Due::Nothing { due } else { Due::Unmeasured };
+            let generation = host.generation;
+            *self = Self { lead, generation, due, is_wanted, is_stored, has_evicted, ..Self::new(self.host, host.id) };
+        }
+        (self.asks, self.is_offering) = (self.asks + 1, false);
+        self.allowed = self.allowed.max(allowance);
+    }
+
+    pub(crate) fn count_piece(&mut self, piece: &Arrival, epoch_tag: u32) {
+        (self.answered, self.left) = (piece.asks, piece.left);
+        self.received += u64::from(piece.record_bytes);
+        match piece.left {
+            0 => self.lead.read(epoch_tag),
+            _ => self.lead.claim(epoch_tag),
+        }
+        if piece.evicted {
+            self.has_evicted = true;
+            self.lead.evict();
+            if self.is_stored {
+                self.lead.excuse_eviction();
+            }
+        }
+        self.due = match self.due {
+            _ if !self.owes() => Due::Nothing,
+            Due::Unmeasured if self.asks_open() == 0 => Due::Bytes(self.received + self.left),
+            Due::Bytes(bytes) if self.received >= bytes => Due::Nothing,
+            due => due,
+        };
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Walk {
+    streams: Vec<Stream>,
+    /// The hosts of the first streams and the low bits of their IDs, and the places of the rest.
+    first: Few,
+    first_ids: Few,
+    later: HashMap<HostIndex, u32>,
+}
+
+impl Walk {
+    fn place(&self, host: HostIndex) -> Option<usize> {
+        self.first.position(host).or_else(|| self.later.get(&host).map(|&place| place as usize))
+    }
+
+    pub(crate) fn get(&self, host: HostIndex) -> Option<&Stream> {
+        self.place(host).map(|place| &self.streams[place])
+    }
+
+    pub(crate) fn get_mut(&mut self, host: HostIndex) -> Option<&mut Stream> {
+        self.place(host).map(|place| &mut self.streams[place])
+    }
+
+    pub(crate) fn entry(&mut self, index: HostIndex, id: HostId) -> &mut Stream {
+        let place = self.place(index).unwrap_or_else(|| {
+            if !(self.first.push(index) && self.first_ids.push(id.0 as u32)) {
+                self.later.insert(index, self.streams.len() as u32);
+            }
+            self.streams.reserve(USUAL.saturating_sub(self.streams.len()));
+            self.streams.push(Stream::new(index, id));
+            self.streams.len() - 1
+        });
+        &mut self.streams[place]
+    }
+
+    /// Most crumbs are repeats, and this settles them without a look at the fleet's table.
+    pub(crate) fn has_followed(&self, crumb: Crumb) -> bool {
+        let lead = self.first_ids.position(crumb.host.0 as u32).map(|place| self.streams[place].lead);
+        lead.and_then(|lead| lead.named()).is_some_and(|named| named.host == crumb.host)
+    }
+
+    pub(crate) fn fetch_end(&self) {
+        fetch_end(&self.streams);
+    }
+
+    pub(crate) fn iter(&self) -> std::slice::Iter<'_, Stream> {
+        self.streams.iter()
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> std::slice::IterMut<'_, Stream> {
+        self.streams.iter_mut()
+    }
+}
