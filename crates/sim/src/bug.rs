@@ -3,7 +3,7 @@
 
 use backtrail_model::record::{Body, Record, flag, records};
 use backtrail_model::{GapReason, Seal};
-use backtrail_wire::link::{OfferReason, ToAgent, ToCoordinator};
+use backtrail_wire::link::{OfferReason, ToCoordinator};
 
 use crate::Check;
 
@@ -19,6 +19,8 @@ pub enum Bug {
     NoWatch,
     /// Silence is called a crash.
     SilenceIsACrash,
+    /// Every `crashed`, `evicted` and `unreachable` gap is called `unanswered`.
+    AllUnanswered,
     /// A gap does not say which host it is about.
     NamelessGaps,
     /// A seal leaves out one host's spans.
@@ -39,7 +41,7 @@ impl Bug {
         match self {
             Self::TrustProxies | Self::HideLosses | Self::IgnoreRollAnswers | Self::LoseSpans => Check::FalseComplete,
             Self::NoWatch => Check::LateWorkLost,
-            Self::SilenceIsACrash => Check::WrongReason,
+            Self::SilenceIsACrash | Self::AllUnanswered => Check::WrongReason,
             Self::NamelessGaps => Check::HostNotNamed,
             Self::NoFailover => Check::PinnedLate,
             Self::NoCompareAndSet => Check::Rewritten,
@@ -57,10 +59,10 @@ impl Bug {
                     Record::append_to(&record, &mut piece.records);
                 }
             }
-            (Self::HideLosses, ToCoordinator::Piece(piece)) => piece.loss_ms_ago = None,
-            (Self::HideLosses, ToCoordinator::RollAnswer(answer)) => answer.loss_ms_ago = None,
-            (Self::HideLosses, ToCoordinator::Hello { pool_age_ms, .. }) => *pool_age_ms += 3_600_000,
+            (Self::HideLosses, ToCoordinator::RollAnswer(answer)) => answer.losses = <_>::default(),
+            (Self::HideLosses, ToCoordinator::Hello(hello)) => hello.pool_made_at_ms = 0,
             (Self::IgnoreRollAnswers, ToCoordinator::RollAnswer(answer)) => answer.hits.clear(),
+            (Self::NoWatch, ToCoordinator::Offer(offer)) => return offer.reason != OfferReason::Late,
             (Self::NoFailover, ToCoordinator::Offer(offer)) => {
                 return offer.waited_ms < 100 || offer.reason == OfferReason::Late;
             }
@@ -72,18 +74,17 @@ impl Bug {
         true
     }
 
-    pub(crate) fn going_down(self, message: &mut ToAgent) {
-        if let (Self::NoWatch, ToAgent::RollCall { watched, .. }) = (self, message) {
-            *watched = 0;
-        }
-    }
-
     pub(crate) fn sealing(self, seal: &mut Seal) {
         match self {
             Self::SilenceIsACrash => {
                 let silent = seal.gaps.iter_mut().filter(|gap| gap.reason == GapReason::Unreachable);
                 silent.for_each(|gap| gap.reason = GapReason::Crashed);
             }
+            Self::AllUnanswered => seal
+                .gaps
+                .iter_mut()
+                .filter(|gap| gap.reason < GapReason::Running)
+                .for_each(|gap| gap.reason = GapReason::Unanswered),
             Self::NamelessGaps => seal.gaps.iter_mut().for_each(|gap| gap.host = None),
             Self::LoseSpans if seal.spans.len() > 5 => drop(seal.spans.pop()),
             _ => {}

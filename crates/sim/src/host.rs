@@ -6,9 +6,11 @@ use backtrail_model::{Cause, Source};
 use backtrail_rules::Rules;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::agenda::{MS, NEVER, Time};
+use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::application::{EXPORT_DELAY, Machine};
 use crate::scenario::{HORIZON, Scenario};
+use crate::truth::HostHistory;
+use crate::world::Bottleneck;
 use crate::{KEY, coordinator_id, host_name, service_name};
 
 /// The oracle could not tell which requests the fleet's thresholds flag.
@@ -26,12 +28,17 @@ pub struct Host {
     pub off_until: Time,
     pub lossy_until: Time,
     pub ring_full_until: Time,
+    pub bottleneck: Bottleneck,
+    /// Its machine is shutting down, so no process starts.
+    pub is_leaving: bool,
     /// Rings whose source the running agent has seen.
     introduced: Vec<u64>,
+    /// A plug-in without a ring sends an empty batch each second, so that its host is known to keep no counts.
+    next_beat: Time,
 }
 
 pub fn clocks(machine: &Machine, now: Time) -> Now {
-    Now { ms: now / MS, unix_us: machine.unix_us + now }
+    Now { ms: machine.boot_ms(now), unix_us: machine.unix_us + now }
 }
 
 /// A process's threads write to different chunks, so one drain keeps no order between their records.
@@ -55,7 +62,10 @@ impl Host {
             off_until: 0,
             lossy_until: 0,
             ring_full_until: 0,
+            bottleneck: Bottleneck::default(),
+            is_leaving: false,
             introduced: Vec::new(),
+            next_beat: 0,
         }
     }
 
@@ -85,21 +95,33 @@ impl Host {
     }
 
     /// Hands the agent whatever the applications have written.
-    pub fn drain(&mut self, machine: &mut Machine, scenario: &Scenario, time: Time) {
+    pub fn drain(&mut self, machine: &mut Machine, history: &mut HostHistory, scenario: &Scenario, time: Time) {
         let (Some(agent), now) = (&mut self.agent, clocks(machine, time)) else { return };
         machine.staging.crumb = Some(agent.crumb());
         for ring in &mut machine.staging.rings {
-            let is_new = !ring.exported && !self.introduced.contains(&ring.id);
+            // A stock SDK contacts its agent only to export. A ring, or a plug-in without one, shows at once.
+            let is_new = !scenario.workload.is_loose(ring.service) && !self.introduced.contains(&ring.id);
             let is_lossy = ring.dropped_records > 0 || ring.dropped_triggers != [0; 3];
+            let is_beating = ring.exported && !scenario.workload.is_loose(ring.service) && time >= self.next_beat;
             if ring.records.is_empty()
                 && ring.triggers.is_empty()
                 && !is_lossy
                 && !is_new
+                && !is_beating
                 && (ring.exported || !ring.closed)
             {
                 continue;
             }
             self.introduced.extend(is_new.then_some(ring.id));
+            if is_beating {
+                self.next_beat = time + SECOND;
+            }
+            if ring.exported && history.first_contact(ring.process) == NEVER {
+                history.contacts.push((ring.process, time));
+            }
+            if ring.dropped_records > 0 {
+                history.drops_noticed.add(time, time);
+            }
             let fired = |(trace, class)| Fired { trace, class, unix_us: now.unix_us, cause: Cause::default() };
             let delay_ms = (EXPORT_DELAY / MS) as u32 + 500;
             let batch = Batch {

@@ -24,9 +24,15 @@ pub use scenario::Scenario;
 pub use world::{Outcome, run};
 
 const KEY: ClusterKey = ClusterKey(7);
+/// A true wall clock's reading at time zero. Coordinators have one, and hosts do not.
+const UNIX_US: u64 = 1_800_000_000 * agenda::SECOND;
 
 fn host_name(host: usize) -> String {
     format!("host-{host}")
+}
+
+fn host_place(name: &str) -> Option<usize> {
+    name.strip_prefix("host-")?.parse().ok()
 }
 
 fn service_name(service: usize) -> String {

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use backtrail_sim::{Bug, Check, Load, Outcome, Scenario, run};
+use backtrail_sim::{Bug, Check, Load, Outcome, Scenario, Violation, run};
 use clap::Parser;
 use rayon::prelude::*;
 
-/// Failing seeds that are printed for each check.
 const SHOWN: usize = 5;
 
 #[derive(Parser)]
@@ -19,6 +18,9 @@ enum Command {
         count: u64,
         #[arg(long, default_value_t = 0)]
         first: u64,
+        /// How many failing seeds to print for each check.
+        #[arg(long, default_value_t = SHOWN)]
+        shown: usize,
         /// Plants a protocol bug.
         #[arg(long)]
         bug: Option<Bug>,
@@ -31,6 +33,9 @@ enum Command {
         /// Follows this trace instead.
         #[arg(long)]
         trace: Option<backtrail_model::TraceId>,
+        /// Follows the first trace that fails this check.
+        #[arg(long, conflicts_with = "trace")]
+        check: Option<Check>,
         #[arg(long)]
         bug: Option<Bug>,
         #[command(flatten)]
@@ -41,13 +46,17 @@ enum Command {
 }
 
 #[derive(clap::Args, Clone, Copy)]
+#[group(multiple = false)]
 struct Mix {
     /// Adds lost pools, full rings, late triggers and open calls to each seed.
     #[arg(long)]
     harsh: bool,
     /// Gives each seed more hosts, requests that run for seconds, and links that stall.
-    #[arg(long, conflicts_with = "harsh")]
+    #[arg(long)]
     stalling: bool,
+    /// Gives each seed a storm and one slow host, coordinator or store.
+    #[arg(long)]
+    slow: bool,
 }
 
 impl Mix {
@@ -55,6 +64,7 @@ impl Mix {
         match self {
             Self { harsh: true, .. } => Scenario::harsh(seed),
             Self { stalling: true, .. } => Scenario::stalling(seed),
+            Self { slow: true, .. } => Scenario::slow(seed),
             _ => Scenario::of_seed(seed),
         }
     }
@@ -62,16 +72,17 @@ impl Mix {
 
 fn main() -> ExitCode {
     let is_clean = match Command::parse() {
-        Command::Seeds { count, first, bug, mix } => seeds(first..first.saturating_add(count), bug, mix),
+        Command::Seeds { count, first, shown, bug, mix } => seeds(first..first.saturating_add(count), shown, bug, mix),
         Command::Cost(load) => {
             let cost = load.measure();
             println!("{cost}");
             cost.violations == 0
         }
-        Command::Explain { seed, trace, bug, mix } => {
+        Command::Explain { seed, trace, check, bug, mix } => {
             let scenario = mix.scenario(seed);
             println!("{scenario:?}");
-            let violations = run(&scenario, bug, None).violations;
+            let mut violations = run(&scenario, bug, None).violations;
+            violations.retain(|violation| check.is_none_or(|check| violation.check == check));
             run(&scenario, bug, trace.or(violations.iter().find_map(|violation| violation.trace)).or(Some(0.into())));
             violations.iter().take(SHOWN).for_each(|violation| println!("{violation}"));
             violations.is_empty()
@@ -80,18 +91,21 @@ fn main() -> ExitCode {
     if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn seeds(range: std::ops::Range<u64>, bug: Option<Bug>, mix: Mix) -> bool {
+fn seeds(range: std::ops::Range<u64>, shown: usize, bug: Option<Bug>, mix: Mix) -> bool {
     let outcomes: Vec<(u64, Outcome)> =
         range.into_par_iter().map(|seed| (seed, run(&mix.scenario(seed), bug, None))).collect();
-    let mut failures = BTreeMap::<Check, Vec<_>>::new();
+    let mut failures = BTreeMap::<Check, Vec<(&u64, &Violation)>>::new();
     for (seed, outcome) in &outcomes {
-        if let Some(first) = outcome.violations.first() {
-            failures.entry(first.check).or_default().push((seed, first));
+        for violation in &outcome.violations {
+            let seeds = failures.entry(violation.check).or_default();
+            if seeds.last().is_none_or(|&(last, _)| last != seed) {
+                seeds.push((seed, violation));
+            }
         }
     }
     for (check, seeds) in &failures {
-        println!("{check:?} comes first in {} seeds", seeds.len());
-        seeds.iter().take(SHOWN).for_each(|(seed, violation)| println!("  seed {seed}: {violation}"));
+        println!("{check:?} fails in {} seeds", seeds.len());
+        seeds.iter().take(shown).for_each(|(seed, violation)| println!("  seed {seed}: {violation}"));
     }
     let sum = |count: &dyn Fn(&Outcome) -> u64| outcomes.iter().map(|(_, outcome)| count(outcome)).sum::<u64>();
     let [crashed, evicted, unreachable, running, unanswered, unverified] =
@@ -99,7 +113,7 @@ fn seeds(range: std::ops::Range<u64>, bug: Option<Bug>, mix: Mix) -> bool {
     println!(
         "{} seeds, {} failed, {} events",
         outcomes.len(),
-        failures.values().map(Vec::len).sum::<usize>(),
+        sum(&|one| u64::from(!one.violations.is_empty())),
         sum(&|one| one.events)
     );
     println!("{} flagged traces, {} refused", sum(&|one| one.flagged), sum(&|one| one.refused));

@@ -12,6 +12,8 @@ use crate::workload::{Hop, Workload};
 /// The first request comes after the fleet has registered.
 pub const START: Time = 3 * SECOND;
 pub const HORIZON: Time = 60 * SECOND;
+/// A pool that evicts within seconds, and has room for few pins.
+const SMALL_POOL_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -73,6 +75,22 @@ pub enum FaultKind {
     FillStore(Class),
     /// Someone asks the query API to trigger a recent trace.
     ManualTrigger,
+    /// The host's application runs from the start, and its agent only once the fault ends.
+    JoinLate,
+    /// The machine shuts down for good, and its agent says so.
+    Leave,
+    SlowHost {
+        bytes_per_s: u64,
+    },
+    SlowCoordinatorLink {
+        bytes_per_s: u64,
+    },
+    SlowCoordinatorCpu {
+        per_message: Time,
+    },
+    SlowStore {
+        delay: Time,
+    },
 }
 
 const FAULT_KINDS: [FaultKind; 23] = {
@@ -109,6 +127,10 @@ const LOSSES: [FaultKind; 4] = [FaultKind::LosePool, FaultKind::LosePool, FaultK
 const OPEN_HOPS: [Hop; 4] = [Hop::Redelivered, Hop::Queue, Hop::Mirrored, Hop::Timeout];
 
 impl Scenario {
+    pub fn has_small_pools(&self) -> bool {
+        self.pool_bytes == SMALL_POOL_BYTES
+    }
+
     /// The seed's scenario made harder where most bugs have been: records are lost on a few hosts, among late triggers
     /// and calls that crumbs do not show.
     pub fn harsh(seed: u64) -> Self {
@@ -139,7 +161,7 @@ impl Scenario {
         (workload.requests, workload.visits) = (workload.requests.min(8), (5, 40));
         workload.work = rng.random_range(200 * MS..2 * SECOND);
         // A copy of a call repeats all that lies behind it.
-        workload.hops.retain(|hop| !matches!(hop, Hop::Hedge | Hop::Redelivered));
+        workload.hops.retain(|hop| !matches!(hop, Hop::Hedge | Hop::Redelivered | Hop::RedeliveredLate));
         if rng.random() {
             scenario.faults.clear();
         }
@@ -156,6 +178,32 @@ impl Scenario {
         scenario
     }
 
+    /// The seed's scenario under a storm, with one slow node: from the start, from the peak, or flapping.
+    pub fn slow(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::of_seed(seed), &mut SmallRng::seed_from_u64(!seed));
+        (scenario.coordinators, scenario.overloaded) = (scenario.coordinators.max(2), false);
+        let workload = &mut scenario.workload;
+        (workload.requests, workload.period) = (rng.random_range(50..200), 8 * SECOND);
+        (workload.spans_per_visit, workload.span_noise) = ((1, 4), 400);
+        scenario.faults.truncate(usize::from(rng.random_bool(0.3)));
+        // The storm brings a coordinator up to 100 kB and 1,000 messages a second.
+        let kind = match rng.random_range(0..4) {
+            0 => FaultKind::SlowHost { bytes_per_s: rng.random_range(1_000..20_000) },
+            1 => FaultKind::SlowCoordinatorLink { bytes_per_s: rng.random_range(5_000..60_000) },
+            2 => FaultKind::SlowCoordinatorCpu { per_message: rng.random_range(MS..20 * MS) },
+            _ => FaultKind::SlowStore { delay: rng.random_range(200 * MS..4 * SECOND) },
+        };
+        let (peak, end, beat) = (START + 4 * SECOND, START + 30 * SECOND, rng.random_range(300 * MS..3 * SECOND));
+        let spells: Vec<(Time, Time)> = match rng.random_range(0..3) {
+            0 => vec![(0, end)],
+            1 => vec![(peak, end - peak)],
+            _ => (START..end).step_by(2 * beat as usize).map(|at| (at, beat)).collect(),
+        };
+        let (host, coordinator) = (rng.random_range(0..scenario.hosts), rng.random_range(0..scenario.coordinators));
+        scenario.faults.extend(spells.into_iter().map(|(at, lasts)| Fault { at, lasts, kind, host, coordinator }));
+        scenario
+    }
+
     pub fn of_seed(seed: u64) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (hosts, coordinators) = (rng.random_range(2..=12), rng.random_range(1..=3));
@@ -169,14 +217,14 @@ impl Scenario {
             services,
             loose_services: usize::from(services > 1 && rng.random_bool(0.15)),
             busy_hosts: 0,
-            plugged_services: 0,
+            ringless_services: 0,
             is_threaded: false,
             is_warm: rng.random_bool(0.7),
             visits: (1, rng.random_range(2..14)),
             work: 20 * MS,
             spans_per_visit: (1, if rng.random_bool(0.03) { 200 } else { 4 }),
             span_noise: if evicts || overloaded { 400 } else { 8 },
-            hops: [Hop::Direct].into_iter().chain(Hop::ALL.into_iter().filter(|_| rng.random_bool(0.25))).collect(),
+            hops: [Hop::Direct].into_iter().chain(Hop::COMMON.into_iter().filter(|_| rng.random_bool(0.25))).collect(),
             named: *[0.0, 0.7, 1.0].choose(rng).expect("not empty"),
             flagged: if evicts && !overloaded { rng.random_range(0.02..0.6) } else { 0.7 },
             refired,
@@ -204,20 +252,35 @@ impl Scenario {
                 coordinator: rng.random_range(0..coordinators),
             }
         };
-        let faults = (0..count).map(fault).collect();
+        let mut faults: Vec<Fault> = (0..count).map(fault).collect();
         let (link_delay, store_delay, skew) = (
             *[200, 2 * MS, 20 * MS].choose(rng).expect("not empty"),
             *[5 * MS, 100 * MS].choose(rng).expect("not empty"),
             if rng.random() { 300 * SECOND } else { 1 },
         );
-        workload.plugged_services = usize::from(services > 1 + workload.loose_services && rng.random_bool(0.2));
+        workload.ringless_services = usize::from(services > 1 + workload.loose_services && rng.random_bool(0.2));
         workload.is_threaded = rng.random_bool(0.2);
         workload.busy_hosts = if evicts && rng.random() { rng.random_range(1..=hosts) } else { 0 };
+        workload.hops.extend(Hop::RARE.into_iter().filter(|_| rng.random_bool(0.15)));
+        if count > 0 && rng.random_bool(0.15) {
+            let lasts = START + rng.random_range(0..workload.period + 10 * SECOND);
+            faults.push(Fault {
+                at: 0,
+                lasts,
+                kind: FaultKind::JoinLate,
+                host: rng.random_range(0..hosts),
+                coordinator: 0,
+            });
+        }
+        if count > 0 && rng.random_bool(0.15) {
+            let (at, host) = (START + rng.random_range(0..workload.period), rng.random_range(0..hosts));
+            faults.push(Fault { at, lasts: NEVER, kind: FaultKind::Leave, host, coordinator: 0 });
+        }
         Self {
             seed,
             hosts,
             coordinators,
-            pool_bytes: if evicts { 128 << 10 } else { 64 << 20 },
+            pool_bytes: if evicts { SMALL_POOL_BYTES } else { 64 << 20 },
             overloaded,
             link_delay,
             store_delay,

@@ -6,6 +6,7 @@ use backtrail_model::{Class, Crumb, TraceId};
 #[derive(Default)]
 pub struct Ring {
     pub id: u64,
+    pub process: u64,
     pub service: usize,
     pub exported: bool,
     pub records: Vec<u8>,

@@ -77,7 +77,11 @@ impl Store {
                     let mut spans = spans_of(&seal.spans);
                     spans.extend((0..seal.chunks).flat_map(|index| &self.chunks[&(seal.attempt, index)]));
                     let Seal { triggers, gaps, headline, skeleton, .. } = (**seal).clone();
-                    let prior = Prior { revision: seal.base + 1, age_ms: 0, triggers, gaps, headline, skeleton };
+                    let mut skeletons =
+                        self.latest.remove(&seal.trace).map_or(Vec::new(), |(_, prior)| prior.skeletons);
+                    let revision = seal.base + 1;
+                    skeletons.splice(..skeletons.len() + 1 - Prior::chain(revision).count(), [skeleton.into()]);
+                    let prior = Prior { revision, age_ms: 0, triggers, gaps, headline, skeletons };
                     self.latest.insert(seal.trace, (now, prior));
                     commit = Some(Commit { seal, spans });
                 }
@@ -86,12 +90,12 @@ impl Store {
             &StoreRequest::Prior { trace, ticket } => {
                 let prior =
                     self.latest.get(&trace).map(|(at, prior)| Prior { age_ms: (now - at) / MS, ..prior.clone() });
-                StoreReply::Prior { ticket, prior }
+                StoreReply::Prior { ticket, prior: prior.map(Box::new) }
             }
             StoreRequest::Sync(sync) => {
                 let sync = &mut sync.clone();
                 self.dispatcher.screen(&self.fleet, sync);
-                self.fleet.sync(sync, now / MS);
+                self.fleet.sync(sync, (crate::UNIX_US + now) / MS);
                 StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
             }
             StoreRequest::Pending { .. } => return (None, None),

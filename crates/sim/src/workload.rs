@@ -32,10 +32,19 @@ pub enum Hop {
     Truncated,
     /// The callee, a database perhaps, records nothing.
     Untraced,
+    /// A proxy sends a copy to a service with another name than the call gave.
+    Canary,
+    /// A message that is delivered again up to 55 s later.
+    RedeliveredLate,
 }
 
 impl Hop {
-    pub const ALL: [Self; 11] = [
+    pub fn is_message(self) -> bool {
+        matches!(self, Self::Queue | Self::Redelivered | Self::RedeliveredLate)
+    }
+
+    pub const RARE: [Self; 2] = [Self::Canary, Self::RedeliveredLate];
+    pub const COMMON: [Self; 11] = [
         Self::Direct,
         Self::Proxied,
         Self::Timeout,
@@ -60,8 +69,9 @@ pub struct Workload {
     pub services: usize,
     /// The last few services use a stock SDK.
     pub loose_services: usize,
-    /// The first few use an OpenTelemetry SDK with the plug-in, which adds trails and counts.
-    pub plugged_services: usize,
+    /// The first few have a plug-in that cannot reach the agent's folder, so its trails and counts wait in an exporter.
+    /// The rest have the Rust SDK, or a plug-in that writes each record at once as that does.
+    pub ringless_services: usize,
     /// Records reach the agent out of order.
     pub is_threaded: bool,
     /// OpenTelemetry SDKs have exported before the first request, so the fleet knows of them.
@@ -111,7 +121,7 @@ impl Workload {
     }
 
     pub fn is_exported(&self, service: usize) -> bool {
-        service < self.plugged_services || self.is_loose(service)
+        service < self.ringless_services || self.is_loose(service)
     }
 
     /// A tree whose root is the first step.

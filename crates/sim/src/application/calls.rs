@@ -4,7 +4,7 @@ use backtrail_model::record::{Body, flag};
 use rand::Rng;
 
 use super::{Applications, Call, Event, Inbound, Visit};
-use crate::agenda::{MS, SECOND, Time};
+use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::recording::{self, Down, Mark};
 use crate::truth::{self, Truth};
 use crate::workload::{Hop, Step};
@@ -21,7 +21,7 @@ impl Applications {
             let second = self.call(visit, step, now, truth);
             (self.calls[first].twin, self.calls[second].twin) = (Some(second), Some(first));
         }
-        self.visits[visit].waiting += usize::from(!matches!(hop, Hop::Queue | Hop::Redelivered));
+        self.visits[visit].waiting += usize::from(!hop.is_message());
     }
 
     fn call(&mut self, number: usize, step: usize, now: Time, truth: &mut Truth) -> usize {
@@ -32,7 +32,7 @@ impl Applications {
             self.write_span(number, span, now, truth);
         }
         let (call, target, own) = (self.calls.len(), self.pick_host(service), self.own_mark(host));
-        let is_message = matches!(hop, Hop::Queue | Hop::Redelivered);
+        let is_message = hop.is_message();
         let is_dialled = matches!(hop, Hop::Direct | Hop::Timeout | Hop::Hedge | Hop::Truncated);
         let visit = &mut self.visits[number];
         let call_number = visit.call_number;
@@ -56,28 +56,42 @@ impl Applications {
         }
         self.calls.push(Call {
             visit: number,
+            place: truth.traces[trace].calls.len(),
             number: call_number,
             direct: is_dialled,
             is_over: is_message,
             twin: None,
         });
         let facts = &mut truth.traces[trace].calls;
-        let is_signed = own.is_some() && hop != Hop::Stripped;
-        facts.push(truth::Call { visit: place, sent: now, hop, is_signed, is_named });
-        let inbound =
-            Inbound { parent_span: span, down, cause: Some(facts.len() - 1), reply_to: None, consumer: is_message };
+        let dialled = (is_dialled && !loose).then_some(target);
+        let is_signed = own.is_some() && !loose && hop != Hop::Stripped;
+        facts.push(truth::Call { visit: place, sent: now, hop, is_signed, dialled, replied: NEVER, replier: None });
+        let inbound = Inbound {
+            parent_span: span,
+            down,
+            cause: Some(facts.len() - 1),
+            reply_to: None,
+            consumer: is_message,
+            is_stray: false,
+        };
         // The longest delay of each delivery. Only the first can reply.
         let deliveries: &[Time] = match hop {
             Hop::Untraced => &[],
             Hop::Queue => &[3 * SECOND],
             Hop::Redelivered => &[100 * MS, 100 * MS, 12 * SECOND],
+            Hop::RedeliveredLate => &[100 * MS, 55 * SECOND],
             Hop::Retried => &[300 * MS, MS],
-            Hop::Mirrored => &[MS, 50 * MS],
+            Hop::Mirrored | Hop::Canary => &[MS, 50 * MS],
             _ => &[MS],
         };
         for (copy, &longest) in deliveries.iter().enumerate() {
-            let host = if copy == 0 { target } else { self.pick_host(service) };
-            let inbound = Inbound { reply_to: (copy == 0 && !is_message).then_some(call), ..inbound.clone() };
+            let is_stray = copy > 0 && hop == Hop::Canary;
+            let host = match copy {
+                0 => target,
+                _ if is_stray => self.rng.random_range(0..self.hosts.len()),
+                _ => self.pick_host(service),
+            };
+            let inbound = Inbound { reply_to: (copy == 0 && !is_message).then_some(call), is_stray, ..inbound.clone() };
             self.agenda.add(now + self.rng.random_range(50..longest), Event::Arrive { host, trace, step, inbound });
         }
         let (wait, marks) = match hop {
@@ -91,11 +105,14 @@ impl Applications {
 
     /// `marks` is `None` where no reply came.
     pub(super) fn answered(&mut self, call: usize, marks: Option<Vec<Mark>>, now: Time, truth: &mut Truth) {
-        let Call { visit, number, direct, is_over, twin } = self.calls[call];
+        let Call { visit, place, number, direct, is_over, twin } = self.calls[call];
         if is_over {
             return;
         }
         [Some(call), twin].into_iter().flatten().for_each(|call| self.calls[call].is_over = true);
+        if marks.is_some() {
+            truth.traces[self.visits[visit].trace].calls[place].replied = now;
+        }
         if let Some(marks) = marks.filter(|_| !self.visits[visit].loose) {
             let body = Body::Reply { number, trail: &recording::reply_text(&marks) };
             self.write(visit, u8::from(direct) * flag::DIRECT, body, now, truth);

@@ -39,7 +39,27 @@ pub struct Machine {
     pub service: usize,
     /// The wall clock at time zero.
     pub unix_us: u64,
+    /// How far its boot clock is ahead of simulated time.
+    pub boot_lead_ms: i64,
+    /// The requests that it has served and that the oracle has not seen it pin, by their place in the truth.
+    pub unpinned: Vec<usize>,
     process: Option<u64>,
+}
+
+impl Machine {
+    pub fn boot_ms(&self, now: Time) -> u64 {
+        (now / MS).saturating_add_signed(self.boot_lead_ms)
+    }
+
+    /// When its boot clock will read this.
+    pub fn time_of(&self, boot_ms: u64) -> Time {
+        boot_ms.saturating_add_signed(-self.boot_lead_ms).saturating_mul(MS)
+    }
+
+    /// It has just come up, so its boot clock reads a few seconds.
+    pub fn reboot(&mut self, now: Time) {
+        self.boot_lead_ms = 5_000 - (now / MS) as i64;
+    }
 }
 
 pub enum Event {
@@ -79,6 +99,8 @@ pub struct Inbound {
     /// The call that gets the reply.
     reply_to: Option<usize>,
     consumer: bool,
+    /// A copy that a proxy sent to whatever service the host runs.
+    is_stray: bool,
 }
 
 struct Visit {
@@ -102,6 +124,8 @@ struct Visit {
 
 struct Call {
     visit: usize,
+    /// Its place in the trace's truth.
+    place: usize,
     number: u32,
     direct: bool,
     is_over: bool,
@@ -151,9 +175,9 @@ impl Applications {
     /// Gives the host's process a new ring.
     pub fn attach(&mut self, host: usize) {
         let (id, machine) = (self.new_id(), &mut self.hosts[host]);
-        if machine.process.is_some() {
+        if let Some(process) = machine.process {
             let (service, exported) = (machine.service, self.workload.is_exported(machine.service));
-            machine.staging.rings.push(Ring { id, service, exported, ..Ring::default() });
+            machine.staging.rings.push(Ring { id, process, service, exported, ..Ring::default() });
             machine.staging.crumb = None;
         }
     }
@@ -179,7 +203,7 @@ impl Applications {
     pub fn step(&mut self, now: Time, truth: &mut Truth) -> Option<usize> {
         let event = self.agenda.pop()?;
         let visit = match event {
-            Event::WarmUp(host) => return self.warm_up(host, now, truth),
+            Event::WarmUp(host) => return self.warm_up(host),
             Event::Background(host) => return self.background(host),
             Event::Request => return self.request(now, truth),
             Event::Arrive { host, trace, step, inbound } => return self.begin(host, trace, step, inbound, now, truth),
@@ -215,12 +239,11 @@ impl Applications {
         *self.runs_on[service].choose(&mut self.rng).expect("every service starts on some host")
     }
 
-    fn warm_up(&mut self, host: usize, now: Time, truth: &mut Truth) -> Option<usize> {
+    fn warm_up(&mut self, host: usize) -> Option<usize> {
         let ring = self.hosts[host].staging.live().filter(|ring| ring.exported)?;
         let visit = if self.workload.is_loose(ring.service) { LOOSE_VISIT } else { 1 };
         let header = Header { trace: u128::MAX.into(), visit, source: 0, flags: flag::REPEATABLE };
         Record { header, body: Body::Span(&[]) }.append_to(&mut ring.records);
-        truth.hosts[host].first_export = Some(now);
         Some(host)
     }
 
@@ -241,12 +264,14 @@ impl Applications {
         let mut inbound = Inbound::default();
         if self.rng.random_bool(self.workload.outside) {
             inbound.parent_span = self.rng.random();
-            let forge = |_| {
-                let host = self.rng.random_range(0..self.hosts.len() * 2);
-                Some((usize::MAX, Crumb::new(HostId::of(&host_name(host)), Epoch(self.rng.random()))))
-            };
-            let marks: Vec<Mark> = (0..3).map(forge).collect();
-            inbound.down = self.rng.random_bool(0.5).then_some(Down { span: inbound.parent_span, number: 0, marks });
+            truth.traces[trace].is_from_outside = true;
+            if self.rng.random() {
+                let forged: Vec<usize> = (0..3).map(|_| self.rng.random_range(0..self.hosts.len() * 2)).collect();
+                let crumb = |&host: &usize| Crumb::new(HostId::of(&host_name(host)), Epoch(self.rng.random()));
+                let marks: Vec<Mark> = forged.iter().map(crumb).map(|crumb| Some((usize::MAX, crumb))).collect();
+                inbound.down = Some(Down { span: inbound.parent_span, number: 0, marks });
+                truth.traces[trace].forged = forged;
+            }
         }
         let host = self.pick_host(self.plans[trace][0].service);
         self.begin(host, trace, 0, inbound, now, truth)
@@ -262,14 +287,17 @@ impl Applications {
         truth: &mut Truth,
     ) -> Option<usize> {
         let (machine, plan) = (&self.hosts[host], &self.plans[trace][step]);
-        let Some(process) = machine.process.filter(|_| machine.service == plan.service) else {
+        let is_wanted = inbound.is_stray || machine.service == plan.service;
+        let Some(process) = machine.process.filter(|_| is_wanted) else {
             if let Some(call) = inbound.reply_to {
-                self.agenda.add(now + self.rng.random_range(MS..SECOND), Event::Answer { call, marks: None });
+                // The connection is refused or a proxy answers with an error, unless the call just times out.
+                let marks = self.rng.random_bool(0.5).then(Vec::new);
+                self.agenda.add(now + self.rng.random_range(MS..SECOND), Event::Answer { call, marks });
             }
             return None;
         };
-        let (visit, loose) = (self.visits.len(), self.workload.is_loose(plan.service));
-        let exported = self.workload.is_exported(plan.service);
+        let (visit, loose) = (self.visits.len(), self.workload.is_loose(machine.service));
+        let exported = self.workload.is_exported(machine.service);
         if plan.work != NEVER {
             self.agenda.add(now + plan.work, Event::Worked(visit));
         }
@@ -280,10 +308,11 @@ impl Applications {
         let (facts, call, spans) = (&mut truth.traces[trace].visits, inbound.cause, Vec::new());
         facts.push(truth::Visit {
             host,
-            service: plan.service,
+            process,
             call,
             loose,
             exported,
+            is_signed: !loose && machine.staging.crumb.is_some(),
             begun: now,
             ended: NEVER,
             died: NEVER,
@@ -292,6 +321,7 @@ impl Applications {
             names,
         });
         let (place, top_span) = (facts.len() - 1, self.new_id());
+        self.hosts[host].unpinned.push(trace);
         let (parent_span, trail) = (inbound.parent_span, inbound.down.as_ref().map(Down::text).unwrap_or_default());
         self.visits.push(Visit {
             trace,
@@ -317,7 +347,7 @@ impl Applications {
             let body = Body::Begin {
                 start_unix_ns: self.unix_ns(host, now),
                 parent_span,
-                start_boot_ms: (now / MS) as u32,
+                start_boot_ms: self.hosts[host].boot_ms(now) as u32,
                 trail: &trail,
                 operation: b"work",
             };
@@ -352,9 +382,12 @@ impl Applications {
 
     fn end(&mut self, number: usize, now: Time, truth: &mut Truth) {
         self.write_span(number, self.visits[number].top_span, now, truth);
-        self.fact(number, truth).ended = now;
+        let has_mark = self.own_mark(self.visits[number].host).is_some();
+        let fact = self.fact(number, truth);
+        (fact.ended, fact.is_signed) = (now, fact.is_signed && has_mark);
         let visit = &self.visits[number];
         if let Some(call) = visit.inbound.reply_to {
+            truth.traces[visit.trace].calls[self.calls[call].place].replier = Some(visit.place);
             let marks = std::iter::once(self.own_mark(visit.host)).chain(visit.served.iter().copied());
             let marks = marks.filter(|_| !visit.loose && visit.inbound.down.is_some()).collect();
             self.agenda.add(now + self.rng.random_range(50..MS), Event::Answer { call, marks: Some(marks) });

@@ -60,17 +60,12 @@ impl Applications {
             self.lose_record(number, now, truth);
         } else {
             ring.records.extend_from_slice(record);
-            if exported {
-                truth.hosts[host].first_export.get_or_insert(now);
-            }
         }
     }
 
     pub(super) fn lose_record(&self, visit: usize, time: Time, truth: &mut Truth) {
         let fact = self.fact(visit, truth);
         fact.dropped = fact.dropped.min(time);
-        let first = &mut truth.hosts[self.visits[visit].host].first_drop;
-        *first = Some(first.unwrap_or(time).min(time));
     }
 
     pub(super) fn write_span(&mut self, visit: usize, id: u64, now: Time, truth: &mut Truth) {

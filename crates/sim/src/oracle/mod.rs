@@ -1,32 +1,42 @@
 //! Judges a run against what really happened. It shares no logic with the coordinator: it knows every span that
 //! was made and every fault, and never reads a trail.
 
-mod progress;
-mod verdict;
+mod case;
+mod deadlines;
+mod late;
+mod ledger;
+mod missing;
+mod reasons;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use backtrail_api::Fleet;
 use backtrail_model::record::records;
 use backtrail_model::{Gap, Refusal, RefusalReason, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent, ToCoordinator};
-pub use progress::Aftermath;
-use verdict::Case;
+use case::Case;
 
+use crate::UNIX_US;
 use crate::agenda::Time;
+use crate::scenario::{HORIZON, Scenario};
 use crate::store::{Commit, Spans};
-use crate::truth::{Trace, Truth};
+use crate::truth::{Truth, Visit};
 
 /// A way to break a promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Check {
     FalseComplete,
     HostNotNamed,
     WrongReason,
-    /// The latest revision lacks work that its host kept, and either says `complete` or had no fault to excuse it.
+    /// A revision's stated time is before its trigger or after its seal, or its watch is shorter than the horizon.
+    WrongTime,
+    /// The last revision lacks work that began within the watch, and that its host kept.
     LateWorkLost,
-    /// A gap in a run where nothing went wrong.
+    /// A revision that lacks nothing has an untrue gap.
     NeedlessGap,
+    /// A seal waited when waiting could bring no span.
+    NeedlessWait,
     PinnedLate,
     StoredLate,
     ForeignSpan,
@@ -37,6 +47,8 @@ pub enum Check {
     UnflaggedStored,
     UnflaggedLeftHost,
     Ledger,
+    /// The ledger counts fewer traces as stored than the store has.
+    StoredUncounted,
     NeedlessRefusal,
     /// A pin, a trigger or a collection outlasted the faults.
     NeverEnds,
@@ -60,10 +72,24 @@ impl fmt::Display for Violation {
 
 pub struct Revision {
     pub sealer: usize,
+    /// The times that the revision states.
+    pub as_of: Time,
+    pub watched_until: Time,
     pub sealed: Time,
     pub committed: Time,
     pub spans: Spans,
     pub gaps: Vec<Gap>,
+}
+
+/// The state of the cluster long after the last fault and the last request.
+pub struct Aftermath<'a> {
+    pub scenario: &'a Scenario,
+    pub truth: &'a Truth,
+    pub now: Time,
+    pub fleet: Fleet,
+    /// By host: the traces that it has pinned, or `None` if it never came back.
+    pub pins: Vec<Option<Vec<TraceId>>>,
+    pub open_collections: u64,
 }
 
 #[derive(Default)]
@@ -98,13 +124,15 @@ impl Oracle {
     /// A refusal on its way to the store.
     pub fn refuse(&mut self, refusal: &Refusal, truth: &Truth, now: Time) {
         self.refused.insert(refusal.trace);
-        let is_held = |trace: &Trace| {
-            trace
-                .visits
-                .iter()
-                .any(|visit| !visit.exported && visit.begun < trace.flagged && truth.is_intact(visit, now))
+        let Some(trace) = truth.trace(refusal.trace).filter(|_| refusal.reason == RefusalReason::NotFound) else {
+            return;
         };
-        if refusal.reason == RefusalReason::NotFound && truth.trace(refusal.trace).is_some_and(is_held) {
+        let is_held = |visit: &Visit| {
+            visit.turned_up() < trace.flagged
+                && truth.hosts[visit.host].joined.is_some_and(|joined| joined < trace.flagged)
+                && truth.is_held(visit, now)
+        };
+        if trace.visits.iter().any(is_held) {
             self.report(Check::NeedlessRefusal, refusal.trace, "it was called not found, and a host holds it");
         }
     }
@@ -134,7 +162,43 @@ impl Oracle {
             return self.report(Check::Rewritten, seal.trace, format!("revision {} was written again", seal.base + 1));
         }
         spans.extend(revisions.last().into_iter().flat_map(|base| &base.spans));
-        revisions.push(Revision { sealer, sealed, committed: now, spans, gaps: seal.gaps.clone() });
-        self.violations.extend(Case { truth, trace, revisions }.check().err());
+        // TEMPORARY: 0.3.0 states no times.
+        let as_of = seal.as_of_unix_us.checked_sub(UNIX_US).unwrap_or(trace.flagged);
+        let watched_until = seal.watched_until_unix_us.checked_sub(UNIX_US).unwrap_or(trace.flagged + HORIZON);
+        revisions.push(Revision {
+            sealer,
+            as_of,
+            watched_until,
+            sealed,
+            committed: now,
+            spans,
+            gaps: seal.gaps.clone(),
+        });
+        let case = Case { truth, trace, revisions };
+        match case.check_contents() {
+            Ok(()) => {
+                let findings = [case.check_missing(), case.check_reasons(), case.check_closed(), case.check_times()];
+                self.violations.extend(findings.into_iter().filter_map(Result::err));
+            }
+            Err(violation) => self.violations.push(violation),
+        }
+    }
+
+    pub fn finish(&mut self, end: &Aftermath<'_>) {
+        let is_up = |host: usize| end.pins[host].is_some();
+        for trace in &end.truth.traces {
+            if !self.refused.contains(&trace.id) {
+                self.check_deadlines(trace, end);
+            }
+            // A full store refuses a later revision as it does a first one, and counts that.
+            if let Some(revisions) = self.revisions.get(&trace.id).filter(|_| !self.store_was_full.contains(&trace.id))
+            {
+                let case = Case { truth: end.truth, trace, revisions };
+                self.violations
+                    .extend(case.check_late_work(end.now, is_up).and(case.check_running(end.now, is_up)).err());
+            }
+        }
+        self.check_ledger(end);
+        self.check_rest(end);
     }
 }

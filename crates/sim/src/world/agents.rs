@@ -1,6 +1,5 @@
 //! What an agent's shell does: poll the rings, dial, and carry frames.
 
-use backtrail_model::TraceId;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 use rand::Rng;
 
@@ -17,6 +16,10 @@ impl World<'_> {
         let state = &mut self.hosts[host];
         if state.agent.is_some() || self.now < state.down_until {
             return;
+        }
+        let history = &mut self.truth.hosts[host];
+        if let Some(&lost) = history.pool_losses.last().filter(|_| state.pool.is_none()) {
+            history.poolless.add(lost, self.now);
         }
         state.start(host, &mut self.applications.hosts[host], self.scenario, self.now);
         self.log(|| format!("host-{host} starts its agent"));
@@ -46,26 +49,16 @@ impl World<'_> {
     }
 
     fn drain(&mut self, host: usize) {
-        let machine = &mut self.applications.hosts[host];
-        let fired: Vec<TraceId> =
-            machine.staging.rings.iter().flat_map(|ring| &ring.triggers).map(|fired| fired.0).collect();
-        self.hosts[host].drain(machine, self.scenario, self.now);
-        fired.into_iter().for_each(|trace| self.note_pin(host, trace));
+        let history = &mut self.truth.hosts[host];
+        self.hosts[host].drain(&mut self.applications.hosts[host], history, self.scenario, self.now);
+        self.observe_agent(host);
     }
 
-    fn note_pin(&mut self, host: usize, trace: TraceId) {
-        if self.hosts[host].agent.as_ref().is_some_and(|agent| agent.is_pinned(trace)) {
-            self.oracle.pinned.entry((trace, host)).or_insert(self.now);
-        }
-    }
-
-    fn advance_agent(&mut self, host: usize) {
+    pub(super) fn advance_agent(&mut self, host: usize) {
         let Some(agent) = &mut self.hosts[host].agent else { return };
         agent.advance(clocks(&self.applications.hosts[host], self.now));
-        let deadline = (agent.deadline_ms().saturating_mul(MS)).max(self.now + 100);
-        if agent.status().evicting {
-            self.truth.hosts[host].first_eviction.get_or_insert(self.now);
-        }
+        let deadline = self.applications.hosts[host].time_of(agent.deadline_ms()).max(self.now + 100);
+        self.observe_agent(host);
         for coordinator in 0..self.scenario.coordinators {
             let agent = self.hosts[host].agent.as_mut().expect("it is running");
             let is_given_up = agent.silent_for_ms(coordinator).is_some_and(|silent_ms| silent_ms > HANG_UP_MS);
@@ -95,7 +88,7 @@ impl World<'_> {
     }
 
     pub(super) fn send_up(&mut self, link: usize, frame: Frame<ToCoordinator>) {
-        let arrival = self.arrival(self.links[link].host);
+        let arrival = self.arrival(self.links[link].host) + self.queueing(link, true, &frame);
         self.agenda.add(self.links[link].up.send(frame, arrival), Event::DeliverUp(link));
     }
 
@@ -164,16 +157,11 @@ impl World<'_> {
         self.drain(host);
         let now = clocks(&self.applications.hosts[host], self.now);
         for message in messages {
-            if let ToAgent::RollCall { watched: count @ 1.., .. } = message {
-                self.truth.hosts[host].watches.push((self.now, count));
-            }
-            let asked = if let ToAgent::Ask { trace, .. } = message { Some(trace) } else { None };
             self.hosts[host].agent.as_mut().expect("only a running agent has a link").receive(
                 now,
                 coordinator,
                 message,
             );
-            asked.into_iter().for_each(|trace| self.note_pin(host, trace));
         }
         self.advance_agent(host);
     }

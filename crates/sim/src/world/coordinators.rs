@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use backtrail_coordinator::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL, Settings};
-use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::link::ToAgent;
 use rand::Rng;
 
-use super::{Event, World};
+use super::{Bottleneck, Drag, Event, World};
 use crate::agenda::{MS, NEVER, Time};
 use crate::application::EXPORT_DELAY;
 use crate::network::{Frame, Link};
@@ -29,6 +29,9 @@ pub struct Sealer {
     /// The machine is off, so it does not even reset connections.
     pub off_until: Time,
     pub store_cut_until: Time,
+    pub bottleneck: Bottleneck,
+    /// What each message costs it.
+    pub cpu: Drag,
     /// It is draining, and stops by then.
     pub stops_by: Option<Time>,
 }
@@ -100,18 +103,17 @@ impl World<'_> {
         }
     }
 
-    fn send_messages_down(&mut self, link: usize, mut messages: Vec<ToAgent>) {
-        for message in &mut messages {
+    fn send_messages_down(&mut self, link: usize, messages: Vec<ToAgent>) {
+        for message in &messages {
             self.oracle.sent_down(message);
             self.log_down(link, message);
-            self.bug.inspect(|bug| bug.going_down(message));
         }
         self.meter.iter_mut().for_each(|meter| meter.going_down(&messages, self.now));
         self.send_down(link, Frame::Messages(messages));
     }
 
     pub(super) fn send_down(&mut self, link: usize, frame: Frame<ToAgent>) {
-        let arrival = self.arrival(self.links[link].host);
+        let arrival = self.arrival(self.links[link].host) + self.queueing(link, false, &frame);
         self.agenda.add(self.links[link].down.send(frame, arrival), Event::DeliverDown(link));
     }
 
@@ -139,17 +141,12 @@ impl World<'_> {
         while let Some(frame) = self.links[link].up.receive(self.now) {
             match (frame, &mut self.links[link].intake) {
                 (Frame::Messages(messages), Some(intake)) => {
-                    for message in &messages {
-                        let ToCoordinator::Hello { info, .. } = message else { continue };
-                        for service in &info.services {
-                            self.truth.hosts[host].announced.entry((coordinator, service.clone())).or_insert(self.now);
-                        }
-                    }
-                    let state = &mut self.coordinators[coordinator];
+                    let (state, count) = (&mut self.coordinators[coordinator], messages.len());
                     state.stirred = self.now;
                     let (core, clock) = state.at(self.now).expect("only a running coordinator has a link");
                     core.handle_agent(clock, LinkId(link as u64), intake, messages)
                         .expect("an agent keeps to the protocol");
+                    self.charge_cpu(coordinator, count);
                 }
                 (Frame::Messages(_), None) => self.send_down(link, Frame::Closed),
                 (Frame::Closed, _) => self.close_coordinator_end(link),

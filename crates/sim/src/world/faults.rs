@@ -3,7 +3,7 @@
 use backtrail_model::Class;
 use rand::Rng;
 
-use super::{Event, World};
+use super::{Drag, Event, World};
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::network::Frame;
 use crate::scenario::{Fault, FaultKind};
@@ -32,30 +32,43 @@ impl World<'_> {
         let (Fault { host, coordinator, kind, .. }, now) = (fault, self.now);
         let end = (now + fault.lasts).min(NEVER);
         match kind {
-            KillAgent | LosePool | LoseHost | PauseAgent | CutOffHost | BlockUp | BlockDown | LoseSomePackets => {
+            KillAgent
+            | LosePool
+            | LoseHost
+            | PauseAgent
+            | CutOffHost
+            | LoseSomePackets
+            | JoinLate
+            | SlowHost { .. } => {
                 self.truth.hosts[host].troubled.add(now, end + RECOVERY);
             }
-            ResetLink => self.truth.hosts[host].troubled.add(now, now + RECOVERY),
+            BlockUp | BlockDown => self.truth.hosts[host].links[coordinator].add(now, end + RECOVERY),
+            ResetLink => self.truth.hosts[host].links[coordinator].add(now, now + RECOVERY),
             LoseCoordinator => {
                 self.truth.coordinators[coordinator].add(now, end + RECOVERY);
                 // A machine that is back before its old links are probed cannot reach the hosts that still trust them.
-                if end + SECOND < probed(now, end) {
-                    self.truth.hosts.iter_mut().for_each(|host| host.troubled.add(end, probed(now, end) + RECOVERY));
+                let found = probed(now, end);
+                for history in self.truth.hosts.iter_mut().filter(|_| end < found) {
+                    history.links[coordinator].add(end, found + RECOVERY);
                 }
             }
-            KillCoordinator | PauseCoordinator => self.truth.coordinators[coordinator].add(now, end + RECOVERY),
+            KillCoordinator | PauseCoordinator | SlowCoordinatorLink { .. } | SlowCoordinatorCpu { .. } => {
+                self.truth.coordinators[coordinator].add(now, end + RECOVERY)
+            }
             DrainCoordinator => self.truth.coordinators[coordinator].add(now, end + DRAIN_LIMIT + RECOVERY),
             StopStore | CutOffStore | FillStore(_) => self.truth.store.add(now, end + RECOVERY),
             FlakyStore => self.truth.store.add(now, end + 4 * SECOND),
-            KillProcess | Redeploy | FillRing | StepClock | ManualTrigger => {}
+            SlowStore { delay } => self.truth.store.add(now, end + delay + RECOVERY),
+            KillProcess | Redeploy | FillRing | StepClock | ManualTrigger | Leave => {}
         }
         match kind {
-            KillAgent => self.kill_agent(host, end),
+            KillAgent | JoinLate => self.kill_agent(host, end),
             LosePool => self.lose_pool(host, end),
             LoseHost => {
                 self.kill_process(host, end, self.applications.hosts[host].service);
                 extend(&mut self.hosts[host].off_until, end);
                 self.lose_pool(host, end);
+                self.applications.hosts[host].reboot(now);
             }
             PauseAgent => extend(&mut self.hosts[host].paused_until, end),
             KillProcess => self.kill_process(host, end, self.applications.hosts[host].service),
@@ -103,6 +116,13 @@ impl World<'_> {
             FlakyStore => extend(&mut self.store.flaky_until, end),
             FillStore(class) => self.store.full = Some((class, end)),
             ManualTrigger => self.trigger_by_api(),
+            Leave => self.begin_leaving(host),
+            SlowHost { bytes_per_s } => self.hosts[host].bottleneck.narrow(bytes_per_s, end),
+            SlowCoordinatorLink { bytes_per_s } => self.coordinators[coordinator].bottleneck.narrow(bytes_per_s, end),
+            SlowCoordinatorCpu { per_message } => {
+                self.coordinators[coordinator].cpu = Drag { each: per_message, until: end }
+            }
+            SlowStore { delay } => self.store_drag = Drag { each: delay, until: end },
         }
     }
 
@@ -130,10 +150,11 @@ impl World<'_> {
         }
     }
 
-    fn lose_pool(&mut self, host: usize, end: Time) {
+    pub(super) fn lose_pool(&mut self, host: usize, end: Time) {
         self.kill_agent(host, end);
         self.hosts[host].pool = None;
         self.truth.hosts[host].pool_losses.push(self.now);
+        self.truth.hosts[host].poolless.add(self.now, end);
         self.renew_epoch(host);
         self.applications.hosts[host].staging.rings.clear();
         self.applications.attach(host);
@@ -146,14 +167,13 @@ impl World<'_> {
     }
 
     pub(super) fn start_process(&mut self, host: usize, service: usize) {
-        if self.now >= self.hosts[host].off_until {
+        if self.now >= self.hosts[host].off_until && !self.hosts[host].is_leaving {
             self.applications.start_process(host, service);
             self.wake_agent_by(host, self.now + 20 * MS);
         }
     }
 
     fn kill_coordinator(&mut self, coordinator: usize, end: Time) {
-        self.truth.coordinator_stops.push((coordinator, self.now));
         let state = &mut self.coordinators[coordinator];
         (state.core, state.paused_until, state.stops_by) = (None, 0, None);
         extend(&mut state.down_until, end);

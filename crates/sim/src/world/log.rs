@@ -27,12 +27,12 @@ impl World<'_> {
     pub(super) fn log_up(&self, link: usize, message: &ToCoordinator) {
         let (Some(follow), &Link { host, coordinator, .. }) = (&self.follow, &self.links[link]) else { return };
         let text = match message {
-            ToCoordinator::Hello { info, pool_age_ms, .. } if self.now > 2 * SECOND => {
-                format!("Hello {:?}, delay {}, {pool_age_ms} ms old", info.services, info.export_delay_ms)
+            ToCoordinator::Hello(hello) if self.now > 2 * SECOND => {
+                format!("Hello {:?}, delay {}", hello.info.epoch, hello.info.export_delay_ms)
             }
             ToCoordinator::Offer(offer) if offer.trace == follow.trace => format!("Offer {:?}", offer.reason),
             ToCoordinator::Piece(piece) if follow.tickets.contains(&(coordinator, piece.ticket)) => describe(piece),
-            ToCoordinator::GaveUp { ticket } if follow.tickets.contains(&(coordinator, *ticket)) => "GaveUp".into(),
+            ToCoordinator::GaveUp { trace } if *trace == follow.trace => "GaveUp".into(),
             ToCoordinator::RollAnswer(answer) if follow.rounds.contains(&(coordinator, answer.round)) => {
                 format!("{answer:?}")
             }
@@ -44,21 +44,23 @@ impl World<'_> {
     pub(super) fn log_down(&mut self, link: usize, message: &ToAgent) {
         let (Some(follow), &Link { host, coordinator, .. }) = (&mut self.follow, &self.links[link]) else { return };
         let text = match message {
-            ToAgent::Ask { trace, ticket, .. } if *trace == follow.trace => {
+            ToAgent::Ask { trace, ticket, allowance, .. } if *trace == follow.trace => {
                 follow.tickets.push((coordinator, *ticket));
-                "Ask".into()
+                format!("Ask for {allowance}")
             }
             ToAgent::Release { trace, ticket, outcome } if *trace == follow.trace => {
                 format!("Release {ticket:?} {outcome:?}")
             }
-            ToAgent::RollCall { round, watched, fingerprints } => {
-                let Some(place) =
-                    Fingerprint::read_all(fingerprints).position(|one| one == KEY.fingerprint(follow.trace))
-                else {
+            ToAgent::RollCall(call) => {
+                let has = |batch: &[u8]| Fingerprint::read_all(batch).any(|one| one == KEY.fingerprint(follow.trace));
+                if call.held.iter().any(|batch| has(batch)) {
+                    "Hold".into()
+                } else if call.asked.iter().any(|batch| has(batch)) {
+                    follow.rounds.push((coordinator, call.round));
+                    format!("RollCall {}", call.round)
+                } else {
                     return;
-                };
-                follow.rounds.push((coordinator, *round));
-                format!("RollCall {round}, place {place}, watched {}", place < *watched as usize)
+                }
             }
             _ => return,
         };
@@ -107,6 +109,6 @@ fn describe(piece: &Piece) -> String {
         Body::End { .. } => 'E',
     };
     let letters: String = records(&piece.records).flatten().take(60).map(|(record, _)| letter(record.body)).collect();
-    let Piece { asks, more, age_ms, evicted, loss_ms_ago, .. } = piece;
-    format!("Piece [{letters}] asks {asks}, more {more}, age {age_ms}, evicted {evicted}, loss {loss_ms_ago:?}")
+    let Piece { asks, left, began_at_ms, evicted, is_stored, .. } = piece;
+    format!("Piece [{letters}] asks {asks}, left {left}, began {began_at_ms:?}, evicted {evicted}, stored {is_stored}")
 }

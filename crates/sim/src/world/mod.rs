@@ -4,6 +4,9 @@ mod agents;
 mod coordinators;
 mod faults;
 mod log;
+mod membership;
+mod observe;
+mod slowness;
 mod storage;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,6 +16,7 @@ use backtrail_wire::store::{StoreReply, StoreRequest};
 use coordinators::Sealer;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+pub(crate) use slowness::{Bottleneck, Drag};
 
 use crate::agenda::{Agenda, MS, NEVER, SECOND, Time};
 use crate::application::Applications;
@@ -23,7 +27,7 @@ use crate::oracle::{Aftermath, Oracle};
 use crate::scenario::{HORIZON, START, Scenario};
 use crate::store::Store;
 use crate::truth::Truth;
-use crate::{Bug, Check, Violation};
+use crate::{Bug, Check, UNIX_US, Violation};
 
 /// The longest that an agent leaves a ring unread.
 const RING_POLL: Time = 20 * MS;
@@ -31,7 +35,6 @@ const RING_POLL: Time = 20 * MS;
 const MOST_EVENTS_AT_ONCE: u64 = 1_000_000;
 /// Everything must have ended this long after the last fault and the last request.
 const SETTLING: Time = HORIZON + 15 * SECOND;
-const UNIX_US: u64 = 1_800_000_000 * SECOND;
 
 /// What one run showed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -76,6 +79,11 @@ pub(crate) enum Event {
         service: usize,
     },
     EmptyRing(usize),
+    /// The host shuts down once its pins have ended, or at this time.
+    Leave {
+        host: usize,
+        by: Time,
+    },
     StartCoordinator(usize),
     CheckStopped(usize),
 }
@@ -96,6 +104,8 @@ pub(crate) struct World<'a> {
     routes: Vec<Vec<Route>>,
     links: Vec<Link>,
     store: Store,
+    /// What a slow store adds to each request.
+    store_drag: Drag,
     pub truth: Truth,
     pub oracle: Oracle,
     pub meter: Option<Meter>,
@@ -108,7 +118,7 @@ pub fn run(scenario: &Scenario, bug: Option<Bug>, follow: Option<TraceId>) -> Ou
         world.run_until(world.last_fault_end());
         world.run_while(|world| world.applications.agenda.next_time() < NEVER);
         // An agent waits five horizons for an End that an exporter may have dropped.
-        let longer = if scenario.workload.plugged_services > 0 { 4 * HORIZON } else { 0 };
+        let longer = if scenario.workload.ringless_services > 0 { 4 * HORIZON } else { 0 };
         world.run_until(world.now + SETTLING + longer);
         world.judge();
     };
@@ -149,19 +159,22 @@ impl<'a> World<'a> {
             agenda: Agenda::default(),
             links: Vec::new(),
             store: Store::default(),
+            store_drag: Drag::default(),
             truth: Truth::default(),
             oracle: Oracle::default(),
             meter: None,
         };
         world.truth.hosts.resize_with(scenario.hosts, Default::default);
-        // An entry for each 512 bytes, forgotten a thirty-second at a time.
-        world.truth.watch_room = scenario.pool_bytes as u64 / 512 * 31 / 32;
         world.truth.coordinators.resize_with(scenario.coordinators, Default::default);
         (0..scenario.coordinators).for_each(|coordinator| world.start_coordinator(coordinator));
         for host in 0..scenario.hosts {
             world.applications.hosts[host].unix_us = UNIX_US + world.rng.random_range(0..scenario.skew);
+            world.truth.hosts[host].links.resize_with(scenario.coordinators, Default::default);
+            // Records carry 32 bits of the boot clock, which wrap during some runs.
+            let uptime_ms = if world.rng.random() { 1 << 32 } else { world.rng.random_range(100_000..1 << 34) };
+            world.applications.hosts[host].boot_lead_ms = uptime_ms - world.rng.random_range(0..20_000);
             world.renew_epoch(host);
-            world.agenda.add(world.rng.random_range(0..SECOND), Event::StartAgent(host));
+            world.agenda.add(world.rng.random_range(1..SECOND), Event::StartAgent(host));
         }
         scenario.faults.iter().enumerate().for_each(|(place, fault)| world.agenda.add(fault.at, Event::Fault(place)));
         world
@@ -222,6 +235,7 @@ impl<'a> World<'a> {
             Event::EmptyRing(host) => {
                 self.applications.hosts[host].staging.is_full = self.now < self.hosts[host].ring_full_until;
             }
+            Event::Leave { host, by } => self.leave(host, by),
             Event::StartCoordinator(coordinator) => self.start_coordinator(coordinator),
             Event::CheckStopped(coordinator) => self.check_stopped(coordinator),
         }

@@ -13,6 +13,7 @@ impl World<'_> {
     fn store_delay(&mut self) -> Time {
         let is_late = self.now < self.store.flaky_until && self.rng.random_bool(0.3);
         self.rng.random_range(100..if is_late { 2 * SECOND } else { self.scenario.store_delay / 2 })
+            + self.store_drag.at(self.now) / 2
     }
 
     pub(super) fn ask_store(&mut self, coordinator: usize, mut request: StoreRequest) {
@@ -59,6 +60,7 @@ impl World<'_> {
             return;
         }
         let (reply, commit) = self.store.apply(&request, self.now);
+        self.observe_roster(&request);
         if let Some(commit) = commit {
             self.oracle.committed(commit, coordinator, sent, &self.truth, self.now);
         }

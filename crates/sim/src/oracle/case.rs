@@ -1,0 +1,78 @@
+//! One revision beside the truth about its request.
+
+use backtrail_model::Gap;
+
+use super::{Check, Revision, Violation};
+use crate::agenda::{SECOND, Time};
+use crate::host_place;
+use crate::truth::{Trace, Truth, Visit};
+
+/// A coordinator reads the store's roster several times in this time.
+pub const ROSTER_LAG: Time = SECOND;
+
+pub type Finding = Result<(), Violation>;
+
+pub struct Case<'a> {
+    pub truth: &'a Truth,
+    pub trace: &'a Trace,
+    /// Every revision so far. The last is on trial.
+    pub revisions: &'a [Revision],
+}
+
+impl Case<'_> {
+    pub fn revision(&self) -> &Revision {
+        self.revisions.last().expect("there is a revision on trial")
+    }
+
+    pub fn violation(&self, check: Check, what: impl std::fmt::Display) -> Finding {
+        let (number, Revision { sealer, as_of, sealed, gaps, .. }) = (self.revisions.len(), self.revision());
+        let gaps: Vec<String> = gaps.iter().map(describe).collect();
+        let detail = format!(
+            "revision {number}, as of {as_of} us, sealed at {sealed} us by coordinator-{sealer}: {what}; its gaps: [{}]",
+            gaps.join(", ")
+        );
+        Err(Violation { check, trace: Some(self.trace.id), detail })
+    }
+
+    fn spans_shown(&self, visit: &Visit) -> usize {
+        visit.spans.iter().filter(|span| self.revision().spans.contains(span)).count()
+    }
+
+    pub fn shows(&self, visit: &Visit) -> bool {
+        self.spans_shown(visit) > 0
+    }
+
+    pub fn has_every_span(&self, visit: &Visit) -> bool {
+        self.spans_shown(visit) == visit.spans.len()
+    }
+
+    pub fn is_whole(&self, visit: &Visit) -> bool {
+        visit.ended <= self.revision().sealed && self.has_every_span(visit)
+    }
+
+    /// Whether the revision has all of the visit, and its host lost none of the records that are not spans either.
+    pub fn is_sound(&self, visit: &Visit) -> bool {
+        let Revision { as_of, sealed, .. } = *self.revision();
+        self.is_whole(visit) && visit.handed_over() < as_of && self.truth.is_held(visit, sealed)
+    }
+
+    pub fn gaps_on(&self, host: usize) -> impl Iterator<Item = &Gap> {
+        self.revision().gaps.iter().filter(move |gap| gap.host.as_deref().and_then(host_place) == Some(host))
+    }
+
+    pub fn is_in_roster(&self, host: usize) -> bool {
+        self.truth.hosts[host].joined.is_some_and(|joined| joined + ROSTER_LAG < self.revision().as_of)
+    }
+
+    /// The design's three limits of scope. They are the only reasons for which a verdict may pass over a visit.
+    pub fn is_in_scope(&self, visit: &Visit) -> bool {
+        let as_of = self.revision().as_of;
+        let is_unheard_of = visit.exported && self.truth.hosts[visit.host].first_contact(visit.process) > as_of;
+        self.is_in_roster(visit.host) && !is_unheard_of && visit.begun < as_of
+    }
+}
+
+pub fn describe(gap: &Gap) -> String {
+    let cause = gap.cause.map(|cause| format!(" ({})", cause.name())).unwrap_or_default();
+    format!("{} {}{cause}", gap.host.as_deref().unwrap_or("no host"), gap.reason.name())
+}

@@ -1,0 +1,56 @@
+//! Late work: what the last revision must have, long after the last fault.
+
+use backtrail_model::GapReason;
+
+use super::Check;
+use super::case::{Case, Finding};
+use crate::agenda::{SECOND, Time};
+use crate::host_name;
+use crate::truth::Visit;
+
+/// A host that reaches a healthy tier for this long has pinned the late work that it holds.
+const PIN_TIME: Time = 2 * SECOND;
+
+impl Case<'_> {
+    /// Work that began within the watch is in some revision, unless its host lost it before anyone could ask.
+    pub fn check_late_work(&self, now: Time, is_up: impl Fn(usize) -> bool) -> Finding {
+        let watched_until = self.revisions.iter().map(|revision| revision.watched_until).max().unwrap_or_default();
+        for (place, visit) in self.trace.visits.iter().enumerate() {
+            let turned_up = visit.turned_up();
+            let pinned_by =
+                self.truth.calm_stretch_end(visit.host, turned_up.max(self.revisions[0].committed), PIN_TIME);
+            let is_owed = turned_up + SECOND < watched_until
+                && is_up(visit.host)
+                && self.truth.was_kept(visit, now)
+                && !self.truth.may_be_evicted(visit, pinned_by);
+            if is_owed && !self.is_accounted_for(visit, now) {
+                let what = format!("no revision brought visit {place} on {}", host_name(visit.host));
+                return self.violation(Check::LateWorkLost, what);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_accounted_for(&self, visit: &Visit, now: Time) -> bool {
+        let mut gaps = self.gaps_on(visit.host);
+        if self.has_every_span(visit) {
+            self.is_whole(visit) || gaps.next().is_some()
+        } else {
+            // Pins are bounded too, and a trace that outgrows its pin says so.
+            self.truth.may_be_evicted(visit, now) && gaps.any(|gap| gap.reason == GapReason::Evicted)
+        }
+    }
+
+    /// A host that is up at the end and kept its records has made good its `running` gap, whatever the faults.
+    pub fn check_running(&self, now: Time, is_up: impl Fn(usize) -> bool) -> Finding {
+        let is_over =
+            |visit: &Visit| !visit.exported && visit.ended.min(visit.died) < now && self.truth.was_kept(visit, now);
+        for host in (0..self.truth.hosts.len()).filter(|&host| is_up(host)) {
+            if self.gaps_on(host).any(|gap| gap.reason == GapReason::Running) && self.trace.visits_on(host).all(is_over)
+            {
+                return self.violation(Check::LateWorkLost, format!("{} is running for ever", host_name(host)));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! Every gap must be true of its host and of this request. A system that called everything partial would otherwise
+//! keep promise 1 and be useless.
+
+use backtrail_model::{Doubt, Gap, GapReason};
+
+use super::case::{Case, Finding, ROSTER_LAG, describe};
+use super::{Check, Revision};
+use crate::agenda::{MS, SECOND, Time};
+use crate::application::EXPORT_DELAY;
+use crate::host_place;
+use crate::scenario::HORIZON;
+use crate::truth::{Call, Visit};
+
+/// A live link can stall for this long, so a first revision waits that out for a host that the evidence names.
+const STALL: Time = 2 * SECOND;
+/// A first revision that is sealed earlier than this after its trigger had time to wait.
+const TIME_TO_WAIT: Time = 6 * SECOND;
+/// Hosts share no clock, so on healthy links a loss this shortly before a request may seem to be during it.
+const DATING_ERROR: Time = 500 * MS;
+
+impl Case<'_> {
+    pub fn check_reasons(&self) -> Finding {
+        let Some(gap) = self.revision().gaps.iter().find(|gap| !self.is_true(gap)) else { return Ok(()) };
+        let lacks_nothing = self.trace.visits.iter().all(|visit| self.is_whole(visit));
+        let check = if lacks_nothing { Check::NeedlessGap } else { Check::WrongReason };
+        self.violation(check, format!("`{}` is not true", describe(gap)))
+    }
+
+    /// A trace whose edges are all closed owes nothing to an unrelated host, or to another trace's loss.
+    pub fn check_closed(&self) -> Finding {
+        let Revision { as_of, sealed, sealer, ref gaps, .. } = *self.revision();
+        let is_unharmed = |visit: &Visit| {
+            visit.ended < as_of
+                && self.truth.is_held(visit, sealed)
+                && self.is_in_roster(visit.host)
+                && !self.truth.hosts[visit.host].was_cut_from(sealer, self.trace.begun(), sealed)
+        };
+        if !gaps.is_empty() && self.trace.is_closed() && self.trace.visits.iter().all(is_unharmed) {
+            return self.violation(Check::NeedlessGap, "its edges are closed and its hosts unharmed");
+        }
+        Ok(())
+    }
+
+    fn is_true(&self, gap: &Gap) -> bool {
+        // TEMPORARY
+        if gap.cause.is_none() && gap.reason == GapReason::Unverified {
+            return [Doubt::Unreachable, Doubt::Crashed, Doubt::Evicted, Doubt::NoCounts]
+                .into_iter()
+                .any(|cause| self.is_true(&Gap { cause: Some(cause), ..gap.clone() }));
+        }
+        if gap.cause.is_some() != (gap.reason == GapReason::Unverified) {
+            return false;
+        }
+        let Some(name) = &gap.host else { return self.is_true_of_no_host(gap.reason) };
+        let Some(host) = host_place(name).filter(|&host| host < self.truth.hosts.len()) else { return false };
+        let served = |is_wanted: &dyn Fn(&Visit) -> bool| self.trace.visits_on(host).any(is_wanted);
+        let is_suspect = |doubt: Doubt| self.is_pointed_at(host) && self.is_in_doubt(host, doubt);
+        match gap.reason {
+            GapReason::Crashed => served(&|visit| self.has_crashed(visit)) || is_suspect(Doubt::Crashed),
+            GapReason::Evicted => served(&|visit| self.has_lost_records(visit)) || is_suspect(Doubt::Evicted),
+            GapReason::Unreachable => (served(&|_| true) || self.is_pointed_at(host)) && self.was_waited_for(host),
+            GapReason::Running => served(&|visit| self.may_be_running(visit)),
+            GapReason::Unanswered => self.unmatched_calls().any(|call| call.dialled == Some(host)),
+            GapReason::Unverified => gap.cause.is_some_and(|doubt| self.is_in_doubt(host, doubt)),
+        }
+    }
+
+    /// No simulated fleet is large enough for hosts to share a gap, so each of these stands for an unknown host.
+    fn is_true_of_no_host(&self, reason: GapReason) -> bool {
+        let is_anonymous = |visit: &Visit| !visit.is_signed || !self.is_in_roster(visit.host);
+        let has_anonymous_part = !self.trace.forged.is_empty() || self.trace.visits.iter().any(is_anonymous);
+        match reason {
+            GapReason::Unanswered => self.unmatched_calls().next().is_some(),
+            GapReason::Unreachable => has_anonymous_part,
+            GapReason::Unverified => has_anonymous_part || self.trace.visits.iter().any(|visit| !self.is_sound(visit)),
+            GapReason::Crashed => self.trace.visits.iter().any(|visit| self.has_crashed(visit)),
+            GapReason::Evicted => self.trace.visits.iter().any(|visit| self.has_lost_records(visit)),
+            GapReason::Running => false,
+        }
+    }
+
+    fn has_crashed(&self, visit: &Visit) -> bool {
+        let sealed = self.revision().sealed;
+        visit.died <= sealed || self.truth.hosts[visit.host].lost_pool(visit.begun, sealed)
+    }
+
+    fn has_lost_records(&self, visit: &Visit) -> bool {
+        visit.dropped <= self.revision().sealed || self.truth.may_be_evicted(visit, self.revision().sealed)
+    }
+
+    /// The calls for which the revision may have no receiver, though they need one.
+    fn unmatched_calls(&self) -> impl Iterator<Item = &Call> {
+        let (trace, Revision { as_of, sealed, .. }) = (self.trace, self.revision());
+        let is_matched = move |place: usize, call: &Call| {
+            let is_reply_known = call.replied < *as_of && self.is_sound(&trace.visits[call.visit]);
+            match call.replier.map(|replier| &trace.visits[replier]) {
+                Some(replier) if !replier.loose => self.is_sound(replier),
+                _ if is_reply_known => true,
+                _ => trace.receivers(place).any(|visit| !visit.loose && self.is_sound(visit)),
+            }
+        };
+        let calls = trace.calls.iter().enumerate();
+        calls.filter(move |&(place, call)| call.sent <= *sealed && !is_matched(place, call)).map(|(_, call)| call)
+    }
+
+    /// Whether something may say that the host has a part of the request that the revision lacks.
+    fn is_pointed_at(&self, host: usize) -> bool {
+        self.trace.visits_on(host).any(|visit| !self.is_sound(visit))
+            || self.unmatched_calls().any(|call| call.dialled == Some(host))
+            || self.trace.forged.contains(&host)
+    }
+
+    /// Whether the host really could not say "no" for this request, for this cause.
+    fn is_in_doubt(&self, host: usize, doubt: Doubt) -> bool {
+        let (history, Revision { as_of, sealed, sealer, .. }) = (&self.truth.hosts[host], self.revision());
+        // A host that leaves says which traces it held, and owes nothing to any other.
+        let has_left =
+            |left: Time| left + ROSTER_LAG < *as_of && !self.truth.was_tier_troubled(left, left + ROSTER_LAG);
+        let has_lost_nothing = history.pool_losses.len() == 1 && !history.has_exporter(*sealed);
+        if doubt != Doubt::Evicted
+            && history.left.is_some_and(has_left)
+            && has_lost_nothing
+            && self.trace.visits_on(host).next().is_none()
+        {
+            return false;
+        }
+        let since = self.earliest_possible_start(host);
+        match doubt {
+            Doubt::Unreachable => history.was_cut_from(*sealer, *as_of, *sealed),
+            Doubt::Crashed => {
+                history.poolless.touch(since, *sealed) || self.trace.visits_on(host).any(|visit| visit.died <= *sealed)
+            }
+            Doubt::Evicted => history.drops_noticed.touch(since, *sealed) || history.has_evicted(since, *sealed),
+            Doubt::NoCounts => history.has_exporter(*sealed),
+        }
+    }
+
+    /// How far back a loss on the host may count against the request. Without its entry, nothing dates a request.
+    fn earliest_possible_start(&self, host: usize) -> Time {
+        let (truth, trace, sealed) = (self.truth, self.trace, self.revision().sealed);
+        let is_dated = !trace.is_from_outside
+            && self.shows(&trace.visits[0])
+            && trace.visits.iter().all(|visit| !visit.exported && truth.is_held(visit, sealed));
+        // An age is as uncertain as the message that carried it was slow.
+        let is_delayed = |host: usize| truth.hosts[host].was_troubled(trace.flagged, sealed);
+        let was_delayed = is_delayed(host)
+            || trace.visits.iter().any(|visit| is_delayed(visit.host))
+            || truth.was_tier_troubled(trace.flagged, sealed);
+        let lookback = if is_dated { DATING_ERROR } else { HORIZON + EXPORT_DELAY };
+        trace.begun().saturating_sub(lookback + if was_delayed { sealed - trace.flagged } else { 0 })
+    }
+
+    /// Whether the host was silent, and for longer than a stall if the revision had time to find out.
+    fn was_waited_for(&self, host: usize) -> bool {
+        let (history, Revision { sealed, sealer, .. }) = (&self.truth.hosts[host], self.revision());
+        let had_time = self.revisions.len() == 1 && *sealed < self.trace.flagged + TIME_TO_WAIT;
+        let is_lasting = history.was_cut_from(*sealer, 0, sealed.saturating_sub(STALL))
+            && history.was_cut_from(*sealer, *sealed, *sealed);
+        if had_time { is_lasting } else { self.is_in_doubt(host, Doubt::Unreachable) }
+    }
+
+    /// Whether the last that the sealer could know of the visit is that it had not ended.
+    fn may_be_running(&self, visit: &Visit) -> bool {
+        let (history, Revision { as_of, sealed, sealer, .. }) = (&self.truth.hosts[visit.host], self.revision());
+        if visit.exported {
+            // Nothing reports an End that an exporter dropped, or the death of its process.
+            return visit.handed_over() >= self.trace.flagged || !self.truth.was_kept(visit, *sealed);
+        }
+        let is_behind =
+            history.was_cut_from(*sealer, *as_of, *sealed) || self.truth.coordinators[*sealer].touch(*as_of, *sealed);
+        let over = visit.ended.min(visit.died);
+        over + DATING_ERROR >= *as_of || is_behind && (over >= self.trace.flagged || !self.is_whole(visit))
+    }
+}

@@ -1,0 +1,75 @@
+//! Nodes that work, but slowly: a narrow network link, a starved coordinator, and a slow store.
+
+use std::collections::BTreeMap;
+
+use backtrail_wire::frame::Codec;
+
+use super::World;
+use crate::agenda::{SECOND, Time};
+use crate::network::{Frame, Link};
+
+/// What each frame costs beyond its messages: TCP, IP and TLS headers.
+const FRAME_OVERHEAD: usize = 80;
+
+/// A cost that applies until some time.
+#[derive(Clone, Copy, Default)]
+pub struct Drag {
+    pub each: Time,
+    pub until: Time,
+}
+
+impl Drag {
+    pub fn at(self, now: Time) -> Time {
+        if now < self.until { self.each } else { 0 }
+    }
+}
+
+/// A node's network link, while it is narrow. Its connections share it equally, as TCP's do.
+#[derive(Default)]
+pub struct Bottleneck {
+    bytes_per_s: u64,
+    until: Time,
+    /// By direction (true is up) and connection: when the frames that are waiting will have passed.
+    busy_until: BTreeMap<(bool, usize), Time>,
+}
+
+impl Bottleneck {
+    pub fn narrow(&mut self, bytes_per_s: u64, until: Time) {
+        (self.bytes_per_s, self.until) = (bytes_per_s, until);
+    }
+
+    /// When a frame that is sent now has passed. Whatever still waits when the link recovers passes at once.
+    fn pass(&mut self, is_up: bool, link: usize, bytes: usize, now: Time) -> Time {
+        if now >= self.until {
+            return now;
+        }
+        self.busy_until.retain(|_, until| *until > now);
+        let others = self.busy_until.keys().filter(|&&(up, other)| up == is_up && other != link).count() as u64;
+        let busy_until = self.busy_until.entry((is_up, link)).or_insert(now);
+        *busy_until = self.until.min(*busy_until + bytes as u64 * (others + 1) * SECOND / self.bytes_per_s);
+        *busy_until
+    }
+}
+
+impl World<'_> {
+    /// How long narrow links hold up a frame that is sent now.
+    pub(super) fn queueing<T: serde::Serialize>(&mut self, link: usize, is_up: bool, frame: &Frame<T>) -> Time {
+        let Link { host, coordinator, .. } = self.links[link];
+        let ends = [&mut self.hosts[host].bottleneck, &mut self.coordinators[coordinator].bottleneck];
+        let Frame::Messages(messages) = frame else { return 0 };
+        if ends.iter().all(|end| self.now >= end.until) {
+            return 0;
+        }
+        let mut bytes = Vec::new();
+        Codec::default().encode(messages, false, &mut bytes);
+        let passed = ends.map(|end| end.pass(is_up, link, bytes.len() + FRAME_OVERHEAD, self.now));
+        passed[0].max(passed[1]) - self.now
+    }
+
+    /// A starved coordinator does nothing else while it handles these messages.
+    pub(super) fn charge_cpu(&mut self, coordinator: usize, messages: usize) {
+        let state = &mut self.coordinators[coordinator];
+        let done = (state.paused_until.max(self.now) + state.cpu.at(self.now) * messages as Time).min(state.cpu.until);
+        state.paused_until = state.paused_until.max(done);
+    }
+}
