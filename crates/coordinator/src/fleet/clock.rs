@@ -39,9 +39,9 @@ impl RemoteClock {
         self.bounds(now).map_or(LONG_AGO, |(least, _)| millis(remote_ms) + least)
     }
 
-    /// The remote time, in microseconds, at one of the coordinator's own. Zero if it is not known.
+    /// No later than the remote clock stood, in microseconds, at one of the coordinator's own times. Zero if it is not known.
     pub(crate) fn remote_us(self, time: Time, now: Time) -> u64 {
-        self.bounds(now).map_or(0, |(least, most)| (time - least.midpoint(most)).max(0) as u64)
+        self.bounds(now).map_or(0, |(_, most)| (time - most).max(0) as u64)
     }
 
     /// No earlier than the remote time was.

@@ -175,7 +175,7 @@ fn a_refused_trigger_for_a_stored_or_watched_trace_leaves_its_late_work_pinned()
     let refusal = Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload };
     for (ends_first, is_stored) in [(true, true), (false, true), (true, false), (false, false)] {
         let (owner, mut rig) = (owners(1)[0], Rig::new(MIN_POOL_BYTES));
-        rig.call_roll(owner, &[1], u32::from(!is_stored));
+        rig.call_roll(owner, if is_stored { &[] } else { &[1] });
         rig.record(&[begin(1, 1, 0)]);
         if is_stored {
             rig.store(1, Class::Slow, None);
