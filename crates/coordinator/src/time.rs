@@ -30,7 +30,9 @@ pub(crate) const WALK_LIMIT: Time = millis(700);
 /// The seal's one deadline, from the trigger. Of the promised 10 s, it leaves 3 for a commit across a store's election.
 pub(crate) const DEADLINE: Time = millis(7000);
 /// Nothing that has yet to happen is waited for after this, so that the last roll call ends by the deadline.
-pub(crate) const LAST_CALL: Time = DEADLINE - SILENCE;
+pub(crate) const LAST_CALL: Time = DEADLINE - SILENCE - LONGEST_ROUND_INTERVAL;
+/// The longest that a trace waits for the next round of roll calls to begin.
+pub(crate) const LONGEST_ROUND_INTERVAL: Time = millis(200);
 /// Promised: how soon a flagged trace is readable.
 pub(crate) const DELIVERY: Time = millis(10_000);
 /// The history that hosts keep by default, and so how long later work is watched for.

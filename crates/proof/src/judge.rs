@@ -1,6 +1,6 @@
 //! From facts and witnesses to the obligations that are still open.
 
-use backtrail_model::{Doubt, HostId};
+use backtrail_model::{Crumb, Doubt, HostId};
 
 use crate::Moment;
 use crate::facts::{Facts, Sent};
@@ -19,7 +19,8 @@ pub struct Case<'a> {
     pub changed_at: Moment,
     /// No later than the oldest record among them was written.
     pub born_at: Moment,
-    /// How far back to look where the request may have begun before that record.
+    /// How far back to look where the request may have begun before that record. The shorter look at what hosts have
+    /// forgotten serves only where a parent from outside is all that is missing.
     pub before_birth: Since,
     /// The search of the revision that this one builds on.
     pub earlier: Option<&'a Search>,
@@ -57,12 +58,25 @@ impl Case<'_> {
             return Verdict::default();
         }
 
-        let since = if has_entry { Since::at(self.born_at) } else { self.before_birth };
+        let absent = leads.clone().flat_map(Lead::named).filter(|crumb| !self.facts.has_host(crumb.host));
+        let callers = shape.orphans.iter().filter_map(|begin| begin.caller);
+        let is_from_outside =
+            !shape.outside_parents.is_empty() && callers.clone().chain(absent.clone()).next().is_none();
+        let since = match (shape.has_root, is_from_outside && open.is_empty()) {
+            (true, _) => Since::at(self.born_at),
+            (false, true) => self.before_birth,
+            (false, false) => Since::at(self.before_birth.lost),
+        };
         let fresh_roll = self.roll.filter(|roll| roll.asked_at() >= self.changed_at);
         let is_owned = |&crumb: &_| !fresh_roll.is_some_and(|roll| roll.disowns(crumb, since));
         open.extend(shape.edges.iter().filter_map(missing_receiver));
-        open.extend(shape.orphans.iter().filter_map(|begin| begin.caller).filter(is_owned).map(Obligation::Caller));
-        let absent = leads.clone().filter_map(Lead::named).filter(|crumb| !self.facts.has_host(crumb.host));
+        // A request that began here can have had a live pool's crumb only from that pool's own host.
+        let is_live = |crumb: &Crumb| {
+            self.roll.and_then(|roll| roll.answer(crumb.host)).is_some_and(|answer| answer.epoch_tag == crumb.epoch_tag)
+        };
+        open.extend(
+            callers.filter(|crumb| is_owned(crumb) || (shape.has_root && is_live(crumb))).map(Obligation::Caller),
+        );
         open.extend(absent.filter(is_owned).map(Obligation::Named));
         // A request that began here has no parent outside.
         let inside = if shape.has_root { &shape.outside_parents[..] } else { &[] };
@@ -92,7 +106,7 @@ impl Case<'_> {
         may_serve: impl Fn(HostId) -> bool,
     ) -> Search {
         let mut search = match self.earlier {
-            Some(earlier) if earlier.reaches_back_to(since) => earlier.clone(),
+            Some(earlier) if earlier.reaches_back_to(since) => earlier.clone().narrowed_to(since),
             Some(earlier) => Search { since, until: Moment::MIN, ..earlier.clone() },
             None => Search::new(since),
         };

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lead {
     host: HostId,
-    /// The epoch tag of the first crumb that named the host.
-    named: Option<u32>,
+    /// The epoch tags of the first crumbs that named the host: it may have had several pools, and one may be forged.
+    named: [Option<u32>; 4],
     /// The epoch tag of the first pool that holds records which have not been read.
     unread: Option<u32>,
     has_evicted: bool,
@@ -18,12 +18,14 @@ pub struct Lead {
 
 impl Lead {
     pub fn new(host: HostId) -> Self {
-        Self { host, named: None, unread: None, has_evicted: false, may_have_evicted: false }
+        Self { host, named: [None; 4], unread: None, has_evicted: false, may_have_evicted: false }
     }
 
     /// A trail or a trigger says that this pool served the request.
     pub fn name(&mut self, epoch_tag: u32) {
-        self.named.get_or_insert(epoch_tag);
+        if let Some(place) = self.named.iter_mut().find(|tag| tag.is_none_or(|tag| tag == epoch_tag)) {
+            *place = Some(epoch_tag);
+        }
     }
 
     /// This pool says that it holds records which it has not sent.
@@ -41,7 +43,12 @@ impl Lead {
         self.has_evicted = true;
     }
 
-    /// A stored revision has the host's piece, so what the host has evicted may be only that.
+    /// The same from a host whose piece a stored revision has, so that what it evicted may be only that.
+    pub fn evict_after_storing(&mut self) {
+        self.may_have_evicted = true;
+    }
+
+    /// A stored revision turns out to have the host's piece. Call it before [`Self::absorb`].
     pub fn excuse_eviction(&mut self) {
         self.may_have_evicted |= std::mem::take(&mut self.has_evicted);
     }
@@ -49,7 +56,8 @@ impl Lead {
     /// Adds what an earlier revision knew of the host.
     pub fn absorb(&mut self, earlier: Self) {
         debug_assert_eq!(self.host, earlier.host);
-        (self.named, self.unread) = (earlier.named.or(self.named), earlier.unread.or(self.unread));
+        earlier.named().for_each(|crumb| self.name(crumb.epoch_tag));
+        self.unread = earlier.unread.or(self.unread);
         self.has_evicted |= earlier.has_evicted;
     }
 
@@ -57,8 +65,8 @@ impl Lead {
         self.host
     }
 
-    pub fn named(&self) -> Option<Crumb> {
-        self.named.map(|epoch_tag| Crumb { host: self.host, epoch_tag })
+    pub fn named(&self) -> impl Iterator<Item = Crumb> + Clone + '_ {
+        self.named.iter().flatten().map(|&epoch_tag| Crumb { host: self.host, epoch_tag })
     }
 
     pub fn unread(&self) -> Option<Crumb> {

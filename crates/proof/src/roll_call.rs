@@ -125,7 +125,7 @@ impl RollCall {
     }
 
     /// Whether the crumb is forged, or from a host outside the roster.
-    pub(crate) fn disowns(&self, crumb: Crumb, since: Since) -> bool {
+    pub fn disowns(&self, crumb: Crumb, since: Since) -> bool {
         match self.answer(crumb.host) {
             Some(answer) => answer.disowns(crumb.epoch_tag, since),
             None => !self.awaits(crumb.host),

@@ -33,6 +33,15 @@ impl Search {
         self.since.lost <= since.lost && self.since.forgot <= since.forgot
     }
 
+    /// Once the entry is found, a loss from before it no longer counts. Each host in doubt must then answer again.
+    pub(crate) fn narrowed_to(mut self, since: Since) -> Self {
+        if std::mem::replace(&mut self.since, since).lost < since.lost {
+            let lossy = self.doubts.iter_mut().filter(|(_, doubt)| *doubt != Doubt::NoCounts);
+            lossy.for_each(|(_, doubt)| *doubt = Doubt::Unreachable);
+        }
+        self
+    }
+
     /// Takes the answers of the hosts that were silent before.
     pub(crate) fn clear_silent(&mut self, roll: &RollCall, may_serve: impl Fn(HostId) -> bool) {
         self.doubts.retain_mut(|(host, doubt)| {

@@ -107,7 +107,8 @@ impl Agent {
                 // A coordinator that took nothing must not be offered the same again at once.
                 pin.hold_ms = if taken == 0 && (was_late || ended.is_some()) { now_ms + LATER_RETRY_MS } else { 0 };
                 self.links.set_offered(pin, None, now_ms);
-                let unstored = pin.unstored;
+                // The revision may have been sealed before it heard of an eviction.
+                let unstored = pin.unstored || pin.evicted;
                 self.settle(hash, class, by);
                 self.note_ending(hash, if unstored { Ending::Unsure } else { Ending::Stored(class) });
             }

@@ -40,9 +40,11 @@ const LOG_CONTROL_AT: usize = 128;
 const HASHES_CONTROL_AT: usize = 256;
 const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
 
-/// The watches' share of the pool. In the default pool they then hold a storm in which every trace has an open edge:
-/// 75,000 a second for a minute, at 8 bytes each.
-const WATCH_SHARE: usize = 12;
+/// The room for watches. In the default pool they hold a storm in which every trace has an open edge: 75,000 a second
+/// for a minute, at 8 bytes each. A pool of a few MiB needs its room for records.
+fn watch_bytes(pool_bytes: usize) -> usize {
+    (pool_bytes.saturating_sub(8 << 20) / 12).max(pool_bytes / 64)
+}
 
 /// Why an agent did not keep the pool that it found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -119,8 +121,8 @@ impl Pool {
             region
         };
         let journal = Journal::new(JOURNAL_CONTROL_AT, take(2 * (size / 12).min(16 << 20)));
-        let [evicted, stored, called] = [(0, 32), (1, 128), (2, WATCH_SHARE)]
-            .map(|(place, share)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(size / share)));
+        let [evicted, stored, called] = [(0, size / 32), (1, size / 128), (2, watch_bytes(size))]
+            .map(|(place, len)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(len)));
         let packer = Packer::new(PACKER_CONTROL_AT, take(Packer::region_len(size)));
         let hot = take((size / 16).min(2 << 20));
         let cold_at = end.next_multiple_of(64);

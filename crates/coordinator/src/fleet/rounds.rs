@@ -12,10 +12,10 @@ use bytes::Bytes;
 
 use super::Fleet;
 use crate::ids::HostIndex;
-use crate::time::{DELIVERY, HORIZON, Time, halved_to, millis, next_beat};
+use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, Time, halved_to, millis, next_beat};
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds.
-const INTERVALS: (Time, Time) = (millis(10), millis(200));
+const INTERVALS: (Time, Time) = (millis(10), LONGEST_ROUND_INTERVAL);
 /// A host gets no further round while this much is unanswered, so that a replay leaves room for asks.
 const MOST_BYTES_UNANSWERED: usize = 1 << 20;
 /// What a round counts for besides its fingerprints: about an agent's work to answer an empty one.

@@ -109,6 +109,7 @@ pub(crate) struct Arrival {
     pub crumbs: Places,
     pub spans: Places,
     pub digest: Digest,
+    /// Zero if it has no loose span.
     pub longest_loose_ms: u64,
 }
 

@@ -46,7 +46,7 @@ impl<'a> PieceReader<'a> {
             Body::Span(span) if is_marked => {
                 head = SpanHead::scan(span);
                 if is_loose && head.start_unix_ns > 0 {
-                    let lasted_ms = head.duration_ns().unwrap_or(0) / 1_000_000;
+                    let lasted_ms = 1 + head.duration_ns().unwrap_or(0) / 1_000_000;
                     self.arrival.longest_loose_ms = self.arrival.longest_loose_ms.max(lasted_ms);
                 }
             }

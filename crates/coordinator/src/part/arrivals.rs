@@ -4,7 +4,7 @@ use backtrail_model::{Attempt, Cause, Class, HostId, Refusal, RefusalReason, Tex
 use backtrail_wire::link::{Offer, OfferReason, Outcome, ToAgent};
 use backtrail_wire::store::{Manual, ManualOutcome};
 
-use super::{Sender, Senders, Turn};
+use super::{LASTING_REASONS, Sender, Senders, Turn, refusal_key};
 use crate::admission::{Admission, Place};
 use crate::ids::{HostIndex, PARTS};
 use crate::intake::{Item, Share};
@@ -135,13 +135,15 @@ impl Turn<'_> {
         }
         let is_stored = self.recently.stored.contains(trace.spread(0));
         let is_new = trigger.is_some() && !is_stored;
-        let was_refused = |&class: &Class| self.recently.refused.contains(trace.spread(class as u64));
-        let room = self.shared.settings.max_traces.div_ceil(PARTS);
-        let admission = match is_new && Class::ALL[class as usize..].iter().any(was_refused) {
-            true => Admission::Refuse,
-            false => self.budget.queue.admit(trace, place, room.saturating_sub(self.table.len()), room),
+        let was_refused = |&reason: &RefusalReason| {
+            let mut classes = Class::ALL[class as usize..].iter();
+            is_new && classes.any(|&class| self.recently.refused.contains(refusal_key(trace, class, reason)))
         };
-        match admission {
+        if let Some(reason) = LASTING_REASONS.into_iter().find(was_refused) {
+            return Err(Outcome::Refused { class, reason });
+        }
+        let room = self.shared.settings.max_traces.div_ceil(PARTS);
+        match self.budget.queue.admit(trace, place, room.saturating_sub(self.table.len()), room) {
             Admission::Admit => {}
             Admission::Displace(victim) => self.refuse(victim, RefusalReason::Overload),
             Admission::Refuse if is_new => {

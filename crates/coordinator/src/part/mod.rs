@@ -10,7 +10,7 @@ mod table;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use backtrail_model::{Ticket, TraceId};
+use backtrail_model::{Class, RefusalReason, Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
 use self::recent::Recent;
@@ -76,8 +76,15 @@ impl Input {
 struct Memory {
     /// So that a late trigger reads the store before it pulls anything. A wrong answer either way costs only time.
     stored: Recent<{ HORIZON / 2 }>,
-    /// By trace and class. Whole traces are refused, so another trigger or a repeated offer must not store it.
+    /// By [`refusal_key`]. Whole traces are refused, so another trigger or a repeated offer must not store it.
     refused: Recent<{ HORIZON / 4 }>,
+}
+
+/// The reasons for a refusal that hold for a whole trace, and not only for the moment.
+const LASTING_REASONS: [RefusalReason; 2] = [RefusalReason::Overload, RefusalReason::PinSpace];
+
+fn refusal_key(trace: TraceId, class: Class, reason: RefusalReason) -> u64 {
+    trace.spread((class as u64) << 8 | reason as u64)
 }
 
 /// The part's share of admission.

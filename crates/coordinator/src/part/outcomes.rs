@@ -4,7 +4,7 @@ use backtrail_model::{Class, HostId, Refusal, RefusalReason, Ticket, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent};
 use backtrail_wire::store::{ManualOutcome, Prior, SealResult, StoreReply, StoreRequest};
 
-use super::Turn;
+use super::{LASTING_REASONS, Turn, refusal_key};
 use crate::trace::{CHUNK_BYTES, Charge, Effect, Phase};
 
 /// The mean size of a trace follows about this many of the latest.
@@ -98,8 +98,8 @@ impl Turn<'_> {
 
     pub(super) fn note_refusal(&mut self, trace: TraceId, class: Class, reason: RefusalReason) {
         self.shared.stats.refused[class as usize] += 1;
-        if class != Class::Manual && matches!(reason, RefusalReason::Overload | RefusalReason::PinSpace) {
-            self.recently.refused.insert(trace.spread(class as u64));
+        if class != Class::Manual && LASTING_REASONS.contains(&reason) {
+            self.recently.refused.insert(refusal_key(trace, class, reason));
         }
     }
 

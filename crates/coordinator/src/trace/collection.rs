@@ -75,8 +75,11 @@ pub(crate) struct Collection {
     pub has_lost_pin: bool,
     /// The last round that the trace was asked about in.
     pub(super) round: Option<u64>,
-    /// The rounds that it has been in since the last call.
-    pub(super) closing_rounds: u8,
+    pub(super) round_before: Option<u64>,
+    /// When the last call was made.
+    pub(super) closing: Option<Time>,
+    /// Records that were due have taken it past its deadline, so no roll call has followed them.
+    pub(super) has_overrun: bool,
     /// When its pins must next be made or renewed, if it is still waiting then.
     pub(super) hold_at: Time,
     /// No verdict can change what is done before this visit ends or this time comes.
@@ -118,7 +121,9 @@ impl Collection {
             is_over_limit: false,
             has_lost_pin: false,
             round: None,
-            closing_rounds: 0,
+            round_before: None,
+            closing: None,
+            has_overrun: false,
             hold_at: fired_at,
             awaited: None,
             sealed: Sealed::default(),

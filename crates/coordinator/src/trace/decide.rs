@@ -9,21 +9,22 @@
 //!
 //! Only records that a live host already holds can take a seal past the deadline: they are never cut off.
 
-use backtrail_model::{Class, HostId, RefusalReason};
+use backtrail_model::{Class, GapReason, HostId, RefusalReason};
 use backtrail_proof::{Case, Obligation, RollCall, Sent, Since, Verdict};
 use backtrail_wire::link::{HOLD_MS, ToAgent};
 
 use super::collection::{Collection, Phase};
 use super::reasons::{Finding, Reasons};
+use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::fleet::{Entrant, Round};
 use crate::ids::HostIndex;
-use crate::time::{DELIVERY, HORIZON, LAST_CALL, LONG_AGO, NEVER, SILENCE, Time, WALK_LIMIT, millis};
+use crate::time::{
+    DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, Time, WALK_LIMIT, millis,
+};
 
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
 const HOLD_AFTER: Time = WALK_LIMIT / 2;
-/// The rounds after the last call: one for what is there, and one more if that brought the end of the request.
-const MOST_CLOSING_ROUNDS: u8 = 2;
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
@@ -33,14 +34,6 @@ pub(crate) enum Next {
     /// The stored revision already has all that was found.
     Unchanged,
     Refuse(RefusalReason),
-}
-
-/// Where the trace's last roll call stands.
-enum Roll<'a> {
-    /// There has been none, or none that proves anything.
-    None,
-    Pending,
-    Settled(&'a RollCall),
 }
 
 impl Collection {
@@ -81,14 +74,17 @@ impl Collection {
         // A trace that was delayed or taken over still gets the time for its walk.
         let last_call = (self.fired_at + LAST_CALL).max(self.started_at + WALK_LIMIT);
         let has_roster = common.fleet.roster_version != 0;
-        if now >= last_call && self.closing_rounds == 0 && has_roster {
+        if now >= last_call && self.closing.is_none() && has_roster {
             self.call_closing_roll(shared);
         }
-        let pin_at = if self.round.is_some() { NEVER } else { self.pin_at() };
-        let look_at = if self.closing_rounds == 0 && now < last_call { last_call } else { NEVER }.min(now + SILENCE);
-        if let Some(silent_at) = self.pull(shared) {
+        // The deadline moves only with this coordinator's own delay, and with the last of the records that were due.
+        let deadline = self.closing.map_or(NEVER, |since| common.fleet.overdue_at(since) + LONGEST_ROUND_INTERVAL);
+        let next_step = [last_call, deadline].into_iter().find(|&time| time > now).unwrap_or(NEVER);
+        let look_at = next_step.min(now + SILENCE);
+        if let Some(silent_at) = self.pull(now >= deadline, shared) {
             self.was_pulling = true;
-            return Next::Work(self.pin_by(pin_at, shared).min(look_at).min(silent_at));
+            self.has_overrun |= now >= deadline;
+            return Next::Work(self.pin_in_time(shared).min(look_at).min(silent_at));
         }
         if let Some((_, until)) = self.awaited.filter(|&(_, until)| now < until && !self.is_over_limit) {
             return Next::Wait(until);
@@ -97,68 +93,85 @@ impl Collection {
         if self.base.as_ref().is_some_and(|base| self.weight <= base.weight) && !self.is_recheck {
             return self.seal(None, shared);
         }
-        let roll = self.roll(common);
-        let tally = if let Roll::Settled(tally) = roll { Some(tally) } else { None };
+        let (tally, is_pending) = self.roll(common);
         let verdict = self.judge(tally, common);
         // Whoever triggers a stored trace by hand wants it looked for again.
         let is_sought = !self.triggers.manual.is_empty() && verdict.search.is_some() && tally.is_none();
-        if (verdict.open.is_empty() && !is_sought) || (self.is_over_limit && has_roster) {
+        if has_roster && ((verdict.open.is_empty() && !is_sought) || self.is_over_limit) {
             return self.seal(Some((verdict, tally)), shared);
         }
-        if self.ask_named_hosts(&verdict, shared) && self.closing_rounds == 0 {
-            return Next::Work(self.pin_by(pin_at, shared).min(look_at));
+        if self.ask_named_hosts(&verdict, shared) && self.closing.is_none() {
+            return Next::Work(self.pin_in_time(shared).min(look_at));
         }
-        if matches!(roll, Roll::Pending) || !has_roster {
-            return Next::Wait(self.pin_by(pin_at, shared).min(look_at));
+        if !has_roster {
+            return Next::Wait(self.pin_in_time(shared).min(now + LONGEST_ROUND_INTERVAL));
+        }
+        if is_pending && (now < deadline || tally.is_none()) {
+            return Next::Wait(look_at);
         }
         let findings = Reasons::new(self, &verdict, tally, common).findings();
         let expiry = findings.iter().map(|finding| finding.expiry).max().unwrap_or(LONG_AGO).min(last_call);
         let running = running_visit(&findings);
-        if now < expiry && self.closing_rounds == 0 {
-            let until = self.pin_by(pin_at, shared).min(look_at).min(expiry);
-            // A running request's records stream in all the while, and a verdict on each would cost more than the rest.
-            self.awaited = running.map(|visit| (visit, until));
-            return Next::Wait(until);
-        }
-        let is_fresh = tally.is_some_and(|tally| tally.asked_at() >= self.changed_at.max(expiry.min(now)));
-        match self.closing_rounds {
-            0 if !is_fresh => self.call_roll(shared),
-            _ if tally.is_none() => self.call_roll(shared),
-            1..MOST_CLOSING_ROUNDS if running.is_none() && verdict.open.contains(&Obligation::RollCall) => {
-                self.call_closing_roll(shared);
+        let covers = |time| tally.is_some_and(|tally| tally.asked_at() >= time);
+        if self.closing.is_none() {
+            // Once no visit is running, only a roll call can find what is still missing.
+            if now < expiry && (running.is_some() || covers(self.changed_at)) {
+                let until = self.pin_in_time(shared).min(look_at).min(expiry);
+                // A running request's records stream in all the while, and a verdict on each would cost more than the rest.
+                self.awaited = running.map(|visit| (visit, until));
+                return Next::Wait(until);
             }
-            _ => return self.seal(Some((verdict, tally)), shared),
+            if !covers(self.changed_at.max(expiry)) {
+                self.call_roll(shared);
+                return Next::Wait(look_at);
+            }
+        } else if running.is_none() && !covers(self.changed_at) && (now < deadline || self.has_overrun)
+            || tally.is_none()
+        {
+            match std::mem::take(&mut self.has_overrun) {
+                true => self.call_closing_roll(shared),
+                false => self.call_roll(shared),
+            }
+            return Next::Wait(look_at);
+        } else if now < deadline
+            && findings.iter().any(|found| found.gap.reason == GapReason::Unreachable && found.expiry > now)
+        {
+            // A named host that has only just fallen silent gets all the time that there is.
+            return Next::Wait(look_at);
         }
-        Next::Wait(look_at)
+        self.seal(Some((verdict, tally)), shared)
     }
 
-    /// When the fleet is asked about a trace that is still not sealed. One that was held has its pins already.
-    fn pin_at(&self) -> Time {
-        let is_held = self.hold_at > self.fired_at;
-        WALK_LIMIT + if is_held { self.started_at } else { self.fired_at }
-    }
-
-    /// Calls the roll if the time has come. Returns when to look again for it.
-    fn pin_by(&mut self, pin_at: Time, shared: &mut Shared) -> Time {
-        if shared.now < pin_at {
-            return pin_at;
+    /// Puts a trace that is still not sealed to the fleet, which pins it. Returns when to look again for that.
+    fn pin_in_time(&mut self, shared: &mut Shared) -> Time {
+        // One that was held has its pins already.
+        let pin_at = WALK_LIMIT + if self.hold_at > self.fired_at { self.started_at } else { self.fired_at };
+        if self.round.is_none() && shared.now >= pin_at {
+            self.call_roll(shared);
         }
-        self.call_roll(shared);
-        NEVER
+        if self.round.is_none() { pin_at } else { NEVER }
     }
 
     /// If a host that answers owes records that the seal waits for, returns when it may have fallen silent.
-    fn pull(&self, shared: &mut Shared) -> Option<Time> {
+    fn pull(&self, is_past_deadline: bool, shared: &mut Shared) -> Option<Time> {
         let Common { fleet, now, .. } = shared.common();
+        let is_awaited = |stream: &&Stream| match (self.closing, is_past_deadline) {
+            (None, _) => stream.owes(),
+            (Some(_), false) => stream.owes() && stream.is_due(),
+            (Some(_), true) => stream.is_streaming_due(),
+        };
         let mut silent_at = None;
-        for stream in self.walk.iter().filter(|stream| stream.owes() && (self.closing_rounds == 0 || stream.is_due())) {
+        for stream in self.walk.iter().filter(is_awaited) {
             let host = &fleet[stream.host];
-            if stream.is_subscribed(host) && !fleet.is_silent(host, *now) && !self.is_over_limit {
-                // A host that stops while it owes no pong would never count as silent.
-                if host.is_idle_since(now - SILENCE / 2) {
-                    shared.send(stream.host, ToAgent::Ping);
-                }
-                silent_at = silent_at.max(Some(fleet.overdue_at(host.quiet_since().unwrap_or(*now))));
+            let Some(link) = host.link.as_deref().filter(|_| stream.is_subscribed(host) && !self.is_over_limit) else {
+                continue;
+            };
+            // An ask is answered ahead of any records, so only a stream of records is excused by the host's other bytes.
+            let owed_since = if stream.asks_open() > 0 { link.pings.front().copied() } else { host.quiet_since() };
+            silent_at = silent_at.max(Some(fleet.overdue_at(owed_since.unwrap_or(*now))).filter(|at| at > now));
+            // A host that stops while it owes no pong would never count as silent.
+            if host.is_idle_since(now - SILENCE / 2) {
+                shared.send(stream.host, ToAgent::Ping);
             }
         }
         silent_at
@@ -177,13 +190,12 @@ impl Collection {
         common.rounds.get(self.round?)
     }
 
-    fn roll<'a>(&self, common: &'a Common) -> Roll<'a> {
-        match self.last_round(common) {
-            None if self.round == Some(common.rounds.next_number()) => Roll::Pending,
-            Some(Round { is_settled: false, .. }) => Roll::Pending,
-            Some(Round { tally: Some(tally), .. }) => Roll::Settled(tally),
-            _ => Roll::None,
-        }
+    /// The latest tally that has settled, and whether a later roll call is under way.
+    fn roll<'a>(&self, common: &'a Common) -> (Option<&'a RollCall>, bool) {
+        let settled = |number: Option<u64>| common.rounds.get(number?).filter(|round| round.is_settled);
+        let is_pending = self.round == Some(common.rounds.next_number())
+            || self.last_round(common).is_some_and(|round| !round.is_settled);
+        (settled(self.round).or(settled(self.round_before)).and_then(|round| round.tally.as_deref()), is_pending)
     }
 
     pub(super) fn judge(&self, roll: Option<&RollCall>, common: &Common) -> Verdict {
@@ -228,14 +240,15 @@ impl Collection {
     }
 
     fn call_closing_roll(&mut self, shared: &mut Shared) {
-        (self.closing_rounds, self.awaited) = (self.closing_rounds + 1, None);
+        (self.closing, self.awaited) = (Some(shared.now), None);
         self.walk.iter_mut().filter(|stream| stream.owes()).for_each(|stream| stream.make_due());
         self.call_roll(shared);
     }
 
     fn call_roll(&mut self, shared: &mut Shared) {
         let number = shared.rounds.next_number();
-        if self.round.replace(number) != Some(number) {
+        if self.round != Some(number) {
+            self.round_before = self.round.replace(number);
             let (fingerprint, ticket) =
                 (shared.settings.cluster_key.fingerprint(self.trace), Some(self.attempt.ticket));
             // Late work never takes the place of a trace that has no revision yet.

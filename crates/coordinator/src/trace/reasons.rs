@@ -69,14 +69,30 @@ impl<'a> Reasons<'a> {
             matches!(obligation, Obligation::Entry | Obligation::Span(_) | Obligation::RollCall)
         };
         let open = &self.verdict.open;
-        let mut findings: Vec<Finding> =
-            open.iter().filter(|open| !is_vague(open)).map(|open| self.explain(open)).collect();
+        let mut findings: Vec<Finding> = open
+            .iter()
+            .filter(|open| !is_vague(open) && !self.is_denied(open))
+            .map(|open| self.explain(open))
+            .collect();
         let is_running = findings.iter().any(|found| found.gap.reason == GapReason::Running);
         let is_explained = !findings.is_empty();
         let is_needed = |open: &&Obligation| if **open == Obligation::RollCall { !is_running } else { !is_explained };
         findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
         assert_eq!(findings.is_empty(), open.is_empty(), "reasons cannot change a verdict");
         findings
+    }
+
+    /// Whether a host that a crumb names has been asked, has nothing, and has never lost anything. The crumb is then
+    /// forged, and only a further roll call is lacking to prove it.
+    fn is_denied(&self, obligation: &Obligation) -> bool {
+        let (Obligation::Caller(crumb) | Obligation::Named(crumb)) = *obligation else { return false };
+        let stream = self.common.fleet.find(crumb.host).and_then(|index| self.collection.walk.get(index));
+        stream.is_none_or(|stream| {
+            stream.generation != 0 && !stream.owes() && stream.received == 0 && !stream.has_evicted
+        }) && self
+            .roll
+            .is_some_and(|roll| roll.asked_at() < self.collection.changed_at && roll.disowns(crumb, self.since()))
+            && self.verdict.open.contains(&Obligation::RollCall)
     }
 
     fn explain(&self, obligation: &Obligation) -> Finding {
@@ -117,7 +133,8 @@ impl<'a> Reasons<'a> {
                     Doubt::Evicted => "lost records about then; nothing shows that they were of this request",
                     _ => "did not answer the roll call; nothing shows that it served this request",
                 };
-                doubt(Some(host), cause, detail, LONG_AGO)
+                let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
+                named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO))
             }
             Obligation::NoMoreFromStockSdks => {
                 let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
@@ -210,7 +227,9 @@ impl<'a> Reasons<'a> {
         let is_out_of_time = |host: &Host| self.common.now >= self.collection.changed_at + host.export_delay();
         match (found, visit.end) {
             // The rest of the visit may still come.
-            (Some(found), None) if found.gap.reason == GapReason::Evicted => Finding { expiry: NEVER, ..found },
+            (Some(found), None) if found.gap.reason == GapReason::Evicted => {
+                Finding { expiry: NEVER, running: Some(visit.id), ..found }
+            }
             (Some(found), _) => found,
             (None, None) => Finding {
                 running: Some(visit.id),
@@ -242,6 +261,21 @@ impl<'a> Reasons<'a> {
             .unwrap_or_else(|| finding(Some(id), GapReason::Running, "had yet to send its visit", NEVER))
     }
 
+    /// Whether an unanswered call to the host was matched only by its parent span, to what may be a sibling's receiver.
+    fn is_dialled_in_vain(&self, id: HostId) -> bool {
+        let (facts, fleet) = (&self.collection.facts, &self.common.fleet);
+        let unanswered = facts.calls.iter().filter(|call| call.reply.is_none()).filter_map(|call| call.sent.as_ref());
+        let mut to_it = unanswered.filter(|sent| fleet.dialled_by(sent).is_some_and(|index| fleet[index].id == id));
+        let its_parents = || facts.visits.iter().filter(|visit| visit.id.host == id).filter_map(|visit| visit.begin);
+        to_it.any(|sent| its_parents().all(|begin| begin.parent_span != sent.span))
+    }
+
+    /// A dialled host may never have had the call, so only a loss during the request is evidence against it.
+    fn dialled(&self, id: HostId) -> Option<Finding> {
+        let since = Since::at(self.collection.born_at);
+        self.unreachable(id).or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
+    }
+
     fn missing_receiver(&self, caller: HostId, sent: &Sent, is_answered: bool, replier: Option<Crumb>) -> Finding {
         let fleet = &self.common.fleet;
         let dialled = fleet.dialled_by(sent).map(|index| fleet[index].id);
@@ -252,12 +286,7 @@ impl<'a> Reasons<'a> {
                 let is_denied = self.is_settled(crumb.host) && !self.has_exporter(crumb.host);
                 Some(found).filter(|found| !(found.gap.reason == GapReason::Running && is_denied))
             }
-            // A dialled host may never have had the call, so only a loss during the request is evidence against it.
-            None => dialled.and_then(|id| {
-                let since = Since::at(self.collection.born_at);
-                self.unreachable(id)
-                    .or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
-            }),
+            None => dialled.and_then(|id| self.dialled(id)),
         };
         named.unwrap_or_else(|| {
             let sort = if sent.is_message { "a message" } else { "a call" };

@@ -11,7 +11,7 @@ use super::collection::{Collection, Phase};
 use super::reasons::{Finding, Reasons};
 use super::skeleton::Head;
 use super::{Next, Shared};
-use crate::time::{HORIZON, NEVER, SILENCE, Time};
+use crate::time::{HORIZON, LONG_AGO, NEVER, SILENCE, Time};
 
 /// What a seal in flight will have settled.
 #[derive(Debug, Default)]
@@ -58,7 +58,7 @@ impl Collection {
     pub(super) fn seal(&mut self, judged: Option<(Verdict, Option<&RollCall>)>, shared: &mut Shared) -> Next {
         let common = shared.common();
         let is_judged = judged.is_some();
-        let (verdict, roll) = judged.unwrap_or_else(|| (self.judge(None, common), None));
+        let (mut verdict, roll) = judged.unwrap_or_else(|| (self.judge(None, common), None));
         let reasons = Reasons::new(self, &verdict, roll, common);
         let findings = reasons.findings();
         let mut gaps = reasons.gaps(&findings);
@@ -74,13 +74,16 @@ impl Collection {
         self.sealed = Sealed { class: Some(self.triggers.class), at: shared.now, ..Sealed::default() };
         self.sealed.absent = if is_judged { absent_hosts(&findings) } else { Vec::new() };
         self.walk.iter_mut().for_each(|stream| stream.taken = stream.received);
+        // With no roll call at all, the verdict has a gap for that, and speaks only of what was pulled.
+        let searched_until = verdict.search.as_ref().map(|search| search.until).filter(|&until| until > LONG_AGO);
+        let mut as_of = searched_until.unwrap_or(shared.now);
         match self
             .base
             .as_deref()
             .filter(|base| self.weight <= base.weight && !(is_judged && is_news(&gaps, &base.gaps)))
         {
             Some(base) if self.triggers.class <= base.class => return Next::Unchanged,
-            Some(base) => gaps.clone_from(&base.gaps),
+            Some(base) => (gaps, verdict.search, as_of) = (base.gaps.clone(), base.search.clone(), base.as_of),
             // No end of a visit will bring these hosts back, so their own late offers must.
             None => {
                 let unfinished =
@@ -92,7 +95,7 @@ impl Collection {
         }
         self.sealed.is_complete = gaps.is_empty();
         self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
-        self.send_seal(verdict, gaps, shared);
+        self.send_seal(verdict, gaps, as_of, shared);
         Next::Work(NEVER)
     }
 
@@ -120,13 +123,9 @@ impl Collection {
         over.into_iter().chain(lacks_facts.then(|| gap(GapReason::Unverified, Some(Doubt::Evicted), unread)))
     }
 
-    fn send_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, shared: &mut Shared) {
+    fn send_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Time, shared: &mut Shared) {
         let (common, now) = (shared.common(), shared.now);
-        std::mem::take(&mut self.triggers.unplaced)
-            .into_iter()
-            .for_each(|(trigger, cause)| self.triggers.list(trigger, cause, &common.fleet));
         let base = self.base.as_ref().map_or(0, |base| base.revision);
-        let as_of = verdict.search.as_ref().map_or(now, |search| search.until.max(self.born_at));
         let watches = self.walk.iter().filter_map(|stream| common.fleet[stream.host].horizon);
         let watch = watches.chain(self.last_round(common).map(|round| round.watch)).min().unwrap_or(HORIZON);
         let head = Head {
@@ -136,6 +135,7 @@ impl Collection {
             sealer: self.attempt.sealer,
             sealed_at: now,
             sealed_unix_ms: common.store_clock.remote_us(now, now) / 1000,
+            as_of,
             born_at: self.born_at,
             changed_at: self.changed_at,
             leads: self.open_leads(&verdict.open),

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Shared;
 use super::collection::Collection;
 use crate::intake::mark_hash;
-use crate::time::{HORIZON, Time, millis};
+use crate::time::{Time, millis};
 
 const VERSION: u8 = 2;
 /// Half of what the store takes in one seal. Larger facts are left out, and later revisions say so in a gap.
@@ -33,8 +33,9 @@ pub(super) struct Head {
     #[serde(with = "postcard::fixint::le")]
     pub sealer: u64,
     pub sealed_at: Time,
-    /// The same moment by the store's clock, or zero.
+    /// The same moment by the store's clock.
     pub sealed_unix_ms: u64,
+    pub as_of: Time,
     pub born_at: Time,
     pub changed_at: Time,
     pub search: Option<Search>,
@@ -70,6 +71,7 @@ pub(crate) struct Base {
     pub(super) weight: u64,
     pub(super) spans: u64,
     pub(super) gaps: Vec<Gap>,
+    pub(super) as_of: Time,
     pub(super) search: Option<Search>,
     /// Of hosts that the fleet has forgotten.
     pub(super) stray_leads: Vec<Lead>,
@@ -131,6 +133,7 @@ impl Collection {
             weight: stored.weight(),
             spans: prior.headline.spans,
             gaps: prior.gaps,
+            as_of: shared.now - millis(prior.age_ms),
             search: None,
             stray_leads: Vec::new(),
             lacks_facts,
@@ -157,7 +160,12 @@ impl Collection {
         self.base = Some(Box::new(base));
         for lead in leads {
             match shared.fleet.find(lead.host()) {
-                Some(index) => self.stream(index, shared).lead.absorb(lead),
+                Some(index) => {
+                    let stream = self.stream(index, shared);
+                    stream.lead.absorb(lead);
+                    // Only a piece that comes after a claim answers it.
+                    stream.is_offering |= lead.unread().is_some();
+                }
                 None => self.base.iter_mut().for_each(|base| base.stray_leads.push(lead)),
             }
         }
@@ -170,12 +178,11 @@ impl Collection {
         let committed_at = self.read_at.unwrap_or(shared.now) - millis(age_ms);
         let sealed_at = match head.sealer == self.attempt.sealer {
             true => head.sealed_at,
-            false if head.sealed_unix_ms == 0 => committed_at - HORIZON,
             false => committed_at.min(shared.store_clock.earliest(head.sealed_unix_ms, shared.now)),
         };
         let moved = |moment: Time| moment.saturating_add(sealed_at - head.sealed_at);
         (self.born_at, self.changed_at) = (self.born_at.min(moved(head.born_at)), moved(head.changed_at));
-        base.bytes = head.bytes;
+        (base.bytes, base.as_of) = (head.bytes, moved(head.as_of));
         base.search = head.search.map(|search| Search {
             since: Since { lost: moved(search.since.lost), forgot: moved(search.since.forgot) },
             until: moved(search.until),

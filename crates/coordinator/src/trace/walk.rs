@@ -83,6 +83,11 @@ impl Stream {
         self.due != Due::Nothing
     }
 
+    /// Whether records that it held at the last roll call are still flowing.
+    pub(crate) fn is_streaming_due(&self) -> bool {
+        self.is_due() && self.left > 0
+    }
+
     pub(crate) fn make_due(&mut self) {
         self.due = Due::Unmeasured;
     }
@@ -108,10 +113,7 @@ impl Stream {
         }
         if piece.evicted {
             self.has_evicted = true;
-            self.lead.evict();
-            if self.is_stored {
-                self.lead.excuse_eviction();
-            }
+            if self.is_stored { self.lead.evict_after_storing() } else { self.lead.evict() }
         }
         self.due = match self.due {
             _ if !self.owes() => Due::Nothing,
@@ -158,8 +160,8 @@ impl Walk {
 
     /// Most crumbs are repeats, and this settles them without a look at the fleet's table.
     pub(crate) fn has_followed(&self, crumb: Crumb) -> bool {
-        let lead = self.first_ids.position(crumb.host.0 as u32).map(|place| self.streams[place].lead);
-        lead.and_then(|lead| lead.named()).is_some_and(|named| named.host == crumb.host)
+        let lead = self.first_ids.position(crumb.host.0 as u32).map(|place| &self.streams[place].lead);
+        lead.is_some_and(|lead| lead.named().any(|named| named == crumb))
     }
 
     pub(crate) fn fetch_end(&self) {

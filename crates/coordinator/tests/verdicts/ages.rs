@@ -12,24 +12,20 @@ fn after_a_loss(export_delay_ms: u32) -> Rig {
 }
 
 #[test]
-fn a_parent_from_outside_is_no_older_than_a_second() {
-    let mut rig = after_a_loss(0);
-    rig.visit(0, 70, "");
-    assert_eq!(rig.collect(0, 7100), ["1 spans"]);
-}
-
-#[test]
-fn a_trace_with_nothing_left_has_no_age() {
-    let mut rig = after_a_loss(0);
-    rig.kill(1);
-    assert_eq!(rig.collect(0, 7100), ["0 spans, ? unverified, host-1 unverified, host-2 unverified"]);
+fn a_parent_from_outside_may_be_a_horizon_old() {
+    for (wait_ms, verdict) in [(0, "1 spans, host-2 unverified"), (58_000, "1 spans")] {
+        let mut rig = after_a_loss(0);
+        rig.run(wait_ms);
+        rig.visit(0, 70, "");
+        assert_eq!(rig.collect(0, 200), [verdict]);
+    }
 }
 
 #[test]
 fn a_missing_parent_that_left_a_trail_is_not_from_outside() {
     let mut rig = after_a_loss(0);
     rig.visit(0, 70, "100000000000000460.");
-    assert_eq!(rig.collect(0, 7100), ["1 spans, ? evicted, host-2 unverified"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-2 unverified"]);
 }
 
 #[test]
@@ -44,7 +40,7 @@ fn a_missing_parent_may_be_a_stock_sdks_span_of_any_age() {
     let mut rig = after_a_loss(0);
     rig.describe(3, |info| info.uncounted = true);
     rig.visit(0, 70, "");
-    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-2 unverified"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-2 unverified, host-3 unverified"]);
 }
 
 #[test]
@@ -97,7 +93,7 @@ fn a_running_gap_does_not_hide_its_hosts_loss_from_the_next_revision() {
     rig.lose_pool(2);
     rig.run(1000);
     let running = rig.begin(2, entry, &trail);
-    assert_eq!(rig.collect(0, 7100), ["3 spans, host-2 running"]);
+    assert_eq!(rig.collect(0, 7100), ["3 spans, host-2 running, host-2 unverified"]);
     rig.end(&[running], 0);
     assert_eq!(rig.revise(2, 1000), "3 spans, host-2 unverified");
 }

@@ -1,23 +1,66 @@
-//! How fast a large piece may flow.
+//! Delay before refusal, and how fast a large piece may flow.
 
-use backtrail_model::Class;
-use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record};
+use backtrail_coordinator::Settings;
+use backtrail_model::{Cause, Class, Epoch, HostId, RefusalReason, Trigger, TriggerId};
+use backtrail_wire::link::{Offer, OfferReason, Outcome, ToCoordinator};
 
 use crate::rig::{Rig, TRACE, Via};
 
-#[test]
-fn a_lone_large_piece_has_nearly_the_whole_window_ahead_of_it_at_all_times() {
-    let (mut rig, mut record, mut sent) = (Rig::new(8), Vec::new(), 0);
-    let header = Header { trace: TRACE, visit: LOOSE_VISIT, source: 0, flags: 0 };
-    Record { header, body: Body::Span(&[0; 256 << 10]) }.append_to(&mut record);
-    rig.pair(Via::Direct);
-    rig.hosts[1].has_more = true;
-    rig.fire(0, Class::Error);
-    rig.run(200);
-    for _ in 0..40 {
-        rig.append(1, &record);
-        sent += record.len() as u64;
-        rig.run(50);
-        assert!((7 << 20..9 << 20).contains(&(rig.hosts[1].allowed - sent)), "after {sent} bytes");
+/// Host 7 offers many other traces, and never answers for them.
+fn crowd(rig: &mut Rig, class: Class) {
+    for sequence in 1..400 {
+        let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
+        let reason =
+            OfferReason::Fired { trigger: Trigger { id, class, kind: 0, unix_us: 1 }, cause: Cause::default() };
+        let offer = Offer { trace: u128::from(sequence).into(), reason, waited_ms: 0, crumbs: Default::default() };
+        rig.send(7, ToCoordinator::Offer(Box::new(offer)));
     }
+    rig.run(5);
+}
+
+fn finished_request(settings: Settings) -> Rig {
+    let mut rig = Rig::new(8);
+    rig.pair(Via::Direct);
+    rig.replace_coordinator_with(settings);
+    rig
+}
+
+#[test]
+fn a_trace_that_must_wait_is_held_on_every_host_and_stored_whole_later() {
+    let mut rig = finished_request(Settings { memory: 1 << 20, ..Settings::default() });
+    crowd(&mut rig, Class::Error);
+    assert_eq!(rig.collect(0, 500), [""; 0]);
+    assert_eq!(rig.core.progress(TRACE).unwrap().state, "queued");
+    assert!(rig.hosts.iter().all(|host| host.holds_heard == 1 && host.released.is_empty()));
+    rig.run(20_000);
+    assert!(rig.hosts[3].holds_heard >= 3, "the hold is renewed");
+    (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::GaveUp { trace: trace.into() }));
+    rig.run(200);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+}
+
+#[test]
+fn a_full_queue_refuses_a_slow_trace_for_good_and_makes_room_for_an_error() {
+    let mut rig = finished_request(Settings { max_traces: 8, ..Settings::default() });
+    crowd(&mut rig, Class::Slow);
+    crowd(&mut rig, Class::Slow);
+    rig.fire(0, Class::Slow);
+    rig.run(50);
+    (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::GaveUp { trace: trace.into() }));
+    rig.run(10_000);
+    rig.fire(1, Class::Slow);
+    rig.run(200);
+    let refused = [Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload }];
+    assert!(rig.revisions.is_empty() && rig.hosts[..2].iter().all(|host| host.released == refused));
+    assert_eq!(rig.collect(0, 200), ["2 spans"]);
+}
+
+#[test]
+fn a_large_piece_gets_half_of_its_parts_limit_ahead_of_it() {
+    let mut rig = Rig::new(8);
+    rig.pair(Via::Direct);
+    rig.hosts[1].left = 1 << 30;
+    rig.collect(0, 50);
+    assert!((32 << 20..33 << 20).contains(&rig.hosts[1].allowed), "{}", rig.hosts[1].allowed);
+    assert_eq!(rig.core.progress(TRACE).unwrap().pulling_from, ["host-1"]);
 }

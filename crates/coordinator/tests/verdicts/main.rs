@@ -1,16 +1,17 @@
 //! One request a test, with the verdict that it must get.
 
 mod ages;
+mod doubts;
 mod flow;
+mod limits;
 mod losses;
 mod pools;
 mod rig;
 mod stalls;
 mod timing;
 
-use backtrail_coordinator::Settings;
-use backtrail_model::{Cause, Class, Epoch, HostId, Trigger, TriggerId};
-use backtrail_wire::link::{Offer, OfferReason, Outcome, ToCoordinator};
+use backtrail_model::{Class, Epoch, HostId, Trigger, TriggerId};
+use backtrail_wire::link::{OfferReason, Outcome};
 use backtrail_wire::store::Manual;
 use rig::{Rig, Via};
 
@@ -51,53 +52,14 @@ fn a_manual_trigger_that_meets_a_seal_in_flight_gets_a_revision() {
 }
 
 #[test]
-fn a_trigger_on_its_way_behind_a_refused_one_stores_nothing() {
-    let mut rig = chain(Via::Direct);
-    rig.replace_coordinator_with(Settings { max_traces: 1, ..Settings::default() });
-    let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence: 1 };
-    let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
-    let reason = OfferReason::Fired { trigger, cause: Cause::default() };
-    let other = Offer { trace: 1.into(), reason, waited_ms: 0, crumbs: Default::default() };
-    // It fills the coordinator until it is found to be nowhere.
-    rig.send(7, ToCoordinator::Offer(Box::new(other)));
-    assert_eq!(rig.collect(0, 500), [""; 0]);
-    assert!(matches!(rig.hosts[7].released[..], [Outcome::Refused { .. }]));
-    assert_eq!(rig.collect(0, 2000), [""; 0]);
-    assert_eq!(rig.collect(0, 100), ["4 spans"]);
-}
-
-#[test]
-fn the_repeat_of_a_refused_offer_stores_nothing_however_late_it_comes() {
-    let mut rig = chain(Via::Direct);
-    rig.replace_coordinator_with(Settings { max_traces: 1, ..Settings::default() });
-    let fired = |host: &str| {
-        let id = TriggerId { host: HostId::of(host), epoch: Epoch(1), sequence: 1000 };
-        OfferReason::Fired {
-            trigger: Trigger { id, class: Class::Error, kind: 0, unix_us: 1 },
-            cause: Cause::default(),
-        }
-    };
-    let other = Offer { trace: 1.into(), reason: fired("host-7"), waited_ms: 0, crumbs: Default::default() };
-    rig.send(7, ToCoordinator::Offer(Box::new(other)));
-    for wait_ms in [2000, 4000, 8000, 2000] {
-        rig.offer(0, fired("host-0"));
-        rig.run(wait_ms);
-    }
-    assert_eq!(rig.verdicts(), [""; 0]);
-    assert_eq!(rig.collect(0, 100), ["4 spans"]);
-}
-
-#[test]
-fn a_proxy_retry_is_found_by_asking_only_its_service() {
+fn a_proxy_retry_is_found_by_asking_every_host() {
     let mut rig = Rig::new(8);
     let entry = rig.begin(0, 0, "");
     let trail = rig.send_call(entry, 1, Via::Proxy);
     let tries = [rig.begin(5, entry, &trail), rig.begin(1, entry, &trail), entry];
     rig.end(&tries, 0);
-    rig.kill(2);
     assert_eq!(rig.collect(0, 200), ["3 spans"]);
-    let asked: Vec<usize> = (0..8).filter(|&host| rig.hosts[host].rolls_heard > 0).collect();
-    assert_eq!(asked, [1, 5]);
+    assert!(rig.hosts.iter().all(|host| host.rolls_heard > 0));
 }
 
 #[test]
@@ -109,37 +71,36 @@ fn a_silent_host_that_could_have_had_a_call_leaves_the_trace_unverified() {
 
 #[test]
 fn a_crowd_of_silent_strangers_shares_one_gap_until_it_is_back() {
-    let mut rig = Rig::new(40);
+    let mut rig = Rig::new(80);
     let entry = rig.begin(0, 0, "");
     let dead = rig.call(entry, 1, Via::Direct);
     let behind = rig.call(dead, 20, Via::Direct);
     rig.end(&[behind, dead, entry], 0);
-    (1..36).for_each(|host| rig.kill(host));
+    (1..70).for_each(|host| rig.kill(host));
     assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-1 unreachable"]);
-    (1..36).for_each(|host| rig.start(host));
+    assert!((2..70).all(|host| format!("{},", rig.revisions[0].1.gaps[0].detail).contains(&format!("host-{host},"))));
+    (1..70).for_each(|host| rig.start(host));
     rig.run(500);
     assert_eq!(rig.verdicts()[1..], ["3 spans"]);
 }
 
 #[test]
-fn one_of_a_silent_crowd_that_comes_back_alone_brings_its_visit() {
-    let brought = &["2 spans, ? unverified"][..];
-    for (holder, first_link_ms, later) in [(39, 150, brought), (39, 350, brought), (38, 150, &[])] {
-        let mut rig = Rig::new(40);
-        let entry = rig.begin(0, 0, "");
-        let consumer = rig.call(entry, holder, Via::Queue);
-        rig.end(&[consumer, entry], 0);
-        (1..40).for_each(|host| rig.kill(host));
-        assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, ? unverified"]);
-        // Its first link breaks before it has answered the roll call, or the ask.
-        rig.hosts[39].delay_ms = 200;
-        rig.start(39);
-        rig.run(first_link_ms);
-        rig.kill(39);
-        rig.start(39);
-        rig.run(20_000);
-        assert_eq!(rig.verdicts()[1..], *later);
-    }
+fn a_host_whose_link_breaks_during_a_replay_gets_the_round_again() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.call(entry, 3, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.kill(3);
+    assert_eq!(rig.collect(0, 30_000), ["1 spans, ? unanswered, host-3 unverified"]);
+    let rounds = rig.hosts[0].rolls_heard;
+    rig.hosts[3].delay_ms = 200;
+    rig.start(3);
+    rig.run(100);
+    rig.kill(3);
+    assert_eq!(rig.hosts[3].rolls_heard, 0);
+    rig.start(3);
+    rig.run(500);
+    assert_eq!(rig.hosts[3].rolls_heard, rounds);
 }
 
 #[test]
@@ -186,10 +147,12 @@ fn a_host_that_comes_back_empty_has_crashed() {
 
 #[test]
 fn an_evicted_piece_names_its_host_even_with_no_crumb() {
-    for via in [Via::Direct, Via::Queue] {
+    for (via, wait_ms, gaps) in
+        [(Via::Direct, 300, "host-3 evicted"), (Via::Queue, 7100, "? unanswered, host-3 evicted")]
+    {
         let mut rig = chain(via);
         rig.evict(3);
-        assert_eq!(rig.collect(0, 300), ["3 spans, host-3 evicted"]);
+        assert_eq!(rig.collect(0, wait_ms), [format!("3 spans, {gaps}")]);
     }
 }
 
@@ -249,23 +212,24 @@ fn a_missing_caller_that_no_crumb_names_is_still_declared() {
     rig.kill(0);
     rig.fire(1, Class::Error);
     rig.run(7100);
-    assert_eq!(rig.verdicts(), ["1 spans, ? unreachable, host-0 unverified"]);
+    assert_eq!(rig.verdicts(), ["1 spans, host-0 unverified"]);
 }
 
 #[test]
-fn a_trace_that_only_a_silent_host_may_have_is_not_refused_as_not_found() {
+fn a_trace_that_only_a_silent_host_may_have_stays_pending_until_that_host_is_back() {
     let mut rig = Rig::new(4);
     let entry = rig.begin(1, 0, "");
     rig.end(&[entry], 0);
     rig.kill(1);
-    assert_eq!(rig.collect(0, 7100), ["0 spans, ? unverified, host-1 unverified"]);
+    assert_eq!(rig.collect(0, 7100), [""; 0]);
+    assert_eq!(rig.hosts[0].released, []);
     rig.start(1);
-    rig.run(500);
-    assert_eq!(rig.verdicts()[1..], ["1 spans"]);
+    rig.run(1500);
+    assert_eq!(rig.verdicts(), ["1 spans"]);
 }
 
 #[test]
-fn a_visit_that_begins_as_the_seal_is_due_starts_no_new_wait_for_a_silent_host() {
+fn a_visit_that_begins_after_the_last_call_comes_in_the_next_revision() {
     let mut rig = Rig::new(4);
     let entry = rig.begin(0, 0, "");
     let trail = rig.send_call(entry, 1, Via::Queue);
@@ -277,7 +241,7 @@ fn a_visit_that_begins_as_the_seal_is_due_starts_no_new_wait_for_a_silent_host()
     rig.end(&[consumer], 0);
     rig.offer(1, OfferReason::Late);
     rig.run(1300);
-    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified"]);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unanswered", "2 spans, host-2 unverified"]);
 }
 
 #[test]
@@ -303,7 +267,7 @@ fn a_late_offer_of_an_unflagged_trace_moves_no_bytes() {
 
 #[test]
 fn a_second_parent_from_outside_is_in_doubt_only_where_an_sdk_exports_late() {
-    for (export_delay_ms, verdict) in [(0, "2 spans"), (1000, "2 spans, ? unverified")] {
+    for (export_delay_ms, verdict) in [(0, "2 spans"), (1000, "2 spans, host-3 unverified")] {
         let mut rig = Rig::new(4);
         rig.describe(3, |info| info.export_delay_ms = export_delay_ms);
         let visits = [rig.begin(0, 70, ""), rig.begin(1, 71, "")];

@@ -37,9 +37,12 @@ pub struct Host {
     pub is_slow_to_send: bool,
     /// It says that it has more, and never sends it.
     pub has_more: bool,
+    /// It says that it has this many bytes left, as a large piece does.
+    pub left: u64,
     pub is_rejected: bool,
     pub has_evicted: bool,
     pub rolls_heard: usize,
+    pub holds_heard: usize,
     pub released: Vec<Outcome>,
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
@@ -54,15 +57,17 @@ pub enum Via {
     /// By the callee's own name, with no reply.
     Dialled,
     Queue,
+    /// With a reply that has no trail.
+    Outside,
 }
 
 pub struct Rig {
-    core: Coordinator,
+    pub core: Coordinator,
     pub now_ms: u64,
     pub hosts: Vec<Host>,
     pub revisions: Vec<(u64, Seal)>,
     pub roster: Vec<RosterEntry>,
-    roster_version: u64,
+    pub roster_version: u64,
     pub is_store_down: bool,
     /// While there is a list, seals wait in it.
     pub held_seals: Option<Vec<StoreRequest>>,
@@ -106,6 +111,7 @@ impl Rig {
 
     pub fn start(&mut self, host: usize) {
         self.links += 1;
+        self.hosts[host].info.uncounted |= self.hosts[host].info.export_delay_ms > 0;
         self.hosts[host].link = Some((LinkId(self.links), Intake::default()));
         let (info, key_check) = (self.hosts[host].info.clone(), ClusterKey::default().check());
         let source =
@@ -179,7 +185,7 @@ impl Rig {
     /// Records a stock SDK's span.
     pub fn loose_span(&mut self, host: usize, parent_span: u64, lasted_ms: u64) {
         let (mut span, mut record) = (Vec::new(), Vec::new());
-        write_field(&mut span, 2, Value::Bytes(&u64::MAX.to_be_bytes()));
+        write_field(&mut span, 2, Value::Bytes(&(u64::MAX - self.now_ms).to_be_bytes()));
         write_field(&mut span, 4, Value::Bytes(&parent_span.to_be_bytes()));
         write_field(&mut span, 7, Value::Fixed64(1));
         write_field(&mut span, 8, Value::Fixed64(1 + lasted_ms * 1_000_000));
@@ -237,6 +243,9 @@ impl Rig {
         if matches!(via, Via::Direct | Via::Proxy) {
             let trail = format!("1{}", self.crumb(host));
             self.write(caller, u8::from(via == Via::Direct), Body::Reply { number, trail: trail.as_bytes() });
+        }
+        if via == Via::Outside {
+            self.write(caller, 0, Body::Reply { number, trail: b"" });
         }
         format!("1{caller:016x}{number:x}.{}", self.crumb(from))
     }
@@ -314,7 +323,7 @@ impl Rig {
             ticket: *ticket,
             asks: *asks,
             records,
-            left: host.has_more.into(),
+            left: host.left.max(host.has_more.into()),
             began_at_ms: host.oldest_ms,
             evicted: host.has_evicted,
             ..Piece::default()
@@ -325,6 +334,7 @@ impl Rig {
     fn answer(&mut self, index: usize, message: ToAgent) {
         let host = &mut self.hosts[index];
         match message {
+            ToAgent::Ask { trace, .. } | ToAgent::Release { trace, .. } if trace != TRACE => {}
             ToAgent::Ask { ticket, .. } => {
                 let (_, asks, sent) = host.stream.filter(|stream| stream.0 == ticket).unwrap_or_default();
                 host.stream = Some((ticket, asks + 1, sent));
@@ -334,6 +344,8 @@ impl Rig {
                 let mut asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch));
                 let ours = asked.position(|one| one == ClusterKey::default().fingerprint(TRACE));
                 host.rolls_heard += usize::from(ours.is_some());
+                let mut held = call.held.iter().flat_map(|batch| Fingerprint::read_all(batch));
+                host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(TRACE)));
                 let is_hit = match host.stream {
                     Some((_, _, sent)) => sent < host.records.len(),
                     None => host.has_evicted || !host.records.is_empty(),

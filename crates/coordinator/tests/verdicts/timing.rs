@@ -5,7 +5,7 @@ use backtrail_wire::link::OfferReason;
 
 use crate::rig::{Rig, Via};
 
-/// Collects a request until its hosts have been asked for the last time. Host 3 holds the seal back a little longer.
+/// Collects a request until just before the last call, with host 3 dead.
 fn collect_to_the_last_call(rig: &mut Rig, entry: u64) {
     let callee = rig.call(entry, 3, Via::Direct);
     rig.end(&[callee], 0);
@@ -14,7 +14,7 @@ fn collect_to_the_last_call(rig: &mut Rig, entry: u64) {
     rig.kill(3);
     rig.start(3);
     rig.kill(3);
-    rig.run(5600);
+    rig.run(4700);
     assert!(rig.revisions.is_empty());
 }
 
@@ -35,8 +35,8 @@ fn a_dialled_host_is_asked_again_when_a_trail_shows_that_its_visit_has_begun() {
 fn a_visit_that_comes_after_the_roll_call_has_its_caller_looked_for() {
     let mut rig = Rig::new(4);
     rig.visit(0, 70, "");
-    rig.collect(0, 5900);
     rig.hosts[3].is_paused = true;
+    rig.collect(0, 0);
     rig.run(450);
     let caller = rig.begin(2, 70, "");
     rig.send_call(caller, 0, Via::Timeout);
@@ -63,16 +63,15 @@ fn a_roll_call_that_was_made_without_the_roster_proves_nothing() {
 }
 
 #[test]
-fn a_slow_walk_is_put_to_the_fleet_after_a_narrow_roll_call() {
+fn a_slow_walk_is_put_to_the_fleet_within_a_second() {
     let mut rig = Rig::new(4);
     let entry = rig.begin(0, 0, "");
     let callee = rig.call(entry, 1, Via::Proxy);
     rig.end(&[callee], 0);
-    rig.collect(0, 800);
-    assert_eq!(rig.hosts[2].rolls_heard, 0);
     rig.hosts[1].has_more = true;
-    rig.send_piece(1);
-    rig.run(700);
+    rig.collect(0, 600);
+    assert_eq!(rig.hosts[2].rolls_heard, 0);
+    rig.run(200);
     assert_eq!(rig.hosts[2].rolls_heard, 1);
 }
 
@@ -121,19 +120,15 @@ fn late_work_that_keeps_coming_does_not_hold_back_a_partial_trace() {
 }
 
 #[test]
-fn a_host_that_answers_and_has_more_is_running_until_it_has_no_more() {
+fn records_that_a_host_holds_at_the_last_call_are_never_cut_off() {
     let mut rig = Rig::new(4);
-    let entry = rig.begin(0, 0, "");
-    let callee = rig.call(entry, 1, Via::Direct);
-    rig.end(&[callee], 0);
-    collect_to_the_last_call(&mut rig, entry);
-    rig.end(&[entry], 0);
+    rig.pair(Via::Direct);
     rig.hosts[1].has_more = true;
-    rig.send_piece(1);
-    rig.run(1000);
-    assert_eq!(rig.verdicts(), ["2 spans, host-1 running, host-3 unreachable"]);
+    assert_eq!(rig.collect(0, 20_000), [""; 0]);
     rig.hosts[1].has_more = false;
-    assert_eq!(rig.revise(1, 7100), "2 spans, host-3 unreachable");
+    rig.send_piece(1);
+    rig.run(100);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
 }
 
 #[test]
@@ -160,6 +155,6 @@ fn the_callees_of_a_request_that_outlives_its_seal_are_found_without_their_calle
     let callee = rig.call(entry, 2, Via::Direct);
     rig.end(&[callee], 0);
     rig.lose_pool(0);
-    assert!(rig.hosts[2].is_watching);
+    assert!(rig.hosts[2].rolls_heard > 0);
     assert_eq!(rig.revise(2, 7100), "2 spans, host-0 crashed");
 }

@@ -107,8 +107,8 @@ fn a_begin_that_was_carried_past_its_end_does_not_fire_after_a_restart() {
     rig.ask(1, 1, Class::Error);
     let piece = rig.pieces().into_iter().find(|piece| piece.ticket == Ticket(1)).unwrap();
     assert_eq!(piece.records, begin(1, 1, AUTOMATIC_ENTRY));
-    let dropped_at_ms = rig.call_roll(1, &[]).losses.dropped_at_ms;
-    assert!(piece.left == 0 && (piece.evicted || dropped_at_ms >= piece.began_at_ms));
+    let losses = rig.call_roll(1, &[]).losses;
+    assert!(piece.left == 0 && (piece.evicted || losses.dropped_at_ms.max(losses.forgot_at_ms) >= piece.began_at_ms));
 }
 
 #[test]

@@ -1,0 +1,94 @@
+//! Who can say "no", and what it costs when one cannot.
+
+use backtrail_coordinator::Settings;
+use backtrail_model::{ClusterKey, Doubt};
+use backtrail_wire::link::{Losses, ToCoordinator};
+
+use crate::rig::{Rig, TRACE, Via};
+
+fn causes(rig: &Rig) -> Vec<Option<Doubt>> {
+    rig.revisions.last().unwrap().1.gaps.iter().map(|gap| gap.cause).collect()
+}
+
+#[test]
+fn a_call_that_leaves_the_fleet_is_no_gap_and_no_wait() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Outside);
+    rig.end(&[entry], 0);
+    assert_eq!(rig.collect(0, 100), ["1 spans"]);
+}
+
+#[test]
+fn a_doubt_becomes_a_crash_when_its_host_comes_back_empty() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Proxy);
+    rig.hosts[2].is_paused = true;
+    assert_eq!(rig.collect(0, 1200), ["2 spans, host-2 unverified"]);
+    assert_eq!(causes(&rig), [Some(Doubt::Unreachable)]);
+    rig.hosts[2].is_paused = false;
+    rig.lose_pool(2);
+    rig.run(500);
+    assert_eq!(causes(&rig), [Some(Doubt::Crashed)]);
+}
+
+#[test]
+fn a_loss_on_a_host_that_was_also_silent_stays_in_the_next_revision() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    let dropped = rig.visit(2, entry, &trail);
+    rig.drop_visit(dropped);
+    rig.kill(2);
+    rig.collect(0, 30_000);
+    rig.replace_coordinator();
+    rig.start(2);
+    rig.visit(3, entry, &trail);
+    assert_eq!(rig.revise(3, 1000), "3 spans, host-2 unverified");
+    assert_eq!(causes(&rig), [Some(Doubt::Evicted)]);
+}
+
+#[test]
+fn a_declared_route_clears_a_stock_sdk_of_the_calls_that_avoid_it() {
+    for (route, verdict) in [
+        ("service-3", "2 spans"),
+        ("service-3=billing.internal", "2 spans"),
+        ("service-2", "2 spans, host-3 unverified"),
+        ("service-1", "2 spans, host-3 unverified"),
+    ] {
+        let mut rig = Rig::new(4);
+        rig.describe(3, |info| info.export_delay_ms = 1000);
+        rig.replace_coordinator_with(Settings { routes: vec![route.parse().unwrap()], ..Settings::default() });
+        rig.pair(Via::Proxy);
+        assert_eq!(rig.collect(0, 1200), [verdict], "{route}");
+    }
+    let mut rig = Rig::new(8);
+    rig.describe(5, |info| info.export_delay_ms = 1000);
+    rig.replace_coordinator_with(Settings { routes: vec!["service-1".parse().unwrap()], ..Settings::default() });
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 1200), ["2 spans, host-5 unverified"], "the call is on its route");
+}
+
+#[test]
+fn a_host_that_left_is_listed_only_for_the_traces_that_it_held() {
+    for (held, verdict) in [(TRACE, "2 spans, host-2 crashed"), (1.into(), "2 spans")] {
+        let (mut rig, mut fingerprints) = (Rig::new(4), Vec::new());
+        rig.pair(Via::Proxy);
+        ClusterKey::default().fingerprint(held).append_to(&mut fingerprints);
+        rig.send(2, ToCoordinator::Goodbye { fingerprints: fingerprints.into(), losses: Losses::default() });
+        rig.kill(2);
+        assert_eq!(rig.collect(0, 200), [verdict]);
+    }
+}
+
+#[test]
+fn a_host_that_joins_or_reboots_is_told_of_the_traces_that_are_still_watched() {
+    for (wait_ms, rounds) in [(45_000, 1), (65_000, 0)] {
+        let mut rig = Rig::new(4);
+        rig.pair(Via::Queue);
+        rig.collect(0, wait_ms);
+        rig.hosts[3].rolls_heard = 0;
+        rig.lose_pool(3);
+        rig.run(200);
+        assert_eq!(rig.hosts[3].rolls_heard.min(1), rounds);
+    }
+}

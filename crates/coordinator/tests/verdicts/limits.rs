@@ -1,0 +1,49 @@
+//! What grows with a trace or with the fleet's history stays bounded, and a limit leaves a gap.
+
+use backtrail_model::{HostInfo, RosterEntry};
+
+use crate::rig::{Rig, Via};
+
+#[test]
+fn a_redelivery_is_collected_after_a_revision_with_many_calls_and_an_eviction() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Queue);
+    rig.visit(1, entry, &trail);
+    for _ in 0..101_000 {
+        let callee = rig.call(entry, 2, Via::Direct);
+        rig.end(&[callee], 0);
+    }
+    rig.end(&[entry], 0);
+    assert_eq!(rig.collect(0, 300), ["101002 spans"]);
+    rig.evict(2);
+    rig.visit(3, entry, &trail);
+    assert_eq!(rig.revise(3, 300), "101003 spans, host-2 unverified");
+}
+
+#[test]
+fn requests_that_share_a_trace_id_are_each_stored_once() {
+    let mut rig = Rig::new(2);
+    for _ in 0..300 {
+        rig.loose_span(0, 70, 1);
+        rig.collect(0, 100);
+    }
+    assert_eq!(rig.verdicts().pop().unwrap(), "300 spans, host-0 unverified");
+    let seals = || rig.revisions.iter().map(|(_, seal)| seal);
+    assert_eq!(seals().flat_map(|seal| &seal.spans).map(|group| group.count).sum::<u32>(), 300);
+    let skeleton_bytes: usize = seals().map(|seal| seal.skeleton.len()).sum();
+    assert!(skeleton_bytes < 300 * 800, "{skeleton_bytes}; all the facts in each would take 4,800 a revision");
+}
+
+#[test]
+fn hosts_that_the_roster_forgets_give_up_their_places() {
+    let mut rig = Rig::new(2);
+    for generation in 0..3 {
+        let info = |number| HostInfo { name: format!("pod-{generation}-{number}").into(), ..HostInfo::default() };
+        let entry = |number| RosterEntry { info: info(number), departed: true, ..RosterEntry::default() };
+        rig.roster.splice(2.., (0..1000).map(entry));
+        rig.roster_version += 1;
+        rig.run(11_000);
+        assert_eq!(rig.core.stats().hosts, 1002);
+    }
+}
