@@ -1,7 +1,6 @@
 //! The seeds that run with every test, and the proof that they would catch a bug.
 
 use backtrail_sim::{Bug, Load, Outcome, Routes, Scenario, run};
-use clap::ValueEnum;
 use rayon::prelude::*;
 
 const SEEDS: u64 = 500;
@@ -65,9 +64,12 @@ fn a_seed_always_plays_the_same() {
 
 #[test]
 fn every_planted_bug_is_caught() {
-    Bug::value_variants().par_iter().for_each(|&bug| {
-        let is_caught = |seed| outcome(seed, Some(bug)).violations.iter().any(|found| found.check == bug.symptom());
-        assert!((0..SEEDS).any(is_caught), "{bug:?} went unnoticed");
+    Bug::all().into_par_iter().for_each(|bug| {
+        let fails = |scenario: &Scenario, planted| {
+            run(scenario, planted, None).violations.iter().any(|found| found.check == bug.symptom())
+        };
+        let mut scenarios = (0..SEEDS).flat_map(|seed| [Scenario::of_seed(seed), Scenario::harsh(seed)]);
+        assert!(scenarios.any(|one| fails(&one, Some(bug)) && !fails(&one, None)), "{} went unnoticed", bug.name());
     });
 }
 

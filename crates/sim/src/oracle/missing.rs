@@ -6,9 +6,14 @@ use backtrail_model::{Gap, GapReason};
 
 use super::case::{Case, Finding};
 use super::{Check, Revision};
+use crate::agenda::{MS, SECOND, Time};
 use crate::host_name;
 use crate::scenario::HORIZON;
 use crate::truth::Visit;
+
+/// A coordinator reads the time from the store, so its clock is behind by as long as the store's answer took.
+const CLOCK_ERROR: Time = 100 * MS;
+const TROUBLED_CLOCK_ERROR: Time = 4 * SECOND;
 
 impl Case<'_> {
     pub fn check_contents(&self) -> Finding {
@@ -27,12 +32,13 @@ impl Case<'_> {
     }
 
     /// A revision could pass over any visit by stating an early time, or a short watch.
-    pub fn check_times(&self) -> Finding {
-        let (flagged, Revision { as_of, watched_until, sealed, .. }) = (self.trace.flagged, self.revision());
-        if !(flagged..=*sealed).contains(as_of) {
-            return self.violation(Check::WrongTime, format!("the trace was flagged at {flagged} us"));
+    pub fn check_times(&self, stated_as_of: Time) -> Finding {
+        let (flagged, Revision { watched_until, sealed, .. }) = (self.trace.flagged, self.revision());
+        let error = if self.truth.store.touch(0, *sealed) { TROUBLED_CLOCK_ERROR } else { CLOCK_ERROR };
+        if stated_as_of + error < flagged || stated_as_of > *sealed {
+            return self.violation(Check::WrongTime, format!("it states {stated_as_of} us"));
         }
-        if *watched_until < flagged + HORIZON {
+        if *watched_until + error < flagged + HORIZON {
             return self.violation(Check::WrongTime, format!("its watch ends at {watched_until} us"));
         }
         Ok(())

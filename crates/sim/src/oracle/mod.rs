@@ -19,7 +19,7 @@ use case::Case;
 
 use crate::UNIX_US;
 use crate::agenda::Time;
-use crate::scenario::{HORIZON, Scenario};
+use crate::scenario::Scenario;
 use crate::store::{Commit, Spans};
 use crate::truth::{Truth, Visit};
 
@@ -72,7 +72,7 @@ impl fmt::Display for Violation {
 
 pub struct Revision {
     pub sealer: usize,
-    /// The times that the revision states.
+    /// The time that the revision states, or its trigger's if that is later.
     pub as_of: Time,
     pub watched_until: Time,
     pub sealed: Time,
@@ -162,12 +162,11 @@ impl Oracle {
             return self.report(Check::Rewritten, seal.trace, format!("revision {} was written again", seal.base + 1));
         }
         spans.extend(revisions.last().into_iter().flat_map(|base| &base.spans));
-        // TEMPORARY: 0.3.0 states no times.
-        let as_of = seal.as_of_unix_us.checked_sub(UNIX_US).unwrap_or(trace.flagged);
-        let watched_until = seal.watched_until_unix_us.checked_sub(UNIX_US).unwrap_or(trace.flagged + HORIZON);
+        let stated = |unix_us: u64| unix_us.saturating_sub(UNIX_US);
+        let (stated_as_of, watched_until) = (stated(seal.as_of_unix_us), stated(seal.watched_until_unix_us));
         revisions.push(Revision {
             sealer,
-            as_of,
+            as_of: stated_as_of.max(trace.flagged),
             watched_until,
             sealed,
             committed: now,
@@ -177,7 +176,8 @@ impl Oracle {
         let case = Case { truth, trace, revisions };
         match case.check_contents() {
             Ok(()) => {
-                let findings = [case.check_missing(), case.check_reasons(), case.check_closed(), case.check_times()];
+                let findings =
+                    [case.check_missing(), case.check_reasons(), case.check_closed(), case.check_times(stated_as_of)];
                 self.violations.extend(findings.into_iter().filter_map(Result::err));
             }
             Err(violation) => self.violations.push(violation),

@@ -42,12 +42,6 @@ impl Case<'_> {
     }
 
     fn is_true(&self, gap: &Gap) -> bool {
-        // TEMPORARY
-        if gap.cause.is_none() && gap.reason == GapReason::Unverified {
-            return [Doubt::Unreachable, Doubt::Crashed, Doubt::Evicted, Doubt::NoCounts]
-                .into_iter()
-                .any(|cause| self.is_true(&Gap { cause: Some(cause), ..gap.clone() }));
-        }
         if gap.cause.is_some() != (gap.reason == GapReason::Unverified) {
             return false;
         }

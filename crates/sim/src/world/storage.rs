@@ -6,8 +6,8 @@ use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use rand::Rng;
 
 use super::{Event, World};
-use crate::Bug;
 use crate::agenda::{SECOND, Time};
+use crate::bug::{Bug, Mistake};
 
 impl World<'_> {
     fn store_delay(&mut self) -> Time {
@@ -43,11 +43,11 @@ impl World<'_> {
         let state = &self.coordinators[coordinator];
         let ready = self.store.down_until.max(state.store_cut_until);
         match (self.bug, &request) {
-            (Some(Bug::AcknowledgeEarly), StoreRequest::Seal(seal)) if self.now < ready => {
+            (Some(Bug::Other(Mistake::AcknowledgeEarly)), StoreRequest::Seal(seal)) if self.now < ready => {
                 let reply = StoreReply::Seal { attempt: seal.attempt, result: SealResult::Committed };
                 return self.deliver_store_reply(coordinator, sealer, reply);
             }
-            (Some(Bug::NoCompareAndSet), StoreRequest::Seal(seal)) if !is_copy => {
+            (Some(Bug::Other(Mistake::NoCompareAndSet)), StoreRequest::Seal(seal)) if !is_copy => {
                 self.store.catalog.remove(&Key::Revision(seal.trace, seal.base + 1));
             }
             _ => {}
