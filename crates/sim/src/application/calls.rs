@@ -65,7 +65,16 @@ impl Applications {
         let facts = &mut truth.traces[trace].calls;
         let dialled = (is_dialled && !loose).then_some(target);
         let is_signed = own.is_some() && !loose && hop != Hop::Stripped;
-        facts.push(truth::Call { visit: place, sent: now, hop, is_signed, dialled, replied: NEVER, replier: None });
+        facts.push(truth::Call {
+            visit: place,
+            sent: now,
+            hop,
+            is_signed,
+            dialled,
+            replied: NEVER,
+            is_reply_plain: false,
+            replier: None,
+        });
         let inbound = Inbound {
             parent_span: span,
             down,
@@ -110,8 +119,9 @@ impl Applications {
             return;
         }
         [Some(call), twin].into_iter().flatten().for_each(|call| self.calls[call].is_over = true);
-        if marks.is_some() {
-            truth.traces[self.visits[visit].trace].calls[place].replied = now;
+        if let Some(marks) = &marks {
+            let fact = &mut truth.traces[self.visits[visit].trace].calls[place];
+            (fact.replied, fact.is_reply_plain) = (now, marks.is_empty());
         }
         if let Some(marks) = marks.filter(|_| !self.visits[visit].loose) {
             let body = Body::Reply { number, trail: &recording::reply_text(&marks) };

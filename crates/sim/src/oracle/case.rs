@@ -4,7 +4,6 @@ use backtrail_model::Gap;
 
 use super::{Check, Revision, Violation};
 use crate::agenda::{SECOND, Time};
-use crate::host_place;
 use crate::truth::{Trace, Truth, Visit};
 
 /// A coordinator reads the store's roster several times in this time.
@@ -57,7 +56,7 @@ impl Case<'_> {
     }
 
     pub fn gaps_on(&self, host: usize) -> impl Iterator<Item = &Gap> {
-        self.revision().gaps.iter().filter(move |gap| gap.host.as_deref().and_then(host_place) == Some(host))
+        self.revision().gaps_on(host)
     }
 
     pub fn is_in_roster(&self, host: usize) -> bool {
@@ -68,7 +67,10 @@ impl Case<'_> {
     pub fn is_in_scope(&self, visit: &Visit) -> bool {
         let as_of = self.revision().as_of;
         let is_unheard_of = visit.exported && self.truth.hosts[visit.host].first_contact(visit.process) > as_of;
-        self.is_in_roster(visit.host) && !is_unheard_of && visit.begun < as_of
+        self.is_in_roster(visit.host)
+            && !self.truth.was_lost_before_joining(visit)
+            && !is_unheard_of
+            && visit.begun < as_of
     }
 }
 

@@ -73,7 +73,12 @@ impl Case<'_> {
             let was_called = trace.call_of(witness).is_some_and(|call| call.visit == place && call.is_signed);
             witness.names.contains(&missing.host) && (is_only || dialled_it || was_called) && self.is_sound(witness)
         };
-        self.shows(missing) || trace.visits.iter().enumerate().any(names_it)
+        // A loss that one revision has established stays established.
+        let had_its_loss = |earlier: &Revision| {
+            let is_loss = |gap: &Gap| matches!(gap.reason, GapReason::Crashed | GapReason::Evicted);
+            is_only && missing.begun < earlier.as_of && earlier.gaps_on(missing.host).any(is_loss)
+        };
+        self.shows(missing) || self.revisions.iter().any(had_its_loss) || trace.visits.iter().enumerate().any(names_it)
     }
 
     fn check_declared(&self, place: usize, visit: &Visit) -> Finding {
@@ -81,7 +86,7 @@ impl Case<'_> {
         let has_gap = |is_wanted: &dyn Fn(&Gap) -> bool| self.gaps_on(visit.host).any(is_wanted);
         if self.revision().gaps.is_empty() {
             self.violation(Check::FalseComplete, lacks)
-        } else if !has_gap(&|_| true) && self.is_in_roster(visit.host) {
+        } else if !has_gap(&|_| true) && self.is_in_roster(visit.host) && !self.truth.was_lost_before_joining(visit) {
             self.violation(Check::HostNotNamed, lacks)
         } else if visit.exported || !self.is_in_scope(visit) {
             // The host does not know what became of records that an exporter holds, so any true gap will do.
@@ -106,9 +111,7 @@ impl Case<'_> {
         for (place, call) in trace.calls.iter().enumerate() {
             let caller = &trace.visits[call.visit];
             // A reply with no trail needs no visit. Its maker is then covered only if it is in scope.
-            let has_plain_reply =
-                call.replied <= caller.ended && call.replier.is_none_or(|one| trace.visits[one].loose);
-            if self.shows(caller) && !has_plain_reply && !trace.receivers(place).any(|visit| self.shows(visit)) {
+            if self.shows(caller) && !call.is_reply_plain && !trace.receivers(place).any(|visit| self.shows(visit)) {
                 return self
                     .violation(Check::FalseComplete, format!("no visit matches the call sent at {}", call.sent));
             }

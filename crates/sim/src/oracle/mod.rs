@@ -17,11 +17,11 @@ use backtrail_model::{Gap, Refusal, RefusalReason, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent, ToCoordinator};
 use case::Case;
 
-use crate::UNIX_US;
 use crate::agenda::Time;
 use crate::scenario::Scenario;
 use crate::store::{Commit, Spans};
 use crate::truth::{Truth, Visit};
+use crate::{UNIX_US, host_place};
 
 /// A way to break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -79,6 +79,12 @@ pub struct Revision {
     pub committed: Time,
     pub spans: Spans,
     pub gaps: Vec<Gap>,
+}
+
+impl Revision {
+    pub fn gaps_on(&self, host: usize) -> impl Iterator<Item = &Gap> {
+        self.gaps.iter().filter(move |gap| gap.host.as_deref().and_then(host_place) == Some(host))
+    }
 }
 
 /// The state of the cluster long after the last fault and the last request.

@@ -79,7 +79,9 @@ impl Case<'_> {
     }
 
     fn has_lost_records(&self, visit: &Visit) -> bool {
-        visit.dropped <= self.revision().sealed || self.truth.may_be_evicted(visit, self.revision().sealed)
+        visit.dropped <= self.revision().sealed
+            || self.truth.was_lost_before_joining(visit)
+            || self.truth.may_be_evicted(visit, self.revision().sealed)
     }
 
     /// The calls for which the revision may have no receiver, though they need one.
@@ -107,18 +109,17 @@ impl Case<'_> {
     /// Whether the host really could not say "no" for this request, for this cause.
     fn is_in_doubt(&self, host: usize, doubt: Doubt) -> bool {
         let (history, Revision { as_of, sealed, sealer, .. }) = (&self.truth.hosts[host], self.revision());
-        // A host that leaves says which traces it held, and owes nothing to any other.
-        let has_left =
-            |left: Time| left + ROSTER_LAG < *as_of && !self.truth.was_tier_troubled(left, left + ROSTER_LAG);
-        let has_lost_nothing = history.pool_losses.len() == 1 && !history.has_exporter(*sealed);
-        if doubt != Doubt::Evicted
-            && history.left.is_some_and(has_left)
-            && has_lost_nothing
-            && self.trace.visits_on(host).next().is_none()
-        {
+        let since = self.earliest_possible_start(host);
+        // A host that leaves tells the coordinators which traces it held, and owes nothing to any other. A coordinator
+        // that was not listening learns only when it left.
+        let is_cleared = |left: Time| {
+            let was_listening = !self.truth.coordinators[*sealer].touch(left, *sealed) && !history.has_exporter(left);
+            left + ROSTER_LAG < *as_of && (was_listening || left + ROSTER_LAG < since)
+        };
+        let had_no_part = history.pool_losses.len() == 1 && self.trace.visits_on(host).next().is_none();
+        if doubt != Doubt::Evicted && had_no_part && history.left.is_some_and(is_cleared) {
             return false;
         }
-        let since = self.earliest_possible_start(host);
         match doubt {
             Doubt::Unreachable => history.was_cut_from(*sealer, *as_of, *sealed),
             Doubt::Crashed => {
@@ -132,9 +133,14 @@ impl Case<'_> {
     /// How far back a loss on the host may count against the request. Without its entry, nothing dates a request.
     fn earliest_possible_start(&self, host: usize) -> Time {
         let (truth, trace, sealed) = (self.truth, self.trace, self.revision().sealed);
-        let is_dated = !trace.is_from_outside
-            && self.shows(&trace.visits[0])
-            && trace.visits.iter().all(|visit| !visit.exported && truth.is_held(visit, sealed));
+        // A visit whose caller is missing looks like an entry whose parent is outside.
+        let is_at_hand = |visit: &Visit| {
+            !visit.exported
+                && truth.is_held(visit, sealed)
+                && self.is_in_roster(visit.host)
+                && !truth.hosts[visit.host].was_cut_from(self.revision().sealer, trace.flagged, sealed)
+        };
+        let is_dated = !trace.is_from_outside && self.shows(&trace.visits[0]) && trace.visits.iter().all(is_at_hand);
         // An age is as uncertain as the message that carried it was slow.
         let is_delayed = |host: usize| truth.hosts[host].was_troubled(trace.flagged, sealed);
         let was_delayed = is_delayed(host)
@@ -144,13 +150,14 @@ impl Case<'_> {
         trace.begun().saturating_sub(lookback + if was_delayed { sealed - trace.flagged } else { 0 })
     }
 
-    /// Whether the host was silent, and for longer than a stall if the revision had time to find out.
+    /// Whether the host had left, or was silent: for longer than a stall if the revision had time to find out.
     fn was_waited_for(&self, host: usize) -> bool {
         let (history, Revision { sealed, sealer, .. }) = (&self.truth.hosts[host], self.revision());
         let had_time = self.revisions.len() == 1 && *sealed < self.trace.flagged + TIME_TO_WAIT;
         let is_lasting = history.was_cut_from(*sealer, 0, sealed.saturating_sub(STALL))
             && history.was_cut_from(*sealer, *sealed, *sealed);
-        if had_time { is_lasting } else { self.is_in_doubt(host, Doubt::Unreachable) }
+        let has_left = history.left.is_some_and(|left| left <= *sealed);
+        has_left || if had_time { is_lasting } else { self.is_in_doubt(host, Doubt::Unreachable) }
     }
 
     /// Whether the last that the sealer could know of the visit is that it had not ended.

@@ -71,6 +71,8 @@ pub struct Call {
     pub dialled: Option<usize>,
     /// When the caller got a reply, or failed to connect.
     pub replied: Time,
+    /// The reply had no trail, as one from outside the fleet has none.
+    pub is_reply_plain: bool,
     /// The visit that made the reply, if a traced one did.
     pub replier: Option<usize>,
 }
@@ -111,6 +113,12 @@ impl Truth {
     /// Whether everything that the visit wrote by time `at` reached a pool that the host still had then.
     pub fn was_kept(&self, visit: &Visit, at: Time) -> bool {
         visit.dropped > at && !self.hosts[visit.host].lost_pool(visit.begun, at)
+    }
+
+    /// Whether its host lost it while still outside the roster, so that nothing can know of an earlier pool.
+    pub fn was_lost_before_joining(&self, visit: &Visit) -> bool {
+        let host = &self.hosts[visit.host];
+        host.lost_pool(visit.begun, host.joined.unwrap_or(NEVER))
     }
 
     /// Whether by time `at` eviction had reached records as young as the visit's. A pin would have saved them.

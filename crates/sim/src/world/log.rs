@@ -8,6 +8,7 @@ use backtrail_wire::store::{StoreReply, StoreRequest};
 use super::World;
 use crate::KEY;
 use crate::agenda::SECOND;
+use crate::application::Machine;
 use crate::network::Link;
 
 /// The trace to follow, and what stands for it in messages, by coordinator.
@@ -31,7 +32,9 @@ impl World<'_> {
                 format!("Hello {:?}, delay {}", hello.info.epoch, hello.info.export_delay_ms)
             }
             ToCoordinator::Offer(offer) if offer.trace == follow.trace => format!("Offer {:?}", offer.reason),
-            ToCoordinator::Piece(piece) if follow.tickets.contains(&(coordinator, piece.ticket)) => describe(piece),
+            ToCoordinator::Piece(piece) if follow.tickets.contains(&(coordinator, piece.ticket)) => {
+                describe(piece, &self.applications.hosts[host])
+            }
             ToCoordinator::GaveUp { trace } if *trace == follow.trace => "GaveUp".into(),
             ToCoordinator::RollAnswer(answer) if follow.rounds.contains(&(coordinator, answer.round)) => {
                 format!("{answer:?}")
@@ -100,7 +103,7 @@ impl World<'_> {
 }
 
 /// A piece, with a letter for each record.
-fn describe(piece: &Piece) -> String {
+fn describe(piece: &Piece, machine: &Machine) -> String {
     let letter = |body| match body {
         Body::Begin { .. } => 'B',
         Body::Span(_) => 's',
@@ -110,5 +113,6 @@ fn describe(piece: &Piece) -> String {
     };
     let letters: String = records(&piece.records).flatten().take(60).map(|(record, _)| letter(record.body)).collect();
     let Piece { asks, left, began_at_ms, evicted, is_stored, .. } = piece;
-    format!("Piece [{letters}] asks {asks}, left {left}, began {began_at_ms:?}, evicted {evicted}, stored {is_stored}")
+    let began = began_at_ms.map(|ms| machine.time_of(ms));
+    format!("Piece [{letters}] asks {asks}, left {left}, began {began:?}, evicted {evicted}, stored {is_stored}")
 }
