@@ -47,7 +47,6 @@ impl Applications {
             let body =
                 Body::Call { span, number: call_number, dialled: dialled.as_bytes(), service: service.as_bytes() };
             self.write(number, u8::from(is_message) * flag::MESSAGE, body, now, truth);
-            self.fact(number, truth).names.extend(is_dialled.then_some(target));
         }
         match (hop, &mut down) {
             (Hop::Stripped, _) => down = None,

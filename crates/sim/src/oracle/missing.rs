@@ -10,6 +10,7 @@ use crate::agenda::{MS, SECOND, Time};
 use crate::host_name;
 use crate::scenario::HORIZON;
 use crate::truth::Visit;
+use crate::workload::Hop;
 
 /// A coordinator reads the time from the store, so its clock is behind by as long as the store's answer took.
 const CLOCK_ERROR: Time = 100 * MS;
@@ -67,11 +68,9 @@ impl Case<'_> {
         // A crumb names a host and not a visit, so one that the host's other visit explains is no evidence.
         let is_only = trace.visits_on(missing.host).count() == 1;
         let names_it = |(other, witness): (usize, &Visit)| {
-            let dialled_it = trace.call_of(missing).is_some_and(|call| {
-                call.visit == other && call.dialled.is_some() && (call.replied > witness.ended || !missing.exported)
-            });
+            let dialled_it = trace.call_of(missing).is_some_and(|call| call.visit == other && call.dialled.is_some());
             let was_called = trace.call_of(witness).is_some_and(|call| call.visit == place && call.is_signed);
-            witness.names.contains(&missing.host) && (is_only || dialled_it || was_called) && self.is_sound(witness)
+            (dialled_it || witness.names.contains(&missing.host) && (is_only || was_called)) && self.is_sound(witness)
         };
         // A loss that one revision has established stays established.
         let had_its_loss = |earlier: &Revision| {
@@ -110,8 +109,11 @@ impl Case<'_> {
         }
         for (place, call) in trace.calls.iter().enumerate() {
             let caller = &trace.visits[call.visit];
-            // A reply with no trail needs no visit. Its maker is then covered only if it is in scope.
-            if self.shows(caller) && !call.is_reply_plain && !trace.receivers(place).any(|visit| self.shows(visit)) {
+            // A receiver whose trail was stripped can pass for that of another call from the same span. Any visit that this
+            // hides is still covered, if it is in scope.
+            let has_double = trace.calls.iter().any(|other| other.visit == call.visit && other.hop == Hop::Stripped);
+            let needs_visit = self.shows(caller) && !call.is_reply_plain && !has_double;
+            if needs_visit && !trace.receivers(place).any(|visit| self.shows(visit)) {
                 return self
                     .violation(Check::FalseComplete, format!("no visit matches the call sent at {}", call.sent));
             }

@@ -114,7 +114,9 @@ impl Case<'_> {
         // that was not listening learns only when it left.
         let is_cleared = |left: Time| {
             let was_listening = !self.truth.coordinators[*sealer].touch(left, *sealed) && !history.has_exporter(left);
-            left + ROSTER_LAG < *as_of && (was_listening || left + ROSTER_LAG < since)
+            let was_heard =
+                !history.was_troubled(left - 1, left - 1) && !self.truth.was_tier_troubled(left, left + ROSTER_LAG);
+            was_heard && left + ROSTER_LAG < *as_of && (was_listening || left + ROSTER_LAG < since)
         };
         let had_no_part = history.pool_losses.len() == 1 && self.trace.visits_on(host).next().is_none();
         if doubt != Doubt::Evicted && had_no_part && history.left.is_some_and(is_cleared) {

@@ -32,7 +32,7 @@ pub struct HostHistory {
     pub epoch: Epoch,
     /// When the store's roster first listed it.
     pub joined: Option<Time>,
-    /// When it told a healthy tier that it was leaving for good.
+    /// When it said that it was leaving for good.
     pub left: Option<Time>,
     /// When its pool vanished.
     pub pool_losses: Vec<Time>,

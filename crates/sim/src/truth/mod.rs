@@ -56,7 +56,7 @@ pub struct Visit {
     pub spans: Vec<(u64, u64)>,
     /// When the first of its records was dropped on the way to the pool.
     pub dropped: Time,
-    /// The hosts that its trails and dialled addresses name.
+    /// The hosts that its trails name.
     pub names: Vec<usize>,
 }
 

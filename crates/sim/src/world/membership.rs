@@ -26,8 +26,7 @@ impl World<'_> {
         if let Some(agent) = agent.filter(|agent| agent.status().ledger.iter().all(|counts| counts.pending() == 0)) {
             agent.goodbye(clocks(&self.applications.hosts[host], now));
             self.advance_agent(host);
-            let is_heard = !self.truth.hosts[host].was_troubled(now, now) && !self.truth.was_tier_troubled(now, now);
-            self.truth.hosts[host].left = self.truth.hosts[host].left.or(is_heard.then_some(now));
+            self.truth.hosts[host].left.get_or_insert(now);
         }
         self.log(|| format!("host-{host} shuts down"));
         self.truth.hosts[host].troubled.add(now, NEVER);
