@@ -81,6 +81,7 @@ impl Bug {
     /// The check that must catch it.
     pub fn symptom(self) -> Check {
         match self {
+            Self::Forge(Witness::EmptyGoodbye) => Check::HostNotNamed,
             Self::Omit(_) | Self::Forge(_) => Check::FalseComplete,
             Self::Mislabel(_) => Check::WrongReason,
             Self::Other(mistake) => mistake.symptom(),
