@@ -170,7 +170,8 @@ impl Facts {
         self.calls.sort_by_key(|call| (call.visit, call.number, call.layer));
         self.calls.dedup_by(|later, kept| {
             let is_same = (later.visit, later.number) == (kept.visit, kept.number);
-            if is_same && (later.sent.is_some() > kept.sent.is_some() || later.reply.is_some() > kept.reply.is_some()) {
+            let adds = (later.sent.is_some() && kept.sent.is_none()) || (later.reply.is_some() && kept.reply.is_none());
+            if is_same && adds {
                 kept.sent = kept.sent.take().or(later.sent.take());
                 (kept.reply, kept.layer) = (kept.reply.or(later.reply), later.layer);
             }

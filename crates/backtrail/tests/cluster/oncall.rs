@@ -23,7 +23,7 @@ fn on_call_finds_the_failure_and_then_the_host_that_died() {
     let search =
         ["search", "--service", "customs", "--attribute", "parcel.to=atlantis", "--since", "5m", "--limit", "500"];
     assert_shows(&up.ask(&search).unwrap(), &[&id]);
-    assert_shows(&up.ask(&["search", "--kinds"]).unwrap(), &["gateway GET /quote"]);
+    assert_shows(&up.ask(&["search", "--kinds"]).unwrap(), &["customs load tariff table"]);
     assert_shows(&up.ask(&["search", "--min-duration", "fast"]).unwrap_err(), &["min_duration"]);
 
     end(up.named("host-4"), Signal::KILL);

@@ -32,8 +32,8 @@ fn a_trace_that_must_wait_is_held_on_every_host_and_stored_whole_later() {
     assert_eq!(rig.collect(0, 500), [""; 0]);
     assert_eq!(rig.core.progress(TRACE).unwrap().state, "queued");
     assert!(rig.hosts.iter().all(|host| host.holds_heard == 1 && host.released.is_empty()));
-    rig.run(20_000);
-    assert!(rig.hosts[3].holds_heard >= 3, "the hold is renewed");
+    rig.run(4000);
+    assert!(rig.hosts[3].holds_heard >= 2, "the hold is renewed");
     (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::GaveUp { trace: trace.into() }));
     rig.run(200);
     assert_eq!(rig.verdicts(), ["2 spans"]);

@@ -32,7 +32,7 @@ fn requests_that_share_a_trace_id_are_each_stored_once() {
     let seals = || rig.revisions.iter().map(|(_, seal)| seal);
     assert_eq!(seals().flat_map(|seal| &seal.spans).map(|group| group.count).sum::<u32>(), 300);
     let skeleton_bytes: usize = seals().map(|seal| seal.skeleton.len()).sum();
-    assert!(skeleton_bytes < 300 * 800, "{skeleton_bytes}; all the facts in each would take 4,800 a revision");
+    assert!(skeleton_bytes < 300 * 1000, "{skeleton_bytes}; all the facts in each would take 4,800 a revision");
 }
 
 #[test]

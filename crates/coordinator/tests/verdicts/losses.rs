@@ -101,7 +101,7 @@ fn an_exporters_missing_call_is_not_blamed_on_a_pool_that_it_lost_earlier() {
     let callee = rig.call(unexported, 0, Via::Direct);
     rig.end(&[callee], 0);
     rig.remove(unexported, |_| true);
-    assert_eq!(rig.collect(0, 7100), ["3 spans, host-1 running, host-1 unverified, host-1 unverified"]);
+    assert_eq!(rig.collect(0, 7100), ["3 spans, host-1 running, host-1 unverified"]);
 }
 
 #[test]

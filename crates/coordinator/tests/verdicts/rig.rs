@@ -14,6 +14,7 @@ use backtrail_wire::link::{Hello, Losses, Offer, OfferReason, Outcome, Piece, Ro
 use backtrail_wire::store::{Manual, Prior, SealResult, StoreReply, StoreRequest, Synced};
 
 pub const TRACE: TraceId = TraceId([7; 16]);
+pub const TICK_MS: u64 = 5;
 
 #[derive(Default)]
 pub struct Host {
@@ -283,8 +284,8 @@ impl Rig {
     }
 
     pub fn run(&mut self, ms: u64) {
-        for _ in 0..ms / 5 {
-            self.now_ms += 5;
+        for _ in 0..ms / TICK_MS {
+            self.now_ms += TICK_MS;
             self.core.tick(self.now());
             for (link, action) in self.core.poll_links().collect::<Vec<_>>() {
                 let host = self.hosts.iter().position(|host| host.link.as_ref().is_some_and(|(id, _)| *id == link));

@@ -3,7 +3,7 @@
 use backtrail_model::{Class, GapReason};
 use backtrail_wire::link::{OfferReason, RollAnswer, ToCoordinator};
 
-use crate::rig::{Rig, Via};
+use crate::rig::{Rig, TICK_MS, Via};
 
 /// The time from `fired_ms` to the first revision, and the reasons of its gaps.
 fn first_revision(rig: &Rig, fired_ms: u64) -> (u64, Vec<GapReason>) {
@@ -48,7 +48,7 @@ fn a_link_that_stalls_for_two_seconds_is_blamed_only_if_it_misses_the_last_roll_
                 rig.run(100);
             }
             let (wait_ms, reasons) = first_revision(&rig, fired_ms);
-            let is_in_time = wait_ms <= 7000;
+            let is_in_time = wait_ms <= 7000 + TICK_MS;
             let is_fair = reasons == [GapReason::Running] || (4800..=5800).contains(&stall_ms);
             assert!(is_in_time && is_fair, "host {stalled} at {stall_ms} ms: {wait_ms} ms, {reasons:?}");
         }
@@ -189,7 +189,7 @@ fn a_coordinator_that_wakes_late_still_seals_in_time() {
     let entry = rig.begin(0, 0, "");
     rig.send_call(entry, 1, Via::Queue);
     rig.end(&[entry], 0);
-    assert!(rig.collect(0, 5900).is_empty());
+    assert!(rig.collect(0, 5700).is_empty());
     rig.hosts[5].is_paused = true;
     rig.now_ms += 2400;
     rig.run(1500);

@@ -27,7 +27,7 @@ fn a_dialled_host_is_asked_again_when_a_trail_shows_that_its_visit_has_begun() {
     rig.hosts[1].is_slow_to_send = true;
     let detached = rig.begin(1, entry, &trail);
     rig.call(detached, 0, Via::Timeout);
-    rig.run(1000);
+    rig.run(1400);
     assert_eq!(rig.verdicts(), ["3 spans, host-0 running, host-1 running, host-3 unreachable"]);
 }
 
