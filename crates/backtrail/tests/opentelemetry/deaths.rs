@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::cluster::support::{self, Process, eventually, holds};
-use crate::cluster::{Cluster, client, gaps, list, span_ids_on};
+use crate::cluster::{Cluster, PATIENCE, client, gaps, list, span_ids_on};
 use crate::services::{self, Language, Sdk, Service};
 
 const PAIRS: [(Language, Language); 2] = [(Language::Python, Language::Node), (Language::Node, Language::Python)];
@@ -147,7 +147,7 @@ async fn hide_folder(agent: String) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_worker_without_the_folder_is_collected() {
+async fn a_worker_without_the_folder_is_collected_and_its_host_is_in_doubt_behind_a_proxy() {
     for (hidden, mounted) in PAIRS {
         let cluster = Cluster::up(&[]);
         let (caller, endpoint) =
@@ -162,5 +162,26 @@ async fn a_worker_without_the_folder_is_collected() {
         let (id, _) = request(&format!("{caller}/{}/", nginx.address), &second).await;
         let trace = cluster.stored(&id).await;
         assert_spans_are_logged(&trace, "host-1", &second, 2);
+        assert!(gaps(&trace).iter().any(|gap| gap.ends_with("host-0")), "{hidden:?}: {}", trace["gaps"]);
     }
+}
+
+#[tokio::test]
+async fn a_stock_replica_that_hangs_on_its_first_query_keeps_the_retried_request_from_being_complete() {
+    let cluster = Cluster::up(&["--agent-flags", "--otlp-export-delay 200ms"]);
+    let (caller, endpoint) = (services::rust(&cluster).await, cluster.field("host-0", "otlp_http"));
+    let stock = |then| {
+        Service::replica(Language::Node, Sdk::Stock, &endpoint, &[("THEN", then), ("OTEL_BSP_SCHEDULE_DELAY", "200")])
+    };
+    let (healthy, hangs) = (stock("500"), stock("hang"));
+    // The agent learns of a stock SDK from its first export.
+    let (id, _) = request(&healthy.address, &healthy).await;
+    cluster.wait_for(&format!("/api/v1/traces/{id}"), PATIENCE, |_| true).await;
+
+    let second = replica(&cluster, Language::Python, "host-1", "500");
+    let nginx = Nginx::start(&hangs, &second);
+    let (id, _) = request(&format!("{caller}/{}/", nginx.address), &second).await;
+    let trace = cluster.stored(&id).await;
+    assert_spans_are_logged(&trace, "host-1", &second, 2);
+    assert_eq!((&trace["complete"], gaps(&trace)), (&false.into(), vec!["unverified host-0".to_owned()]));
 }
