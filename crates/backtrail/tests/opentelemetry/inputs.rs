@@ -55,6 +55,16 @@ impl Cluster {
         self.export(host, JSON).body(body).send().await.unwrap().error_for_status().unwrap().json().await.unwrap()
     }
 
+    /// Any host with an exporter is in doubt, so a test of gaps must not depend on which have been used so far.
+    async fn export_from_every_host(&self) {
+        for host in ["host-0", "host-1", "host-2"] {
+            self.send(host, request("idle", &[span(&new_id(), 2)])).await;
+        }
+        let id = new_id();
+        self.send("host-0", request("idle", &[span(&id, 1)])).await;
+        self.stored(&id).await;
+    }
+
     async fn latest_with(&self, id: &str, count: usize) -> Value {
         let path = format!("/api/v1/traces/{id}?revision=latest");
         self.wait_for(&path, PATIENCE, |trace| spans(trace).len() >= count).await
@@ -149,9 +159,10 @@ async fn a_gzip_bomb_and_deep_nesting_are_refused_in_bounded_memory() {
 #[tokio::test]
 async fn a_span_too_large_for_the_pool_is_a_declared_gap() {
     let (cluster, id) = (cluster(), new_id());
+    cluster.export_from_every_host().await;
     let large = with(span(&id, 2), json!({"name": "x".repeat(10 << 20)}));
     cluster.send("host-1", request("shop", &[large, span(&id, 1)])).await;
-    assert_eq!(gaps(&cluster.stored(&id).await), ["evicted host-1", "unverified host-1"]);
+    assert_eq!(gaps(&cluster.stored(&id).await), ["evicted host-1", "unverified host-0", "unverified host-2"]);
 }
 
 #[tokio::test]
@@ -174,7 +185,9 @@ async fn an_id_is_found_however_it_is_typed_and_names_stay_text() {
 
 #[tokio::test]
 async fn bad_clocks_wrap_no_duration_and_change_no_verdict() {
-    let (cluster, now, minutes) = (cluster(), now_ns(), 600_000 * MS);
+    let cluster = cluster();
+    cluster.export_from_every_host().await;
+    let (now, minutes) = (now_ns(), 600_000 * MS);
     let times =
         [(now, now - MS), (now, 0), (0, now), (now + minutes, now + minutes + MS), (now - minutes, now - minutes)];
     futures::future::join_all(times.map(async |(start, end)| {
@@ -184,7 +197,7 @@ async fn bad_clocks_wrap_no_duration_and_change_no_verdict() {
         // Another host's SDK exports a little later, within its delay.
         cluster.send("host-1", request("clocks", &[span(&id, 2)])).await;
         let trace = cluster.latest_with(&id, 2).await;
-        assert_eq!(gaps(&trace), ["unverified host-0", "unverified host-1"]);
+        assert_eq!(gaps(&trace), ["unverified host-0", "unverified host-1", "unverified host-2"]);
         assert!(trace["duration_ns"].as_u64().unwrap() < 1000 * MS, "{start} to {end}: {}", trace["duration_ns"]);
     }))
     .await;
