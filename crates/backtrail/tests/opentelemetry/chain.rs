@@ -93,6 +93,11 @@ async fn with_the_plugins_a_failed_request_is_complete() {
 #[tokio::test]
 async fn without_the_plugins_a_failed_request_is_whole_but_unverified() {
     let chain = Chain::start(Sdk::Stock, &[]).await;
+    // No agent knows of a stock SDK before its first export, so the first request is whole only in a later revision.
+    let id = chain.request("fnr", "", &[]).await.trace["trace_id"].as_str().unwrap().to_owned();
+    let path = format!("/api/v1/traces/{id}?revision=latest");
+    let first = chain.cluster.wait_for(&path, PATIENCE, |trace| spans(trace).len() >= 5).await;
+    chain.assert_all_spans("fnr", &first).await;
     join_all(ROUTES.map(async |route| {
         let Outcome { trace, .. } = chain.request(route, "", &[]).await;
         assert_eq!(gaps(&trace), ["unverified host-0", "unverified host-1"], "{route}: {}", trace["gaps"]);
