@@ -1,8 +1,12 @@
 // The HTTP API's shapes, and the one way to call it.
 
-/** @typedef {{rule: string, service: string, operation: string, error: string}} Cause */
-/** @typedef {{host: string | null, reason: string, detail: string, parent_span_id: string | null}} Gap */
-/** @typedef {Cause & {host: string, class: string, time: string}} Trigger */
+/** @typedef {{service: string, operation: string, host: string | null, span_id: string | null}} Site */
+/** @typedef {Site & {basis: "failure" | "missing" | "wait" | "trigger", error: string, rule: string}} Cause */
+/** @typedef {{host: string | null, reason: string, cause?: string, detail: string, parent_span_id: string | null}} Gap */
+/**
+ * @typedef {{host: string, class: string, time: string, rule: string, operation: string, error: string,
+ *   threshold_ns: number | null}} Trigger
+ */
 /** @typedef {{service: string, host: string}} Source */
 /** @typedef {{shard: number, error: string}} Unreachable */
 
@@ -14,12 +18,16 @@
  * @property {string} service
  * @property {string} operation
  * @property {string} start
- * @property {number} duration_ns
+ * @property {string} last
+ * @property {string} time what results are sorted and counted by
+ * @property {number} duration_ns to the end of the latest work
+ * @property {number | null} response_ns
  * @property {number} span_count
  * @property {number} host_count
  * @property {string} class
  * @property {string} kind
  * @property {Cause} cause
+ * @property {Site & {duration_ns: number} | null} longest_wait
  */
 
 /**
@@ -29,14 +37,20 @@
 
 /**
  * @typedef {Summary & {latest_revision: number, gaps: Gap[], triggers: Trigger[], origin_unix_ns: string,
- *   spans: Row[], sources: Source[], more_spans?: boolean}} Outline
+ *   spans: Row[], sources: Source[], more_spans?: boolean, as_of: string | null, watched_until: string | null}} Outline
  */
 
 /** @typedef {{traces: Summary[], next: string | null, unreachable_shards: Unreachable[]}} Found */
 
 /**
  * @typedef {{kind: string, class: string, service: string, operation: string, error: string, count: number,
- *   partial: number, first: string, last: string, example: string}} Kind
+ *   basis: Cause["basis"], partial: number, first: string, last: string, max_duration_ns: number, example: string,
+ *   counts: number[]}} Kind
+ */
+
+/**
+ * @typedef {{kinds: Kind[], timeline: {start: string, step_ns: number}, total: number, unconfirmed: number,
+ *   truncated: boolean, unreachable_shards: Unreachable[]}} Kinds
  */
 
 /**
@@ -50,7 +64,11 @@
  *   disk_used_bytes: number | null, disk_capacity_bytes: number | null, admits: string | null}} Store
  */
 
-/** @typedef {{stores?: Store[], coordinators?: {name: string}[], missing_replicas?: number, leaderless_groups?: number}} Cluster */
+/**
+ * @typedef {{stores?: Store[], coordinators?: {name: string}[], down_coordinators?: {name: string, silent_ms: number}[],
+ *   missing_replicas?: number, leaderless_groups?: number}} Cluster
+ */
+
 /** @typedef {{fired: number, merged: number, stored: number, refused: number, pending: number}} Counts */
 /** @typedef {Record<"manual" | "error" | "slow", Counts>} Classes */
 /** @typedef {Classes & {time: string}} Sample */
@@ -58,6 +76,12 @@
 
 /** @type {["manual", "error", "slow"]} */
 export const CLASSES = ["manual", "error", "slow"];
+
+/** A node that is cut off may never answer, and would otherwise stop a view's refreshes for good. */
+const PATIENCE_MS = 30_000;
+
+/** A request that can never succeed as it is. */
+export class Invalid extends Error {}
 
 /** A trace that is not stored. */
 export class Absent extends Error {
@@ -70,19 +94,35 @@ export class Absent extends Error {
 
 /**
  * @template T
- * @param {string} path
+ * @param {string} path under /api/v1, unless it starts with a slash
  * @param {URLSearchParams | Record<string, string>} query
  * @param {RequestInit} options
  * @returns {Promise<T>}
  */
 export async function ask(path, query = {}, options = {}) {
   // From the origin, since fetch refuses a relative address on a page that was opened with a password in its own.
-  const answer = await fetch(`${location.origin}/api/v1/${path}?${new URLSearchParams(query)}`, options).catch(() => {
+  const url = `${new URL(path, `${location.origin}/api/v1/`)}?${new URLSearchParams(query)}`;
+  const answer = await fetch(url, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
     throw new Error("This store node does not answer. Every store node serves this page, so try another.");
   });
   if (answer.ok) return answer.json();
   const body = await answer.json().catch(() => ({}));
-  throw body.state && answer.status === 404 ? new Absent(body) : new Error(body.error ?? `HTTP ${answer.status}`);
+  if (body.state && answer.status === 404) throw new Absent(body);
+  throw new (answer.status === 400 ? Invalid : Error)(body.error ?? `HTTP ${answer.status}`);
+}
+
+/**
+ * The page for whatever was pasted: a trace's address here or in another tool, a `traceparent`, a log line's field,
+ * or an ID in quotes.
+ * @param {string} text
+ */
+export function pastedLink(text) {
+  const [, id, query = ""] =
+    /\/traces?\/([0-9a-f]+)(\?[^\s"'`<>]*)?/i.exec(text) ?? /\b([0-9a-f]{32})\b/i.exec(text) ?? [];
+  const kept = new URLSearchParams(
+    [...new URLSearchParams(query)].filter(([name]) => ["revision", "span"].includes(name)),
+  );
+  return traceLink(id ?? text.replace(/^\W+|\W+$/g, "")) + (kept.size ? `?${kept}` : "");
 }
 
 /** @param {string} id */

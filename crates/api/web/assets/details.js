@@ -2,7 +2,9 @@
 
 import { ask, traceLink } from "./api.js";
 import { badge, h, note, warning } from "./dom.js";
+import { gapLabel } from "./findings.js";
 import { duration } from "./format.js";
+import { searchAround } from "./range.js";
 
 /** @import { Gap, Outline } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -33,13 +35,33 @@ const GAP_MEANINGS = new Map([
   ["unverified", "Nothing is known to be missing, but this host cannot prove that it has everything."],
 ]);
 
-/** @param {Gap} gap */
-export function gapDetails(gap) {
-  const title = h("h2", {}, badge("gap", gap.reason), " ", gap.host ?? "unknown host");
+const DOUBT_MEANINGS = new Map([
+  ["unreachable", "Nothing names this host, but it did not answer, so it could not say that it took no part."],
+  ["crashed", "Nothing names this host, but it lost records of that time, so it cannot say that it took no part."],
+  [
+    "evicted",
+    "Nothing names this host, but it has overwritten records of that time. A larger pool keeps more history.",
+  ],
+  [
+    "no_counts",
+    "This host runs a stock OpenTelemetry SDK, which does not say when it has sent all of a request's spans.",
+  ],
+]);
+
+/**
+ * @param {Outline} trace
+ * @param {Gap} gap
+ */
+export function gapDetails(trace, gap) {
+  const title = h("h2", {}, badge("gap", gapLabel(gap)), " ", gap.host ?? "unknown host");
   const traces =
-    gap.host &&
-    h("p", {}, h("a", { href: `/?${new URLSearchParams({ host: gap.host })}` }, "Other traces through this host"));
-  return [title, h("p", {}, gap.detail), note(GAP_MEANINGS.get(gap.reason)), traces];
+    gap.host && h("p", {}, h("a", { href: searchAround(trace, { host: gap.host }) }, "Other traces through this host"));
+  return [
+    title,
+    h("p", {}, gap.detail),
+    note(DOUBT_MEANINGS.get(gap.cause ?? "") ?? GAP_MEANINGS.get(gap.reason)),
+    traces,
+  ];
 }
 
 /**
@@ -68,27 +90,27 @@ export async function spanDetails(trace, tree, node) {
   } = page.resourceSpans[0];
   const events = (span.events ?? []).map((event) => {
     const after = Number(BigInt(event.timeUnixNano ?? 0) - BigInt(span.startTimeUnixNano ?? 0));
-    return h("div", {}, h("h4", {}, event.name, h("small", {}, `after ${duration(after)}`)), attributes(event));
+    return h("div", {}, h("h4", {}, event.name, h("small", {}, `after ${duration(after)}`)), attributes(trace, event));
   });
   const links = (span.links ?? []).map((link) => {
     const href = `${traceLink(link.traceId ?? "")}?${new URLSearchParams({ span: link.spanId ?? "" })}`;
-    return h("div", {}, h("a", { href }, link.traceId), attributes(link));
+    return h("div", {}, h("a", { href }, link.traceId), attributes(trace, link));
   });
   return [
     h("h2", {}, `${service} ${spans.names[node]}`),
     spans.failed[node] === 1 && warning(span.status?.message || "Failed, with no message."),
     pairs([
-      ["host", filterLink("host", host, host)],
+      ["host", filterLink(trace, "host", host, host)],
       ["took", duration(spans.durations[node])],
       ["began after", duration(spans.starts[node] - tree.from)],
       ["kind", KINDS[spans.kinds[node]]],
       ["span ID", spans.ids[node]],
       ["scope", scope?.name],
     ]),
-    ...section("Attributes", [attributes(span)]),
+    ...section("Attributes", [attributes(trace, span)]),
     ...section("Events", events),
     ...section("Links", links),
-    ...section("Resource", [attributes(resource)]),
+    ...section("Resource", [attributes(trace, resource)]),
   ];
 }
 
@@ -106,26 +128,30 @@ function pairs(entries) {
   return known.length > 0 && h("dl", {}, ...known.flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]));
 }
 
-/** @param {Described | undefined} owner */
-function attributes(owner) {
+/**
+ * @param {Outline} trace
+ * @param {Described | undefined} owner
+ */
+function attributes(trace, owner) {
   return pairs(
     (owner?.attributes ?? []).map(({ key = "", value }) => {
       const shown = text(value);
       const isSearchable = shown.length < 200 && !value?.arrayValue && !value?.kvlistValue;
-      return [key, isSearchable ? filterLink("attribute", `${key}=${shown}`, shown) : shown];
+      return [key, isSearchable ? filterLink(trace, "attribute", `${key}=${shown}`, shown) : shown];
     }),
   );
 }
 
 /**
+ * @param {Outline} trace
  * @param {string} filter
  * @param {string} value
  * @param {string} label
  */
-function filterLink(filter, value, label) {
+function filterLink(trace, filter, value, label) {
   return h(
     "a",
-    { href: `/?${new URLSearchParams({ [filter]: value })}`, class: "quiet", title: "Find traces with this" },
+    { href: searchAround(trace, { [filter]: value }), class: "quiet", title: "Find traces with this" },
     label,
   );
 }

@@ -69,8 +69,12 @@ export function badge(kind, label = kind) {
   return h("span", { class: "badge", "data-kind": kind }, label);
 }
 
-/** @param {string} verdict */
-export function verdictBadge(verdict) {
+/**
+ * A trace with no spans lacks everything, whatever its hosts could say.
+ * @param {{verdict: string, span_count: number}} trace
+ */
+export function verdictBadge({ verdict, span_count: spans }) {
+  if (spans === 0) return badge("partial", "no spans");
   return badge(verdict, verdict === "unverified" ? "nothing known to be missing" : verdict);
 }
 
@@ -106,27 +110,4 @@ export function table(headings, rows) {
     h("tr", {}, ...cells.map((cell, column) => h("td", style(column), typeof cell === "number" ? number(cell) : cell)));
   const head = h("tr", {}, ...headings.map((heading, column) => h("th", style(column), heading.replace(/^#/, ""))));
   return h("div", { class: "table" }, h("table", {}, h("thead", {}, head), h("tbody", {}, ...rows.map(row))));
-}
-
-/**
- * Runs `refresh` now and then every few seconds, less often the longer it takes, so that open pages never add much
- * to a busy cluster's load. It holds still while the tab is hidden or `isHeld`.
- * @param {() => Promise<void>} refresh
- * @param {() => boolean} isHeld
- */
-export async function keepFresh(refresh, isHeld = () => false) {
-  for (;;) {
-    const start = performance.now();
-    await refresh();
-    await sleep(Math.min(3000 + 10 * (performance.now() - start), 30_000));
-    while (document.hidden || isHeld() || String(getSelection())) await sleep(250);
-  }
-}
-
-/**
- * @param {number} ms
- * @returns {Promise<void>}
- */
-export function sleep(ms) {
-  return new Promise((resolve) => setTimeout(resolve, ms));
 }

@@ -2,8 +2,10 @@
 
 import { REFUSALS } from "./absent.js";
 import { CLASSES, ask } from "./api.js";
-import { badge, fill, h, keepFresh, note, panel, table, warning } from "./dom.js";
+import { badge, fill, h, note, panel, table, warning } from "./dom.js";
+import { card } from "./findings.js";
 import { bytes, count, duration, number } from "./format.js";
+import { keepFresh, whileInUse } from "./live.js";
 import { ledgerPlot } from "./plot.js";
 
 /** @import { Classes, Cluster, Host, Sample, Store } from "./api.js" */
@@ -28,9 +30,10 @@ export async function showFleet(main, query) {
     "aria-label": "Filter",
   });
   const [problems, top, lists] = [h("div"), h("div", { class: "stack" }), h("div", { class: "stack" })];
-  const nodes = h("div");
-  keepFresh(async () => fill(nodes, [await ask("cluster").then(nodesPanel, () => null)]));
-  fill(main, [problems, top, nodes, h("div", { class: "toolbar" }, filter), lists]);
+  const [nodes, paused] = [h("div", { class: "stack" }), h("div", { class: "paused", role: "status" })];
+  const isHeld = whileInUse(main, paused);
+  keepFresh(async () => fill(nodes, await ask("cluster").then(nodePanels, (problem) => [warning(problem)])), isHeld);
+  fill(main, [paused, problems, top, nodes, h("div", { class: "toolbar" }, filter), lists]);
   let showLists = () => {};
   filter.addEventListener("input", () => {
     history.replaceState(null, "", `?${new URLSearchParams({ filter: filter.value })}`);
@@ -55,7 +58,7 @@ export async function showFleet(main, query) {
     fill(problems, []);
     showLists();
   };
-  await keepFresh(() => refresh().catch((problem) => fill(problems, [warning(problem)])));
+  await keepFresh(() => refresh().catch((problem) => fill(problems, [warning(problem)])), isHeld);
 }
 
 /** @param {Host} host */
@@ -71,12 +74,7 @@ function tiles(hosts) {
   const dropped = up.reduce((sum, host) => sum + host.dropped_records, 0);
   /** @param {string} title @param {string} figure @param {string} remark @param {unknown} isBad */
   const tile = (title, figure, remark, isBad) =>
-    h(
-      "div",
-      { class: "panel", "data-kind": isBad ? "error" : "plain" },
-      h("h3", {}, title),
-      h("div", {}, h("strong", {}, figure), h("small", {}, remark)),
-    );
+    card(isBad ? "error" : "plain", title, h("strong", {}, figure), h("small", {}, remark));
   return h(
     "div",
     { class: "findings" },
@@ -145,7 +143,29 @@ function ledgerPanel(ledger, samples, width) {
 }
 
 /** @param {Cluster} cluster */
-function nodesPanel({ stores = [], coordinators = [], missing_replicas: missing = 0, leaderless_groups: stuck = 0 }) {
+function nodePanels(cluster) {
+  return [storesPanel(cluster), coordinatorsPanel(cluster)];
+}
+
+/** @param {Cluster} cluster */
+function coordinatorsPanel({ coordinators = [], down_coordinators: down = [] }) {
+  const rows = [
+    ...down.map(({ name, silent_ms: silence }) => [
+      name,
+      h("span", {}, badge("error", "down"), h("small", {}, `for ${duration(silence * 1e6)}`)),
+    ]),
+    ...coordinators.map(({ name }) => [name, badge("up")]),
+  ];
+  return panel(
+    "Coordinators",
+    "",
+    coordinators.length === 0 && warning("No coordinator is up, so nothing is collected."),
+    rows.length > 0 && table(["Coordinator", "State"], rows),
+  );
+}
+
+/** @param {Cluster} cluster */
+function storesPanel({ stores = [], missing_replicas: missing = 0, leaderless_groups: stuck = 0 }) {
   /** @param {Store} store */
   const state = ({ up, standing, replicas, waiting, admits }) => {
     if (standing.toLowerCase() === "leaving") return badge(replicas ? "leaving" : "removed");
@@ -164,7 +184,7 @@ function nodesPanel({ stores = [], coordinators = [], missing_replicas: missing 
   ]);
   return panel(
     "Store nodes",
-    `coordinators: ${coordinators.map(({ name }) => name).join(", ") || "none"}`,
+    "",
     missing + stuck > 0 && warning(`${count(missing, "replica")} missing, ${count(stuck, "group")} unable to store.`),
     table(["Node", "State", "Address", "#Replicas", "#Leads", "#Disk"], rows),
   );

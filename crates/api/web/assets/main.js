@@ -1,6 +1,6 @@
 // Each view has its own address, and moving between them is the browser's own navigation.
 
-import { traceLink } from "./api.js";
+import { pastedLink } from "./api.js";
 import { fill, warning } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { watchHealth } from "./health.js";
@@ -12,7 +12,7 @@ const opener = /** @type {HTMLFormElement} */ (document.querySelector("#open"));
 
 opener.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.href = traceLink(String(new FormData(opener).get("id")).trim());
+  location.href = pastedLink(String(new FormData(opener).get("id")));
 });
 for (const link of document.querySelectorAll("nav a")) {
   if (link.getAttribute("href") === location.pathname) link.setAttribute("aria-current", "page");

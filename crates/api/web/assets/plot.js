@@ -1,8 +1,8 @@
-// The two charts: request durations over time, and triggers a second.
+// The charts: a cause's traces over time, request durations over time, and triggers a second.
 
 import { traceLink } from "./api.js";
 import { svg } from "./dom.js";
-import { clock, duration, number } from "./format.js";
+import { clock, count, duration, number } from "./format.js";
 import { total } from "./health.js";
 
 /** @import { Sample, Summary } from "./api.js" */
@@ -90,7 +90,7 @@ export function durationPlot(width, traces, range, onChoose) {
   const levels = Array.from({ length: decades + 1 }, (_, decade) => duration(10 ** (low + decade)));
   const frame = new Frame(width, range, levels, "Duration of flagged requests over time");
   traces.forEach((trace, place) => {
-    const at = { cx: frame.x(Date.parse(trace.start)), cy: frame.y(Math.max(0, powers[place] - low) / decades) };
+    const at = { cx: frame.x(Date.parse(trace.time)), cy: frame.y(Math.max(0, powers[place] - low) / decades) };
     const title = svg(
       "title",
       {},
@@ -105,6 +105,24 @@ export function durationPlot(width, traces, range, onChoose) {
   });
   frame.enableBrush(onChoose);
   return frame.element;
+}
+
+/**
+ * One cause's traces in each step of time. Its tallest bar fills the height, and any trace at all shows.
+ * @param {number[]} counts
+ * @param {number} start
+ * @param {number} stepMs
+ * @param {string} kind
+ */
+export function countsPlot(counts, start, stepMs, kind) {
+  const peak = Math.max(...counts);
+  const bars = counts.map((traces, step) => {
+    const height = Math.max(traces / peak, 0.15);
+    const title = `${count(traces, "trace")} from ${clock(start + step * stepMs)}`;
+    return traces > 0 && svg("rect", { x: step, y: 1 - height, width: 0.9, height }, svg("title", {}, title));
+  });
+  const frame = { class: "counts", viewBox: `0 0 ${counts.length} 1`, preserveAspectRatio: "none", "data-kind": kind };
+  return svg("svg", { ...frame, role: "img", "aria-label": `At most ${count(peak, "trace")} in a bar` }, ...bars);
 }
 
 /**

@@ -1,101 +1,53 @@
 // The first view: recent flagged traces. Its filters are its address, so a search can be shared.
 
-import { ask, traceLink } from "./api.js";
-import { badge, button, fill, h, keepFresh, note, panel, table, verdictBadge, warning } from "./dom.js";
-import { clock, duration, parseTime } from "./format.js";
-import { kindsPanel, shardWarning } from "./kinds.js";
+import { Invalid, ask, traceLink } from "./api.js";
+import { causesPanel, countCauses, shardWarning, symptom } from "./causes.js";
+import { badge, button, fill, h, note, panel, table, verdictBadge, warning } from "./dom.js";
+import { address, filterForm } from "./filters.js";
+import { clock, duration } from "./format.js";
+import { keepFresh, whileInUse } from "./live.js";
 import { durationPlot } from "./plot.js";
+import { parseRange, withDates } from "./range.js";
 
-/** @import { Found, Summary } from "./api.js" */
+/** @import { Found, Kinds, Summary } from "./api.js" */
 
-const DEFAULT_START = "1h";
 const NEWEST = 400;
 const ROWS = 50;
 const [SLICES, PER_SLICE] = [24, 25];
-/** @type {[string, string, string | string[]][]} */
-const FIELDS = [
-  ["start", "Since (UTC)", "1h or 02:40"],
-  ["end", "Until", "now"],
-  ["service", "Service", "any"],
-  ["operation", "Operation", "any"],
-  ["host", "Host", "any"],
-  ["attribute", "Attribute", "key=value"],
-  ["min_duration", "Slower than", "250ms"],
-  ["class", "Class", ["error", "slow", "manual"]],
-  ["verdict", "Verdict", ["complete", "partial", "unverified"]],
-];
+const SHORTEST_RANGE_MS = 60_000;
 
 /**
  * @param {HTMLElement} main
- * @param {URLSearchParams} query
+ * @param {URLSearchParams} typed
  */
-export async function showSearch(main, query) {
-  const [problems, results] = [h("div"), h("div", { class: "stack" }, note("Searching…"))];
-  const live = h("input", { type: "checkbox", checked: !query.has("end") });
-  fill(main, [filterForm(query, live), problems, results]);
+export async function showSearch(main, typed) {
+  let query = typed;
+  try {
+    query = withDates(typed, Date.now());
+  } catch (problem) {
+    return fill(main, [filterForm(typed), warning(problem)]);
+  }
+  if (String(query) !== String(typed)) history.replaceState(null, "", `?${query}`);
+  const [problems, paused] = [h("div", {}, note("Searching…")), h("div", { class: "paused", role: "status" })];
+  const results = h("div", { class: "stack" });
+  const live = h("input", { type: "checkbox", checked: parseRange(query, Date.now())[1] > Date.now() });
+  fill(main, [filterForm(query, h("label", { class: "inline" }, live, "Live")), paused, problems, results]);
   /** @param {Record<string, string>} changes */
   const linkWith = (changes) =>
     address([...[...query].filter(([name]) => !(name in changes)), ...Object.entries(changes)]);
+  let hasFailed = false;
   const refresh = async () => {
     try {
-      fill(results, await findings(query, results.clientWidth - 26, linkWith, () => (live.checked = false)));
+      fill(results, await panels(query, results.clientWidth - 26, linkWith, () => (live.checked = false)));
       fill(problems, []);
+      hasFailed = false;
     } catch (problem) {
-      fill(problems, [warning(problem)]);
+      fill(problems, [warning(problem), results.hasChildNodes() && note("The results below are from before this.")]);
+      hasFailed = !(problem instanceof Invalid);
     }
   };
-  await keepFresh(
-    refresh,
-    () => !live.checked || results.querySelector("table:hover, svg:hover, details[open], :focus-visible") !== null,
-  );
-}
-
-/** @param {string[][]} filters */
-function address(filters) {
-  return `/?${new URLSearchParams(filters.filter(([, value]) => value))}`;
-}
-
-/**
- * @param {URLSearchParams} query
- * @param {HTMLInputElement} live
- */
-function filterForm(query, live) {
-  const rest = [...query];
-  const fields = FIELDS.map(([name, label, hint]) => {
-    const place = rest.findIndex(([given]) => given === name);
-    const value = place < 0 ? "" : rest.splice(place, 1)[0][1];
-    const control = Array.isArray(hint)
-      ? h(
-          "select",
-          { name },
-          ...["", ...hint].map((choice) => h("option", { value: choice, selected: choice === value }, choice || "any")),
-        )
-      : h("input", { name, value, placeholder: hint, spellcheck: "false" });
-    return h("label", {}, label, control);
-  });
-  const chips = rest.map(([name, value], place) => {
-    const without = [...query].filter((filter) => filter[0] !== name || filter[1] !== rest[place][1]);
-    return h(
-      "a",
-      { class: "badge", href: address(without), title: "Remove this filter" },
-      `${name} ${value} ✕`,
-      h("input", { type: "hidden", name, value }),
-    );
-  });
-  const form = h(
-    "form",
-    { class: "filters" },
-    ...fields,
-    h("button", { class: "primary" }, "Search"),
-    h("label", { class: "inline" }, live, "Live"),
-    ...chips,
-  );
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
-    location.href = address([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
-  });
-  for (const select of form.querySelectorAll("select")) select.addEventListener("change", () => form.requestSubmit());
-  return form;
+  const isInUse = whileInUse(results, paused);
+  await keepFresh(refresh, () => (live.checked ? isInUse() : (fill(paused, []), !hasFailed)));
 }
 
 /**
@@ -104,13 +56,15 @@ function filterForm(query, live) {
  * @param {(changes: Record<string, string>) => string} linkWith
  * @param {() => void} hold stops the refreshes
  */
-async function findings(query, width, linkWith, hold) {
-  const [now, end] = [Date.now(), query.get("end")];
-  const [from, to] = [parseTime(query.get("start") || DEFAULT_START, now), end ? parseTime(end, now) : now];
-  const filters = new URLSearchParams([...query].filter(([name, value]) => value && name !== "end"));
+async function panels(query, width, linkWith, hold) {
+  const now = Date.now();
+  const [from, end] = parseRange(query, now);
+  const to = Math.min(end, now);
+  const filters = new URLSearchParams([...query].filter(([, value]) => value));
   filters.set("start", new Date(from).toJSON());
-  if (end) filters.set("end", new Date(to).toJSON());
-  const found = await search(filters, { limit: String(NEWEST) });
+  if (end < Infinity) filters.set("end", new Date(end).toJSON());
+  const counting = countInRange(filters, !query.get("start"), from, to).then((kinds) => causesPanel(kinds, linkWith));
+  const [found, causes] = await Promise.all([search(filters, { limit: String(NEWEST) }), counting.catch(warning)]);
   if (!found.traces.length && !found.next) {
     const advice = note(
       "Nothing that matches was flagged in this time. ",
@@ -119,11 +73,11 @@ async function findings(query, width, linkWith, hold) {
     return [shardWarning(found.unreachable_shards), panel("No traces", "", advice)];
   }
   const plotted = found.traces.concat(
-    found.next ? await sampleEarlier(filters, from, Date.parse(found.traces.at(-1)?.start ?? "") || to) : [],
+    found.next ? await sampleEarlier(filters, from, Date.parse(found.traces.at(-1)?.time ?? "") || to) : [],
   );
-  const times = plotted.map((trace) => Date.parse(trace.start));
+  const times = plotted.map((trace) => Date.parse(trace.time));
   /** @type {[number, number]} */
-  const range = [query.has("start") ? from : Math.min(to - 60_000, ...times), Math.max(to, ...times)];
+  const range = [query.has("start") ? from : Math.min(to - SHORTEST_RANGE_MS, ...times), Math.max(to, ...times)];
   /** @param {number} start @param {number} end */
   const narrow = (start, end) =>
     location.assign(linkWith({ start: new Date(start).toJSON(), end: new Date(end).toJSON() }));
@@ -136,10 +90,28 @@ async function findings(query, width, linkWith, hold) {
     ` hollow if partial${found.next ? ", with busy times sampled at intervals" : ""}; drag to narrow`,
   );
   return [
-    await kindsPanel(filters, plotted, linkWith).catch(warning),
+    causes,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),
     listPanel(filters, found, hold),
   ];
+}
+
+/**
+ * Traces that fill under half of the default range are counted again over their own, for finer bars.
+ * @param {URLSearchParams} filters
+ * @param {boolean} isDefault
+ * @param {number} from
+ * @param {number} to
+ * @returns {Promise<Kinds>}
+ */
+async function countInRange(filters, isDefault, from, to) {
+  const found = await countCauses(filters);
+  const first = Math.min(to - SHORTEST_RANGE_MS, ...found.kinds.map((kind) => Date.parse(kind.first)));
+  const isWhole = !found.truncated && found.unreachable_shards.length === 0;
+  if (!isDefault || !isWhole || first < (from + to) / 2) return found;
+  const narrower = new URLSearchParams(filters);
+  narrower.set("start", new Date(first).toJSON());
+  return countCauses(narrower);
 }
 
 /**
@@ -190,7 +162,7 @@ function listPanel(filters, found, hold) {
       [traces, next, shards] = [traces.concat(page.traces), page.next, shards.concat(page.unreachable_shards)];
     }
     const more = () => (hold(), show(rows + ROWS).catch((problem) => body.append(warning(problem))));
-    const headings = ["Start (UTC)", "Class", "Request", "#Took", "#Spans", "#Hosts", "Verdict", "Trace"];
+    const headings = ["Time (UTC)", "Class", "Request", "Cause", "#Took", "#Spans", "#Hosts", "Verdict", "Trace"];
     fill(body, [
       shardWarning(shards),
       table(headings, traces.slice(0, rows).map(row)),
@@ -205,13 +177,14 @@ function listPanel(filters, found, hold) {
 function row(trace) {
   const href = traceLink(trace.trace_id);
   return [
-    clock(trace.start),
+    clock(trace.time),
     badge(trace.class),
-    h("a", { href }, h("b", {}, trace.service), ` ${trace.operation}`, h("small", {}, trace.cause.error)),
+    h("a", { href }, h("b", {}, trace.service), ` ${trace.operation}`, !trace.service && "unknown"),
+    h("a", { href }, `${trace.cause.service} ${trace.cause.operation}`, h("small", {}, symptom(trace.cause))),
     duration(trace.duration_ns),
     trace.span_count,
     trace.host_count,
-    h("span", {}, verdictBadge(trace.verdict), trace.revision > 1 && h("small", {}, `revision ${trace.revision}`)),
+    h("span", {}, verdictBadge(trace), trace.revision > 1 && h("small", {}, `revision ${trace.revision}`)),
     h("a", { href, class: "quiet" }, h("code", {}, trace.trace_id)),
   ];
 }

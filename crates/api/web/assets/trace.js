@@ -1,22 +1,22 @@
 // One trace: why it was kept, what it lacks, where it went wrong, and its waterfall.
 
 import { absencePanel } from "./absent.js";
-import { Absent, ask, traceLink } from "./api.js";
+import { Absent, Invalid, ask, traceLink } from "./api.js";
 import { gapDetails, spanDetails } from "./details.js";
-import { badge, button, fill, h, keepFresh, note, sleep, verdictBadge, warning } from "./dom.js";
+import { button, fill, h, note, verdictBadge, warning } from "./dom.js";
+import { causeNode, findings } from "./findings.js";
 import { clock, count, duration, number } from "./format.js";
-import { NONE, Spans, Tree, criticalPath, firstFailure } from "./tree.js";
+import { keepFresh, persist } from "./live.js";
+import { searchAround } from "./range.js";
+import { NONE, Spans, Tree, criticalPath } from "./tree.js";
 import { Waterfall } from "./waterfall.js";
 
 /** @import { Outline } from "./api.js" */
-/** @import { Child } from "./dom.js" */
-/** @import { CriticalPath } from "./tree.js" */
 
 const FIRST_PAGE = 10_000;
 const LATER_PAGE = 250_000;
 /** More would exhaust a tab's memory. */
 const MOST_SPANS = 4_000_000;
-const GAPS_NAMED = 4;
 
 /**
  * @param {HTMLElement} main
@@ -25,7 +25,7 @@ const GAPS_NAMED = 4;
  */
 export async function showTrace(main, id, query) {
   const trace = await firstPage(main, id, query.get("revision") ?? "latest");
-  document.title = `${trace.service} ${trace.operation} · Backtrail`;
+  document.title = `${title(trace)} · Backtrail`;
   const [progress, body] = [h("div"), h("div", { class: "trace" })];
   main.classList.add("fixed");
   fill(main, [heading(trace), progress, body]);
@@ -41,7 +41,10 @@ export async function showTrace(main, id, query) {
         h("p", { class: "loading" }, h("progress", { value: spans.ids.length, max: wanted }), ` Loaded ${shown()}`),
       ]);
       const next = { revision: String(trace.revision), offset: String(spans.ids.length), limit: String(LATER_PAGE) };
-      page = await ask(`traces/${trace.trace_id}/outline`, next);
+      page = await persist(
+        () => ask(`traces/${trace.trace_id}/outline`, next),
+        (problem) => fill(progress, [...retrying(problem), note(`Loaded ${shown()}.`)]),
+      );
     }
     fill(progress, [wanted < trace.span_count && warning(`Only ${shown()} are shown. The API has them all.`)]);
   } catch (problem) {
@@ -51,22 +54,65 @@ export async function showTrace(main, id, query) {
 }
 
 /**
- * Waits, saying why, for as long as the trace is not stored.
+ * What to show while a failed request is tried again. A problem that no further try can mend is thrown.
+ * @param {unknown} problem
+ */
+function retrying(problem) {
+  if (problem instanceof Invalid || problem instanceof Absent) throw problem;
+  return [warning(problem), note("Trying again…")];
+}
+
+/**
+ * Waits, saying why, for as long as the trace is not stored or cannot be read.
  * @param {HTMLElement} main
  * @param {string} id
  * @param {string} revision
  * @returns {Promise<Outline>}
  */
-async function firstPage(main, id, revision) {
-  for (let said = ""; ; await sleep(1000)) {
-    try {
-      return await ask(`traces/${encodeURIComponent(id)}/outline`, { revision, limit: String(FIRST_PAGE) });
-    } catch (problem) {
-      if (!(problem instanceof Absent)) throw problem;
-      if (said !== JSON.stringify(problem.absence)) fill(main, [absencePanel(id, problem.absence)]);
-      said = JSON.stringify(problem.absence);
-    }
-  }
+function firstPage(main, id, revision) {
+  const path = `traces/${encodeURIComponent(id)}/outline`;
+  let said = "";
+  /** Redrawing the same thing would undo a click or a selection. @param {unknown} news @param {() => Node} draw */
+  const say = (news, draw) => {
+    if (said !== JSON.stringify(news)) fill(main, [draw()]);
+    said = JSON.stringify(news);
+  };
+  /** @param {unknown} problem */
+  const explain = async (problem) => {
+    if (problem instanceof Absent) return say(problem.absence, () => absencePanel(id, problem.absence));
+    const lines = retrying(problem);
+    // Only a quorum knows which revision is the latest, but any replica serves those that it has.
+    /** @type {Outline | null} */
+    const first = revision === "latest" ? await ask(path, { revision: "1", limit: "0" }).catch(() => null) : null;
+    const offer =
+      first &&
+      h(
+        "p",
+        {},
+        revisionLink(first, first.latest_revision, `Open revision ${first.latest_revision}`),
+        ", which can still be read. A newer one may exist.",
+      );
+    const heading = h("h1", {}, first ? "The newest revision is not known" : "The trace cannot be read");
+    say([String(problem), first?.latest_revision], () =>
+      h("section", { class: "panel absent" }, heading, h("code", {}, id), ...lines, offer),
+    );
+  };
+  fill(main, [note("Loading…")]);
+  return persist(() => ask(path, { revision, limit: String(FIRST_PAGE) }), explain);
+}
+
+/**
+ * @param {Outline} trace
+ * @param {number} revision
+ * @param {string} label
+ */
+function revisionLink(trace, revision, label) {
+  return h("a", { href: `${traceLink(trace.trace_id)}?revision=${revision}` }, label);
+}
+
+/** @param {Outline} trace */
+function title(trace) {
+  return `${trace.service} ${trace.operation}`.trim() || "Unknown request";
 }
 
 /** @param {Outline} trace */
@@ -77,24 +123,26 @@ function heading(trace) {
     const now = latest ? await ask(`traces/${trace.trace_id}`, { limit: "0" }).catch(() => trace) : trace;
     if (now.latest_revision <= latest) return;
     latest = now.latest_revision;
-    /** @param {number} revision @param {string} label */
-    const link = (revision, label) => h("a", { href: `${traceLink(trace.trace_id)}?revision=${revision}` }, label);
     fill(revisions, [
       `revision ${trace.revision} of ${latest}`,
-      trace.revision > 1 && link(trace.revision - 1, "earlier"),
-      trace.revision < latest && link(latest, "open the newest, which has more"),
+      trace.revision > 1 && revisionLink(trace, trace.revision - 1, "earlier"),
+      trace.revision < latest && revisionLink(trace, latest, "open the newest, which has more"),
     ]);
   });
   const facts = [`${clock(trace.start)} UTC`, count(trace.span_count, "span"), count(trace.host_count, "host")];
+  const response = trace.response_ns ?? Infinity;
+  if (response < trace.duration_ns / 2) facts.push(`answered after ${duration(response)}`);
+  if (trace.as_of) facts.push(`as of ${clock(trace.as_of)}`);
+  if (trace.watched_until) facts.push(`later work watched for until ${clock(trace.watched_until)}`);
   return h(
     "div",
     { class: "heading" },
     h(
       "h1",
       {},
-      `${trace.service} ${trace.operation}`,
-      h("span", { class: "took" }, duration(trace.duration_ns)),
-      verdictBadge(trace.verdict),
+      h("span", { class: "name", title: title(trace) }, title(trace)),
+      trace.duration_ns > 0 && h("span", { class: "took" }, duration(trace.duration_ns)),
+      verdictBadge(trace),
     ),
     h(
       "p",
@@ -102,7 +150,7 @@ function heading(trace) {
       h("code", {}, trace.trace_id),
       ...facts.map((fact) => h("span", {}, fact)),
       revisions,
-      h("a", { href: `/?kind=${trace.kind}` }, "others like it"),
+      h("a", { href: searchAround(trace, { kind: trace.kind }) }, "others like it"),
       h(
         "a",
         { href: `/api/v1/traces/${trace.trace_id}?revision=${trace.revision}`, download: `${trace.trace_id}.json` },
@@ -119,18 +167,24 @@ function heading(trace) {
  */
 function explore(body, trace, spans) {
   const tree = new Tree(spans, trace.gaps);
-  const [path, failure] = [criticalPath(tree), firstFailure(tree)];
-  const aside = h("aside", { class: "panel details" }, note("Select a span."));
+  const aside = h(
+    "aside",
+    { class: "panel details" },
+    note(tree.order.length ? "Select a span." : "No span was collected."),
+  );
   let isChosen = false;
-  const waterfall = new Waterfall(tree, path, async (node) => {
+  const waterfall = new Waterfall(tree, criticalPath(tree), async (node) => {
     const gap = tree.gap(node);
     if (isChosen && !gap) {
       const query = new URLSearchParams(location.search);
       query.set("span", spans.ids[node]);
       history.replaceState(null, "", `?${query}`);
     }
-    const content = gap ? gapDetails(gap) : await spanDetails(trace, tree, node).catch((problem) => [warning(problem)]);
-    if (waterfall.selected === node) fill(aside, content);
+    /** @param {import("./dom.js").Child[]} content */
+    const show = (content) => waterfall.selected === node && fill(aside, content);
+    const load = async () =>
+      gap ? gapDetails(trace, gap) : waterfall.selected === node ? spanDetails(trace, tree, node) : [];
+    show(await persist(load, (problem) => show(retrying(problem))).catch((problem) => [warning(problem)]));
   });
   const split = h(
     "div",
@@ -138,64 +192,12 @@ function explore(body, trace, spans) {
     h("section", { class: "panel" }, toolbar(tree, waterfall), waterfall.element),
     aside,
   );
-  fill(body, [findings(trace, tree, path, failure, waterfall), split]);
+  fill(body, [findings(trace, tree, (node) => (waterfall.select(node), waterfall.focus())), split]);
+  const cause = causeNode(trace, tree);
   const linked = tree.byId.get(new URLSearchParams(location.search).get("span") ?? "");
-  waterfall.select(linked ?? (failure === NONE || trace.class === "slow" ? path.longest : failure));
+  waterfall.select(linked ?? (cause === NONE ? (tree.order[0] ?? NONE) : cause));
   waterfall.focus();
   isChosen = true;
-}
-
-/**
- * @param {Outline} trace
- * @param {Tree} tree
- * @param {CriticalPath} path
- * @param {number} failure
- * @param {Waterfall} waterfall
- */
-function findings(trace, tree, path, failure, waterfall) {
-  const { names, sources, durations } = tree.spans;
-  /** @param {string} label @param {number} node */
-  const jump = (label, node) => button(label, () => (waterfall.select(node), waterfall.focus()), { class: "link" });
-  /** @param {number} node */
-  const where = (node) => [jump(`${sources[node].service} ${names[node]}`, node), ` on ${sources[node].host}`];
-  /** @param {string} kind @param {string} title @param {Child[]} children */
-  const card = (kind, title, ...children) =>
-    h("div", { class: "panel", "data-kind": kind }, h("h3", {}, title), h("div", {}, ...children));
-
-  const [first, ...others] = trace.triggers;
-  const gaps = trace.gaps.map((gap, place) => ({ gap, node: tree.spanCount + place }));
-  gaps.sort((a, b) => Number(a.gap.reason === "unverified") - Number(b.gap.reason === "unverified"));
-  const named = gaps
-    .slice(0, GAPS_NAMED)
-    .map(({ gap, node }) => jump(`${gap.host ?? "unknown host"}: ${gap.reason}`, node));
-  const unnamed = gaps.length > GAPS_NAMED && `and ${number(gaps.length - GAPS_NAMED)} more`;
-  const share = Math.round((100 * path.longestNs) / durations[tree.order[0]]);
-  const allTriggers = trace.triggers.map(
-    (trigger) => `${clock(trigger.time)} ${trigger.class} on ${trigger.host} ${trigger.rule}`,
-  );
-  return h(
-    "div",
-    { class: "findings" },
-    first &&
-      card(
-        "plain",
-        "Kept because",
-        badge(first.class),
-        ` ${first.error} on ${first.host}`,
-        first.rule && h("small", {}, `rule ${first.rule}`),
-        others.length > 0 &&
-          h("small", { title: allTriggers.join("\n") }, `and ${count(others.length, "more trigger")}`),
-      ),
-    failure !== NONE && card("error", "Deepest failure", ...where(failure)),
-    path.longest !== NONE &&
-      card("plain", "Longest wait", ...where(path.longest), h("small", {}, `${duration(path.longestNs)}, ${share}%`)),
-    gaps.length > 0 &&
-      card(
-        "gap",
-        trace.verdict === "partial" ? "Missing" : "Not proven complete",
-        h("span", { class: "list" }, ...named, unnamed),
-      ),
-  );
 }
 
 /**

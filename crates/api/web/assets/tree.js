@@ -155,27 +155,9 @@ export class Tree {
 }
 
 /**
- * The span where the request's failure most likely began: the failed span with the most failed ancestors, and of
- * those the last to end. An error that a caller handled has fewer.
- * @param {Tree} tree
- */
-export function firstFailure(tree) {
-  const chain = new Int32Array(tree.order.length);
-  let best = NONE;
-  for (const node of tree.order) {
-    const failed = tree.spans.failed[node] ?? 0;
-    chain[node] = (chain[tree.parent[node]] ?? 0) + failed;
-    if (failed && (best === NONE || (chain[node] - chain[best] || tree.end(node) - tree.end(best)) > 0)) best = node;
-  }
-  return best;
-}
-
-/**
  * @typedef {object} CriticalPath
  * @property {Uint8Array} includes whether each node is on it
  * @property {Map<number, number[]>} stretches for a node with children: (to, from) pairs in which it waited for none
- * @property {number} longest the node with the most time of its own on the path
- * @property {number} longestNs that time
  */
 
 /**
@@ -186,7 +168,7 @@ export function firstFailure(tree) {
  */
 export function criticalPath(tree) {
   const { starts, kinds } = tree.spans;
-  const path = { includes: new Uint8Array(tree.order.length), stretches: new Map(), longest: NONE, longestNs: 0 };
+  const path = { includes: new Uint8Array(tree.order.length), stretches: new Map() };
   const root = tree.order[0];
   const stack = starts[root] >= tree.from ? [[root, starts[root], tree.end(root)]] : [];
   for (let top = stack.pop(); top; top = stack.pop()) {
@@ -198,18 +180,15 @@ export function criticalPath(tree) {
       .flatMap((child) => (tree.gap(child) ? tree.children(child) : child))
       .filter((child) => kinds[child] !== CONSUMER && starts[child] < to && end(child) > from);
     const stretches = [];
-    let [cursor, own] = [to, 0];
+    let cursor = to;
     for (const child of awaited.sort((a, b) => end(b) - end(a))) {
       if (end(child) > cursor) continue;
       stretches.push(cursor, end(child));
-      own += cursor - end(child);
       cursor = Math.max(starts[child], from);
       stack.push([child, cursor, end(child)]);
     }
-    own += cursor - from;
     path.includes[node] = 1;
     if (stretches.length || to < tree.end(node)) path.stretches.set(node, stretches.concat(cursor, from));
-    if (own > path.longestNs) [path.longest, path.longestNs] = [node, own];
   }
   return path;
 }

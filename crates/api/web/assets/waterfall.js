@@ -1,6 +1,7 @@
 // The waterfall. Only the rows in view exist as elements.
 
 import { badge, fill, h } from "./dom.js";
+import { gapLabel } from "./findings.js";
 import { duration, number } from "./format.js";
 import { NONE } from "./tree.js";
 
@@ -9,7 +10,8 @@ import { NONE } from "./tree.js";
 const ROW_PX = 26;
 /** Browsers cap an element's height, so past this the scroll bar moves more than a pixel of rows for each pixel. */
 const TALLEST_PX = 8_000_000;
-const DEEPEST_INDENT = 20;
+/** Levels share a quarter of the label's width, so that names keep the rest. Past this one they would be too narrow to see. */
+const DEEPEST_INDENT = 60;
 const HUES = [210, 160, 265, 190, 95, 310, 235, 130, 55, 285];
 
 export class Waterfall {
@@ -49,6 +51,8 @@ export class Waterfall {
       const service = tree.spans.sources[node]?.service;
       if (!this.#hues.has(service)) this.#hues.set(service, HUES[this.#hues.size % HUES.length]);
     }
+    const levels = tree.depth.reduce((deepest, depth) => Math.max(deepest, depth), 1);
+    this.element.style.setProperty("--levels", String(Math.min(levels, DEEPEST_INDENT)));
     this.#scroller.addEventListener("scroll", () => this.#draw());
     this.#scroller.addEventListener("keydown", (event) => this.#press(event));
     this.#scroller.addEventListener("click", (event) => this.#click(event));
@@ -179,7 +183,7 @@ export class Waterfall {
     const [gap, below] = [tree.gap(node), tree.descendants[node]];
     const isFolded = below > 0 && this.#folded[node] === 1;
     const label = h("div", { class: "label" }, h("span", { class: "twisty" }, below > 0 && (isFolded ? "▸" : "▾")));
-    label.style.paddingLeft = `${Math.min(tree.depth[node], DEEPEST_INDENT) * 12}px`;
+    label.style.setProperty("--depth", String(Math.min(tree.depth[node], DEEPEST_INDENT)));
     const lane = h("div", { class: "lane" });
     const row = h(
       "div",
@@ -197,7 +201,7 @@ export class Waterfall {
     if (gap) {
       const parent = tree.parent[node];
       label.append(
-        badge("gap", gap.reason),
+        badge("gap", gapLabel(gap)),
         h("b", {}, gap.host ?? "unknown host"),
         h("span", { class: "name" }, gap.detail),
       );

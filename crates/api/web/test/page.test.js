@@ -1,64 +1,26 @@
-// The page in headless Chromium, served by a real `backtrail up --demo`. Build the program first.
+// The page over the demo's traffic.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
-import { tmpdir } from "node:os";
-import { after, afterEach, before, beforeEach, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
 
-const PROGRAM =
-  process.env.BACKTRAIL_PROGRAM ?? fileURLToPath(new URL("../../../../target/debug/backtrail", import.meta.url));
-const dir = mkdtempSync(`${tmpdir()}/backtrail-page-`);
-let up, cluster, site, browser, page, complaints;
+import { named, page, quote, sendChain, shows, site, startCluster } from "./harness.js";
 
-const named = (name) => [...cluster.nodes, ...cluster.demo].find((node) => node.name === name);
-const quote = async (to) => (await (await fetch(`${named("gateway").http}/quote?to=${to}`)).json()).trace_id;
-const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+startCluster("--demo", "--coordinators", "2");
 
-before(async () => {
-  up = spawn(PROGRAM, ["up", "--demo", "--dir", dir], { stdio: ["ignore", "ignore", "inherit"] });
-  while (!existsSync(`${dir}/cluster.json`)) {
-    assert.equal(up.exitCode, null);
-    await sleep(50);
-  }
-  cluster = JSON.parse(readFileSync(`${dir}/cluster.json`, "utf8"));
-  site = named("store-0").http;
-  browser = await chromium.launch({ executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim() });
-});
-
-after(async () => {
-  await browser?.close();
-  if (up.kill()) await once(up, "exit");
-  rmSync(dir, { recursive: true });
-});
-
-beforeEach(async () => {
-  page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-  page.setDefaultTimeout(60_000);
-  complaints = [];
-  page.on("pageerror", (error) => complaints.push(error.stack));
-  page.on(
-    "console",
-    (line) => !/Failed to load resource|CORS policy/.test(line.text()) && complaints.push(line.text()),
-  );
-  page.on("request", (request) => new URL(request.url()).hostname === "127.0.0.1" || complaints.push(request.url()));
-});
-
-afterEach(async () => {
-  await page.close();
-  assert.deepEqual(complaints, []);
-});
+/** Changes the real answers for a trace's outline. */
+const alterOutline = (change) =>
+  page.route(/\/outline/, async (route) => {
+    const response = await route.fetch();
+    await route.fulfill(response.ok() ? { json: change(await response.json()) } : { response });
+  });
 
 test("the first view names the failing service, and leads to its span", async () => {
   await page.goto(`${site}/trace/${await quote("atlantis")}`);
   await shows("h1", "complete");
   await page.goto(site);
-  await page.locator(".suspect", { hasText: "customs" }).click();
+  await page.locator("tr:has(.cause)", { hasText: "customs load tariff table" }).first().locator(".example").click();
   await shows(".findings", "customs load tariff table on host-5");
   await shows(".details .warning", "no tariff table for atlantis");
   await page.keyboard.press("ArrowLeft");
@@ -80,37 +42,131 @@ test("filters live in the address, and a bad one is explained", async () => {
   await page.waitForURL(/service=customs&class=error&start=.*&end=/);
   await page.goto(`${site}/?start=yesterdayish`);
   await shows(".warning", "is not a time");
+  await page.goto(`${site}/?min_duration=long`);
+  await shows(".warning", "min_duration");
+  assert.equal(await page.getByText("Searching…").count(), 0);
+  await page.goto(`${site}/?start=02:40`);
+  await page.waitForURL(/start=\d{4}-\d\d-\d\d\+02%3A40$/);
 });
 
 test("an ID that is not stored says so, and can be triggered", async () => {
   await page.goto(site);
-  await page.fill("#open input", `00-${(await quote("x")).toUpperCase()}-00f067aa0ba902b7-01`);
+  await page.fill("#open input", `"00-${(await quote("x")).toUpperCase()}-00f067aa0ba902b7-01"`);
   await page.keyboard.press("Enter");
   await shows("h1", "Not stored");
   await page.getByText("Trigger it now").click();
   await shows(".findings", "manual");
 });
 
+test("after Back the form shows the filters of the results", async () => {
+  await page.goto(`${site}/?service=customs`);
+  await page.fill("[name=attribute]", "parcel.to=atlantis");
+  await page.keyboard.press("Enter");
+  await page.waitForURL(/attribute=/);
+  await page.evaluate(() => history.back());
+  await page.waitForFunction(() => location.search === "?service=customs" && document.querySelector("td"));
+  assert.equal(await page.inputValue("[name=attribute]"), "");
+  await page.selectOption("[name=class]", "error");
+  await page.waitForURL(`${site}/?service=customs&class=error`);
+});
+
+test("services and their operations are suggested", async () => {
+  await page.goto(site);
+  await page.fill("[name=service]", "customs");
+  await page.locator("#service-suggestions [value=depots]").waitFor({ state: "attached" });
+  await page.focus("[name=operation]");
+  await page.locator("#operation-suggestions [value='load tariff table']").waitFor({ state: "attached" });
+});
+
+test("a trace page outlasts failed requests", async () => {
+  const [id, failed] = [await quote("atlantis"), new Set()];
+  await page.route(/\/api\/v1\/traces\//, (route) => {
+    const url = route.request().url();
+    return failed.has(url) ? route.continue() : (failed.add(url), route.abort());
+  });
+  await page.goto(`${site}/trace/${id}`);
+  await shows(".absent", "Trying again");
+  await shows(".details dt", "span ID");
+  await page.unrouteAll();
+  await page.goto(`${site}/trace/nonsense`);
+  await shows("main > .warning", "trace ID");
+});
+
+test("selected text pauses only the results that hold it, and says so", async () => {
+  await page.goto(site);
+  await page.locator("td b").first().selectText();
+  await shows(".paused", "Paused while text is selected");
+  await page.waitForRequest(/\/api\/v1\/cluster/);
+  await page.locator(".brand").selectText();
+  await page.waitForRequest(/\/api\/v1\/kinds/);
+  await page.locator(".paused").waitFor({ state: "hidden" });
+});
+
+test("long names and deep spans leave the verdict and each name in view", async () => {
+  const steps = Array.from({ length: 40 }, (_, depth) => ({
+    service: "warehouse-allocation",
+    name: `step ${depth}`,
+    error: "no",
+  }));
+  const id = await sendChain([{ ...steps[0], name: "GET /very/long ".repeat(40), kind: 2 }, ...steps.slice(1)]);
+  /** How many pixels of an element's width can really be seen. */
+  const seen = (selector) =>
+    page
+      .locator(selector)
+      .evaluate(
+        (element) =>
+          new Promise((resolve) =>
+            new IntersectionObserver(([entry]) => resolve(entry.intersectionRect.width)).observe(element),
+          ),
+      );
+  for (const width of [1024, 375]) {
+    await page.setViewportSize({ width, height: 900 });
+    await page.goto(`${site}/trace/${id}?span=${"28".padStart(16, "0")}`);
+    await shows(".details h2", "step 39");
+    assert.ok((await seen("h1 .badge")) > 40, `the verdict at ${width}`);
+    assert.ok((await seen("[aria-selected=true] .name")) > 50, `the name at ${width}`);
+    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  }
+});
+
+test("a trace says why it is in doubt, until when it holds, and what counted as slow", async () => {
+  const id = await quote("atlantis");
+  const gaps = [{ host: "host-7", reason: "unverified", cause: "no_counts", detail: "", parent_span_id: null }];
+  const times = { as_of: "2020-01-01T08:00:01Z", watched_until: "2020-01-01T08:05:01Z" };
+  await alterOutline((trace) => {
+    const triggers = [{ ...trace.triggers[0], class: "slow", threshold_ns: 48e6 }];
+    return { ...trace, ...times, gaps, triggers, verdict: "unverified" };
+  });
+  await page.goto(`${site}/trace/${id}`);
+  await shows("h1", "nothing known to be missing");
+  await shows(".facts", /as of 2020-01-01 08:00:01.*until 2020-01-01 08:05:01/);
+  await shows(".findings", "took over 48 ms");
+  await page.getByRole("button", { name: "host-7: unverified (no counts)" }).click();
+  await shows(".details", "stock OpenTelemetry SDK");
+
+  await alterOutline((trace) => ({ ...trace, gaps, verdict: "unverified", spans: [], span_count: 0 }));
+  await page.reload();
+  await shows("h1", "no spans");
+  assert.equal(await page.getByText("nothing known to be missing").count(), 0);
+});
+
+test("links on an old trace search around its time", async () => {
+  await page.goto(`${site}/trace/${await quote("atlantis")}`);
+  await shows(".details dt", "span ID");
+  const links = await page.locator("main a[href^='/?']").evaluateAll((all) => all.slice(0, 3).map((link) => link.href));
+  assert.equal(links.length, 3);
+  await page.clock.setFixedTime(Date.now() + 2 * 86_400_000);
+  for (const link of links) {
+    await page.goto(link);
+    await shows(".cause", "load tariff table");
+  }
+});
+
 test("markup in a span stays text", async () => {
   const markup = '<img src=x id="injected"><script>throw 1</script>';
-  const [traceId, now] = ["ab".repeat(16), BigInt(Date.now()) * 1_000_000n];
-  const attributes = ["service.name", markup].map((key) => ({ key, value: { stringValue: markup } }));
-  const times = { startTimeUnixNano: `${now}`, endTimeUnixNano: `${now + 9000n}` };
-  const span = {
-    traceId,
-    spanId: "cd".repeat(8),
-    name: markup,
-    kind: 2,
-    attributes,
-    status: { code: 2, message: markup },
-    ...times,
-  };
-  const body = JSON.stringify({ resourceSpans: [{ resource: { attributes }, scopeSpans: [{ spans: [span] }] }] });
-  await fetch(`${named("host-1").otlp_http}/v1/traces`, {
-    method: "POST",
-    headers: { "content-type": "application/json" },
-    body,
-  });
+  const traceId = await sendChain([
+    { service: markup, name: markup, kind: 2, error: markup, attributes: { [markup]: markup } },
+  ]);
   for (const [path, selector] of [
     [`/trace/${traceId}`, ".details dt"],
     ["/", "td"],
@@ -193,4 +249,22 @@ test("a host that is killed is named as a gap, in the tree and in the fleet", as
   await page.goto(`${site}/fleet`);
   await shows("tr:has(.badge[data-kind=silent])", "host-4");
   await shows("#health", "host-4 silent");
+});
+
+test("dead nodes are named, and with no quorum the revision that can be read is offered", async () => {
+  const id = await quote("atlantis");
+  await page.goto(`${site}/trace/${id}`);
+  await shows("h1", "gateway");
+  process.kill(named("coordinator-1").pid, "SIGKILL");
+  await page.goto(`${site}/fleet`);
+  await shows("tr:has(.badge[data-kind=error])", /coordinator-1.*down/);
+  await shows("#health", "coordinator-1 down");
+
+  for (const name of ["store-1", "store-2"]) process.kill(named(name).pid, "SIGKILL");
+  await shows("#health", /store-\d, store-\d down/);
+  await shows("#health", "no quorum");
+  await page.goto(`${site}/trace/${id}`);
+  await page.getByRole("link", { name: /Open revision \d/ }).click();
+  await shows("h1", "gateway");
+  await shows(".row", "gateway");
 });

@@ -1,8 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { duration, parseTime } from "../assets/format.js";
-import { NONE, Spans, Tree, criticalPath, firstFailure } from "../assets/tree.js";
+import { Spans, Tree, criticalPath } from "../assets/tree.js";
 
 /** Each span is [ID, parent, start, duration, failed, kind]. */
 function tree(rows, gaps = []) {
@@ -59,7 +58,6 @@ test("work behind a missing host hangs under its gap, unless two gaps could hold
     { host: "other", parent_span_id: "c" },
   ];
   assert.equal(outline(tree(spans, gaps)), "a .b ..lost ...behind .c ..other unsure");
-  assert.equal(firstFailure(tree(spans, gaps)), 3);
 });
 
 test("cycles, twins, orphans and unknown times each get one row", () => {
@@ -71,13 +69,13 @@ test("cycles, twins, orphans and unknown times each get one row", () => {
     ["d", "", 4, 1],
   ]);
   assert.equal(outline(broken), "d d a .b c");
-  assert.equal(criticalPath(broken).longest, 3);
-  assert.equal(criticalPath(tree([])).longest, NONE);
+  assert.equal(criticalPath(broken).includes[3], 1);
+  assert.equal(criticalPath(tree([])).includes.length, 0);
 });
 
 test("a chain far deeper than the call stack is arranged", () => {
   const deep = tree(Array.from({ length: 200_000 }, (_, at) => [`${at}`, `${at - 1}`, at, 2 * (200_000 - at), 1]));
-  assert.equal(firstFailure(deep), 199_999);
+  assert.equal(deep.depth[199_999], 199_999);
   assert.ok(criticalPath(deep).includes.every(Boolean));
 });
 
@@ -95,31 +93,5 @@ test("the critical path takes what was waited for, and stops at a timeout", () =
     spans.filter((_, node) => path.includes[node]).map(([id]) => id),
     ["root", "first", "timed out", "runs on"],
   );
-  assert.deepEqual([path.longest, path.longestNs], [4, 55]);
-});
-
-test("the deepest failure is not an error that was handled", () => {
-  const spans = [
-    ["a", "", 0, 9, 1],
-    ["b", "a", 1, 2],
-    ["c", "b", 1, 2],
-    ["handled", "c", 1, 1, 1],
-    ["d", "a", 4, 4, 1],
-    ["cause", "d", 5, 1, 1],
-  ];
-  assert.equal(firstFailure(tree(spans)), 5);
-});
-
-test("times are read as on-call types them", () => {
-  const now = Date.parse("2027-01-05T03:00:00Z");
-  const read = (text) => new Date(parseTime(text, now)).toJSON().slice(5, 16);
-  assert.deepEqual(["15m", "2:40", "23:00", "2027-01-01 08:00", "2027-01-01T08:00:00+02:00"].map(read), [
-    "01-05T02:45",
-    "01-05T02:40",
-    "01-04T23:00",
-    "01-01T08:00",
-    "01-01T06:00",
-  ]);
-  for (const bad of ["15", "25:00", "01/02/2027"]) assert.throws(() => parseTime(bad, now), /is not a time/);
-  assert.deepEqual([51_240_000, 0, NaN].map(duration), ["51.2 ms", "0 ms", "?"]);
+  assert.deepEqual(path.stretches.get(4), [90, 35]);
 });

@@ -1,0 +1,90 @@
+// Every matching trace counted by its stored cause, so that a storm reads as a few lines.
+
+import { ask, traceLink } from "./api.js";
+import { badge, h, note, panel, table, warning } from "./dom.js";
+import { clock, count, duration, number } from "./format.js";
+import { countsPlot } from "./plot.js";
+
+/** @import { Cause, Kind, Kinds, Unreachable } from "./api.js" */
+
+const ROWS_SHOWN = 12;
+const HEADINGS = ["#Traces", "Class", "Cause", "Over time", "#First", "#Newest", "#Partial"];
+
+/** Whether the reader has opened the further causes. Each refresh builds the panel anew. */
+let showsAll = false;
+
+/** @param {Unreachable[]} shards */
+export function shardWarning(shards) {
+  return (
+    shards.length > 0 &&
+    warning(`Traces are missing here: ${count(shards.length, "shard")} could not be reached (${shards[0].error}).`)
+  );
+}
+
+/**
+ * What went wrong, in the words that follow the cause's service and operation.
+ * @param {Pick<Cause, "basis" | "service" | "error">} cause
+ */
+export function symptom({ basis, service, error }) {
+  return error || (basis === "wait" ? "longest wait" : service ? "" : "triggered by ID");
+}
+
+/**
+ * @param {URLSearchParams} filters as the API takes them
+ * @returns {Promise<Kinds>}
+ */
+export function countCauses(filters) {
+  return ask("kinds", filters);
+}
+
+/**
+ * @param {Kinds} found
+ * @param {(changes: Record<string, string>) => string} linkWith
+ */
+export function causesPanel(found, linkWith) {
+  const [start, stepMs] = [Date.parse(found.timeline.start), found.timeline.step_ns / 1e6];
+  /** @param {Kind} kind */
+  const row = (kind) => [
+    h("b", {}, number(kind.count)),
+    badge(kind.class),
+    h(
+      "a",
+      { href: linkWith({ kind: kind.kind }), class: "cause", title: "List these traces" },
+      h("b", {}, kind.service),
+      ` ${kind.operation} `,
+      h(
+        "small",
+        {},
+        symptom(kind),
+        kind.basis === "wait" && `, in requests of up to ${duration(kind.max_duration_ns)}`,
+      ),
+    ),
+    countsPlot(kind.counts, start, stepMs, kind.class),
+    clock(kind.first),
+    h("a", { href: traceLink(kind.example), class: "example", title: "Open the newest" }, clock(kind.last)),
+    kind.partial > 0 &&
+      h("a", { href: linkWith({ kind: kind.kind, verdict: "partial" }) }, badge("partial", number(kind.partial))),
+  ];
+  // A healthy fleet has slow requests in every operation, which must not push a rare failure off the screen.
+  const kinds = found.kinds.toSorted(
+    (a, b) => Number(b.class === "error") - Number(a.class === "error") || b.count - a.count,
+  );
+  const further = kinds.slice(ROWS_SHOWN);
+  const furtherTraces = further.reduce((sum, kind) => sum + kind.count, 0);
+  const rest = h(
+    "details",
+    { open: showsAll },
+    h("summary", {}, `${count(further.length, "more cause")}, of ${count(furtherTraces, "trace")}`),
+    table(HEADINGS, further.map(row)),
+  );
+  rest.addEventListener("toggle", () => (showsAll = rest.open));
+  const total = `${found.unconfirmed > 0 ? "about " : ""}${count(found.total, "trace")}`;
+  return panel(
+    "What is going wrong",
+    `${total} since ${clock(start)}, in bars of ${duration(found.timeline.step_ns)}`,
+    shardWarning(found.unreachable_shards),
+    found.truncated && warning("Time ran out, so the oldest traces are not counted. Choose a shorter range."),
+    kinds.length ? table(HEADINGS, kinds.slice(0, ROWS_SHOWN).map(row)) : note("No trace has been counted yet."),
+    further.length > 0 && rest,
+  );
+}

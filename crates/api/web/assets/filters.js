@@ -1,0 +1,98 @@
+// The search form. The address is the only record of the filters, and the form always shows it.
+
+import { ask } from "./api.js";
+import { fill, h } from "./dom.js";
+import { DEFAULT_HOURS } from "./range.js";
+
+/** @import { Child } from "./dom.js" */
+
+/** @type {[string, string, string | string[]][]} */
+const FIELDS = [
+  ["start", "Since (UTC)", `${DEFAULT_HOURS}h or 02:40`],
+  ["end", "Until", "now"],
+  ["service", "Service", "any"],
+  ["operation", "Operation", "any"],
+  ["host", "Host", "any"],
+  ["attribute", "Attribute", "key=value"],
+  ["min_duration", "Slower than", "250ms"],
+  ["class", "Class", ["error", "slow", "manual"]],
+  ["verdict", "Verdict", ["complete", "partial", "unverified"]],
+];
+
+/** @param {string[][]} filters */
+export function address(filters) {
+  return `/?${new URLSearchParams(filters.filter(([, value]) => value))}`;
+}
+
+/**
+ * @param {URLSearchParams} query
+ * @param {Child[]} extras shown after the button
+ */
+export function filterForm(query, ...extras) {
+  const rest = [...query];
+  const fields = FIELDS.map(([name, label, hint]) => {
+    const place = rest.findIndex(([given]) => given === name);
+    const value = place < 0 ? "" : rest.splice(place, 1)[0][1];
+    const control = Array.isArray(hint)
+      ? h(
+          "select",
+          { name },
+          ...["", ...hint].map((choice) => h("option", { value: choice, selected: choice === value }, choice || "any")),
+        )
+      : h("input", { name, value, placeholder: hint, spellcheck: "false" });
+    return h("label", { "data-field": name }, label, control);
+  });
+  const chips = rest.map(([name, value]) => {
+    const without = [...query].filter((filter) => filter[0] !== name || filter[1] !== value);
+    return h(
+      "a",
+      { class: "badge", href: address(without), title: "Remove this filter" },
+      name === "kind" ? "one cause ✕" : `${name} ${value} ✕`,
+      h("input", { type: "hidden", name, value }),
+    );
+  });
+  const search = h("button", { class: "primary" }, "Search");
+  // On Back a browser either fills in what was last typed or shows the page as it was left. Both would put the next
+  // page's filters over this page's results.
+  const form = h("form", { class: "filters", autocomplete: "off" }, ...fields, search, ...extras, ...chips);
+  addEventListener("pageshow", (event) => event.persisted && form.reset());
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    location.href = address([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
+  });
+  for (const select of form.querySelectorAll("select")) select.addEventListener("change", () => form.requestSubmit());
+
+  /** @param {string} name */
+  const input = (name) => /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
+  suggest(input("service"), async () => (await ask("/jaeger/api/services")).data);
+  suggest(input("operation"), () => operations(input("service").value.trim()));
+  return form;
+}
+
+/**
+ * The span names of a service, or with none the operations at which requests enter any service.
+ * @param {string} service
+ * @returns {Promise<string[]>}
+ */
+async function operations(service) {
+  /** @type {{name?: string, operation?: string}[]} */
+  const found = service
+    ? (await ask("/jaeger/api/operations", { service })).data
+    : (await ask("thresholds")).thresholds;
+  return found.map(({ name, operation }) => name ?? operation ?? "");
+}
+
+/**
+ * Loads an input's suggestions each time that it gets the focus. The input works without them.
+ * @param {HTMLInputElement} input
+ * @param {() => Promise<string[]>} load
+ */
+function suggest(input, load) {
+  const list = h("datalist", { id: `${input.name}-suggestions` });
+  input.after(list);
+  input.setAttribute("list", list.id);
+  input.addEventListener("focus", async () => {
+    const options = [...new Set(await load().catch(() => []))].sort().map((value) => h("option", { value }));
+    fill(list, options);
+  });
+}

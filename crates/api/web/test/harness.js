@@ -1,0 +1,92 @@
+// Gives a test file a real `backtrail up`, and each of its tests a page in headless Chromium. Build the program first.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { after, afterEach, before, beforeEach } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+export const PROGRAM =
+  process.env.BACKTRAIL_PROGRAM ?? fileURLToPath(new URL("../../../../target/debug/backtrail", import.meta.url));
+const dir = mkdtempSync(`${tmpdir()}/backtrail-page-`);
+let up, cluster, browser, complaints;
+export let site, page;
+
+export const named = (name) => [...cluster.nodes, ...(cluster.demo ?? [])].find((node) => node.name === name);
+export const quote = async (to) => (await (await fetch(`${named("gateway").http}/quote?to=${to}`)).json()).trace_id;
+export const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+export const startCluster = (...flags) =>
+  before(async () => {
+    up = spawn(PROGRAM, ["up", ...flags, "--dir", dir], { stdio: ["ignore", "ignore", "inherit"] });
+    while (!existsSync(`${dir}/cluster.json`)) {
+      assert.equal(up.exitCode, null);
+      await sleep(50);
+    }
+    cluster = JSON.parse(readFileSync(`${dir}/cluster.json`, "utf8"));
+    site = named("store-0").http;
+    // Playwright turns off the cache from which Back restores a page, and users have it on.
+    browser = await chromium.launch({
+      ignoreDefaultArgs: ["--disable-back-forward-cache"],
+      executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+    });
+  });
+
+after(async () => {
+  await browser?.close();
+  if (up.kill()) await once(up, "exit");
+  rmSync(dir, { recursive: true });
+});
+
+beforeEach(async () => {
+  page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  page.setDefaultTimeout(60_000);
+  complaints = [];
+  page.on("pageerror", (error) => complaints.push(error.stack));
+  page.on(
+    "console",
+    (line) => !/Failed to load resource|CORS policy/.test(line.text()) && complaints.push(line.text()),
+  );
+  page.on("request", (request) => new URL(request.url()).hostname === "127.0.0.1" || complaints.push(request.url()));
+});
+
+afterEach(async () => {
+  await page.close();
+  assert.deepEqual(complaints, []);
+});
+
+/**
+ * Sends one request's spans to an agent, each the child of the one before, and returns the trace ID. Each span has
+ * `service`, `name`, and optionally `kind`, `error` and `attributes`.
+ */
+export async function sendChain(spans, unixMs = Date.now(), host = "host-1") {
+  const traceId = randomBytes(16).toString("hex");
+  const spanId = (depth) => (depth + 1).toString(16).padStart(16, "0");
+  const pairs = (object) => Object.entries(object).map(([key, stringValue]) => ({ key, value: { stringValue } }));
+  const resourceSpans = spans.map(({ service, name, kind = 1, error, attributes = {} }, depth) => {
+    const span = {
+      traceId,
+      spanId: spanId(depth),
+      parentSpanId: depth ? spanId(depth - 1) : "",
+      name,
+      kind,
+      attributes: pairs(attributes),
+      status: error && { code: 2, message: error },
+      startTimeUnixNano: `${unixMs - 100 + depth}000000`,
+      endTimeUnixNano: `${unixMs - depth}000000`,
+    };
+    return { resource: { attributes: pairs({ "service.name": service }) }, scopeSpans: [{ spans: [span] }] };
+  });
+  const request = {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify({ resourceSpans }),
+  };
+  assert.equal((await fetch(`${named(host).otlp_http}/v1/traces`, request)).status, 200);
+  return traceId;
+}
