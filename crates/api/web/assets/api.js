@@ -61,7 +61,8 @@
 
 /**
  * @typedef {{name: string | null, address: string, up: boolean, standing: string, replicas: number, leads: number, waiting: number,
- *   disk_used_bytes: number | null, disk_capacity_bytes: number | null, admits: string | null}} Store
+ *   disk_used_bytes: number | null, disk_capacity_bytes: number | null, admits: string | null,
+ *   disagrees?: string[]}} Store
  */
 
 /**

@@ -176,7 +176,7 @@ function storesPanel({ stores = [], missing_replicas: missing = 0, leaderless_gr
   };
   const rows = stores.map((store) => [
     store.name,
-    state(store),
+    h("span", {}, state(store), ...(store.disagrees ?? []).map((subject) => badge("slow", `wrong ${subject}`))),
     store.address,
     store.replicas,
     store.leads,
