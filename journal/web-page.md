@@ -5,18 +5,26 @@ failed": true, and useless. The first view has to say where the failure began.
 
 ## Finding the origin
 
-Working it out in the coordinator would make it searchable, but means reading every span's status at the storm's full rate. The
-page instead opens five recent traces of each kind and finds the deepest failure in each. That is a sample, and the page says so
+Working it out in the coordinator would make it searchable, but means reading every span's status at the storm's full rate. Up to 0.3.0 the
+page instead opened five recent traces of each kind and found the deepest failure in each. That was a sample, and the page said so
 ("in 4 of 5 sampled"). In a burst of 15,034 failures the demo read as three lines, each pointing to the service that was really at
 fault.
 
-"Deepest" counts failed ancestors and not depth, so that an error which a caller handled loses to the chain that failed the
+"Deepest" counted failed ancestors and not depth, so that an error which a caller handled loses to the chain that failed the
 request. Two wrong answers showed up only in screenshots of a cluster with a killed host:
 
 - The page blamed the dead host for a failure that lay beyond it. The spans behind it had lost their parent and formed a tree of
   their own, so the chain of failures ended at the gap. They now hang under the gap when only its call was open at the time. That
   relies on clocks, so the row is marked "parent absent".
-- For a process that died, it blamed a handled cache error, the only failed span in the trace. A crash now outranks spans.
+- For a process that died, it blamed a handled cache error, the only failed span in the trace. A crash then outranked spans.
+
+The sample was the wrong design. It held only while each kind had one cause. After 3,000 failures in one service and 15 in another,
+all flagged at the same gateway, the page showed one row of 3,015 that pointed to the second. No sample can split a count, so each trace's cause is now
+[worked out once and stored](a-traces-cause.md), and the page has no rule of its own: it shows what the API counts.
+
+Two choices remain the page's. Failures are listed before slow requests whatever their counts, because a healthy fleet has slow
+requests in every operation and they would bury 15 failures. And the default range went from one hour to six, since an outage that
+ended an hour ago fell off the first screen.
 
 ## A million spans
 

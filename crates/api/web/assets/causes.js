@@ -22,10 +22,30 @@ export function shardWarning(shards) {
 }
 
 /**
+ * A cause on one line. A long operation is cut short, so that the error stays in view.
+ * @param {Pick<Cause, "basis" | "service" | "operation" | "error">} cause
+ * @param {string} href
+ * @param {string} more words to follow the error
+ */
+export function causeLink(cause, href, more = "") {
+  const words = symptom(cause) + more;
+  const title = `${cause.service} ${cause.operation} ${words}`;
+  return h(
+    "a",
+    { href, title, class: "cause" },
+    h("b", {}, cause.service),
+    " ",
+    h("span", {}, cause.operation),
+    " ",
+    h("small", {}, words),
+  );
+}
+
+/**
  * What went wrong, in the words that follow the cause's service and operation.
  * @param {Pick<Cause, "basis" | "service" | "error">} cause
  */
-export function symptom({ basis, service, error }) {
+function symptom({ basis, service, error }) {
   return error || (basis === "wait" ? "longest wait" : service ? "" : "triggered by ID");
 }
 
@@ -47,17 +67,10 @@ export function causesPanel(found, linkWith) {
   const row = (kind) => [
     h("b", {}, number(kind.count)),
     badge(kind.class),
-    h(
-      "a",
-      { href: linkWith({ kind: kind.kind }), class: "cause", title: "List these traces" },
-      h("b", {}, kind.service),
-      ` ${kind.operation} `,
-      h(
-        "small",
-        {},
-        symptom(kind),
-        kind.basis === "wait" && `, in requests of up to ${duration(kind.max_duration_ns)}`,
-      ),
+    causeLink(
+      kind,
+      linkWith({ kind: kind.kind }),
+      kind.basis === "wait" ? `, in requests of up to ${duration(kind.max_duration_ns)}` : "",
     ),
     countsPlot(kind.counts, start, stepMs, kind.class),
     clock(kind.first),

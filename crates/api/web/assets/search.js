@@ -1,7 +1,7 @@
 // The first view: recent flagged traces. Its filters are its address, so a search can be shared.
 
 import { Invalid, ask, traceLink } from "./api.js";
-import { causesPanel, countCauses, shardWarning, symptom } from "./causes.js";
+import { causeLink, causesPanel, countCauses, shardWarning } from "./causes.js";
 import { badge, button, fill, h, note, panel, table, verdictBadge, warning } from "./dom.js";
 import { address, filterForm } from "./filters.js";
 import { clock, duration } from "./format.js";
@@ -153,7 +153,7 @@ async function sampleEarlier(filters, from, to, passes = 2) {
  * @param {() => void} hold
  */
 function listPanel(filters, found, hold) {
-  const body = h("div");
+  const body = h("div", { class: "newest" });
   let { traces, next, unreachable_shards: shards } = found;
   /** @param {number} rows */
   const show = async (rows) => {
@@ -180,7 +180,7 @@ function row(trace) {
     clock(trace.time),
     badge(trace.class),
     h("a", { href }, h("b", {}, trace.service), ` ${trace.operation}`, !trace.service && "unknown"),
-    h("a", { href }, `${trace.cause.service} ${trace.cause.operation}`, h("small", {}, symptom(trace.cause))),
+    causeLink(trace.cause, href),
     duration(trace.duration_ns),
     trace.span_count,
     trace.host_count,

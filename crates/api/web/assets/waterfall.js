@@ -210,6 +210,7 @@ export class Waterfall {
     }
     const { service, host } = spans.sources[node];
     row.style.setProperty("--hue", String(this.#hues.get(service)));
+    label.title = `${service} ${spans.names[node]} on ${host}`;
     label.append(h("b", {}, service), h("span", { class: "name" }, spans.names[node]));
     if (spans.failed[node]) label.append(badge("error", "failed"));
     if (tree.isOrphan(node)) label.append(badge("plain", "parent absent"));

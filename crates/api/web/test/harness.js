@@ -13,7 +13,7 @@ import { chromium } from "playwright-core";
 
 export const PROGRAM =
   process.env.BACKTRAIL_PROGRAM ?? fileURLToPath(new URL("../../../../target/debug/backtrail", import.meta.url));
-const dir = mkdtempSync(`${tmpdir()}/backtrail-page-`);
+export const dir = mkdtempSync(`${tmpdir()}/backtrail-page-`);
 let up, cluster, browser, complaints;
 export let site, page;
 

@@ -20,7 +20,7 @@ test("the first view names the failing service, and leads to its span", async ()
   await page.goto(`${site}/trace/${await quote("atlantis")}`);
   await shows("h1", "complete");
   await page.goto(site);
-  await page.locator("tr:has(.cause)", { hasText: "customs load tariff table" }).first().locator(".example").click();
+  await page.locator("tr:has(.example)", { hasText: "customs load tariff table" }).first().locator(".example").click();
   await shows(".findings", "customs load tariff table on host-5");
   await shows(".details .warning", "no tariff table for atlantis");
   await page.keyboard.press("ArrowLeft");
@@ -124,6 +124,7 @@ test("long names and deep spans leave the verdict and each name in view", async 
     await page.goto(`${site}/trace/${id}?span=${"28".padStart(16, "0")}`);
     await shows(".details h2", "step 39");
     assert.ok((await seen("h1 .badge")) > 40, `the verdict at ${width}`);
+    await page.locator(".waterfall").evaluate((waterfall) => waterfall.scrollIntoView());
     assert.ok((await seen("[aria-selected=true] .name")) > 50, `the name at ${width}`);
     assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
   }
@@ -151,14 +152,15 @@ test("a trace says why it is in doubt, until when it holds, and what counted as 
 });
 
 test("links on an old trace search around its time", async () => {
-  await page.goto(`${site}/trace/${await quote("atlantis")}`);
+  const id = await quote("atlantis");
+  await page.goto(`${site}/trace/${id}`);
   await shows(".details dt", "span ID");
   const links = await page.locator("main a[href^='/?']").evaluateAll((all) => all.slice(0, 3).map((link) => link.href));
   assert.equal(links.length, 3);
   await page.clock.setFixedTime(Date.now() + 2 * 86_400_000);
   for (const link of links) {
     await page.goto(link);
-    await shows(".cause", "load tariff table");
+    await shows(".newest .quiet", id);
   }
 });
 
