@@ -59,9 +59,10 @@ export function countCauses(filters) {
 
 /**
  * @param {Kinds} found
+ * @param {number} end of the range
  * @param {(changes: Record<string, string>) => string} linkWith
  */
-export function causesPanel(found, linkWith) {
+export function causesPanel(found, end, linkWith) {
   const [start, stepMs] = [Date.parse(found.timeline.start), found.timeline.step_ns / 1e6];
   /** @param {Kind} kind */
   const row = (kind) => [
@@ -72,7 +73,7 @@ export function causesPanel(found, linkWith) {
       linkWith({ kind: kind.kind }),
       kind.basis === "wait" ? `, in requests of up to ${duration(kind.max_duration_ns)}` : "",
     ),
-    countsPlot(kind.counts, start, stepMs, kind.class),
+    countsPlot(kind.counts, start, stepMs, end, kind.class),
     clock(kind.first),
     h("a", { href: traceLink(kind.example), class: "example", title: "Open the newest" }, clock(kind.last)),
     kind.partial > 0 &&

@@ -112,16 +112,21 @@ export function durationPlot(width, traces, range, onChoose) {
  * @param {number[]} counts
  * @param {number} start
  * @param {number} stepMs
+ * @param {number} end the axis reaches this far, so that an outage that is over does not look current
  * @param {string} kind
  */
-export function countsPlot(counts, start, stepMs, kind) {
+export function countsPlot(counts, start, stepMs, end, kind) {
+  const steps = Math.max(counts.length, (end - start) / stepMs);
   const peak = Math.max(...counts);
   const bars = counts.map((traces, step) => {
     const height = Math.max(traces / peak, 0.15);
     const title = `${count(traces, "trace")} from ${clock(start + step * stepMs)}`;
-    return traces > 0 && svg("rect", { x: step, y: 1 - height, width: 0.9, height }, svg("title", {}, title));
+    return (
+      traces > 0 &&
+      svg("rect", { x: step, y: 1 - height, width: Math.max(0.9, steps / 150), height }, svg("title", {}, title))
+    );
   });
-  const frame = { class: "counts", viewBox: `0 0 ${counts.length} 1`, preserveAspectRatio: "none", "data-kind": kind };
+  const frame = { class: "counts", viewBox: `0 0 ${steps} 1`, preserveAspectRatio: "none", "data-kind": kind };
   return svg("svg", { ...frame, role: "img", "aria-label": `At most ${count(peak, "trace")} in a bar` }, ...bars);
 }
 

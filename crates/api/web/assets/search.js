@@ -63,7 +63,9 @@ async function panels(query, width, linkWith, hold) {
   const filters = new URLSearchParams([...query].filter(([, value]) => value));
   filters.set("start", new Date(from).toJSON());
   if (end < Infinity) filters.set("end", new Date(end).toJSON());
-  const counting = countInRange(filters, !query.get("start"), from, to).then((kinds) => causesPanel(kinds, linkWith));
+  const counting = countInRange(filters, !query.get("start"), from, to).then((kinds) =>
+    causesPanel(kinds, to, linkWith),
+  );
   const [found, causes] = await Promise.all([search(filters, { limit: String(NEWEST) }), counting.catch(warning)]);
   if (!found.traces.length && !found.next) {
     const advice = note(
