@@ -45,7 +45,8 @@ export function causeLink(cause, href, more = "") {
  * What went wrong, in the words that follow the cause's service and operation.
  * @param {Pick<Cause, "basis" | "service" | "error">} cause
  */
-function symptom({ basis, service, error }) {
+export function symptom({ basis, service, error }) {
+  if (basis === "missing") return error ? `missing (${error})` : "missing";
   return error || (basis === "wait" ? "longest wait" : service ? "" : "triggered by ID");
 }
 

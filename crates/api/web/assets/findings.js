@@ -1,5 +1,6 @@
 // The cards above a waterfall: the trace's stored cause, what it lacks, and why it was kept.
 
+import { symptom } from "./causes.js";
 import { badge, button, h } from "./dom.js";
 import { clock, count, duration, number } from "./format.js";
 import { NONE } from "./tree.js";
@@ -58,7 +59,7 @@ export function findings(trace, tree, select) {
     "div",
     { class: "findings" },
     ["failure", "missing"].includes(cause.basis) &&
-      card("error", "Cause", ...where(cause, causeNode(trace, tree)), h("small", {}, cause.error)),
+      card("error", "Cause", ...where(cause, causeNode(trace, tree)), h("small", {}, symptom(cause))),
     wait &&
       card(
         cause.basis === "wait" ? "slow" : "plain",
