@@ -49,12 +49,15 @@ export function findings(trace, tree, select) {
   ];
 
   const gaps = trace.gaps.map((gap, place) => ({ gap, node: tree.spanCount + place }));
-  gaps.sort((a, b) => Number(a.gap.reason === "unverified") - Number(b.gap.reason === "unverified"));
-  const named = gaps
+  // Hosts that are only in doubt are counted beside those that are known to be missing, and named otherwise.
+  const known = gaps.filter(({ gap }) => gap.reason !== "unverified");
+  const listed = known.length ? known : gaps;
+  const named = listed
     .slice(0, GAPS_NAMED)
     .map(({ gap, node }) => jump(`${gap.host ?? "unknown host"}: ${gapLabel(gap)}`, node));
-  const unnamed = gaps.length > GAPS_NAMED && `and ${number(gaps.length - GAPS_NAMED)} more`;
-  const isKnownMissing = trace.verdict === "partial" || trace.span_count === 0;
+  const unnamed = listed.length > GAPS_NAMED && h("span", {}, `and ${number(listed.length - GAPS_NAMED)} more`);
+  const doubts = gaps.length > listed.length && h("small", {}, `${number(gaps.length - listed.length)} unverified`);
+  const isKnownMissing = known.length > 0 || trace.span_count === 0;
   return h(
     "div",
     { class: "findings" },
@@ -68,7 +71,11 @@ export function findings(trace, tree, select) {
         h("small", {}, `${duration(wait.duration_ns)} of ${duration(trace.duration_ns)}`),
       ),
     gaps.length > 0 &&
-      card("gap", isKnownMissing ? "Missing" : "Not proven complete", h("span", { class: "list" }, ...named, unnamed)),
+      card(
+        "gap",
+        isKnownMissing ? "Missing" : "Not proven complete",
+        h("span", { class: "list" }, ...named, unnamed, doubts),
+      ),
     triggerCard(trace),
   );
 }

@@ -246,6 +246,7 @@ test("a host that is killed is named as a gap, in the tree and in the fleet", as
   process.kill(named("host-4").pid, "SIGKILL");
   await page.goto(`${site}/trace/${await quote("atlantis")}`);
   await shows("h1", "partial");
+  await shows(".findings", /Cause\s*customs load tariff table/);
   await page.locator(".findings button", { hasText: "host-4: unreachable" }).click();
   await shows(".row.gap[aria-selected=true]:not([aria-level='1'])", "host-4");
   await page.goto(`${site}/fleet`);
