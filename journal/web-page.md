@@ -45,3 +45,11 @@ do that.
 
 There is no framework and no build step, so `cargo install` needs no Node.js and the content security policy can forbid every way
 of turning text into markup.
+
+## Two outages and a trickle
+
+The demo's services ran on a real cluster that was started five times in one folder, with the wall clock set back by `libfaketime` for the
+first four. The client counted what it was answered: 3,000 failures with `addresses` killed, 120 an hour later with `depots` frozen, and 36
+for a missing tariff table spread over 76 minutes. The first screen and `backtrail search --kinds` each gave those three rows, with those
+counts and with the client's first and last second. That run is the first picture in the manual. Earlier tries of it found three
+[wrong causes](a-traces-cause.md#a-timeout-leaves-no-error-on-its-call) that no written tree of spans had.
