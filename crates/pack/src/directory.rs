@@ -74,9 +74,18 @@ impl Directory {
 
     /// Reads the directory of a whole pack, and checks every byte of the pack. Nothing is decompressed.
     pub fn verify(pack: &[u8]) -> Result<Self, PackError> {
+        Self::verify_sections(pack, true)
+    }
+
+    /// The same for a pack that was cut off after its [head](Self::head_len).
+    pub fn verify_head(head: &[u8]) -> Result<Self, PackError> {
+        Self::verify_sections(head, false)
+    }
+
+    fn verify_sections(pack: &[u8], has_blocks: bool) -> Result<Self, PackError> {
         let (directory, mut checked) = Self::parse_with_end(pack)?;
         let locations = || directory.entries.iter().map(|entry| entry.location);
-        let blocks = locations().filter(|location| location.slot == 0).map(|location| location.block);
+        let blocks = locations().filter(|location| has_blocks && location.slot == 0).map(|location| location.block);
         for extent in locations().map(|location| location.note).chain(blocks) {
             if extent.range().start != checked {
                 return Err(PackError::Corrupt);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
-use backtrail_pack::{Effort, Packer};
+use backtrail_pack::{Directory, Effort, Packer};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -21,6 +21,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::beat::{self, BEAT};
 use crate::lane::{Lane, PACKS_IN_FLIGHT, Write};
+use crate::placement::choose_shard;
 use crate::protocol::Request;
 use crate::raft::Group;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
@@ -42,6 +43,8 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(25);
 const SYNC_PERIOD: Duration = Duration::from_millis(125);
 /// A call that its leader has not answered by then is made again. A change of leader does not wait for this.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A body that another shard has not committed in the time of an election goes to its own shard after all.
+const BODY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Clones share one client, which stops when the last is dropped.
 #[derive(Clone)]
@@ -230,11 +233,28 @@ impl Shared {
         let receipts: Vec<_> = writes.iter().map(Write::receipt).collect();
         let pack = self.pack(writes, effort).await;
         self.pack_bytes.inc_by(pack.len() as u64);
-        let results: Vec<SealResult> = self.insist(shard, Request::Write(shard), Some(pack)).await;
+        let results = match self.write_apart(shard, &pack).await {
+            Some(results) => results,
+            None => self.insist(shard, Request::Write(shard), Some(pack)).await,
+        };
         self.packs_in_flight.dec();
         self.replies
             .send(receipts.into_iter().zip(results).map(|(receipt, result)| reply(receipt, result)).collect())
             .ok();
+    }
+
+    /// Writes the pack to another shard and its head to `home`, for as long as that is the better way and works.
+    async fn write_apart(&self, home: Group, pack: &Bytes) -> Option<Vec<SealResult>> {
+        loop {
+            let shard = choose_shard(&self.view, home)?;
+            let (request, whole) = (Request::WriteBody(shard), Some(pack.clone()));
+            let body = self.view.call_leader(shard, &request, whole, BODY_PATIENCE).await.ok()?;
+            let head = pack.slice(..Directory::parse(pack).ok()?.head_len());
+            match self.view.call_leader(home, &Request::WriteHead(home, body), Some(head), PATIENCE).await {
+                Ok(results) => return Some(results),
+                Err(error) => throttled!(warn, %error, "the store does not answer; still trying"),
+            }
+        }
     }
 
     async fn pack(&self, writes: Vec<Write>, effort: Effort) -> Bytes {

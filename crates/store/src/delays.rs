@@ -3,14 +3,17 @@
 //! A node with a bad link or little CPU sees itself as idle and all of its peers as slow. So no node judges by its own
 //! measurements: each publishes them, and everyone looks for the node that the long delays have in common.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
 /// A delay is long if it is this many times the lower quartile of its kind, plus the kind's [`Kind::slack`]. With one
 /// slow node of three, four of the six round trips are long, so the median would not do.
 const TIMES_USUAL: u32 = 4;
+/// A node that was slow or away is relied on again after this long. A takeover can delay a shard by a second, so a node
+/// that flaps delays its shards for at most a tenth of the time.
+const PROBATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
@@ -38,6 +41,41 @@ pub struct Delay {
     pub time: Duration,
 }
 
+/// What [`find_slow`] has said of a node over time.
+#[derive(Clone, Copy, Default)]
+pub enum Trouble {
+    #[default]
+    Never,
+    Present,
+    Ended(Instant),
+}
+
+impl Trouble {
+    /// Says whether the trouble has just begun.
+    pub fn update(&mut self, is_found: bool) -> bool {
+        let was_present = self.is_present();
+        match (was_present, is_found) {
+            (_, true) => *self = Self::Present,
+            (true, false) => *self = Self::Ended(Instant::now()),
+            (false, false) => {}
+        }
+        is_found && !was_present
+    }
+
+    pub fn is_present(self) -> bool {
+        matches!(self, Self::Present)
+    }
+
+    /// Zero while it lasts, and rising evenly to one over the [`PROBATION`] that follows.
+    pub fn recovery(self) -> f64 {
+        match self {
+            Self::Never => 1.0,
+            Self::Present => 0.0,
+            Self::Ended(since) => since.elapsed().div_duration_f64(PROBATION).min(1.0),
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Edge {
     kind: Kind,
@@ -46,13 +84,13 @@ struct Edge {
     is_long: bool,
 }
 
-/// The slow nodes, given the delays of each node that answers.
+/// The slow nodes, given the delays of each node that answers, and for each whether it falls behind on writes.
 ///
 /// The node with the most long delays is named first, and its delays are then not held against their other ends. At
 /// most a third of the nodes that answer are named: if more are slow, the cluster is busy and moving work gains nothing.
-pub fn find_slow(reports: &BTreeMap<u64, &[Delay]>) -> BTreeSet<u64> {
+pub fn find_slow(reports: &BTreeMap<u64, &[Delay]>) -> BTreeMap<u64, bool> {
     let all = || reports.iter().flat_map(|(&node, delays)| delays.iter().map(move |delay| (node, delay)));
-    let mut slow = BTreeSet::new();
+    let mut slow = BTreeMap::new();
     if all().all(|(_, delay)| delay.time <= delay.kind.slack()) {
         return slow;
     }
@@ -72,8 +110,8 @@ pub fn find_slow(reports: &BTreeMap<u64, &[Delay]>) -> BTreeSet<u64> {
     let mut may_name = reports.len().div_ceil(3);
     while let Some(node) = worst(&edges, |node| may_name > 0 || !reports.contains_key(&node)) {
         may_name -= usize::from(reports.contains_key(&node));
-        edges.retain(|edge| !edge.ends.contains(&node));
-        slow.insert(node);
+        let explained: Vec<_> = edges.extract_if(.., |edge| edge.ends.contains(&node)).collect();
+        slow.insert(node, explained.iter().any(|edge| edge.is_long && edge.kind != Kind::RoundTrip));
     }
     slow
 }
@@ -106,7 +144,7 @@ mod tests {
         let delay = |node, peer| Some(Delay { kind, peer, time: Duration::from_millis(ms(node, peer)?) });
         let row = |node| (0..count).filter(|&peer| peer != node).filter_map(|peer| delay(node, peer)).collect();
         let rows: Vec<Vec<_>> = (0..live).map(row).collect();
-        find_slow(&(0..).zip(rows.iter().map(Vec::as_slice)).collect()).into_iter().collect()
+        find_slow(&(0..).zip(rows.iter().map(Vec::as_slice)).collect()).into_keys().collect()
     }
 
     #[test]

@@ -11,6 +11,8 @@ use crate::space::Space;
 pub const REPLICAS: usize = 3;
 /// At most this many lost nodes stay listed after their replicas have moved. Any other joins as a new node if it returns.
 const MAX_LOST: usize = 64;
+/// The fleet's group weighs one. It counts for less than a shard, so that shards are spread evenly wherever it lies.
+const SHARD_WEIGHT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -69,7 +71,15 @@ impl Layout {
         let idlest_with_room = |places: &[Vec<String>], group: usize| {
             let able =
                 active.iter().filter(|node| !places[group].contains(node) && space.has_room(places, node, group));
-            able.min_by_key(|node| (load(places, node), space.lacking(node, group))).map(|node| String::clone(node))
+            able.min_by_key(|node| {
+                (
+                    load(places, node) / SHARD_WEIGHT,
+                    space.lacking(node, group),
+                    overlap(places, node, group),
+                    load(places, node),
+                )
+            })
+            .map(|node| String::clone(node))
         };
         // The fleet's group is small, and every shard depends on it.
         for group in [places.len() - 1].into_iter().chain(0..places.len() - 1) {
@@ -106,13 +116,18 @@ impl Layout {
     }
 }
 
-/// The fleet's group counts for less than a shard, so that shards are spread evenly wherever it lies.
 fn weight(places: &[Vec<String>], group: usize) -> usize {
-    if group + 1 == places.len() { 1 } else { 2 }
+    if group + 1 == places.len() { 1 } else { SHARD_WEIGHT }
 }
 
 fn load(places: &[Vec<String>], node: &String) -> usize {
     (0..places.len()).filter(|&group| places[group].contains(node)).map(|group| weight(places, group)).sum()
+}
+
+/// How often the node already shares a group with this group's nodes. Mixing them spreads the work of a node that is slow
+/// or lost over all the others.
+fn overlap(places: &[Vec<String>], node: &String, group: usize) -> usize {
+    places.iter().filter(|nodes| nodes.contains(node)).flatten().filter(|other| places[group].contains(other)).count()
 }
 
 /// A group, a seat in it and that seat's new node. Of moves that gain as much, it is the one that copies the least.
@@ -274,6 +289,17 @@ mod tests {
         }
         assert_eq!(layout.members.len(), 3 + MAX_LOST);
         assert!(nodes[197..].iter().all(|node| load(&layout, node) == 13));
+    }
+
+    #[test]
+    fn the_shards_that_one_node_is_not_in_cover_all_the_others() {
+        for count in 4..=12 {
+            let (nodes, layout) = (addresses(count), Layout::founding(&addresses(count), 12));
+            for slow in &nodes {
+                let others: Vec<_> = layout.places[..12].iter().filter(|it| !it.contains(slow)).flatten().collect();
+                assert!(nodes.iter().all(|node| node == slow || others.contains(&node)), "{:?}", layout.places);
+            }
+        }
     }
 
     #[test]

@@ -20,6 +20,7 @@ mod hearing;
 mod lane;
 mod layout;
 mod node;
+mod placement;
 mod protocol;
 mod raft;
 mod replica;

@@ -15,6 +15,7 @@ use crate::disk::log::Base;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
 use crate::node::proxy::Get;
+use crate::placement::Body;
 use crate::raft::{Group, LogId, Types, Vote};
 use crate::shard::Horizon;
 use crate::space::Disk;
@@ -25,6 +26,10 @@ pub enum Request {
     Status { from: Option<String>, layout_version: u64 },
     /// With a pack: a `SealResult` for each of its entries.
     Write(Group),
+    /// With another shard's pack, to keep: its [`Body`].
+    WriteBody(Group),
+    /// As `Write`, with only the head of a pack that is kept elsewhere.
+    WriteHead(Group, Body),
     /// `Option<Prior>`.
     Prior(TraceId),
     /// `Synced`.
@@ -62,6 +67,8 @@ pub enum Inner {
         position: u64,
         extent: Extent,
     },
+    /// A part of a pack that is kept for another shard.
+    BodyExtent(Body, Extent),
     /// The entry, for a replica whose own copy is damaged.
     Entry(Group, LogId),
     /// With a question for the API: its answer.

@@ -10,6 +10,7 @@ use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
+use crate::placement::Body;
 use crate::shard::Horizon;
 
 openraft::declare_raft_types!(pub Types: D = Command, R = ());
@@ -67,6 +68,10 @@ pub enum Note {
     },
     Layout(Layout),
     Expire(Horizon),
+    /// The pack belongs to another shard, and is only kept here.
+    Body,
+    /// As `Written`, for a pack of which the entry has only the head.
+    WrittenHead(Vec<u32>, Body),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -25,6 +25,11 @@ impl Disk {
         Class::ALL.into_iter().zip(REFUSING).find(|&(_, share)| fits(share)).map(|(class, _)| class)
     }
 
+    /// Whether it may be given more than its own share.
+    pub fn is_roomy(self) -> bool {
+        self.used as f64 <= self.capacity as f64 * ROOMY
+    }
+
     pub fn is_full(self) -> bool {
         self.admits().is_none()
     }

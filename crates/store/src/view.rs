@@ -20,7 +20,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::beat::{self, BEAT};
 use crate::bulk::Bulk;
-use crate::delays::find_slow;
+use crate::delays::{Trouble, find_slow};
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
 use crate::raft::{Group, node_id};
@@ -42,9 +42,6 @@ const POLL_PATIENCE: Duration = Duration::from_secs(2);
 const FORGET: Duration = Duration::from_secs(60);
 /// A node's round trip is the median of its last few, of which at most one is taken in each beat.
 const ROUND_TRIPS_KEPT: usize = 5;
-/// A node that was slow or away is relied on again after this long. A takeover can delay a shard by a second, so a node
-/// that flaps delays its shards for at most a tenth of the time.
-const PROBATION: Duration = Duration::from_secs(10);
 const MAX_PEERS: usize = 1024;
 
 pub struct Peer {
@@ -59,16 +56,9 @@ pub struct Peer {
     seen: Mutex<Seen>,
     /// When each recent poll began, and how long it took.
     round_trips: Mutex<VecDeque<(Instant, Duration)>>,
-    pace: Mutex<Pace>,
-}
-
-/// What [`find_slow`] has said of a node.
-#[derive(Clone, Copy, Default)]
-enum Pace {
-    #[default]
-    NeverSlow,
-    Slow,
-    QuickSince(Instant),
+    slowness: Mutex<Trouble>,
+    /// It is slow, and falls behind on writes.
+    lagging: Mutex<Trouble>,
 }
 
 #[derive(Clone)]
@@ -118,21 +108,17 @@ impl Peer {
     }
 
     pub fn is_slow(&self) -> bool {
-        matches!(*self.pace.lock(), Pace::Slow)
-    }
-
-    /// Zero while it is slow, and rising evenly to one over the [`PROBATION`] that follows.
-    pub fn recovery(&self) -> f64 {
-        match *self.pace.lock() {
-            Pace::NeverSlow => 1.0,
-            Pace::Slow => 0.0,
-            Pace::QuickSince(since) => since.elapsed().div_duration_f64(PROBATION).min(1.0),
-        }
+        self.slowness.lock().is_present()
     }
 
     /// Whether it is slow, or was too lately to be relied on.
     pub fn is_avoided(&self) -> bool {
-        self.recovery() < 1.0
+        self.slowness.lock().recovery() < 1.0
+    }
+
+    /// The share of its usual writes that it should be sent.
+    pub fn write_share(&self) -> f64 {
+        self.lagging.lock().recovery()
     }
 
     /// How long a poll takes. For a node that has missed one, it is the time since the last answered poll began.
@@ -218,8 +204,19 @@ impl View {
                 .into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, &self.readers_dialer));
         let (control, bulk) = (Link::new(address, &self.dialer), Bulk::new(address, &self.dialer));
-        let (address, (catch_up, round_trips, pace)) = (address.to_string(), <_>::default());
-        let peer = Arc::new(Peer { address, control, bulk, questions, extents, catch_up, seen, round_trips, pace });
+        let (address, (catch_up, round_trips, slowness, lagging)) = (address.to_string(), <_>::default());
+        let peer = Arc::new(Peer {
+            address,
+            control,
+            bulk,
+            questions,
+            extents,
+            catch_up,
+            seen,
+            round_trips,
+            slowness,
+            lagging,
+        });
         self.dialer.runtime.spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
         peers.insert(peer.address.clone(), peer.clone());
         peer
@@ -295,20 +292,15 @@ impl View {
         self.leaders.send_if_modified(|known| std::mem::replace(known, leaders) != *known);
     }
 
-    fn judge_paces(&self) {
+    fn find_slow_nodes(&self) {
         let live = self.live();
         let slow = find_slow(&live.iter().map(|(_, status)| (node_id(&status.address), &status.delays[..])).collect());
         for peer in self.peers() {
             // A seed may be another name for a node.
             let id = peer.seen().status.map_or(node_id(&peer.address), |status| node_id(&status.address));
-            let pace = &mut *peer.pace.lock();
-            match (*pace, slow.contains(&id)) {
-                (Pace::Slow, false) => *pace = Pace::QuickSince(Instant::now()),
-                (Pace::NeverSlow | Pace::QuickSince(_), true) => {
-                    *pace = Pace::Slow;
-                    self.found_slow.notify_waiters();
-                }
-                _ => {}
+            peer.lagging.lock().update(slow.get(&id) == Some(&true));
+            if peer.slowness.lock().update(slow.contains_key(&id)) {
+                self.found_slow.notify_waiters();
             }
         }
     }
@@ -433,7 +425,7 @@ impl View {
             self.peers.lock().remove(&peer.address);
         }
         self.find_leaders();
-        self.judge_paces();
+        self.find_slow_nodes();
         is_kept
     }
 }

@@ -39,7 +39,11 @@ impl Context {
                 }
                 plain(self.status(layout_version))
             }
-            Request::Write(shard) => plain(Box::pin(self.replica(shard)?.write(only(packs)?)).await?),
+            Request::Write(shard) => plain(Box::pin(self.replica(shard)?.write(only(packs)?, None)).await?),
+            Request::WriteBody(shard) => plain(Box::pin(self.replica(shard)?.write_body(only(packs)?)).await?),
+            Request::WriteHead(shard, body) => {
+                plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body))).await?)
+            }
             Request::Prior(trace) => plain(Box::pin(self.prior(trace)).await?),
             Request::Sync(sync) => plain(Box::pin(self.sync(sync)).await?),
             Request::Notes { refusals, thresholds } => {
@@ -54,7 +58,11 @@ impl Context {
             }
             Request::Relay(group) => {
                 let (request, packs) = Message::from_parts(packs)?.open()?;
-                let may_ask = is_store || matches!(request, Request::Write(_) | Request::Prior(_) | Request::Sync(_));
+                let may_ask = is_store
+                    || matches!(
+                        request,
+                        Request::Write(_) | Request::WriteHead(..) | Request::Prior(_) | Request::Sync(_)
+                    );
                 let leader =
                     self.view.leader(group).filter(|_| may_ask).ok_or_else(|| unavailable("cannot relay that"))?;
                 leader.exchange_bulk(Message::new(&request, packs), RELAY_PATIENCE).await.map_err(unavailable)
@@ -79,6 +87,9 @@ impl Context {
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),
             Inner::Extent { shard, position, extent } => {
                 Ok(Message::answer((), [Box::pin(self.replica(shard)?.extent(position, extent)).await?]))
+            }
+            Inner::BodyExtent(body, extent) => {
+                Ok(Message::answer((), [Box::pin(self.replica(body.shard)?.body_extent(body, extent)).await?]))
             }
             Inner::Entry(group, id) => {
                 let entries = self.replica(group)?.own_entries(id.index..id.index.saturating_add(1)).await;

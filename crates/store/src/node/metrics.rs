@@ -10,6 +10,7 @@ use super::Context;
 pub struct Metrics {
     pub traces: IntCounter,
     pub pack_bytes: IntCounter,
+    pub body_bytes: IntCounter,
     pub conflicts: IntCounter,
     pub refusals: IntCounterVec,
     pub commit_seconds: Histogram,
@@ -36,6 +37,8 @@ impl Metrics {
         Self {
             traces: metrics.counter("traces_total", "First revisions that this node committed as leader."),
             pack_bytes: metrics.counter("pack_bytes_total", "Bytes of packs that this node committed as leader."),
+            body_bytes: metrics
+                .counter("placed_bytes_total", "Bytes of packs that this node committed for other shards."),
             conflicts: metrics.counter("conflicts_total", "Seals that lost to another."),
             refusals: metrics.counter_vec("refused_writes_total", refusals, &["class", "reason"]),
             commit_seconds: metrics.histogram("commit_seconds", "From a pack's arrival to its commit.", &seconds),

@@ -9,6 +9,7 @@ use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
 use backtrail_pack::Extent;
 use bytes::Bytes;
 use foldhash::HashMap;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
@@ -16,6 +17,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use super::Context;
+use crate::placement::Body;
 use crate::protocol::{Inner, Request};
 use crate::raft::Group;
 use crate::rpc::Message;
@@ -105,6 +107,13 @@ impl Context {
             }
         }
         Err(problem)
+    }
+
+    /// A checked part of a pack that another shard keeps.
+    pub async fn read_body(&self, body: Body, extent: Extent) -> Result<Bytes, Unavailable> {
+        let request = Message::new(&Request::from(Inner::BodyExtent(body, extent)), []);
+        let here = async { self.replica(body.shard)?.body_extent(body, extent).await };
+        here.or_else(|problem| self.elsewhere(body.shard, request, PATIENCE, problem)).await
     }
 
     pub(super) async fn glance_here(&self, traces: Vec<TraceId>) -> Vec<Option<Glance>> {

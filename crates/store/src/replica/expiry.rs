@@ -71,7 +71,7 @@ impl Expiring {
 
 impl Replica {
     /// What the store nodes agree on, provided that a quorum of this group's voters is among those that were heard.
-    fn agreement(&self) -> Result<Agreement, Unavailable> {
+    pub(super) fn agreement(&self) -> Result<Agreement, Unavailable> {
         let (poll, membership) = (self.context.poll_clocks(), self.log.membership_at(u64::MAX));
         let heard: Vec<u64> = poll.opinions.keys().map(|address| node_id(address)).collect();
         let mut configs = membership.get_joint_config().iter();
@@ -128,6 +128,6 @@ impl Replica {
         // The entry has no date, so it never calls for another.
         let command = Command::new(&Note::Expire(Horizon { position, forget_before_us }), Bytes::new(), 0);
         let committing = tokio::time::timeout(COMMIT_PATIENCE, self.propose_as(leader, command));
-        committing.await.map_err(|_| self.problem("has no quorum"))?
+        committing.await.map_err(|_| self.problem("has no quorum"))?.map(drop)
     }
 }

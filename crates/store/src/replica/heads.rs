@@ -55,7 +55,9 @@ pub fn commit(command: &Command, position: u64, mut written: Vec<u32>, directory
 
 fn commit_of(entry: &Entry) -> Option<Commit> {
     let command = Command::of(entry)?;
-    let Ok(Note::Written(written)) = postcard::from_bytes(&command.note) else { return None };
+    let Ok(Note::Written(written) | Note::WrittenHead(written, _)) = postcard::from_bytes(&command.note) else {
+        return None;
+    };
     Some(commit(command, entry.log_id.index, written, &Directory::parse(&command.pack).ok()?))
 }
 

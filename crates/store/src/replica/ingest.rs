@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
-use backtrail_model::TraceId;
+use backtrail_model::{Class, TraceId};
 use backtrail_pack::{Directory, Entry, Part};
 use backtrail_wire::store::SealResult;
 use bytes::Bytes;
@@ -14,11 +14,16 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::Replica;
+use crate::agreement::{Agreement, micros};
+use crate::placement::Body;
 use crate::raft::Note;
 use crate::shard::{Decision, decide};
 
 /// A leader whose own disk is this far behind takes no more packs for now.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+/// A head is committed at most this long after its body, so that the two expire together. A client writes the body again
+/// after as long.
+const MAX_BODY_AGE: Duration = Duration::from_secs(10);
 const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 /// A larger pack pays for its own round of Raft.
 const GATHERED_BYTES: usize = 1 << 20;
@@ -61,15 +66,44 @@ impl Drop for Claim<'_> {
 }
 
 impl Replica {
-    /// Answers each of the pack's entries. It must run to its end: the claim has to outlast the proposal.
-    pub async fn write(self: &Arc<Self>, pack: Bytes) -> Result<Vec<SealResult>, Unavailable> {
-        let started = Instant::now();
+    /// Checks a pack, or only a head, that this replica is to commit as the leader.
+    fn accept(&self, pack: &[u8], is_head: bool) -> Result<Directory, Unavailable> {
         self.leadership()?;
         if self.log.unwritten_bytes() > MAX_UNWRITTEN_BYTES {
             return Err(self.problem("is waiting for its disk"));
         }
-        let entries =
-            Directory::verify(&pack).map_err(|error| self.problem(format!("refused a pack: {error}")))?.entries;
+        let verify = if is_head { Directory::verify_head } else { Directory::verify };
+        verify(pack).map_err(|error| self.problem(format!("refused a pack: {error}")))
+    }
+
+    /// Commits another shard's pack, for a head to name.
+    pub async fn write_body(&self, pack: Bytes) -> Result<Body, Unavailable> {
+        self.accept(&pack, false)?;
+        if self.index.is_none() || self.admits() != Some(Class::Slow) {
+            return Err(self.problem("has no room for another shard's pack"));
+        }
+        let (bytes, command) = (pack.len(), self.command(&Note::Body, pack)?);
+        let unix_us = command.unix_us;
+        let id = self.propose_as(self.leadership()?, command).await?;
+        self.context.metrics.body_bytes.inc_by(bytes as u64);
+        Ok(Body { shard: self.group, id, unix_us })
+    }
+
+    /// The note for a pack whose `written` entries have won.
+    fn note(&self, written: Vec<u32>, body: Option<Body>) -> Result<Note, Unavailable> {
+        let Some(body) = body else { return Ok(Note::Written(written)) };
+        let Agreement { unix_us, retention, .. } = self.agreement()?;
+        if unix_us.saturating_sub(body.unix_us) > micros(MAX_BODY_AGE.min(retention / 4)) {
+            return Err(self.problem("refused a head whose body would expire too long before it"));
+        }
+        Ok(Note::WrittenHead(written, body))
+    }
+
+    /// Answers each of the pack's entries. With a `body`, the pack is only a head. It must run to its end: the claim has
+    /// to outlast the proposal.
+    pub async fn write(self: &Arc<Self>, pack: Bytes, body: Option<Body>) -> Result<Vec<SealResult>, Unavailable> {
+        let started = Instant::now();
+        let entries = self.accept(&pack, body.is_some())?.entries;
         let seals = entries.iter().filter(|entry| matches!(entry.part, Part::Seal { .. }));
         let claim = timeout(CLAIM_PATIENCE, self.claims.take(seals.map(|entry| entry.trace).collect())).await;
         let _claim = claim.map_err(|_| self.problem("is still committing an earlier seal"))?;
@@ -87,7 +121,7 @@ impl Replica {
         } else {
             let is_first = |place: &&u32| matches!(entries[**place as usize].part, Part::Seal { base: 0, .. });
             let (traces, bytes) = (decision.written.iter().filter(is_first).count(), pack.len());
-            self.propose_as(leader, self.command(&Note::Written(decision.written), pack)?).await?;
+            self.propose_as(leader, self.command(&self.note(decision.written, body)?, pack)?).await?;
             metrics.traces.inc_by(traces as u64);
             metrics.pack_bytes.inc_by(bytes as u64);
             metrics.commit_seconds.observe(started.elapsed().as_secs_f64());

@@ -54,17 +54,22 @@ impl Replica {
 
     /// Returns once the note is applied here.
     pub async fn propose(&self, note: &Note) -> Result<(), Unavailable> {
-        self.propose_as(self.leadership()?, self.command(note, Bytes::new())?).await
+        self.propose_as(self.leadership()?, self.command(note, Bytes::new())?).await.map(drop)
     }
 
-    pub async fn propose_as(&self, leader: Leader, command: Command) -> Result<(), Unavailable> {
+    pub async fn propose_as(&self, leader: Leader, command: Command) -> Result<LogId, Unavailable> {
         if !command.pack.is_empty() && self.context.disk().is_full() {
             return Err(self.problem("has a full disk"));
         }
         let (responder, applied) = ProgressResponder::complete_only();
         let write = self.raft()?.write(command).with_leader(leader).responder(responder);
         self.while_open(write.into_future()).await?.map_err(|error| self.problem(error))?;
-        applied.await.ok().and_then(Result::ok).map(drop).ok_or_else(|| self.problem("is no longer the leader"))
+        applied
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .map(|done| done.log_id)
+            .ok_or_else(|| self.problem("is no longer the leader"))
     }
 
     /// Returns once this replica has applied everything committed before the call. A quorum confirms that it still

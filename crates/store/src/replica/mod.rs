@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod expiry;
+mod extent;
 mod heads;
 mod ingest;
 mod lead;
@@ -22,8 +23,7 @@ use std::time::Duration;
 use backtrail_api::{Glance, Unavailable};
 use backtrail_model::TraceId;
 use backtrail_node::throttled;
-use backtrail_pack::{Directory, Extent, is_intact};
-use bytes::Bytes;
+use backtrail_pack::Directory;
 pub use catch_up::CatchUp;
 pub use life::keep;
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -138,7 +138,7 @@ impl Replica {
 
     fn apply_command(&self, command: &Command, position: u64) -> io::Result<()> {
         match postcard::from_bytes(&command.note).map_err(io::Error::other)? {
-            Note::Written(places) => {
+            Note::Written(places) | Note::WrittenHead(places, _) => {
                 let index = self.index.as_ref().ok_or_else(|| io::Error::other("a pack is in the fleet's log"))?;
                 let directory = Directory::parse(&command.pack).map_err(io::Error::other)?;
                 let written = places.iter().filter_map(|&place| directory.entries.get(place as usize));
@@ -146,6 +146,7 @@ impl Replica {
                 self.unsaved_bytes.fetch_add(directory.head_len() as u64, Relaxed);
                 self.heads.lock().push(heads::commit(command, position, places, &directory));
             }
+            Note::Body => {}
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
             Note::Expire(horizon) => self.expiring.advance(horizon),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
@@ -238,24 +239,5 @@ impl Replica {
         // With no other replica, its traces are lost, and the rest of the log must stay usable.
         let is_alone = self.log.membership_at(u64::MAX).nodes().count() == 1 && self.index.is_some();
         is_alone.then_some(Entry { log_id: id, payload: EntryPayload::Blank })
-    }
-
-    /// A checked part of a committed pack.
-    pub async fn extent(self: &Arc<Self>, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
-        if self.applied().index() < Some(position) {
-            return Err(self.problem("is behind"));
-        }
-        let replica = self.clone();
-        let part = match self.log.read_recent_part(position, extent.range()) {
-            None => blocking(move || replica.log.read_part(position, extent.range())).await,
-            recent => recent,
-        };
-        if let Some(part) = part.filter(|part| is_intact(part)) {
-            return Ok(part);
-        }
-        let entries = self.entries(position..position + 1).await.unwrap_or_default();
-        let part = entries.first().and_then(Command::of).and_then(|command| extent.of(&command.pack).ok());
-        let part = part.filter(|part| is_intact(part)).map(Bytes::copy_from_slice);
-        part.ok_or_else(|| self.problem(format!("has no intact copy of the pack at position {position}")))
     }
 }

@@ -23,11 +23,6 @@ fn flip(file: &Path, random: &mut StdRng) {
     }
 }
 
-fn log_bytes(dir: &Path) -> u64 {
-    let logs = std::fs::read_dir(dir).unwrap().flatten().filter(|file| file.path().extension() == Some("log".as_ref()));
-    logs.map(|file| file.metadata().unwrap().len()).sum()
-}
-
 async fn voters_without(cluster: &Cluster, dead: usize) {
     let live = cluster.up()[0];
     until("the dead node no longer votes", async || {
@@ -51,6 +46,7 @@ async fn packs_go_round_stuck_connections_and_every_follower_gets_them() {
     // leader whose packs reach neither follower would be replaced before it sent them again.
     let mut nodes = cluster.up();
     nodes.sort_by_key(|&node| leader != cluster.address(node));
+    let log_bytes = |node| cluster.logs(node, 0).iter().flat_map(|log| log.metadata()).map(|it| it.len()).sum::<u64>();
     for &node in &nodes {
         let sticky = &cluster.stores[node].sticky_connections;
         sticky.store(2, Relaxed);
@@ -60,7 +56,7 @@ async fn packs_go_round_stuck_connections_and_every_follower_gets_them() {
         assert_eq!(writer.commit(Seal { spans: spans(&name, 300_000), ..seal }).await, SealResult::Committed);
         let bytes = 250_000 * writer.stored.len() as u64;
         for node in 0..3 {
-            until("every replica has the pack", async || log_bytes(&cluster.data(node).join("group-0")) > bytes).await;
+            until("every replica has the pack", async || log_bytes(node) > bytes).await;
         }
         assert_eq!(sticky.load(Relaxed), 0);
     }

@@ -125,6 +125,12 @@ impl Cluster {
         self.stores[node].config.data_dir.clone()
     }
 
+    /// The segments of a node's replica.
+    pub fn logs(&self, node: usize, group: u32) -> Vec<PathBuf> {
+        let files = std::fs::read_dir(self.data(node).join(format!("group-{group}"))).unwrap().flatten();
+        files.map(|file| file.path()).filter(|path| path.extension() == Some("log".as_ref())).collect()
+    }
+
     pub fn up(&self) -> Vec<usize> {
         (0..self.stores.len()).filter(|&node| self.stores[node].running.is_some()).collect()
     }

@@ -1,8 +1,10 @@
 //! A node that answers, but slowly.
 
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, Writer, until};
 
 #[tokio::test]
 async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
@@ -25,4 +27,67 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     until("it leads again", &leads).await;
     writer.store(3).await;
     cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+/// Writes rival seals until some pack has been placed apart from its head, and then some more.
+async fn store_apart(cluster: &Cluster, writer: &mut Writer) {
+    cluster.stores[0].is_far.store(true, Relaxed);
+    until("packs go to the shard that the slow node is not in", async || {
+        writer.store(8).await;
+        let placed = futures::future::join_all((1..4).map(|node| cluster.metric(node, "placed_bytes_total"))).await;
+        placed.iter().sum::<u64>() > 0
+    })
+    .await;
+    writer.store(20).await;
+    cluster.stores[0].is_far.store(false, Relaxed);
+}
+
+#[tokio::test]
+async fn packs_that_avoid_a_slow_node_are_found_and_read_after_restarts_and_a_lost_disk() {
+    let mut cluster = Cluster::plan(4, |_| {});
+    cluster.found(4).await;
+    let mut writer = cluster.writer();
+    store_apart(&cluster, &mut writer).await;
+    cluster.check(&[1], &writer.stored).await;
+
+    cluster.settle().await;
+    for node in 0..4 {
+        cluster.crash(node).await;
+    }
+    std::fs::remove_dir_all(cluster.data(1)).unwrap();
+    (0..4).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+    let found = cluster.get(1, "/api/v1/traces?limit=1000").await.1;
+    assert_eq!(found["traces"].as_array().map(Vec::len), Some(writer.stored.len()), "each trace once");
+
+    // The slow node has every head of three shards, and none of the bodies that went to the fourth.
+    for node in 1..4 {
+        cluster.crash(node).await;
+    }
+    let reads = writer.stored.iter().filter(|(trace, _)| !cluster.logs(0, trace.shard(4)).is_empty()).map(
+        async |(&trace, name)| {
+            let read = cluster.read(0, trace, "1").await;
+            match &read {
+                Ok(names) => assert_eq!(names, std::slice::from_ref(name)),
+                Err((status, _)) => assert_eq!(*status, 503),
+            }
+            read.is_err()
+        },
+    );
+    assert!(futures::future::join_all(reads).await.contains(&true));
+}
+
+#[tokio::test]
+async fn packs_that_were_placed_apart_expire_and_free_their_disk() {
+    let mut cluster = Cluster::plan(4, |config| config.retention = Duration::from_secs(8));
+    cluster.found(4).await;
+    let mut writer = cluster.writer();
+    store_apart(&cluster, &mut writer).await;
+    for &trace in writer.stored.keys() {
+        until("it expires", async || cluster.read(1, trace, "1").await == Err((404, "expired".into()))).await;
+    }
+    let has_pack =
+        |file: &PathBuf| std::fs::read(file).is_ok_and(|bytes| bytes.windows(3).any(|magic| magic == b"BTP"));
+    until("no pack is left", async || !(0..4).flat_map(|shard| cluster.logs(1, shard)).any(|log| has_pack(&log))).await;
 }

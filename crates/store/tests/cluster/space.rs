@@ -1,22 +1,24 @@
 //! Disks that fill up.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use backtrail_model::{Class, Seal};
 use backtrail_store::admin::Action;
-use backtrail_wire::store::SealResult;
+use backtrail_wire::store::StoreRequest;
 
 use crate::harness::{Cluster, SHARDS, Writer, spans, until};
 
-/// Slow traces are the first that a lack of room refuses. They go to each shard in turn.
-async fn store_slow_traces(writer: &mut Writer, count: usize, shards: u32) {
-    for shard in (0..shards).cycle().take(count) {
+/// Stores a slow trace in each shard at once. Slow traces are the first that a lack of room refuses.
+async fn store_slow_traces(writer: &mut Writer, shards: u32, bytes: u64) {
+    let mut sent = BTreeMap::new();
+    for shard in 0..shards {
         let seal = std::iter::repeat_with(|| writer.seal()).find(|seal| seal.trace.shard(shards) == shard).unwrap();
-        let seal = Seal { class: Class::Slow, ..seal };
-        let name = seal.attempt.ticket.0.to_string();
-        writer.stored.insert(seal.trace, name.clone());
-        assert_eq!(writer.commit(Seal { spans: spans(&name, 100_000), ..seal }).await, SealResult::Committed);
+        sent.insert(seal.attempt.ticket, seal.trace);
+        let spans = spans(&seal.attempt.ticket.0.to_string(), bytes as usize);
+        writer.client.send(StoreRequest::Seal(Seal { class: Class::Slow, spans, ..seal }.into()));
     }
+    writer.collect(sent).await;
 }
 
 async fn restart_with_disk(cluster: &mut Cluster, node: usize, bytes: Option<u64>) {
@@ -31,7 +33,9 @@ async fn one_full_node_of_three_refuses_nothing_and_catches_up_when_it_has_room(
     restart_with_disk(&mut cluster, 2, Some(1 << 20)).await;
     cluster.settle().await;
     let mut writer = cluster.writer();
-    store_slow_traces(&mut writer, 30, SHARDS).await;
+    for _ in 0..10 {
+        store_slow_traces(&mut writer, SHARDS, 100_000).await;
+    }
     until("the full node is left behind", async || cluster.metric(0, "missing_replicas").await >= 3).await;
     until("it leads nothing", async || cluster.describe(2).await["leads"] == 0).await;
     assert!(cluster.metric(2, "disk_used_bytes").await < 3 << 19, "it went on taking packs");
@@ -53,8 +57,9 @@ async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
     cluster.found(4).await;
     // Each node holds three of the four shards, and the last would take it past 80%.
     let mut writer = cluster.writer();
-    while cluster.metric(0, "disk_used_bytes").await < DISK * 62 / 100 {
-        store_slow_traces(&mut writer, 4, 4).await;
+    store_slow_traces(&mut writer, 4, DISK * 21 / 100).await;
+    for node in 0..4 {
+        until("it is 62% full", async || cluster.metric(node, "disk_used_bytes").await > DISK * 62 / 100).await;
     }
     let refusal = cluster.admin(Action::Remove { address: cluster.address(3) }).await.unwrap_err();
     assert!(refusal.to_string().contains("no room"), "{refusal}");
@@ -62,7 +67,7 @@ async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
     cluster.crash(3).await;
     until("the node is given up", async || cluster.describe(3).await["standing"] == "lost").await;
     assert_eq!(cluster.describe(3).await["replicas"], 3, "its shards wait for room");
-    store_slow_traces(&mut writer, 4, 4).await;
+    store_slow_traces(&mut writer, 4, 50_000).await;
 
     let added = cluster.add();
     cluster.run(added);

@@ -1,0 +1,62 @@
+//! Reading a part of a committed pack, in this shard's log or in the one that keeps the pack's body.
+
+use std::sync::Arc;
+
+use backtrail_api::Unavailable;
+use backtrail_pack::{Extent, is_intact};
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+
+use super::Replica;
+use crate::blocking;
+use crate::placement::Body;
+use crate::raft::{Command, Note};
+
+enum Found {
+    Here(Bytes),
+    Elsewhere(Body),
+}
+
+impl Replica {
+    /// A checked part of one of this shard's packs.
+    pub async fn extent(self: &Arc<Self>, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
+        if self.applied().index() < Some(position) {
+            return Err(self.problem("is behind"));
+        }
+        match self.find(position, extent).await? {
+            Found::Here(part) => Ok(part),
+            Found::Elsewhere(body) => self.context.read_body(body, extent).await,
+        }
+    }
+
+    /// A checked part of a pack that this shard keeps for another. The body's ID proves that the entry is the committed
+    /// one, even if this replica has yet to hear of the commit.
+    pub async fn body_extent(self: &Arc<Self>, body: Body, extent: Extent) -> Result<Bytes, Unavailable> {
+        if self.log.log_id(body.id.index) == Some(body.id)
+            && let Found::Here(part) = self.find(body.id.index, extent).await?
+        {
+            return Ok(part);
+        }
+        Err(self.problem(format!("does not have the pack at position {}", body.id.index)))
+    }
+
+    async fn find(self: &Arc<Self>, position: u64, extent: Extent) -> Result<Found, Unavailable> {
+        let replica = self.clone();
+        let part = match self.log.read_recent_part(position, extent.range()) {
+            None => blocking(move || replica.log.read_part(position, extent.range())).await,
+            recent => recent,
+        };
+        if let Some(part) = part.filter(|part| is_intact(part)) {
+            return Ok(Found::Here(part));
+        }
+        let entries = self.entries(position..position + 1).await.unwrap_or_default();
+        let found = entries.first().and_then(Command::of).and_then(|command| {
+            match (extent.of(&command.pack), postcard::from_bytes(&command.note)) {
+                (Ok(part), _) => is_intact(part).then(|| Found::Here(Bytes::copy_from_slice(part))),
+                (Err(_), Ok(Note::WrittenHead(_, body))) => Some(Found::Elsewhere(body)),
+                (Err(_), _) => None,
+            }
+        });
+        found.ok_or_else(|| self.problem(format!("has no intact copy of the pack at position {position}")))
+    }
+}
