@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::error::Failure;
 use crate::json::time_ns;
-use crate::{Api, Fleet, FleetHost};
+use crate::{Api, Fleet, FleetHost, Stretch};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLES: usize = 720;
@@ -76,10 +76,16 @@ pub(crate) async fn ledger(api: State<Api>) -> Result<Json<Value>, Failure> {
             .map(move |(class, reason, count)| json!({"class": class, "reason": reason, "host": host, "count": count}))
     };
     answer["refusals"] = origins(&fleet).flat_map(of_origin).collect();
-    let losers = fleet.hosts.iter().filter(|host| host.abrupt_losses > 0);
-    answer["unknown"] =
-        losers.map(|host| json!({"host": host.entry.info.name, "lost_pools": host.abrupt_losses})).collect();
+    let losers = fleet.hosts.iter().filter(|host| host.abrupt_losses > 0 || !host.unknown.is_empty());
+    answer["unknown"] = losers.map(unknown).collect();
     Ok(Json(answer))
+}
+
+fn unknown(host: &FleetHost) -> Value {
+    let time = |unix_ms: u64| json!(time_ns(unix_ms.saturating_mul(1_000_000)));
+    let show = |stretch: &Stretch| json!({"from": stretch.from_unix_ms.map(time), "to": time(stretch.to_unix_ms)});
+    let stretches: Value = host.unknown.iter().map(show).collect();
+    json!({"host": host.entry.info.name, "lost_pools": host.abrupt_losses, "stretches": stretches})
 }
 
 pub(crate) async fn sample_ledger(api: &Api) {

@@ -27,7 +27,7 @@ use bytes::Bytes;
 pub use forward::Config;
 use futures::future::OptionFuture;
 pub use reader::blocking;
-pub use store::{Absence, Commit, Fleet, FleetHost, Glance, Replica, Revision, Store, Stored, Unavailable};
+pub use store::{Absence, Commit, Fleet, FleetHost, Glance, Replica, Revision, Store, Stored, Stretch, Unavailable};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 

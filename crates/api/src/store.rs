@@ -90,15 +90,25 @@ pub struct Replica {
     pub forwarded: u64,
 }
 
+/// A time in which a host's triggers were counted only if they stored a trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The pool's last report; `None` if it never made one.
+    pub from_unix_ms: Option<u64>,
+    pub to_unix_ms: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetHost {
     pub entry: RosterEntry,
-    /// The present epoch's last report.
+    /// The present epoch's last report, with its counts corrected by the store's commits.
     pub status: HostStatus,
     /// The counts of the host's lost epochs, whose pending triggers have become refused.
     pub lost: Ledger,
     /// The pools that it lost without first reporting their final counts.
     pub abrupt_losses: u32,
+    /// The times before its latest such losses, and before its expiry, from which no report came. Oldest first.
+    pub unknown: Vec<Stretch>,
     /// The time since that report; `None` if there was none.
     pub report_age_ms: Option<u64>,
 }

@@ -19,4 +19,7 @@ pub use seal::{
     Attempt, Basis, Chunk, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
     TriggerNote, Wait,
 };
-pub use trigger::{Cause, Class, Counts, Ledger, Refusal, RefusalReason, Trigger, TriggerId};
+pub use trigger::{
+    Cause, Class, Counts, Ledger, OpenTriggers, PendingTrigger, Refusal, RefusalReason, RefusedTriggers, StoredBy,
+    Trigger, TriggerId,
+};

@@ -200,6 +200,8 @@ pub struct Seal {
     pub gaps: Vec<Gap>,
     /// The first is the trigger that stored the trace.
     pub triggers: Vec<TriggerNote>,
+    /// Given in a first revision, whose commit the ledger counts.
+    pub stored_by: Option<crate::StoredBy>,
     pub headline: Headline,
     /// The time as of which the verdict holds, or zero if it is unknown.
     pub as_of_unix_us: u64,

@@ -39,6 +39,13 @@ pub struct Trigger {
     pub unix_us: u64,
 }
 
+/// The trigger that a trace's first revision counts for in the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredBy {
+    pub id: TriggerId,
+    pub class: Class,
+}
+
 /// Why a trigger fired. Any field may be empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cause {
@@ -101,6 +108,43 @@ pub struct Refusal {
     pub class: Class,
     pub reason: RefusalReason,
     pub host: HostId,
+}
+
+/// The triggers that a status counts as pending or lately refused. Their traces may yet be stored without the origin
+/// learning of it, so the store needs to know which they are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenTriggers {
+    /// The [`TriggerId::sequence`] of the next trigger to fire.
+    pub next_sequence: u64,
+    pub pending: Vec<PendingTrigger>,
+    /// The refusals that the store has not acknowledged, oldest first.
+    pub refused: Vec<RefusedTriggers>,
+    /// How many the pool has ever listed, up to the last of `refused`.
+    pub refusals_made: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingTrigger {
+    pub trace: TraceId,
+    pub sequence: u64,
+    pub class: Class,
+    /// This trigger, and the later ones that share its outcome.
+    pub count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusedTriggers {
+    pub trace: TraceId,
+    pub class: Class,
+    pub reason: RefusalReason,
+    /// Zero where the host gave up its part of a trace that was flagged elsewhere.
+    pub count: u32,
+}
+
+impl RefusedTriggers {
+    pub fn on(self, host: HostId) -> Refusal {
+        Refusal { trace: self.trace, class: self.class, reason: self.reason, host }
+    }
 }
 
 /// Cumulative counts of one class of triggers. What has no outcome yet is pending, so the counts always balance.

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use backtrail_model::{Attempt, Class, TraceId, plain};
+use backtrail_model::{Attempt, Class, StoredBy, TraceId, plain};
 use serde::{Deserialize, Serialize};
 
+use crate::format_3;
 use crate::section::{self, PackError, VERSION};
 
 const MAGIC: [u8; 3] = *b"BTP";
@@ -64,6 +65,8 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Directory {
     pub entries: Vec<Entry>,
+    /// For each entry, its [`backtrail_model::Seal::stored_by`]. Empty in formats before 4.
+    pub stored_by: Vec<Option<StoredBy>>,
 }
 
 impl Directory {
@@ -108,22 +111,24 @@ impl Directory {
         }
         section::check_version(version)?;
         let extent = Extent { offset: PREFIX_LEN as u32, len: u32::from_le_bytes([w, x, y, z]) };
-        let (notes_len, mut entries): (u32, Vec<Entry>) = postcard::from_bytes(section::open(extent.of(pack)?)?)?;
+        let content = section::open(extent.of(pack)?)?;
+        let ((notes_len, mut entries), rest): ((u32, Vec<Entry>), _) = postcard::take_from_bytes(content)?;
+        let stored_by = if version > format_3::VERSION { postcard::from_bytes(rest)? } else { Vec::new() };
         let end = extent.offset.checked_add(extent.len).ok_or(PackError::Corrupt)?;
         for Entry { location, .. } in &mut entries {
             location.note = location.note.moved(end)?;
             location.block = location.block.moved(end)?.moved(notes_len)?;
         }
-        Ok((Self { entries }, end as usize))
+        Ok((Self { entries, stored_by }, end as usize))
     }
 }
 
 /// Joins a pack. The entries' extents count from the start of `notes` and of `blocks`.
-pub(crate) fn join(entries: &[Entry], notes: &[u8], blocks: &[u8]) -> Vec<u8> {
-    let mut pack = Vec::with_capacity(32 + entries.len() * 64 + notes.len() + blocks.len());
+pub(crate) fn join(entries: &[Entry], stored_by: &[Option<StoredBy>], notes: &[u8], blocks: &[u8]) -> Vec<u8> {
+    let mut pack = Vec::with_capacity(32 + entries.len() * 96 + notes.len() + blocks.len());
     pack.extend_from_slice(&MAGIC);
     pack.extend_from_slice(&[VERSION, 0, 0, 0, 0]);
-    let extent = section::write(&mut pack, |out| plain::append(&(notes.len() as u32, entries), out));
+    let extent = section::write(&mut pack, |out| plain::append(&(notes.len() as u32, entries, stored_by), out));
     pack[4..PREFIX_LEN].copy_from_slice(&extent.len.to_le_bytes());
     pack.extend_from_slice(notes);
     pack.extend_from_slice(blocks);

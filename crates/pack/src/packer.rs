@@ -96,7 +96,8 @@ impl Packer {
             let block = self.block_writer.finish(effort, &mut self.blocks);
             entries[first..].iter_mut().for_each(|entry| entry.location.block = block);
         }
-        directory::join(&entries, &self.notes, &self.blocks)
+        let stored_by: Vec<_> = items.iter().map(|item| item.seal()?.stored_by).collect();
+        directory::join(&entries, &stored_by, &self.notes, &self.blocks)
     }
 }
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_model::proto::{Fields, SpanHead, Value};
-use backtrail_model::{Attempt, Class, HostId, Seal, SpanGroup, TraceId};
+use backtrail_model::{Attempt, Class, HostId, Seal, SpanGroup, StoredBy, TraceId};
 use backtrail_pack::{Entry, Part};
-use backtrail_store::fleet::{Dispatcher, Fleet};
+use backtrail_store::fleet::{Answer, Dispatcher, Fleet};
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
 use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,6 +26,8 @@ pub struct Store {
     pub catalog: MemoryCatalog,
     chunks: BTreeMap<(Attempt, u32), Spans>,
     latest: BTreeMap<TraceId, (Time, Prior)>,
+    /// The first revisions, in the order of their commits.
+    first_revisions: Vec<(TraceId, StoredBy)>,
 }
 
 /// A seal that was written, with the spans that it adds to its base.
@@ -58,6 +60,20 @@ impl Store {
         (decision.results[0], !decision.written.is_empty())
     }
 
+    /// One round of what the fleet's leader does several times a second.
+    fn tally(&mut self) {
+        let questions = self.fleet.questions(1);
+        let question = &questions.by_shard[0];
+        let answer = Answer {
+            through: self.first_revisions.len() as u64,
+            commits: self.first_revisions[question.after as usize..].into(),
+            stored: question.refused.iter().copied().filter(|trace| self.latest.contains_key(trace)).collect(),
+        };
+        if let Some(tally) = self.fleet.draw_up(questions, vec![Some(answer)]) {
+            self.fleet.tally(tally);
+        }
+    }
+
     pub fn apply<'a>(&mut self, request: &'a StoreRequest, now: Time) -> (Option<StoreReply>, Option<Commit<'a>>) {
         let mut commit = None;
         let reply = match request {
@@ -83,6 +99,7 @@ impl Store {
                     skeletons.splice(..skeletons.len() + 1 - Prior::chain(revision).count(), [skeleton.into()]);
                     let prior = Prior { revision, age_ms: 0, triggers, gaps, headline, skeletons };
                     self.latest.insert(seal.trace, (now, prior));
+                    self.first_revisions.extend(seal.stored_by.map(|by| (seal.trace, by)));
                     commit = Some(Commit { seal, spans });
                 }
                 StoreReply::Seal { attempt: seal.attempt, result }
@@ -96,6 +113,7 @@ impl Store {
                 let sync = &mut sync.clone();
                 self.dispatcher.screen(&self.fleet, sync);
                 self.fleet.sync(sync, (crate::UNIX_US + now) / MS);
+                self.tally();
                 StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
             }
             StoreRequest::Pending { .. } => return (None, None),

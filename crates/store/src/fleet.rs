@@ -1,21 +1,32 @@
 //! The fleet's state: the roster, the ledger and manual triggers.
 //!
-//! [`Fleet`] is replicated, and changes only by [`Fleet::sync`] and [`Fleet::trigger`]. [`Dispatcher`] lives on the
-//! leader alone, and may be lost at any time.
+//! [`Fleet`] is replicated, and changes only by [`Fleet::sync`], [`Fleet::trigger`] and [`Fleet::tally`].
+//! [`Dispatcher`] lives on the leader alone, and may be lost at any time.
 
+mod account;
+mod books;
 mod dispatcher;
+mod format_3;
+#[cfg(test)]
+mod ledger_tests;
+mod refused;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use backtrail_api::FleetHost;
 use backtrail_model::{
-    Class, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RosterEntry, Text, TraceId, Trigger, TriggerId,
+    Class, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RefusedTriggers, RosterEntry, Text, TraceId,
+    Trigger, TriggerId,
 };
-use backtrail_wire::store::{ManualOutcome, Sync};
+use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
 
+use self::books::{API, Books};
+pub use self::books::{Answer, Question, Questions, Tally};
 pub use self::dispatcher::Dispatcher;
+pub use self::format_3::FormerSync;
+use self::refused::Origin;
 
 /// A host that is silent for this long has departed, and its pending triggers count as `origin_lost`.
 pub const EXPIRE_MS: u64 = 5 * 60_000;
@@ -44,6 +55,9 @@ pub struct Fleet {
     pending: BTreeMap<u64, (TraceId, Trigger)>,
     /// The last manual triggers to get an outcome, so that one proposed twice fires once.
     settled: VecDeque<u64>,
+    /// A snapshot holds them after the rest.
+    #[serde(skip)]
+    pub(crate) books: Books,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,19 +86,25 @@ impl Host {
         self.deregistered || self.expired
     }
 
-    fn lost_counts(&self) -> Ledger {
-        self.lost.iter().fold(self.retired, |sum, (_, status)| add(sum, close(status.ledger)))
+    /// The lost pools and then the present one, each with its last status.
+    fn pools(&self) -> impl Iterator<Item = (Epoch, &HostStatus)> {
+        self.lost.iter().map(|(epoch, status)| (*epoch, status)).chain([(self.info.epoch, &self.status)])
     }
 }
 
 impl Fleet {
     pub fn sync(&mut self, sync: &Sync, unix_ms: u64) {
+        self.open_books();
+        self.apply(sync, unix_ms);
+    }
+
+    fn apply(&mut self, sync: &Sync, unix_ms: u64) {
         let second = self.clock_ms / 1000;
         self.clock_ms += unix_ms.saturating_sub(self.synced_unix_ms).min(LONGEST_STEP_MS);
         self.synced_unix_ms = unix_ms;
         self.make_room(&sync.registered);
         sync.registered.iter().for_each(|info| self.register(info));
-        sync.statuses.iter().for_each(|(host, epoch, status)| self.report(*host, *epoch, status));
+        sync.statuses.iter().for_each(|report| self.report(report));
         for id in &sync.departed {
             if let Some(host) = self.hosts.get_mut(id) {
                 self.roster_changes += u64::from(!std::mem::replace(&mut host.deregistered, true));
@@ -141,19 +161,24 @@ impl Fleet {
             host.lost.push((host.info.epoch, std::mem::take(&mut host.status)));
             host.reported_unix_ms = None;
             host.abrupt_losses += u32::from(!host.deregistered);
+            self.books.end((id, host.info.epoch), self.synced_unix_ms, host.deregistered);
         }
         if host.lost.len() > KEPT_EPOCHS {
-            host.retired = add(host.retired, close(host.lost.remove(0).1.ledger));
+            let (epoch, status) = host.lost.remove(0);
+            host.retired = add(host.retired, self.books.retire((id, epoch), status.ledger));
         }
+        self.books.resume((id, info.epoch));
         (host.info, host.deregistered, host.expired, host.heard_clock_ms) = (info.clone(), false, false, self.clock_ms);
         self.roster_changes += u64::from(before != Some(host.entry()));
     }
 
-    fn report(&mut self, id: HostId, epoch: Epoch, status: &HostStatus) {
+    fn report(&mut self, &HostReport { host: id, epoch, ref status, ref open, unix_ms }: &HostReport) {
+        self.books.read_refusals((id, epoch), open);
         let Some(host) = self.hosts.get_mut(&id) else { return };
         if let Some((_, last)) = host.lost.iter_mut().find(|(lost, _)| *lost == epoch) {
             if status.sequence > last.sequence {
                 *last = status.clone();
+                self.books.report((id, epoch), open, unix_ms);
             }
         } else if host.info.epoch == epoch
             && (status.sequence > host.status.sequence || host.reported_unix_ms.is_none())
@@ -161,6 +186,8 @@ impl Fleet {
             host.status = status.clone();
             (host.heard_clock_ms, host.reported_unix_ms) = (self.clock_ms, Some(self.synced_unix_ms));
             self.roster_changes += u64::from(std::mem::take(&mut host.expired));
+            self.books.resume((id, epoch));
+            self.books.report((id, epoch), open, unix_ms);
         }
     }
 
@@ -170,6 +197,7 @@ impl Fleet {
             let silent_ms = self.clock_ms - host.heard_clock_ms;
             if silent_ms >= EXPIRE_MS && !host.expired {
                 host.expired = true;
+                self.books.end((*id, host.info.epoch), self.synced_unix_ms, host.deregistered);
                 self.roster_changes += 1;
             }
             over.extend((silent_ms >= FORGET_MS).then_some(*id));
@@ -190,7 +218,8 @@ impl Fleet {
     /// Takes a host off the roster. Its counts stay in the ledger.
     fn forget(&mut self, id: HostId) {
         if let Some(host) = self.hosts.remove(&id) {
-            self.forgotten = add(self.forgotten, add(host.lost_counts(), close(host.status.ledger)));
+            let pools = host.pools().map(|(epoch, status)| self.books.retire((id, epoch), status.ledger));
+            self.forgotten = pools.fold(add(self.forgotten, host.retired), add);
             self.roster_changes += 1;
         }
     }
@@ -209,14 +238,15 @@ impl Fleet {
     }
 
     fn settle(&mut self, sequence: u64, outcome: ManualOutcome) {
-        if self.pending.remove(&sequence).is_none() {
-            return;
-        }
+        let Some((trace, Trigger { class, .. })) = self.pending.remove(&sequence) else { return };
         let counts = &mut self.api[Class::Manual as usize];
         match outcome {
             ManualOutcome::Stored => counts.stored += 1,
             ManualOutcome::Merged => counts.merged += 1,
-            ManualOutcome::Refused(reason) => counts.refused[reason as usize] += 1,
+            ManualOutcome::Refused(reason) => {
+                counts.refused[reason as usize] += 1;
+                self.books.refuse(API, RefusedTriggers { trace, class, reason, count: 1 });
+            }
         }
         if self.settled.len() == KEPT_OUTCOMES {
             self.settled.pop_front();
@@ -235,22 +265,31 @@ impl Fleet {
 
     /// The fleet as the API shows it, without thresholds.
     pub fn view(&self, unix_ms: u64) -> backtrail_api::Fleet {
-        let hosts = self.hosts.values().map(|host| {
-            let ledger = if host.expired { close(host.status.ledger) } else { host.status.ledger };
+        let hosts = self.hosts.iter().map(|(&id, host)| {
+            let ledger = self.books.correct((id, host.info.epoch), host.status.ledger);
+            let ledger = if host.expired { close(ledger) } else { ledger };
+            let lost = host.lost.iter().map(|(epoch, status)| close(self.books.correct((id, *epoch), status.ledger)));
             FleetHost {
                 abrupt_losses: host.abrupt_losses,
                 entry: host.entry(),
                 status: HostStatus { ledger, ..host.status.clone() },
-                lost: host.lost_counts(),
+                lost: lost.fold(host.retired, add),
+                unknown: host.pools().filter_map(|(epoch, _)| self.books.unknown((id, epoch))).collect(),
                 report_age_ms: host.reported_unix_ms.map(|reported| unix_ms.saturating_sub(reported)),
             }
         });
+        // A pool can store a trace and die before it is registered.
+        let unlisted = self.books.accounts.iter().filter(|(origin, _)| !self.is_listed(**origin));
         backtrail_api::Fleet {
             hosts: hosts.collect(),
-            forgotten: self.forgotten,
-            api: self.api,
+            forgotten: unlisted.map(|(_, account)| account.correct(Ledger::default())).fold(self.forgotten, add),
+            api: self.books.correct(API, self.api),
             thresholds: Vec::new(),
         }
+    }
+
+    fn is_listed(&self, (id, epoch): Origin) -> bool {
+        (id, epoch) == API || self.hosts.get(&id).is_some_and(|host| host.pools().any(|(pool, _)| pool == epoch))
     }
 }
 
@@ -280,17 +319,19 @@ mod tests {
         Sync { registered: vec![info], ..Default::default() }
     }
 
-    fn report(epoch: u64, sequence: u64, fired: u64, stored: u64) -> Sync {
+    fn report(epoch: u64, sequence: u64, fired: u64, merged: u64) -> Sync {
         let mut status = HostStatus { sequence, ..Default::default() };
-        (status.ledger[0].fired, status.ledger[0].stored) = (fired, stored);
-        Sync { statuses: vec![(HostId::of("host"), Epoch(epoch), status)], ..Default::default() }
+        (status.ledger[0].fired, status.ledger[0].merged) = (fired, merged);
+        let report =
+            HostReport { host: HostId::of("host"), epoch: Epoch(epoch), status, open: <_>::default(), unix_ms: 0 };
+        Sync { statuses: vec![report], ..Default::default() }
     }
 
-    /// Fired, stored, origin lost and pending.
+    /// Fired, merged, origin lost and pending.
     fn counts(fleet: &Fleet) -> [u64; 4] {
         let host = &fleet.view(0).hosts[0];
         let sum = add(host.lost, host.status.ledger)[0];
-        [sum.fired, sum.stored, sum.refused[RefusalReason::OriginLost as usize], sum.pending()]
+        [sum.fired, sum.merged, sum.refused[RefusalReason::OriginLost as usize], sum.pending()]
     }
 
     #[test]

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::delays::Delay;
 use crate::disk::log::Base;
+use crate::fleet::Question;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
 use crate::node::proxy::Get;
@@ -95,6 +96,8 @@ pub enum Inner {
     },
     Remove(String),
     Abandon(String),
+    /// A `fleet::Answer`, from the shard's leader.
+    Tally(Group, Question),
 }
 
 impl From<Inner> for Request {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
+use crate::fleet::{FormerSync, Tally};
 use crate::layout::Layout;
 use crate::placement::Body;
 use crate::shard::Horizon;
@@ -61,7 +62,7 @@ pub enum Note {
     /// The places of the pack's entries that are written. The others lost, were refused or are repeats.
     Written(Vec<u32>),
     Forwarded(u64),
-    Sync(Box<Sync>),
+    FormerSync(Box<FormerSync>),
     Trigger {
         trace: TraceId,
         sequence: u64,
@@ -72,6 +73,8 @@ pub enum Note {
     Body,
     /// As `Written`, for a pack of which the entry has only the head.
     WrittenHead(Vec<u32>, Body),
+    Sync(Box<Sync>),
+    Tally(Box<Tally>),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

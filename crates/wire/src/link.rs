@@ -19,7 +19,7 @@
 //! [`ToCoordinator::Pong`] how that clock stands to its own, so a message that is delayed misdates nothing.
 
 use backtrail_model::{
-    Cause, Class, Crumb, HostInfo, HostStatus, Refusal, RefusalReason, Sketch, Source, Text, Threshold, Ticket,
+    Cause, Class, Crumb, HostInfo, HostStatus, OpenTriggers, RefusalReason, Sketch, Source, Text, Threshold, Ticket,
     TraceId, Trigger, TriggerId,
 };
 use bytes::Bytes;
@@ -47,11 +47,11 @@ pub enum ToCoordinator {
     GaveUp {
         trace: TraceId,
     },
-    /// To one live coordinator: each second while it changes, otherwise every ten. `refusals` are those since the
-    /// last report, within a budget.
+    /// To one live coordinator: each second while it changes, otherwise every ten. Refusals are repeated until
+    /// [`ToAgent::Counted`].
     Status {
         status: Box<HostStatus>,
-        refusals: Vec<Refusal>,
+        open: Box<OpenTriggers>,
     },
     /// To every coordinator, every few seconds. Each answers with [`ToAgent::Thresholds`].
     Sketches(Vec<Sketch>),
@@ -199,6 +199,10 @@ pub enum ToAgent {
         allowance: u64,
     },
     Thresholds(Vec<Threshold>),
+    /// The store has committed a status with this [`OpenTriggers::refusals_made`].
+    Counted {
+        refusals: u64,
+    },
     /// The first message to an agent that is accepted.
     Welcome,
     /// The host's last pool had a stock SDK, which may still be running, with this export delay.

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use backtrail_model::{
-    Attempt, Chunk, Epoch, HostId, HostInfo, HostStatus, Refusal, RefusalReason, RosterEntry, Seal, Text, Threshold,
-    Ticket, TraceId, Trigger, TriggerId,
+    Attempt, Chunk, Epoch, HostId, HostInfo, HostStatus, OpenTriggers, Refusal, RefusalReason, RosterEntry, Seal, Text,
+    Threshold, Ticket, TraceId, Trigger, TriggerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -100,13 +100,23 @@ pub struct Sync {
     /// been heard from after the roster's, and is ignored if `roster_version` may be too old to show the present one.
     pub registered: Vec<HostInfo>,
     pub departed: Vec<HostId>,
-    pub statuses: Vec<(HostId, Epoch, HostStatus)>,
+    pub statuses: Vec<HostReport>,
     /// Kept within a budget, and not through consensus.
     pub refusals: Vec<Refusal>,
     /// The first outcome of each API trigger counts.
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
     /// Every few seconds, for the fleet page.
     pub thresholds: Option<Vec<Threshold>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostReport {
+    pub host: HostId,
+    pub epoch: Epoch,
+    pub status: HostStatus,
+    pub open: OpenTriggers,
+    /// When it reached the coordinator, on the store's clock. Zero if the coordinator did not know that clock yet.
+    pub unix_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -224,6 +224,7 @@ impl Agent {
             ToAgent::HadExporters { delay_ms } => drop(self.ingest(now, &Batch::new(Feed::Exporter { delay_ms }))),
             ToAgent::Welcome => self.links[link].out.push(ToCoordinator::Pong { sent_at_ms: now.ms }),
             ToAgent::Thresholds(thresholds) => self.judge.set_thresholds(thresholds, now.ms),
+            ToAgent::Counted { refusals } => self.forget_refusals(refusals),
             ToAgent::Draining => {
                 self.links[link].draining = true;
                 self.pins.touch_all();

@@ -1,15 +1,19 @@
 //! What the agent says about itself: its registration, its status and its sketches.
 
-use backtrail_model::{HostInfo, HostStatus, Refusal, TraceId};
+use std::collections::VecDeque;
+
+use backtrail_model::{Class, HostInfo, HostStatus, OpenTriggers, PendingTrigger, RefusedTriggers, TraceId};
 use backtrail_wire::link::{Hello, ToCoordinator};
 
+use super::pin::Pending;
 use super::{Agent, Now};
 
 const CHANGED_STATUS_MS: u64 = 1_000;
 const STEADY_STATUS_MS: u64 = 10_000;
 const SKETCHES_MS: u64 = 1_000;
-/// A report names this many refused traces at most, higher classes first. The rest are only counted.
-const MOST_REFUSALS: usize = 4096;
+/// A status names this many refused traces of each class at most, and this many pending triggers, in 2 MB together.
+/// The rest are only counted.
+const MOST_LISTED: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub struct Reports {
@@ -22,7 +26,9 @@ pub struct Reports {
     status_link: Option<usize>,
     /// That link has failed since, and the report may not have arrived.
     resend: bool,
-    refusals: [Vec<Refusal>; 3],
+    /// The refusals that the store has not acknowledged, oldest first, and how many of them each class has.
+    pub refusals: VecDeque<RefusedTriggers>,
+    refusals_by_class: [usize; Class::ALL.len()],
     sketches_ms: u64,
     pub pins_given_up: u64,
     pub sent_bytes: u64,
@@ -33,10 +39,14 @@ impl Reports {
         Self { info_stale: true, sketches_ms: now_ms, ..Self::default() }
     }
 
-    pub fn note(&mut self, refusal: Refusal) {
-        let list = &mut self.refusals[refusal.class as usize];
-        if list.len() < MOST_REFUSALS && list.last() != Some(&refusal) {
-            list.push(refusal);
+    pub fn push_refusal(&mut self, refused: RefusedTriggers) {
+        self.refusals_by_class[refused.class as usize] += 1;
+        self.refusals.push_back(refused);
+    }
+
+    pub fn keep_newest_refusals(&mut self, count: u64) {
+        for refused in self.refusals.drain(..self.refusals.len().saturating_sub(count as usize)) {
+            self.refusals_by_class[refused.class as usize] -= 1;
         }
     }
 
@@ -61,6 +71,38 @@ impl Agent {
             pins: self.pins.all.len() as u64,
             pinned_bytes: self.pins.bytes,
             dropped_records: self.totals.dropped_records,
+        }
+    }
+
+    pub(super) fn list_refusal(&mut self, refused: RefusedTriggers) {
+        if self.reports.refusals_by_class[refused.class as usize] < MOST_LISTED {
+            self.reports.push_refusal(refused);
+            self.totals.refusals_made += 1;
+            self.changes.refusals.push(refused);
+        }
+    }
+
+    /// The store has the pool's first `counted` refusals.
+    pub(super) fn forget_refusals(&mut self, counted: u64) {
+        let totals = &mut self.totals;
+        totals.refusals_counted = counted.clamp(totals.refusals_counted, totals.refusals_made);
+        self.reports.keep_newest_refusals(totals.refusals_made - totals.refusals_counted);
+    }
+
+    fn open_triggers(&self) -> OpenTriggers {
+        let pending = self.pins.all.values().flat_map(|pin| {
+            pin.pending.iter().map(|&Pending { sequence, class, repeats, .. }| PendingTrigger {
+                trace: pin.trace,
+                sequence,
+                class,
+                count: 1 + repeats,
+            })
+        });
+        OpenTriggers {
+            next_sequence: self.totals.next_trigger,
+            pending: pending.take(MOST_LISTED).collect(),
+            refused: self.reports.refusals.iter().copied().collect(),
+            refusals_made: self.totals.refusals_made,
         }
     }
 
@@ -125,7 +167,7 @@ impl Agent {
 
     fn has_news_to_report(&self) -> bool {
         let reports = &self.reports;
-        reports.resend || reports.refusals.iter().any(|list| !list.is_empty()) || self.counts() != reports.status
+        reports.resend || !reports.refusals.is_empty() || self.counts() != reports.status
     }
 
     fn status_due_ms(&self) -> u64 {
@@ -159,12 +201,11 @@ impl Agent {
         let is_news = self.has_news_to_report();
         self.totals.status_sequence += 1;
         self.changes.any = true;
-        let (status, counts) = (Box::new(self.status()), self.counts());
+        let (status, open, counts) = (Box::new(self.status()), Box::new(self.open_triggers()), self.counts());
         let (reports, link) = (&mut self.reports, &mut self.links[place]);
         (reports.status, reports.status_ms, reports.status_link) = (counts, Some(self.now.ms), Some(place));
         reports.resend = false;
-        let refusals = reports.refusals.iter_mut().rev().flat_map(std::mem::take).collect::<Vec<_>>();
-        link.out.push(ToCoordinator::Status { status, refusals: refusals.into_iter().take(MOST_REFUSALS).collect() });
+        link.out.push(ToCoordinator::Status { status, open });
         // News must not vanish into a paused coordinator, so it is followed up like an offer.
         if is_news {
             link.begin_expecting(self.now.ms);

@@ -4,12 +4,15 @@ use std::borrow::Cow;
 
 use backtrail_model::plain::append;
 use backtrail_model::record::kind;
-use backtrail_model::{Class, Ledger, Source, TraceId, Trigger};
+use backtrail_model::{Class, Ledger, RefusedTriggers, Source, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 
 use super::pin::{Pending, Pin};
 use super::{Agent, new_map};
 use crate::pool::Unusable;
+
+/// At least the length of an [`Entry::Refusal`].
+const REFUSAL_BYTES: usize = 32;
 
 /// Figures that change with most transactions.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -18,6 +21,9 @@ pub struct Totals {
     pub ledger: Ledger,
     pub next_trigger: u64,
     pub status_sequence: u64,
+    /// The refusals that were listed for the store, and how many of them it has acknowledged.
+    pub refusals_made: u64,
+    pub refusals_counted: u64,
     pub dropped_records: u64,
     /// The last moment at which a record may have been lost on its way into the pool.
     pub loss_ms: Option<u64>,
@@ -32,12 +38,13 @@ pub struct Totals {
 pub struct Changes {
     /// Records or totals have changed.
     pub any: bool,
+    pub refusals: Vec<RefusedTriggers>,
     encoded: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Entry<'a> {
-    /// Ends every commit.
+    /// Every commit has one.
     Totals {
         transaction: u64,
         totals: Cow<'a, Totals>,
@@ -59,6 +66,7 @@ enum Entry<'a> {
     PinGone {
         hash: u64,
     },
+    Refusal(RefusedTriggers),
 }
 
 impl Agent {
@@ -82,6 +90,7 @@ impl Agent {
                 None => append(&Entry::PinGone { hash }, &mut out),
             }
         }
+        self.changes.refusals.drain(..).for_each(|refused| append(&Entry::Refusal(refused), &mut out));
         append(&totals, &mut out);
         if self.pool.journal.takes(out.len()) {
             self.pool.journal.append(&mut self.pool.memory, &out);
@@ -90,6 +99,10 @@ impl Agent {
             self.sources.numbers().for_each(|number| append(&self.source_entry(number), &mut out));
             self.pins.all.values().for_each(|pin| append(&pin_entry(pin), &mut out));
             append(&totals, &mut out);
+            // Refusals have no budget of their own, so the newest take the room that is left.
+            let room = self.pool.journal.capacity().saturating_sub(out.len()) / REFUSAL_BYTES;
+            let newest = self.reports.refusals.range(self.reports.refusals.len().saturating_sub(room)..);
+            newest.for_each(|&refused| append(&Entry::Refusal(refused), &mut out));
             self.pool.journal.replace(&mut self.pool.memory, &out);
         }
         out.clear();
@@ -123,8 +136,10 @@ impl Agent {
                     pins.insert(key.hash(trace), (trace, asked, pending.into_owned()));
                 }
                 Entry::PinGone { hash } => drop(pins.remove(&hash)),
+                Entry::Refusal(refused) => self.reports.push_refusal(refused),
             }
         }
+        self.reports.keep_newest_refusals(self.totals.refusals_made.saturating_sub(self.totals.refusals_counted));
         let pool = &mut self.pool;
         for hashes in [&mut pool.evicted, &mut pool.stored, &mut pool.called] {
             hashes.recover(&pool.memory)?;

@@ -1,6 +1,6 @@
 //! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
 
-use backtrail_model::{Cause, Class, Refusal, RefusalReason, Ticket, TraceId, TriggerId};
+use backtrail_model::{Cause, Class, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
 use backtrail_wire::link::{Outcome, ToCoordinator};
 
 use super::Agent;
@@ -46,10 +46,10 @@ impl Agent {
         self.pins.changed(hash);
     }
 
-    fn refuse(&mut self, trace: TraceId, class: Class, reason: RefusalReason, triggers: u64) {
-        self.totals.ledger[class as usize].refused[reason as usize] += triggers;
+    fn refuse(&mut self, trace: TraceId, class: Class, reason: RefusalReason, count: u32) {
+        self.totals.ledger[class as usize].refused[reason as usize] += u64::from(count);
         self.changes.any = true;
-        self.reports.note(Refusal { trace, class, reason, host: self.host });
+        self.list_refusal(RefusedTriggers { trace, class, reason, count });
     }
 
     /// Turns the pins that lost their room into refusals.
@@ -57,7 +57,7 @@ impl Agent {
         while let Some(mut pin) = self.pins.given_up.pop() {
             self.reports.pins_given_up += 1;
             for pending in &pin.pending {
-                self.refuse(pin.trace, pending.class, RefusalReason::PinSpace, 1 + u64::from(pending.repeats));
+                self.refuse(pin.trace, pending.class, RefusalReason::PinSpace, 1 + pending.repeats);
             }
             if let Some(asked) = pin.asked.filter(|_| pin.pending.is_empty()) {
                 self.refuse(pin.trace, asked.class, RefusalReason::PinSpace, 0);
@@ -144,7 +144,7 @@ impl Agent {
                     self.links.set_offered(pin, None, now_ms);
                 }
                 for pending in refused {
-                    self.refuse(trace, pending.class, reason, 1 + u64::from(pending.repeats));
+                    self.refuse(trace, pending.class, reason, 1 + pending.repeats);
                 }
                 if is_over && !is_owed {
                     self.doubt_ending(hash);

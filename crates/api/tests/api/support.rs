@@ -158,6 +158,7 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
             ..Headline::default()
         },
         spans,
+        stored_by: None,
         skeleton: Vec::new(),
     }
 }

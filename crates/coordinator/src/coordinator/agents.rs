@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::store::HostReport;
 use backtrail_wire::uplink::Received;
 
 use super::Coordinator;
@@ -69,11 +70,18 @@ impl Coordinator {
     }
 
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
-        let Common { fleet, rounds, now, .. } = &mut self.common;
+        let Common { fleet, rounds, store_clock, now, .. } = &mut self.common;
         match message {
             ToCoordinator::RollAnswer(answer) => rounds.take_answer(fleet, host, &answer, *now),
-            ToCoordinator::Status { status, refusals } => {
-                self.report.add_status(fleet[host].id, fleet[host].info.epoch, *status, refusals);
+            ToCoordinator::Status { status, open } => {
+                let (epoch, unix_ms) = (fleet[host].info.epoch, store_clock.remote_us(*now, *now) / 1000);
+                self.report.add_status(HostReport {
+                    host: fleet[host].id,
+                    epoch,
+                    status: *status,
+                    open: *open,
+                    unix_ms,
+                });
             }
             ToCoordinator::Sketches(sketches) => {
                 let thresholds = self.merger.merge(&sketches, *now as u64 / 1000);

@@ -130,6 +130,7 @@ impl Coordinator {
         if let Some((version, roster)) = roster {
             fleet.load_roster(version, roster, *now);
         }
+        self.report.acknowledge(fleet);
         for manual in self.report.synced(manual) {
             self.parts[part_of_trace(manual.trace)].input.errands.push(Errand::Manual(manual));
         }

@@ -2,20 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use backtrail_model::{Epoch, HostId, HostStatus, Refusal, Threshold, TriggerId};
-use backtrail_wire::store::{Manual, ManualOutcome, StoreRequest, Sync};
+use backtrail_model::{Epoch, HostId, Refusal, Threshold, TriggerId};
+use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Sync};
 
+use crate::fleet::Fleet;
 use crate::time::{Time, millis};
 use crate::trace::Common;
 
 const SYNC_EVERY: Time = millis(200);
 const THRESHOLDS_EVERY: Time = millis(5000);
-/// Further refused IDs in one sync are dropped. Their counts are in the statuses all the same.
-const MAX_REFUSALS: usize = 100_000;
+/// A sync takes statuses until they list this many triggers, about 5 MB, and leaves the rest to the next.
+const MOST_LISTED: usize = 200_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Report {
-    statuses: BTreeMap<(HostId, Epoch), HostStatus>,
+    statuses: BTreeMap<(HostId, Epoch), HostReport>,
+    /// The pools whose refusals are in the sync that is in flight, and how many each has made.
+    uncounted: Vec<(HostId, Epoch, u64)>,
+    /// The host whose status was the last to be sent.
+    last_host: HostId,
     refusals: Vec<Refusal>,
     pub departed: Vec<HostId>,
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
@@ -27,12 +33,20 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    pub(crate) fn add_status(&mut self, host: HostId, epoch: Epoch, status: HostStatus, refusals: Vec<Refusal>) {
-        let known = self.statuses.entry((host, epoch)).or_default();
-        if status.sequence >= known.sequence {
-            *known = status;
+    pub(crate) fn add_status(&mut self, report: HostReport) {
+        let key = (report.host, report.epoch);
+        if self.statuses.get(&key).is_none_or(|known| known.status.sequence <= report.status.sequence) {
+            self.statuses.insert(key, report);
         }
-        self.refusals.extend(refusals.into_iter().take(MAX_REFUSALS.saturating_sub(self.refusals.len())));
+    }
+
+    /// Call it once the store has answered the sync. The hosts then stop repeating the refusals that were in it.
+    pub(crate) fn acknowledge(&mut self, fleet: &mut Fleet) {
+        for (id, epoch, refusals) in self.uncounted.drain(..) {
+            if let Some(host) = fleet.find(id).filter(|&host| fleet[host].info.epoch == epoch) {
+                fleet.send(host, ToAgent::Counted { refusals });
+            }
+        }
     }
 
     pub(crate) fn add_refusal(&mut self, refusal: Refusal) {
@@ -63,15 +77,33 @@ impl Report {
         }
         let unregistered = common.fleet.iter().map(|(_, host)| host).filter(|host| host.should_register());
         let fleet = &common.fleet;
-        let is_due = |&(id, _): &(HostId, Epoch), _: &mut HostStatus| {
+        let is_due = |&(id, _): &(HostId, Epoch), _: &mut HostReport| {
             fleet.find(id).is_none_or(|host| !fleet[host].is_joining())
         };
+        let mut waiting: Vec<_> = self.statuses.extract_if(.., is_due).map(|(_, report)| report).collect();
+        // Hosts take turns, so that none is left out every time.
+        let first = waiting.partition_point(|report| report.host <= self.last_host);
+        waiting.rotate_left(first);
+        let (mut statuses, mut listed) = (Vec::new(), 0);
+        for report in waiting {
+            if listed < MOST_LISTED {
+                listed += report.open.pending.len() + report.open.refused.len();
+                self.last_host = report.host;
+                statuses.push(report);
+            } else {
+                self.add_status(report);
+            }
+        }
+        for HostReport { host, epoch, open, .. } in statuses.iter().filter(|report| !report.open.refused.is_empty()) {
+            self.uncounted.push((*host, *epoch, open.refusals_made));
+            self.refusals.extend(open.refused.iter().map(|refused| refused.on(*host)));
+        }
         Some(StoreRequest::Sync(Box::new(Sync {
             coordinator: common.settings.name.clone(),
             roster_version: common.fleet.roster_version,
             registered: unregistered.map(|host| host.info.clone()).collect(),
             departed: std::mem::take(&mut self.departed),
-            statuses: self.statuses.extract_if(.., is_due).map(|((id, epoch), status)| (id, epoch, status)).collect(),
+            statuses,
             refusals: std::mem::take(&mut self.refusals),
             manual_outcomes: std::mem::take(&mut self.manual_outcomes),
             thresholds,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use backtrail_model::{Class, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal};
+use backtrail_model::{Class, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
 use backtrail_proof::{Lead, Obligation, RollCall, Verdict};
 use backtrail_store::shard::MAX_REVISIONS;
 use backtrail_wire::store::{Prior, StoreRequest};
@@ -158,6 +158,7 @@ impl Collection {
             },
             gaps,
             triggers: self.triggers.notes.clone(),
+            stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
             as_of_unix_us: common.store_clock.remote_us(as_of, now),
             watched_until_unix_us: common.store_clock.remote_us(as_of + watch, now),
             skeleton: head.encode(&self.facts.above(Prior::parent(base + 1))),

@@ -122,7 +122,7 @@ impl Oracle {
                     self.report(Check::UnflaggedLeftHost, trace, "its records were sent to a coordinator");
                 }
             }
-            ToCoordinator::Status { refusals, .. } => self.refused.extend(refusals.iter().map(|refusal| refusal.trace)),
+            ToCoordinator::Status { open, .. } => self.refused.extend(open.refused.iter().map(|refusal| refusal.trace)),
             _ => {}
         }
     }

@@ -81,6 +81,7 @@ impl Load {
             as_of_unix_us: 0,
             watched_until_unix_us: 0,
             headline: Headline { spans: self.spans.into(), hosts: HOSTS, ..Default::default() },
+            stored_by: None,
             skeleton: Vec::new(),
         };
         self.clients[self.sent as usize % self.clients.len()].0.send(StoreRequest::Seal(seal.into()));

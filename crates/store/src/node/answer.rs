@@ -124,6 +124,7 @@ impl Context {
                 replica.barrier().await?;
                 plain(replica.fleet.lock().fleet.view(self.now_us() / 1000))
             }
+            Inner::Tally(shard, question) => plain(Box::pin(self.answer_tally(shard, question)).await?),
             Inner::Bootstrap { founders, shards } => plain(self.bootstrap(founders, shards).await?),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
             Inner::Abandon(address) => {

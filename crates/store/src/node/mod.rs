@@ -8,6 +8,7 @@ mod notes;
 pub mod proxy;
 mod readers;
 mod store;
+mod tally;
 mod upkeep;
 
 use std::fs::{File, TryLockError};

@@ -33,11 +33,18 @@ const RECOVERY: Duration = Duration::from_secs(5);
 
 pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken) {
     let chores = async {
-        tokio::join!(context.tend_layout(), context.measure(), context.scrub(), context.hear_of_coordinators(), async {
-            context.catch_up().await;
-            tracing::info!("the store node is ready");
-            node.set_ready(true);
-        })
+        tokio::join!(
+            context.tend_layout(),
+            context.measure(),
+            context.scrub(),
+            context.keep_tally(),
+            context.hear_of_coordinators(),
+            async {
+                context.catch_up().await;
+                tracing::info!("the store node is ready");
+                node.set_ready(true);
+            }
+        )
     };
     shutdown.run_until_cancelled(chores).await;
     node.set_ready(false);

@@ -78,6 +78,21 @@ pub struct FleetState {
     layout: Option<Layout>,
 }
 
+impl FleetState {
+    /// The books come last, because snapshots from before version 0.4.0 end without them.
+    fn encode(&self) -> Vec<u8> {
+        crate::encode(&(self, &self.fleet.books))
+    }
+
+    fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut state, books) = postcard::take_from_bytes::<Self>(bytes)?;
+        if !books.is_empty() {
+            state.fleet.books = postcard::from_bytes(books)?;
+        }
+        Ok(state)
+    }
+}
+
 impl Replica {
     pub fn applied(&self) -> Option<LogId> {
         *self.applied.borrow()
@@ -150,6 +165,8 @@ impl Replica {
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
             Note::Expire(horizon) => self.expiring.advance(horizon),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
+            Note::FormerSync(sync) => self.fleet.lock().fleet.former_sync(*sync, command.unix_us / 1000),
+            Note::Tally(tally) => self.fleet.lock().fleet.tally(*tally),
             Note::Trigger { trace, sequence } => self.fleet.lock().fleet.trigger(trace, sequence, command.unix_us),
             Note::Layout(layout) => {
                 self.context.view.offer(&layout);
@@ -164,7 +181,7 @@ impl Replica {
         if !state.is_empty() && self.index.is_some() {
             self.expiring.advance(postcard::from_bytes(state).map_err(io::Error::other)?);
         } else if !state.is_empty() {
-            let state: FleetState = postcard::from_bytes(state).map_err(io::Error::other)?;
+            let state = FleetState::decode(state).map_err(io::Error::other)?;
             state.layout.iter().for_each(|layout| self.context.view.offer(layout));
             *self.fleet.lock() = state;
         }

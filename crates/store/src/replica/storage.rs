@@ -135,7 +135,7 @@ impl RaftStateMachine<Types> for Storage {
             Base { last, membership, state: crate::encode(&replica.horizon()).into() }
         } else {
             let (last, membership) = (replica.applied(), replica.applied_membership.lock().clone());
-            Base { last, membership, state: crate::encode(&*replica.fleet.lock()).into() }
+            Base { last, membership, state: replica.fleet.lock().encode().into() }
         };
         NextBase { replica, base }
     }

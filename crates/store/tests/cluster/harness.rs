@@ -388,6 +388,7 @@ impl Writer {
             as_of_unix_us: 0,
             watched_until_unix_us: 0,
             headline: Headline { spans: 1, ..Default::default() },
+            stored_by: None,
             skeleton: self.next.to_le_bytes().into(),
         }
     }

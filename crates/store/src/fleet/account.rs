@@ -1,0 +1,114 @@
+//! One origin's counts: what it reported, corrected by what the shards committed.
+
+use backtrail_api::Stretch;
+use backtrail_model::{Class, Counts, Ledger, PendingTrigger, RefusalReason, RefusedTriggers};
+use serde::{Deserialize, Serialize};
+
+/// What the store knows of one pool's triggers, beyond the counts in its last status.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Account {
+    /// The first revisions that name one of its triggers, by the class of that trigger.
+    stored: [u64; Class::ALL.len()],
+    /// The sequence numbers from this one on had not fired at the last status.
+    next_sequence: u64,
+    /// The triggers that stored a trace and that no status has counted as fired.
+    unreported: Vec<(u64, Class)>,
+    /// Those of the last status, by sequence number, each with whether its trace is known to be stored.
+    pending: Vec<(PendingTrigger, bool)>,
+    /// The refused triggers whose trace is stored, by class and reason.
+    overturned: [[u64; RefusalReason::ALL.len()]; Class::ALL.len()],
+    /// How many of the pool's refusals have been read. A status repeats them until it is acknowledged.
+    pub refusals_read: u64,
+    pub reported_unix_ms: Option<u64>,
+    pub end: Option<End>,
+}
+
+/// The pool was lost, or its host expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct End {
+    pub unix_ms: u64,
+    /// The host had said goodbye, so its last status was final.
+    pub is_clean: bool,
+}
+
+impl Account {
+    /// For an origin that was counting before the books were opened, and whose word stands for that time.
+    pub fn carried_over(reported: &Ledger, reported_unix_ms: Option<u64>) -> Self {
+        Self { stored: reported.map(|counts| counts.stored), reported_unix_ms, ..Self::default() }
+    }
+
+    /// Takes the pending triggers of a newer status.
+    pub fn set_pending(&mut self, pending: &[PendingTrigger], next_sequence: u64) {
+        let former = std::mem::replace(&mut self.pending, pending.iter().map(|&trigger| (trigger, false)).collect());
+        self.pending.sort_unstable_by_key(|(trigger, _)| trigger.sequence);
+        self.next_sequence = next_sequence;
+        let reported: Vec<_> = self.unreported.extract_if(.., |(sequence, _)| *sequence < next_sequence).collect();
+        let found = former.into_iter().filter(|(_, is_stored)| *is_stored).map(|(trigger, _)| trigger.sequence);
+        found.chain(reported.into_iter().map(|(sequence, _)| sequence)).for_each(|sequence| self.cover(sequence));
+    }
+
+    /// The pending triggers whose trace is not known to be stored.
+    pub fn uncovered(&self) -> impl Iterator<Item = PendingTrigger> + '_ {
+        self.pending.iter().filter(|(_, is_stored)| !is_stored).map(|(trigger, _)| *trigger)
+    }
+
+    /// Notes that this trigger's trace is stored, if the trigger is pending.
+    pub fn cover(&mut self, sequence: u64) {
+        if let Ok(place) = self.pending.binary_search_by_key(&sequence, |(trigger, _)| trigger.sequence) {
+            self.pending[place].1 = true;
+        }
+    }
+
+    /// Counts a first revision that names this trigger.
+    pub fn count_stored(&mut self, sequence: u64, class: Class, is_reported: bool) {
+        self.stored[class as usize] += 1;
+        self.cover(sequence);
+        if !is_reported && sequence >= self.next_sequence {
+            self.unreported.push((sequence, class));
+        }
+    }
+
+    pub fn overturn(&mut self, refused: RefusedTriggers) {
+        self.overturned[refused.class as usize][refused.reason as usize] += u64::from(refused.count);
+    }
+
+    /// The time in which the pool's triggers may have fired and been counted nowhere.
+    pub fn unknown(&self) -> Option<Stretch> {
+        let end = self.end.filter(|end| !end.is_clean)?;
+        Some(Stretch { from_unix_ms: self.reported_unix_ms, to_unix_ms: end.unix_ms })
+    }
+
+    pub fn correct(&self, reported: Ledger) -> Ledger {
+        Class::ALL.map(|class| self.correct_class(class, reported[class as usize]))
+    }
+
+    fn correct_class(&self, class: Class, reported: Counts) -> Counts {
+        let stored = self.stored[class as usize];
+        let unreported = self.unreported.iter().filter(|(_, of)| *of == class).count() as u64;
+        let mut counts = Counts { fired: reported.fired + unreported, stored, merged: 0, refused: reported.refused };
+        let found = self.pending.iter().filter(|(trigger, is_stored)| *is_stored && trigger.class == class);
+        let mut learned: u64 = found.map(|(trigger, _)| u64::from(trigger.count)).sum();
+        for (refused, overturned) in counts.refused.iter_mut().zip(self.overturned[class as usize]) {
+            learned += take(refused, overturned);
+        }
+        // Of the triggers whose trace is stored, each trace has one that stored it, and the rest are merged.
+        let covered = reported.merged + reported.stored + unreported + learned;
+        counts.merged = covered.saturating_sub(stored);
+        if self.end.is_none() {
+            // What the origin calls stored stays pending for the moment that the commit takes to be counted.
+            counts.merged = counts.merged.min(reported.merged + learned);
+        }
+        // A trigger that stored a trace is in the refused count until its refusal has been looked up.
+        let mut excess = (counts.stored + counts.merged + counts.refused_total()).saturating_sub(counts.fired);
+        counts.refused.iter_mut().for_each(|refused| excess -= take(refused, excess));
+        counts.fired += excess;
+        counts
+    }
+}
+
+/// Subtracts up to `most`, and returns how much that was.
+fn take(count: &mut u64, most: u64) -> u64 {
+    let taken = most.min(*count);
+    *count -= taken;
+    taken
+}
