@@ -1,6 +1,6 @@
 //! The ledger, the fleet and manual triggers.
 
-use backtrail_api::{Config, Fleet, FleetHost};
+use backtrail_api::{Config, Fleet, FleetHost, Stretch};
 use backtrail_model::{Class, Counts, Ledger, RefusalReason, TraceId};
 use serde_json::json;
 
@@ -19,6 +19,7 @@ async fn the_ledger_adds_up_every_origin_and_epoch() {
     let mut host = FleetHost {
         lost: errors(5, 3, RefusalReason::OriginLost, 2),
         report_age_ms: Some(60_000),
+        unknown: vec![Stretch { from_unix_ms: None, to_unix_ms: 2000 }],
         ..Default::default()
     };
     (host.entry.info.name, host.abrupt_losses) = ("host-0".into(), 1);
@@ -35,7 +36,8 @@ async fn the_ledger_adds_up_every_origin_and_epoch() {
         refusal("overload", None, 4),
     ];
     assert_eq!((&ledger["refusals"], &ledger["manual"]["fired"]), (&json!(refusals), &json!(0)));
-    assert_eq!(ledger["unknown"], json!([{"host": "host-0", "lost_pools": 1}]));
+    let stretches = json!([{"from": null, "to": "1970-01-01T00:00:02.000000Z"}]);
+    assert_eq!(ledger["unknown"], json!([{"host": "host-0", "lost_pools": 1, "stretches": stretches}]));
     let host = &node.ok("/api/v1/fleet").await["hosts"][0];
     assert_eq!((&host["state"], &host["fired"], &host["pending"]), (&json!("silent"), &json!(15), &json!(3)));
 

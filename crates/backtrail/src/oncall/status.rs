@@ -174,6 +174,18 @@ fn hosts(mut hosts: Vec<Host>, most: usize) -> String {
     format!("{}, {silent} silent\n{lines}{}", count(hosts.len() as u64, "host"), left_out(hosts.len(), most))
 }
 
+#[derive(Deserialize)]
+struct Unknown {
+    host: String,
+    stretches: Vec<Stretch>,
+}
+
+#[derive(Deserialize)]
+struct Stretch {
+    from: Option<String>,
+    to: String,
+}
+
 fn triggers(ledger: &Value, most: usize) -> anyhow::Result<String> {
     let row = |class: &Class| {
         let figure = |outcome: &str| ledger[class.name()][outcome].to_string();
@@ -191,11 +203,17 @@ fn triggers(ledger: &Value, most: usize) -> anyhow::Result<String> {
         let refused = table(["REFUSED", "CLASS", "REASON", "HOST"], refusals.iter().take(most).map(row));
         lines += &format!("\n{refused}{}", left_out(refusals.len(), most));
     }
-    if let lost @ 1.. = ledger["unknown"].as_array().map_or(0, Vec::len) {
-        lines += &format!(
-            "\n{} lost a pool. Triggers fired just before that are in no count.\n",
-            count(lost as u64, "host")
-        );
+    let unknown = Vec::<Unknown>::deserialize(&ledger["unknown"])?;
+    let mut stretches: Vec<_> = unknown.iter().flat_map(|one| one.stretches.iter().map(|it| (&one.host, it))).collect();
+    stretches.sort_by_key(|(_, stretch)| std::cmp::Reverse(&stretch.to));
+    if !stretches.is_empty() {
+        let row = |&(host, stretch): &(&String, &Stretch)| {
+            [host.clone(), stretch.from.as_deref().map_or("its start".into(), text::time), text::time(&stretch.to)]
+        };
+        let listed = table(["UNKNOWN", "FROM", "TO"], stretches.iter().take(most).map(row));
+        lines += &format!("\n{listed}{}", left_out(stretches.len(), most));
+        lines +=
+            "These hosts died between reports. A trigger from those times is counted only if it stored its trace.\n";
     }
     Ok(lines)
 }

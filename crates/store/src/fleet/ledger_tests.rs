@@ -1,1 +1,144 @@
+//! The ledger against commits that come before, after or without their origin's report.
 
+use backtrail_model::{OpenTriggers, PendingTrigger, StoredBy};
+
+use super::*;
+
+const OVERLOAD: RefusalReason = RefusalReason::Overload;
+
+/// A fleet with one host, whose trigger number `n` is for trace `n`, and one shard.
+#[derive(Default)]
+struct Rig {
+    fleet: Fleet,
+    unix_ms: u64,
+    commits: Vec<(TraceId, StoredBy)>,
+}
+
+fn trace(number: u64) -> TraceId {
+    u128::from(number + 1).into()
+}
+
+impl Rig {
+    fn new() -> Self {
+        let mut rig = Self::default();
+        rig.register(1);
+        rig
+    }
+
+    fn sync(&mut self, sync: Sync) {
+        self.unix_ms += 1000;
+        self.fleet.sync(&sync, self.unix_ms);
+        self.fleet.sync(&sync, self.unix_ms);
+    }
+
+    fn register(&mut self, epoch: u64) {
+        let info = HostInfo { name: "host".into(), epoch: Epoch(epoch), ..HostInfo::default() };
+        self.sync(Sync { registered: vec![info], ..Sync::default() });
+    }
+
+    /// A status of the first pool. The triggers that are not listed, it counts as stored.
+    fn report(&mut self, fired: u64, pending: &[u64], refused: &[u64]) {
+        let class = Class::Slow;
+        let mut status = HostStatus { sequence: self.unix_ms, ..HostStatus::default() };
+        let counts = &mut status.ledger[class as usize];
+        (counts.fired, counts.stored) = (fired, fired - (pending.len() + refused.len()) as u64);
+        counts.refused[OVERLOAD as usize] = refused.len() as u64;
+        let refusal = |&number: &u64| RefusedTriggers { trace: trace(number), class, reason: OVERLOAD, count: 1 };
+        let trigger = |&sequence: &u64| PendingTrigger { trace: trace(sequence), sequence, class, count: 1 };
+        let open = OpenTriggers {
+            next_sequence: fired,
+            pending: pending.iter().map(trigger).collect(),
+            refused: refused.iter().map(refusal).collect(),
+            refusals_made: refused.len() as u64,
+        };
+        let report = HostReport { host: HostId::of("host"), epoch: Epoch(1), status, open, unix_ms: self.unix_ms };
+        self.sync(Sync { statuses: vec![report], ..Sync::default() });
+    }
+
+    /// The trace is stored by the trigger of that number on the host, in the slow class, or on another, as an error.
+    fn commit(&mut self, number: u64, host: &str) {
+        let id = TriggerId { host: HostId::of(host), epoch: Epoch(1), sequence: number };
+        let class = if host == "host" { Class::Slow } else { Class::Error };
+        self.commits.push((trace(number), StoredBy { id, class }));
+    }
+
+    /// The slow class's fired, merged, stored, refused and pending, after a tally that is applied twice.
+    fn counts(&mut self) -> [u64; 5] {
+        let questions = self.fleet.questions(1);
+        let Question { after, refused } = questions.by_shard[0].clone();
+        let stored = refused.into_iter().filter(|&trace| self.commits.iter().any(|commit| commit.0 == trace)).collect();
+        let answer =
+            Answer { through: self.commits.len() as u64, commits: self.commits[after as usize..].into(), stored };
+        if let Some(tally) = self.fleet.draw_up(questions, vec![Some(answer)]) {
+            self.fleet.tally(tally.clone());
+            self.fleet.tally(tally);
+        }
+        self.fleet.books = postcard::from_bytes(&crate::encode(&self.fleet.books)).unwrap();
+        let host = &self.fleet.view(0).hosts[0];
+        let sum = add(host.lost, host.status.ledger)[Class::Slow as usize];
+        [sum.fired, sum.merged, sum.stored, sum.refused_total(), sum.pending()]
+    }
+}
+
+#[test]
+fn a_trigger_is_pending_until_its_commit_is_counted_whichever_is_heard_of_first() {
+    let mut rig = Rig::new();
+    rig.report(2, &[1], &[]);
+    assert_eq!(rig.counts(), [2, 0, 0, 0, 2]);
+    (0..3).for_each(|number| rig.commit(number, "host"));
+    assert_eq!(rig.counts(), [3, 0, 3, 0, 0]);
+    rig.report(4, &[2, 3], &[]);
+    assert_eq!(rig.counts(), [4, 0, 3, 0, 1]);
+}
+
+#[test]
+fn a_lost_pool_refuses_only_the_triggers_whose_traces_are_never_stored() {
+    let mut rig = Rig::new();
+    rig.report(5, &[0, 1, 2, 3, 4], &[]);
+    // Trigger 6 fired after the last report, and must not hide the loss of trigger 4.
+    [(0, "host"), (1, "other"), (6, "host")].into_iter().for_each(|(number, host)| rig.commit(number, host));
+    assert_eq!(rig.counts(), [6, 0, 2, 0, 4]);
+    rig.register(2);
+    assert_eq!(rig.counts(), [6, 1, 2, 3, 0]);
+    [(2, "host"), (3, "other")].into_iter().for_each(|(number, host)| rig.commit(number, host));
+    assert_eq!(rig.counts(), [6, 2, 3, 1, 0]);
+    let view = rig.fleet.view(0);
+    assert_eq!(view.hosts[0].unknown, [backtrail_api::Stretch { from_unix_ms: Some(1000), to_unix_ms: 3000 }]);
+    assert_eq!(view.forgotten[Class::Error as usize].stored, 2, "the other host never registered");
+    (3..20).for_each(|epoch| rig.register(epoch));
+    assert_eq!(rig.counts(), [6, 2, 3, 1, 0]);
+}
+
+#[test]
+fn a_refusal_is_overturned_once_by_a_commit_before_or_after_it() {
+    let mut rig = Rig::new();
+    [(0, "host"), (1, "other")].into_iter().for_each(|(number, host)| rig.commit(number, host));
+    rig.counts();
+    for _ in 0..2 {
+        rig.report(5, &[], &[0, 1, 2, 3, 4]);
+        assert_eq!(rig.counts(), [5, 1, 1, 3, 0]);
+    }
+    [(2, "host"), (3, "other")].into_iter().for_each(|(number, host)| rig.commit(number, host));
+    assert_eq!(rig.counts(), [5, 2, 2, 1, 0]);
+}
+
+#[test]
+fn an_origin_that_expires_and_comes_back_is_counted_once() {
+    let mut rig = Rig::new();
+    rig.report(3, &[0, 1, 2], &[]);
+    [(0, "host"), (1, "other")].into_iter().for_each(|(number, host)| rig.commit(number, host));
+    (0..EXPIRE_MS / 1000).for_each(|_| rig.sync(Sync::default()));
+    assert_eq!((rig.counts(), rig.fleet.view(0).hosts[0].unknown.len()), ([3, 1, 1, 1, 0], 1));
+    rig.report(3, &[1, 2], &[]);
+    assert_eq!((rig.counts(), rig.fleet.view(0).hosts[0].unknown.len()), ([3, 1, 1, 0, 1], 0));
+}
+
+#[test]
+fn a_shard_that_does_not_answer_is_asked_about_the_same_refusals_again() {
+    let mut rig = Rig::new();
+    rig.commit(0, "other");
+    rig.counts();
+    rig.report(1, &[], &[0]);
+    assert!(rig.fleet.draw_up(rig.fleet.questions(1), vec![None]).is_none());
+    assert_eq!(rig.counts(), [1, 1, 0, 0, 0]);
+}

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use backtrail_model::{Chunk, Class, HostId, HostInfo, Refusal, RefusalReason, Seal, Ticket};
+use backtrail_model::{
+    Chunk, Class, Epoch, HostId, HostInfo, Refusal, RefusalReason, Seal, StoredBy, Ticket, TriggerId,
+};
 use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
 
 use crate::harness::{Cluster, files, spans, until};
@@ -101,6 +103,29 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
         () = until("it is pending", async || cluster.read(0, 3.into(), "1").await == Err((404, "pending".into()))) => {}
         () = collecting => {}
     }
+}
+
+#[tokio::test]
+async fn the_ledger_counts_each_first_revision_once_with_no_report_and_whichever_nodes_die() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    for node in 0..3 {
+        for sequence in 10 * node as u64..10 * (node as u64 + 1) {
+            let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence };
+            let stored_by = Some(StoredBy { id, class: Class::Slow });
+            let winner = Seal { stored_by, ..writer.seal() };
+            let loser = Seal { trace: winner.trace, stored_by, ..writer.seal() };
+            for seal in [winner.clone(), winner, loser.clone(), Seal { base: 1, ..loser }] {
+                writer.commit(seal).await;
+            }
+        }
+        cluster.crash(node).await;
+        std::fs::remove_dir_all(cluster.data(node)).unwrap();
+        cluster.run(node);
+        cluster.settle().await;
+    }
+    let expected = serde_json::json!({"fired": 30, "merged": 0, "stored": 30, "refused": 0, "pending": 0});
+    until("all are counted", async || cluster.get(0, "/api/v1/ledger").await.1["slow"] == expected).await;
 }
 
 #[tokio::test]

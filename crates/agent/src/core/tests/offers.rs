@@ -252,6 +252,28 @@ fn refused_triggers_are_reported() {
 }
 
 #[test]
+fn a_refusal_is_repeated_across_a_restart_until_the_store_has_counted_it() {
+    let named = |rig: &mut Rig| {
+        rig.sent.clear();
+        rig.wait(10_000);
+        let mut statuses = rig.take(|_, message| match message {
+            ToCoordinator::Status { open, .. } => Some((open.refused.len(), open.pending.len(), open.refusals_made)),
+            _ => None,
+        });
+        statuses.pop().unwrap()
+    };
+    let mut rig = flagged(1, Class::Slow);
+    rig.answer_offer(owners(1)[0], 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+    rig.fire(2, Class::Slow);
+    assert_eq!(named(&mut rig), (1, 1, 1));
+    let mut rig = rig.restart();
+    assert_eq!(named(&mut rig), (1, 1, 1));
+    rig.receive(0, ToAgent::Counted { refusals: 1 });
+    assert_eq!(named(&mut rig), (0, 1, 1));
+    assert_eq!(named(&mut rig.restart()), (0, 1, 1));
+}
+
+#[test]
 fn without_triggers_traffic_does_not_grow_with_the_request_rate() {
     let messages = [4_000, 400_000].map(|bytes_a_second| {
         let mut rig = Rig::new(MIN_POOL_BYTES);
