@@ -55,10 +55,14 @@ pub enum Mistake {
     NoCompareAndSet,
     /// A store that is down acknowledges seals.
     AcknowledgeEarly,
-    /// A merged trigger is counted as stored.
+    /// A merged trigger is counted twice.
     CountTwice,
-    /// A stored trigger is counted as merged.
+    /// A first revision names no trigger.
     CountNone,
+    /// A status does not say which traces were refused.
+    NamelessRefusals,
+    /// A status does not say which triggers are pending.
+    NamelessPending,
 }
 
 impl Bug {
@@ -132,7 +136,7 @@ impl Mistake {
             Self::NoCompareAndSet => Check::Rewritten,
             Self::AcknowledgeEarly => Check::FalseAcknowledgement,
             Self::CountTwice => Check::Ledger,
-            Self::CountNone => Check::StoredUncounted,
+            Self::CountNone | Self::NamelessRefusals | Self::NamelessPending => Check::StoredUncounted,
         }
     }
 
@@ -145,11 +149,10 @@ impl Mistake {
             }
             (Self::LateOffers, ToCoordinator::Offer(offer)) => return offer.waited_ms > 7_500,
             (Self::CountTwice, ToCoordinator::Status { status, .. }) => {
-                status.ledger.iter_mut().for_each(|counts| counts.stored += std::mem::take(&mut counts.merged));
+                status.ledger.iter_mut().for_each(|counts| counts.merged *= 2);
             }
-            (Self::CountNone, ToCoordinator::Status { status, .. }) => {
-                status.ledger.iter_mut().for_each(|counts| counts.merged += std::mem::take(&mut counts.stored));
-            }
+            (Self::NamelessRefusals, ToCoordinator::Status { open, .. }) => open.refused.clear(),
+            (Self::NamelessPending, ToCoordinator::Status { open, .. }) => open.pending.clear(),
             _ => {}
         }
         true
@@ -167,6 +170,7 @@ impl Mistake {
                 seal.gaps.push(Gap { host: None, reason, cause: None, detail, parent_span: 0 });
             }
             Self::LoseSpans if seal.spans.len() > 5 => drop(seal.spans.pop()),
+            Self::CountNone => seal.stored_by = None,
             Self::StaleVerdict => seal.as_of_unix_us -= SECOND,
             Self::ShortWatch => seal.watched_until_unix_us -= HORIZON / 2,
             _ => {}

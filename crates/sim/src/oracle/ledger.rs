@@ -1,17 +1,18 @@
 //! Promise 4, and liveness: every trigger is counted and ends, and nothing outlasts the faults.
 
-use backtrail_model::{Class, Counts, RefusalReason};
+use backtrail_model::{Class, Counts, Ledger, RefusalReason};
 
 use super::{Aftermath, Check, Oracle};
 use crate::agenda::NEVER;
 use crate::host_name;
 use crate::scenario::FaultKind;
-use crate::truth::Visit;
+use crate::truth::{Trigger, Visit};
 
 impl Oracle {
     pub(super) fn check_ledger(&mut self, end: &Aftermath<'_>) {
         for class in Class::ALL {
             self.check_counts("the API", None, class, end.fleet.api[class as usize], end);
+            self.check_refused("the API", None, class, &[end.fleet.api], end);
         }
         for (place, _) in end.pins.iter().enumerate().filter(|(_, pins)| pins.is_some()) {
             let name = host_name(place);
@@ -21,6 +22,7 @@ impl Oracle {
             for class in Class::ALL {
                 let counts = host.status.ledger[class as usize];
                 self.check_counts(&name, Some((place, end.truth.hosts[place].epoch)), class, counts, end);
+                self.check_refused(&name, Some(place), class, &[host.status.ledger, host.lost], end);
             }
         }
         let of_hosts = end.fleet.hosts.iter().flat_map(|host| [&host.status.ledger, &host.lost]);
@@ -30,6 +32,22 @@ impl Oracle {
         if stored != traces {
             let check = if stored > traces { Check::Ledger } else { Check::StoredUncounted };
             self.report(check, None, format!("{stored} triggers count as stored, for {traces} stored traces"));
+        }
+    }
+
+    /// No trigger of a stored trace counts as refused, in any of a host's pools. One that found its lane full names no trace.
+    fn check_refused(&mut self, name: &str, host: Option<usize>, class: Class, pools: &[Ledger], end: &Aftermath<'_>) {
+        if end.scenario.workload.automatic && class != Class::Manual {
+            return;
+        }
+        let named = |counts: Counts| counts.refused_total() - counts.refused[RefusalReason::LaneFull as usize];
+        let refused: u64 = pools.iter().map(|ledger| named(ledger[class as usize])).sum();
+        let unstored = end.truth.traces.iter().filter(|trace| !self.revisions.contains_key(&trace.id));
+        let is_own = |trigger: &&Trigger| (trigger.origin.map(|(place, _)| place), trigger.class) == (host, class);
+        let most = unstored.flat_map(|trace| &trace.triggers).filter(is_own).filter(|one| !one.dropped).count() as u64;
+        if refused > most {
+            let detail = format!("{name} counts {refused} {} as refused, and {most} have no trace", class.name());
+            self.report(Check::StoredUncounted, None, detail);
         }
     }
 
