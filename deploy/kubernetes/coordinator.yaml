@@ -46,5 +46,6 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: BACKTRAIL_ADVERTISE, value: "$(BACKTRAIL_NAME).coordinator.backtrail.svc:7420"}
           volumeMounts:
             - {name: settings, mountPath: /etc/backtrail, readOnly: true}

@@ -22,7 +22,7 @@ pub struct Config {
     #[arg(long, env = "BACKTRAIL_POOL_SIZE", value_name = "SIZE", default_value = "432MiB", value_parser = pool_size)]
     pub pool_size: u64,
 
-    /// Every coordinator, spelled the same way on every agent
+    /// Coordinators to dial first. The agent learns the rest from any one of them
     #[arg(long, env = "BACKTRAIL_COORDINATORS", value_name = "HOST:PORT", default_value = "127.0.0.1:7420")]
     #[arg(value_delimiter = ',', value_parser = parse::peer_address)]
     pub coordinators: Vec<String>,
@@ -40,7 +40,7 @@ pub struct Config {
     #[arg(long, env = "BACKTRAIL_HORIZON", value_name = "DURATION", default_value = "60s", value_parser = horizon)]
     pub horizon: Duration,
 
-    /// On SIGTERM, finish the pending triggers and deregister: for a host that never comes back
+    /// Deregister on SIGTERM even while applications use the agent: for a host that never comes back
     #[arg(long, env = "BACKTRAIL_LEAVE_ON_STOP")]
     pub leave_on_stop: bool,
 

@@ -115,9 +115,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             let mut hosts = vec![place.host.clone()];
             let mut settings =
                 vec![("listen", place.bound(place.port).into()), ("http", place.bound(place.port + 1).into())];
+            settings.push(("advertise", place.dialled().into()));
             if role == Role::Store {
                 hosts.extend_from_slice(&args.web_names);
-                settings.extend([("advertise", place.dialled().into()), ("peers", dialled(&args.stores))]);
+                settings.push(("peers", dialled(&args.stores)));
                 settings.push(("data-dir", "/var/lib/backtrail/store".into()));
             } else {
                 settings.push(("stores", dialled(&args.stores)));

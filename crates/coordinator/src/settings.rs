@@ -3,12 +3,13 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+use backtrail_model::tier::Identity;
 use backtrail_model::{ClusterKey, Text};
 use backtrail_proof::Sent;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    pub name: Text,
+    pub identity: Identity,
     pub cluster_key: ClusterKey,
     /// Drawn at random for each process. It names this coordinator's attempts.
     pub sealer: u64,
@@ -25,7 +26,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            name: "coordinator".into(),
+            identity: Identity::default(),
             cluster_key: ClusterKey::default(),
             sealer: 0,
             memory: 2 << 30,

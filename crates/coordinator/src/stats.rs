@@ -32,6 +32,9 @@ pub struct Stats {
     /// The median times that hosts have lately taken to answer, and the store to commit.
     pub round_trip_us: u64,
     pub commit_us: u64,
+    /// How long a new trace would take to be stored, and the weight that the store has given for that.
+    pub delay_us: u64,
+    pub weight: u64,
 }
 
 impl Stats {

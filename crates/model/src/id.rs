@@ -161,7 +161,7 @@ impl Fingerprint {
     }
 }
 
-/// A node's score for a trace. The coordinator with the highest score owns it, and the next is its stand-in.
+/// A node's score for a trace, before [weights](crate::tier::claim).
 #[inline]
 pub fn rendezvous(trace: TraceId, node: HostId) -> u64 {
     trace.spread(node.0)

@@ -9,6 +9,7 @@ pub mod plain;
 pub mod proto;
 pub mod record;
 mod seal;
+pub mod tier;
 pub mod trail;
 mod trigger;
 

@@ -47,13 +47,7 @@ impl Security {
     /// Dials `host:port`, where a node of `role` must answer. It gives up after ten seconds.
     pub async fn connect(&self, address: &str, role: Role) -> io::Result<Stream> {
         let connect = async {
-            let allowed = |resolved: &SocketAddr| self.tls.is_some() || is_loopback(*resolved);
-            let resolved: Vec<_> = tokio::net::lookup_host(address).await?.filter(allowed).collect();
-            if resolved.is_empty() {
-                return Err(io::Error::new(ErrorKind::PermissionDenied, format!("{address} {NEEDS_TLS}")));
-            }
-            let socket = TcpStream::connect(&resolved[..]).await?;
-            tune(SockRef::from(&socket))?;
+            let socket = self.connect_bare(address).await?;
             Ok(match &self.tls {
                 Some(tls) => {
                     Stream::Tls(Box::new(tls.dialer.connect(server_name(role), ReadAhead::new(socket)).await?.into()))
@@ -62,6 +56,24 @@ impl Security {
             })
         };
         timeout(HANDSHAKE_TIMEOUT, connect).await?
+    }
+
+    /// A socket with no handshake and no time limit, for carrying another node's [`Self::tunnel`].
+    pub async fn connect_bare(&self, address: &str) -> io::Result<TcpStream> {
+        let allowed = |resolved: &SocketAddr| self.tls.is_some() || is_loopback(*resolved);
+        let resolved: Vec<_> = tokio::net::lookup_host(address).await?.filter(allowed).collect();
+        if resolved.is_empty() {
+            return Err(io::Error::new(ErrorKind::PermissionDenied, format!("{address} {NEEDS_TLS}")));
+        }
+        let socket = TcpStream::connect(&resolved[..]).await?;
+        tune(SockRef::from(&socket))?;
+        Ok(socket)
+    }
+
+    /// Shakes hands with a node of `role` at the far end of a relayed connection. The relay sees only ciphertext.
+    pub async fn tunnel(&self, relayed: Stream, role: Role) -> io::Result<Stream> {
+        let Some(tls) = &self.tls else { return Ok(relayed) };
+        Ok(Stream::Tunnel(Box::new(tls.dialer.connect(server_name(role), relayed).await?.into())))
     }
 }
 

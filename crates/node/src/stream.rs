@@ -4,17 +4,25 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use backtrail_wire::frame::{Codec, HEADER_LEN};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::read_ahead::ReadAhead;
+
+/// Room for a name and an address.
+const LONGEST_LONE_FRAME: usize = 1024;
 
 /// A connection between nodes. TLS buffers what it cannot send at once, so follow each batch of writes with a flush.
 #[derive(Debug)]
 pub enum Stream {
     Plain(TcpStream),
     Tls(Box<TlsStream<ReadAhead>>),
+    /// TLS to a further node, inside a connection to one that relays it.
+    Tunnel(Box<TlsStream<Stream>>),
 }
 
 impl Stream {
@@ -23,7 +31,31 @@ impl Stream {
         match self {
             Self::Plain(socket) => socket,
             Self::Tls(stream) => &stream.get_ref().0.socket,
+            Self::Tunnel(stream) => stream.get_ref().0.socket(),
         }
+    }
+
+    /// Sends a frame with one small message.
+    pub async fn send_one<T: Serialize>(&mut self, message: T) -> io::Result<()> {
+        let mut frame = Vec::new();
+        Codec::default().encode(&[message], false, &mut frame);
+        self.write_all(&frame).await?;
+        self.flush().await
+    }
+
+    /// Reads what [`Self::send_one`] sent, and not a byte more.
+    pub async fn receive_one<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let (mut codec, mut frame, mut message) = (Codec::default(), vec![0; HEADER_LEN], None);
+        self.read_exact(&mut frame).await?;
+        // The header alone shows a peer of another version.
+        codec.decode(&frame, drop::<T>).map_err(io::Error::other)?;
+        let len = u32::from_le_bytes([frame[0], frame[1], frame[2], frame[3]]) as usize;
+        if len <= LONGEST_LONE_FRAME {
+            frame.resize(HEADER_LEN + len, 0);
+            self.read_exact(&mut frame[HEADER_LEN..]).await?;
+            codec.decode(&frame, |read| message = Some(read)).map_err(io::Error::other)?;
+        }
+        message.ok_or_else(|| io::Error::other("the peer's first frame is not a greeting"))
     }
 }
 
@@ -32,6 +64,7 @@ macro_rules! forward {
         match $stream.get_mut() {
             Stream::Plain(inner) => Pin::new(inner).$method($($argument),*),
             Stream::Tls(inner) => Pin::new(inner).$method($($argument),*),
+            Stream::Tunnel(inner) => Pin::new(inner).$method($($argument),*),
         }
     };
 }

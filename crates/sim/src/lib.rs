@@ -16,6 +16,7 @@ mod truth;
 mod workload;
 mod world;
 
+use backtrail_model::tier::Identity;
 use backtrail_model::{ClusterKey, HostId};
 pub use bug::Bug;
 pub use cost::{Cost, Load, Routes};
@@ -39,10 +40,10 @@ fn service_name(service: usize) -> String {
     format!("service-{service}")
 }
 
-fn coordinator_name(coordinator: usize) -> String {
-    format!("coordinator-{coordinator}")
+fn coordinator_identity(coordinator: usize) -> Identity {
+    Identity { name: format!("coordinator-{coordinator}").into(), address: "".into() }
 }
 
 fn coordinator_id(coordinator: usize) -> HostId {
-    HostId::of(&coordinator_name(coordinator))
+    coordinator_identity(coordinator).id()
 }

@@ -13,7 +13,8 @@ use crate::agenda::Time;
 pub struct Route {
     /// The link that the agent has open.
     pub link: Option<usize>,
-    pub is_dialling: bool,
+    /// When it next dials.
+    pub dials_at: Option<Time>,
     pub up_blocked_until: Time,
     pub down_blocked_until: Time,
 }
@@ -22,6 +23,8 @@ pub struct Route {
 pub struct Link {
     pub host: usize,
     pub coordinator: usize,
+    /// The coordinator that relays it, unless it is direct.
+    pub via: Option<usize>,
     pub up: Pipe<ToCoordinator>,
     pub down: Pipe<ToAgent>,
     /// The coordinator's end, while it is open.

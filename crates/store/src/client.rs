@@ -1,15 +1,15 @@
 //! The client through which a coordinator writes to the store.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::{Duration, Instant};
 
 use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
 use backtrail_pack::{Directory, Effort, Packer};
-use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync};
+use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync, Synced};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::future::OptionFuture;
@@ -66,6 +66,8 @@ struct Shared {
     /// Chunks need one of these too, so that seals never wait for a giant trace to be packed.
     chunk_packers: Semaphore,
     is_hurried: AtomicBool,
+    /// This coordinator's, as of its last sync. Every store node is told, to show it.
+    weight: AtomicU8,
     stop: CancellationToken,
     pack_bytes: IntCounter,
     packs_in_flight: IntGauge,
@@ -87,6 +89,7 @@ impl StoreClient {
             packers: Semaphore::new(cores + chunk_packers),
             chunk_packers: Semaphore::new(chunk_packers),
             is_hurried: AtomicBool::new(false),
+            weight: AtomicU8::new(0),
             stop: CancellationToken::new(),
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
@@ -282,7 +285,10 @@ impl Shared {
         if !is_urgent && sync.roster_version > 0 && self.coordinators(fleet) > 1 {
             beat::next(SYNC_PERIOD).await;
         }
-        let synced = self.insist(fleet, Request::Sync(sync), None).await;
+        let vitals = std::mem::take(&mut sync.vitals);
+        let id = vitals.identity.id();
+        let synced: Box<Synced> = self.insist(fleet, Request::Sync(sync, vitals), None).await;
+        self.weight.store(synced.tier.weight(id), Relaxed);
         self.replies.send(vec![StoreReply::Sync(synced)]).ok();
     }
 
@@ -315,10 +321,13 @@ impl Shared {
         loop {
             for (peer, status) in self.view.live() {
                 if heard.lock().insert(status.address.clone()) {
-                    let request = Message::new(&Request::AwaitQueries { client, name: name.clone() }, []);
-                    let (shared, heard) = (self.clone(), heard.clone());
+                    let (shared, heard, name) = (self.clone(), heard.clone(), name.clone());
                     self.spawn(async move {
-                        while let Ok((queries, _)) = peer.control.call(request.clone(), PATIENCE).await {
+                        let request = || {
+                            let weight = shared.weight.load(Relaxed);
+                            Message::new(&Request::AwaitQueries { client, name: name.clone(), weight }, [])
+                        };
+                        while let Ok((queries, _)) = peer.control.call(request(), PATIENCE).await {
                             shared.pass_on(&peer, queries);
                         }
                         heard.lock().remove(&status.address);

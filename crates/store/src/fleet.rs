@@ -4,6 +4,7 @@
 //! [`Dispatcher`] lives on the leader alone, and may be lost at any time.
 
 mod account;
+mod balancer;
 mod books;
 mod dispatcher;
 mod format_3;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use backtrail_model::{Class, HostId, Refusal, Text, Threshold, TraceId};
 use backtrail_pack::Extent;
-use backtrail_wire::store::Sync;
+use backtrail_wire::store::{Sync, Vitals};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
@@ -34,11 +34,11 @@ pub enum Request {
     /// `Option<Prior>`.
     Prior(TraceId),
     /// `Synced`.
-    Sync(Box<Sync>),
+    Sync(Box<Sync>, Vitals),
     /// Nothing. It goes to every node, which keeps it in memory.
     Notes { refusals: Vec<Refusal>, thresholds: Option<Vec<Threshold>> },
     /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
-    AwaitQueries { client: u64, name: Text },
+    AwaitQueries { client: u64, name: Text, weight: u8 },
     /// Nothing. Each is (query, whether the trace is being collected). An empty list probes a connection.
     Answers(Vec<(u64, bool)>),
     /// With another request and its pack: the answer of the group's leader, which the caller does not reach.

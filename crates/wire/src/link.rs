@@ -18,9 +18,12 @@
 //! A field that ends in `_at_ms` is a time on the host's boot clock. The coordinator learns from each
 //! [`ToCoordinator::Pong`] how that clock stands to its own, so a message that is delayed misdates nothing.
 
+use std::sync::Arc;
+
+use backtrail_model::tier::Tier;
 use backtrail_model::{
-    Cause, Class, Crumb, HostInfo, HostStatus, OpenTriggers, RefusalReason, Sketch, Source, Text, Threshold, Ticket,
-    TraceId, Trigger, TriggerId,
+    Cause, Class, Crumb, HostId, HostInfo, HostStatus, OpenTriggers, RefusalReason, Sketch, Source, Text, Threshold,
+    Ticket, TraceId, Trigger, TriggerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,8 +31,22 @@ use smallvec::SmallVec;
 
 /// A [`Piece`] carries at most this many record bytes, unless one record is larger.
 pub const MAX_PIECE_BYTES: usize = 64 << 10;
+/// An agent pings a link that has had no [`ToAgent::Pong`] for this long, even an idle one. Of the 2 s that a pin may take,
+/// that leaves 400 ms for the answer, and the rest to dial another way and be asked again.
+pub const HEARTBEAT_MS: u64 = 750;
 /// How long a host keeps a pin for [`RollCall::held`]. The coordinator renews it three times as often.
 pub const HOLD_MS: u64 = 45_000;
+
+/// An agent's first frame on a connection. It waits for the answer before it sends another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Opening {
+    /// The coordinator answers with a frame that holds its [`backtrail_model::tier::Identity`]. The agent hangs up if it
+    /// has a link to that coordinator already, and otherwise says `Hello`.
+    Link,
+    /// The coordinator connects to this member of the tier and copies bytes both ways, or else hangs up. It sends no
+    /// answer of its own: the agent starts again inside, with TLS and an `Opening`.
+    Relay(HostId),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCoordinator {
@@ -85,7 +102,7 @@ pub struct Hello {
 /// Asks the coordinator to collect a trace. It answers with an `Ask`, or with a `Release` that has no ticket.
 ///
 /// The agent has pinned the trace, and offers it until a `Release` ends the pin: to the live coordinator with the
-/// highest [`backtrail_model::rendezvous`] score, again if that one's link ends or goes silent, and again after two
+/// highest [`backtrail_model::tier::claim`], again if that one's link ends or goes silent, and again after two
 /// seconds with no answer, doubling to 16. Offers may be repeated freely.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
@@ -214,7 +231,10 @@ pub enum ToAgent {
     /// The coordinator will not work with this agent, for the reason given, and closes the link.
     Rejected(Text),
     Ping,
+    /// The coordinator hears this agent. It answers a `Ping`, and also acknowledges other bytes.
     Pong,
+    /// Follows the `Welcome`, and is sent again when it changes.
+    Tier(Arc<Tier>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

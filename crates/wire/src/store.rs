@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{
     Attempt, Chunk, Epoch, HostId, HostInfo, HostStatus, OpenTriggers, Refusal, RefusalReason, RosterEntry, Seal, Text,
     Threshold, Ticket, TraceId, Trigger, TriggerId,
@@ -107,6 +108,21 @@ pub struct Sync {
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
     /// Every few seconds, for the fleet page.
     pub thresholds: Option<Vec<Threshold>>,
+    /// It travels beside the rest, and is left out of the fleet's log.
+    #[serde(skip)]
+    pub vitals: Vitals,
+}
+
+/// What the fleet's leader weighs a coordinator by.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    pub identity: Identity,
+    /// The hosts that have a link to it and answer.
+    pub hosts: u32,
+    /// How long a trace that it took now would need to be stored, by the delays that it has lately seen.
+    pub delay_ms: u32,
+    /// The newest table that it has, from which a new leader carries on.
+    pub tier: Arc<Tier>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +151,7 @@ pub struct Synced {
     /// Pending API triggers, whose host is [`HostId::API`]. Each goes to one coordinator, in every answer until it
     /// has an outcome, and moves to another when that one has not synced for 700 ms.
     pub manual: Vec<Manual>,
+    pub tier: Arc<Tier>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 
-use backtrail_model::{Class, HostId, TraceId, rendezvous};
+use backtrail_model::tier::{Tier, claim};
+use backtrail_model::{Class, HostId, TraceId};
 use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
 
 use super::pin::{Offered, Pin};
@@ -12,7 +14,7 @@ use super::{Agent, Now};
 const PING_AFTER_MS: u64 = 300;
 /// A host that was only asked leaves failing over to the trace's origin, and most traces are released by then.
 const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
-const SILENT_AFTER_MS: u64 = 400;
+pub const SILENT_AFTER_MS: u64 = 400;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
 
@@ -28,6 +30,10 @@ pub enum Owed {
 #[derive(Debug, Default)]
 pub struct Link {
     id: HostId,
+    /// From the table in force; zero if that does not list it.
+    weight: u8,
+    /// The version of the last table that came on this connection.
+    tier_version: u64,
     pub up: bool,
     has_ended: bool,
     /// Since when it has not answered a ping. It outlasts a reconnection, which a paused process also accepts.
@@ -88,6 +94,7 @@ impl Link {
 #[derive(Debug)]
 pub struct Links {
     links: Vec<Link>,
+    tier: Arc<Tier>,
     started_ms: u64,
 }
 
@@ -107,30 +114,36 @@ impl DerefMut for Links {
 
 impl Links {
     pub fn new(coordinators: &[HostId], now_ms: u64) -> Self {
-        Self { links: coordinators.iter().map(|&id| Link { id, ..Link::default() }).collect(), started_ms: now_ms }
+        let links = coordinators.iter().map(|&id| Link { id, ..Link::default() }).collect();
+        Self { links, tier: Arc::default(), started_ms: now_ms }
     }
 
     pub fn starting_until_ms(&self, now_ms: u64) -> Option<u64> {
         Some(self.started_ms + STARTING_MS).filter(|&until_ms| now_ms < until_ms)
     }
 
-    /// The best of the coordinators that are live or still connecting. A draining one comes last. One
-    /// that is collecting `pin` or has its offer comes first: a refusal from
-    /// a second would end the triggers that the first is storing.
+    /// The best of the coordinators that are live or still connecting. A draining one comes last, after those with no
+    /// weight. Among the rest, one that is collecting `pin` or has its offer comes first: a refusal from a second
+    /// would end the triggers that the first is storing.
     pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
         let usable = self.iter().enumerate().filter(|(_, link)| link.is_live() || starting && !link.has_ended);
-        let claim = |&(place, link): &(usize, &Link)| {
+        let rank = |&(place, link): &(usize, &Link)| {
             let is_collecting = pin.is_some_and(|pin| pin.subscription(place).is_some());
             let is_offered = pin.and_then(|pin| pin.offered).is_some_and(|offered| usize::from(offered.link) == place);
-            (!link.draining, is_collecting, is_offered, rendezvous(trace, link.id))
+            (!link.draining, link.weight > 0, is_collecting, is_offered, claim(trace, link.id, link.weight))
         };
-        usable.max_by_key(claim).map(|(place, _)| place)
+        usable.max_by_key(rank).map(|(place, _)| place)
     }
 
     /// It is draining, and another coordinator can take its offers.
     pub fn is_passed_over(&self, link: &Link) -> bool {
         link.draining && self.iter().any(|other| other.is_live() && !other.draining)
+    }
+
+    /// It has lost all its weight, and a coordinator that has some can take its traces.
+    pub fn is_benched(&self, link: &Link) -> bool {
+        link.weight == 0 && self.iter().any(|other| other.is_live() && !other.draining && other.weight > 0)
     }
 
     pub fn live_subscriber(&self, pin: &Pin) -> Option<u16> {
@@ -177,6 +190,46 @@ impl Links {
 }
 
 impl Agent {
+    /// The number of the link to a coordinator. It holds while that link is up or the coordinator is listed, and may
+    /// then go to another.
+    pub fn link_to(&mut self, id: HostId) -> usize {
+        let Links { links, tier, .. } = &mut self.links;
+        if let Some(place) = links.iter().position(|link| link.id == id) {
+            return place;
+        }
+        let link = Link { id, weight: tier.weight(id), ..Link::default() };
+        let is_vacant = |link: &Link| link.has_ended && !link.up && tier.member(link.id).is_none();
+        let Some(place) = links.iter().position(is_vacant) else {
+            links.push(link);
+            return links.len() - 1;
+        };
+        links[place] = link;
+        place
+    }
+
+    /// The table of coordinators that is in force.
+    pub fn tier(&self) -> &Arc<Tier> {
+        &self.links.tier
+    }
+
+    pub fn set_tier(&mut self, tier: Arc<Tier>) {
+        if tier != self.links.tier {
+            self.links.tier = tier.clone();
+            self.links.iter_mut().for_each(|link| link.weight = tier.weight(link.id));
+            tier.members.iter().for_each(|(identity, _)| _ = self.link_to(identity.id()));
+            self.pins.touch_all();
+        }
+    }
+
+    /// Takes a table unless another open link has brought a newer one. So a cluster that starts afresh, with whatever
+    /// clock, is believed.
+    pub(super) fn receive_tier(&mut self, link: usize, tier: Arc<Tier>) {
+        self.links[link].tier_version = tier.version;
+        if self.links.iter().all(|other| other.tier_version <= tier.version) {
+            self.set_tier(tier);
+        }
+    }
+
     /// A connection has opened. It takes the place of any earlier one.
     pub fn link_up(&mut self, now: Now, link: usize) {
         if self.links[link].up {
@@ -198,7 +251,7 @@ impl Agent {
     /// A connection has ended, or an attempt at one has failed.
     pub fn link_down(&mut self, now: Now, link: usize) {
         self.now = now;
-        let Link { id, silent_ms, up, .. } = self.links[link];
+        let Link { id, weight, silent_ms, up, .. } = self.links[link];
         if up {
             for pin in self.pins.all.values_mut() {
                 pin.subscriptions.retain(|subscription| usize::from(subscription.link) != link);
@@ -209,7 +262,7 @@ impl Agent {
         if up || !self.links[link].has_ended {
             self.pins.touch_all();
         }
-        self.links[link] = Link { id, silent_ms, has_ended: true, ..Link::default() };
+        self.links[link] = Link { id, weight, silent_ms, has_ended: true, ..Link::default() };
     }
 
     /// How long a connected coordinator has been silent. Its subscriptions keep their pins until the caller hangs up.
@@ -229,11 +282,11 @@ impl Agent {
         self.links.iter().any(|link| self.now.ms < link.streaming_until_ms)
     }
 
-    /// Notes a sign of life. A coordinator that can send but not receive goes on pinging and calling the
-    /// roll, so those are none. Returns whether the link is up.
+    /// Notes a sign of life. A coordinator that can send but not receive goes on pinging, calling the
+    /// roll and passing on tables, so those are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
         let link = &mut self.links[place];
-        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall(_)) {
+        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall(_) | ToAgent::Tier(_)) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
                 self.pins.touch_all();

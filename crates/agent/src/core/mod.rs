@@ -25,6 +25,7 @@ use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, Tra
 use backtrail_ring::Fired;
 use backtrail_rules::{Judge, Rules};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
+pub use links::SILENT_AFTER_MS;
 use links::{Links, Owed};
 use pins::Pins;
 use report::Reports;
@@ -54,7 +55,7 @@ pub struct Settings {
     pub name: Text,
     pub addresses: Vec<Text>,
     pub key: ClusterKey,
-    /// Rendezvous identities. A link is named by its place here. There are at most `u16::MAX`.
+    /// Coordinators that are known from the start, and get the first link numbers. [`Agent::link_to`] adds others.
     pub coordinators: Vec<HostId>,
     /// The history that the pool is meant to hold.
     pub horizon_ms: u64,
@@ -232,6 +233,7 @@ impl Agent {
             ToAgent::Rejected(_) => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong => {}
+            ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }
 

@@ -10,6 +10,9 @@ use super::pin::Offered;
 /// behind. A repeat only adds to its queue, and the wait for the next doubles.
 const FIRST_RETRY_MS: u64 = 2_000;
 const MOST_DOUBLINGS: u8 = 3;
+/// A coordinator with no weight gets this long to finish a trace, which is then offered to another as well. It is half
+/// of the 2 s in which a storm's traces should be stored.
+const BENCHED_MS: u64 = 1_000;
 const ORPHAN_MS: u64 = 2_000;
 const LONGEST_LATE_MS: u64 = 15_000;
 
@@ -71,16 +74,19 @@ impl Agent {
             self.links.set_offered(pin, None, now_ms);
             return Some(since_ms);
         }
+        let moves_ms = pin.offered.filter(|offered| self.links.is_benched(&self.links[usize::from(offered.link)]));
+        let moves_ms = moves_ms.map(|offered| offered.at_ms + BENCHED_MS);
         let standing = pin.offered.filter(|offered| {
             let link = &self.links[usize::from(offered.link)];
             link.is_live()
+                && moves_ms.is_none_or(|moves_ms| now_ms < moves_ms)
                 && match offered.answered {
                     true => pin.subscription(offered.link.into()).is_some(),
                     false => now_ms < retry_ms(*offered) && !self.links.is_passed_over(link),
                 }
         });
         if let Some(offered) = standing.filter(|_| pin.pending.iter().all(|pending| pending.offered)) {
-            return (!offered.answered).then_some(retry_ms(offered));
+            return moves_ms.or((!offered.answered).then_some(retry_ms(offered)));
         }
         let Some(owner) = self.links.owner(pin.trace, Some(pin), now_ms).filter(|&owner| self.links[owner].is_live())
         else {

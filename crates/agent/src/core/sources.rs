@@ -200,6 +200,12 @@ impl Sources {
 }
 
 impl Agent {
+    /// Whether no application has recorded here for a horizon, and no stock SDK may still be running.
+    pub fn is_unused(&self) -> bool {
+        let recent_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);
+        self.totals.loose_ms.is_none() && self.sources.unused(recent_ms).count() == self.sources.iter().count()
+    }
+
     /// The processes that have sources here and are not known to have died.
     pub fn processes(&self) -> Vec<u64> {
         self.sources.numbers.keys().flatten().copied().collect()

@@ -2,15 +2,16 @@
 
 use std::task::Context;
 
-use backtrail_model::{Class, HostStatus, RefusalReason};
+use backtrail_model::{Class, HostId, HostStatus, RefusalReason};
 use backtrail_node::throttled;
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::uplink::Sender;
 
 use super::drain::Drain;
-use super::link::{Event, Link};
+use super::mesh::{Event, Mesh};
 use super::rules_file::RulesFile;
+use super::tier_file::TierFile;
 use crate::{Agent, Batch, Feed, Now};
 
 /// A coordinator that is silent this long is hung up on, which frees the pins that only it subscribes to.
@@ -23,44 +24,50 @@ const WORTH_WARMING: u64 = 4 << 10;
 pub struct Host {
     pub agent: Agent,
     pub drain: Drain,
-    pub links: Vec<Link>,
+    pub mesh: Mesh,
+    tier_file: TierFile,
     rules: Option<RulesFile>,
     pub rules_rejected: bool,
     codec: Codec,
     sender: Sender,
+    /// The record bytes that the core has sent, and the bytes that the links have.
     sent_bytes: u64,
-    events: Vec<(usize, Event)>,
+    pub link_bytes: u64,
     chores_ms: u64,
     /// The counts at the last warning about them, and its time.
     warned: (HostStatus, u64),
 }
 
 impl Host {
-    pub fn new(agent: Agent, drain: Drain, links: Vec<Link>, rules: Option<RulesFile>) -> Self {
+    pub fn new(mut agent: Agent, drain: Drain, mut mesh: Mesh, tier_file: TierFile, rules: Option<RulesFile>) -> Self {
+        agent.set_tier(tier_file.saved.clone());
+        mesh.set_tier(agent.tier());
         let (codec, sender, warned) = (Codec::default(), Sender::default(), (agent.status(), 0));
         Self {
             agent,
             drain,
-            links,
+            mesh,
+            tier_file,
             rules,
             rules_rejected: false,
             codec,
             sender,
             sent_bytes: 0,
-            events: Vec::new(),
+            link_bytes: 0,
             chores_ms: 0,
             warned,
         }
     }
 
     /// Writes and reads what the links allow. Returns whether there is anything for a turn.
-    pub fn poll_links(&mut self, context: &mut Context<'_>) -> bool {
+    pub fn poll_links(&mut self, context: &mut Context<'_>, now: Now) -> bool {
+        self.mesh.poll(context, &mut self.codec, now.ms);
         let mut has_room = false;
-        for (place, link) in self.links.iter_mut().enumerate() {
-            link.poll(context, &mut self.codec, |event| self.events.push((place, event)));
-            has_room |= self.agent.set_congested(place, !link.is_flushed());
+        for link in &self.mesh.links {
+            let place = self.agent.link_to(link.id);
+            has_room |= self.agent.set_congested(place, !link.flushed);
         }
-        has_room || !self.events.is_empty()
+        has_room || !self.mesh.events.is_empty()
     }
 
     pub fn take_export(&mut self, now: Now, export: backtrail_otlp::Batch) {
@@ -75,60 +82,63 @@ impl Host {
     /// Returns the time of the next turn.
     pub fn turn(&mut self, now: Now) -> u64 {
         let asks =
-            |(_, event): &(usize, Event)| matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall(_)));
-        if now.ms >= self.drain.due_ms() || self.events.iter().any(asks) {
+            |(_, event): &(HostId, Event)| matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall(_)));
+        if now.ms >= self.drain.due_ms() || self.mesh.events.iter().any(asks) {
             self.drain.run(&mut self.agent, now);
         }
-        for (place, event) in self.events.drain(..) {
-            let coordinator = &self.links[place].address;
+        let mut events = std::mem::take(&mut self.mesh.events);
+        for (id, event) in events.drain(..) {
+            let place = self.agent.link_to(id);
             match event {
-                Event::Up => {
-                    tracing::debug!(coordinator, "connected");
-                    self.agent.link_up(now, place);
-                }
-                Event::Down(error) => {
-                    throttled!(warn, coordinator, %error, "no link to a coordinator");
-                    self.agent.link_down(now, place);
-                }
+                Event::Up => self.agent.link_up(now, place),
+                Event::Down => self.agent.link_down(now, place),
                 Event::Message(ToAgent::Rejected(reason)) => {
-                    throttled!(error, coordinator, ?reason, "a coordinator rejects this agent");
+                    throttled!(error, ?reason, "a coordinator rejects this agent");
                     self.agent.link_down(now, place);
-                    self.links[place].hang_up();
+                    self.mesh.hang_up(id);
                 }
                 Event::Message(message) => self.agent.receive(now, place, message),
             }
         }
+        self.mesh.events = events;
+        self.mesh.set_tier(self.agent.tier());
         if now.ms >= self.chores_ms {
             self.chores(now);
         }
         self.agent.advance(now);
-        self.send();
+        self.send(now);
         self.agent.deadline_ms().min(self.drain.due_ms())
     }
 
-    pub fn send(&mut self) {
+    pub fn send(&mut self, now: Now) {
         let sent_bytes = self.agent.sent_bytes();
         if sent_bytes - std::mem::replace(&mut self.sent_bytes, sent_bytes) >= WORTH_WARMING {
             self.sender.warm();
         }
-        for (place, link) in self.links.iter_mut().enumerate() {
-            let output = self.agent.output(place);
-            if !output.is_empty() {
-                link.send(&mut self.codec, &mut self.sender, output);
-                output.clear();
-            }
+        for link in &mut self.mesh.links {
+            let place = self.agent.link_to(link.id);
+            self.link_bytes += link.send(&mut self.codec, &mut self.sender, self.agent.output(place), now.ms);
         }
+    }
+
+    /// The connected coordinators that do not answer.
+    pub fn silent_links(&mut self) -> usize {
+        let places: Vec<usize> = self.mesh.links.iter().map(|link| self.agent.link_to(link.id)).collect();
+        places.into_iter().filter_map(|place| self.agent.silent_for_ms(place)).count()
     }
 
     fn chores(&mut self, now: Now) {
         self.chores_ms = now.ms + CHORES_MS;
-        for (place, link) in self.links.iter_mut().enumerate() {
-            if self.agent.silent_for_ms(place) > Some(LONGEST_SILENCE_MS) {
-                throttled!(warn, coordinator = link.address, "hanging up on a silent coordinator");
+        self.mesh.links.retain(|link| {
+            let place = self.agent.link_to(link.id);
+            let is_given_up = self.agent.silent_for_ms(place) > Some(LONGEST_SILENCE_MS);
+            if is_given_up {
+                throttled!(warn, coordinator = %link.name, "hanging up on a silent coordinator");
                 self.agent.link_down(now, place);
-                link.hang_up();
             }
-        }
+            !is_given_up
+        });
+        self.tier_file.save(self.agent.tier());
         if let Some(rules) = self.rules.as_mut().and_then(RulesFile::reload) {
             self.rules_rejected = rules.is_err();
             match rules.map(|rules| self.agent.set_rules(rules)) {

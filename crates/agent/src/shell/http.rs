@@ -49,6 +49,7 @@ pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_o
         ("rings", "Application processes that record through a ring."),
         ("coordinators_connected", "Coordinators with an open link."),
         ("coordinators_silent", "Connected coordinators that do not answer."),
+        ("coordinators_relayed", "Coordinators that this agent reaches only through another."),
         ("rules_rejected", "1 while the rules file has a mistake, and the rules before it are in force."),
     ]
     .map(|(name, help)| metrics.gauge(name, help));
@@ -65,8 +66,9 @@ pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_o
     ]
     .map(|(name, help)| metrics.counter(name, help));
     metrics.on_scrape(move || {
-        let host = lock(&shared);
-        let (agent, links, status) = (&host.agent, &host.links, host.agent.status());
+        let mut host = lock(&shared);
+        let silent_links = host.silent_links();
+        let (agent, mesh, status) = (&host.agent, &host.mesh, host.agent.status());
         for (class, counts) in Class::ALL.map(Class::name).into_iter().zip(status.ledger) {
             for (counter, total) in [(&fired, counts.fired), (&stored, counts.stored), (&merged, counts.merged)] {
                 Metrics::advance(&counter.with_label_values(&[class]), total);
@@ -82,8 +84,9 @@ pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_o
             status.pins,
             status.pinned_bytes,
             host.drain.rings() as u64,
-            links.iter().filter(|link| link.is_open()).count() as u64,
-            (0..links.len()).filter_map(|link| agent.silent_for_ms(link)).count() as u64,
+            mesh.links.len() as u64,
+            silent_links as u64,
+            mesh.relayed() as u64,
             host.rules_rejected.into(),
         ];
         gauges.iter().zip(levels).for_each(|(gauge, level)| gauge.set(level as i64));
@@ -92,8 +95,8 @@ pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_o
             agent.pins_given_up(),
             host.drain.bytes,
             agent.sent_bytes(),
-            links.iter().map(|link| link.sent_bytes).sum(),
-            links.iter().map(|link| link.received_bytes).sum(),
+            host.link_bytes,
+            mesh.received_bytes,
             otlp.accepted_spans.load(Ordering::Relaxed),
             otlp.rejected_spans.load(Ordering::Relaxed),
             otlp.refused_requests.load(Ordering::Relaxed),

@@ -1,18 +1,19 @@
-//! One coordinator's connection. It is polled by the agent's loop, so a frame crosses no task or channel.
+//! An open connection to a coordinator. It is polled by the agent's loop, so a frame crosses no task or channel.
 
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
-use backtrail_node::{Backoff, Role, Security, Stream};
+use backtrail_model::{HostId, Text};
+use backtrail_node::Stream;
 use backtrail_wire::frame::Codec;
-use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::link::{HEARTBEAT_MS, ToAgent, ToCoordinator};
 use backtrail_wire::uplink::{Sender, Shared};
-use futures::FutureExt;
-use futures::future::BoxFuture;
 use tokio::io::AsyncWrite;
 use tokio_util::io::poll_read_buf;
+
+use super::dial::{Greeted, Way};
+use crate::core::SILENT_AFTER_MS;
 
 const READ_BYTES: usize = 8 << 10;
 /// A link takes no more of one turn than this.
@@ -22,115 +23,92 @@ const MOST_UNSENT: usize = 128 << 20;
 /// A larger buffer is freed once it is empty.
 const KEPT_BYTES: usize = 256 << 10;
 
-pub enum Event {
-    Up,
-    Message(ToAgent),
-    /// The connection has ended, or could not be made.
-    Down(io::Error),
-}
-
-enum State {
-    Dialling(BoxFuture<'static, io::Result<Stream>>),
-    Open(Connection),
-}
-
-struct Connection {
+pub struct Link {
+    pub id: HostId,
+    pub name: Text,
+    pub way: Way,
+    pub opened_ms: u64,
+    /// The coordinator has accepted this agent.
+    pub is_welcome: bool,
+    /// When the coordinator last showed that it hears this agent, and when it was asked to show it again.
+    ponged_ms: u64,
+    pinged_ms: Option<u64>,
     stream: Stream,
     shared: Shared,
     received: Vec<u8>,
     unsent: Vec<u8>,
     /// The start of `unsent` that has been written.
     written: usize,
-    flushed: bool,
-}
-
-pub struct Link {
-    pub address: String,
-    security: Security,
-    backoff: Backoff,
-    state: State,
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-}
-
-fn dial(security: &Security, address: &str, delay: Duration) -> State {
-    let (security, address) = (security.clone(), address.to_owned());
-    State::Dialling(Box::pin(async move {
-        tokio::time::sleep(delay).await;
-        security.connect(&address, Role::Coordinator).await
-    }))
+    pub flushed: bool,
 }
 
 impl Link {
-    pub fn new(address: &str, security: &Security) -> Self {
+    pub fn new(Greeted { stream, identity }: Greeted, way: Way, now_ms: u64) -> Self {
         Self {
-            address: address.to_owned(),
-            security: security.clone(),
-            backoff: Backoff::new(Duration::from_millis(100), Duration::from_secs(1)),
-            state: dial(security, address, Duration::ZERO),
-            sent_bytes: 0,
-            received_bytes: 0,
+            id: identity.id(),
+            name: identity.name,
+            way,
+            opened_ms: now_ms,
+            is_welcome: false,
+            ponged_ms: now_ms,
+            pinged_ms: None,
+            stream,
+            shared: Shared::default(),
+            received: Vec::new(),
+            unsent: Vec::new(),
+            written: 0,
+            flushed: true,
         }
     }
 
-    pub fn is_open(&self) -> bool {
-        matches!(self.state, State::Open(_))
+    /// Whether bytes have stopped getting through, in either direction.
+    pub fn is_stalled(&self, now_ms: u64) -> bool {
+        self.pinged_ms.is_some_and(|pinged_ms| now_ms >= pinged_ms + SILENT_AFTER_MS)
     }
 
-    pub fn is_flushed(&self) -> bool {
-        !matches!(self.state, State::Open(Connection { flushed: false, .. }))
-    }
-
-    /// Drops the connection and dials again after a while.
-    pub fn hang_up(&mut self) {
-        self.state = dial(&self.security, &self.address, self.backoff.next_delay());
-    }
-
-    /// The messages go out with the next [`Link::poll`].
-    pub fn send(&mut self, codec: &mut Codec, sender: &mut Sender, messages: &mut Vec<ToCoordinator>) {
-        if let State::Open(connection) = &mut self.state {
-            let before = connection.unsent.len();
-            sender.encode(codec, &mut connection.shared, messages, &mut connection.unsent);
-            connection.flushed = false;
-            self.sent_bytes += (connection.unsent.len() - before) as u64;
+    /// Takes the messages, and a ping if one is due, for the next [`Link::poll`] to write. Returns their size.
+    pub fn send(
+        &mut self,
+        codec: &mut Codec,
+        sender: &mut Sender,
+        messages: &mut Vec<ToCoordinator>,
+        now_ms: u64,
+    ) -> u64 {
+        if self.pinged_ms.is_none() && now_ms >= self.ponged_ms + HEARTBEAT_MS {
+            self.pinged_ms = Some(now_ms);
+            messages.push(ToCoordinator::Ping);
         }
+        let before = self.unsent.len();
+        if !messages.is_empty() {
+            sender.encode(codec, &mut self.shared, messages, &mut self.unsent);
+            self.flushed = false;
+        }
+        (self.unsent.len() - before) as u64
     }
 
-    /// Does what it can without waiting, and passes on what happened.
-    pub fn poll(&mut self, context: &mut Context<'_>, codec: &mut Codec, mut each: impl FnMut(Event)) {
-        let error = match &mut self.state {
-            State::Dialling(dialling) => match dialling.poll_unpin(context) {
-                Poll::Pending => return,
-                Poll::Ready(Err(error)) => error,
-                Poll::Ready(Ok(stream)) => {
-                    let (shared, received, unsent) = Default::default();
-                    self.state =
-                        State::Open(Connection { stream, shared, received, unsent, written: 0, flushed: true });
-                    return each(Event::Up);
-                }
-            },
-            State::Open(connection) => {
-                let heard = |message| {
-                    // Only a coordinator that works with this agent earns a quick redial.
-                    if !matches!(message, ToAgent::Rejected(_)) {
-                        self.backoff.reset();
-                    }
-                    each(Event::Message(message));
-                };
-                // What a coordinator sent before it closed still counts.
-                let written = connection.write(context);
-                match connection.read(context, codec, &mut self.received_bytes, heard).and(written) {
-                    Ok(()) => return,
-                    Err(error) => error,
-                }
-            }
-        };
-        self.hang_up();
-        each(Event::Down(error));
+    /// Writes and reads what it can without waiting, and adds the bytes read to `total`. An error ends the link.
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        codec: &mut Codec,
+        total: &mut u64,
+        now_ms: u64,
+        mut each: impl FnMut(ToAgent),
+    ) -> io::Result<()> {
+        let (written, mut is_welcome, mut has_pong) = (self.write(context), false, false);
+        // What a coordinator sent before it closed still counts.
+        let read = self.read(context, codec, total, |message| {
+            is_welcome |= matches!(message, ToAgent::Welcome);
+            has_pong |= matches!(message, ToAgent::Pong);
+            each(message);
+        });
+        self.is_welcome |= is_welcome;
+        if has_pong {
+            (self.ponged_ms, self.pinged_ms) = (now_ms, None);
+        }
+        read.and(written)
     }
-}
 
-impl Connection {
     fn write(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         if self.flushed {
             return Ok(());

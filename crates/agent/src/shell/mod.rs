@@ -1,15 +1,18 @@
 //! The agent's I/O: rings, links, OTLP and HTTP around one [`Agent`], on one thread.
 
 mod alarm;
+mod dial;
 mod drain;
 mod host;
 mod http;
 mod link;
+mod mesh;
 mod pace;
 mod pool_file;
 mod rules_file;
 mod spool;
 mod spools;
+mod tier_file;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -19,15 +22,17 @@ use std::time::{Duration, Instant};
 
 use alarm::Alarm;
 use anyhow::{Context, ensure};
-use backtrail_model::{Epoch, HostId};
+use backtrail_model::Epoch;
 use backtrail_node::{Node, Role};
 use backtrail_otlp::Intake;
 use drain::Drain;
 use host::Host;
-use link::Link;
+use mesh::Mesh;
 use pace::Pace;
 use rules_file::RulesFile;
 use rustix::time::{ClockId, clock_gettime};
+use tier_file::TierFile;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -54,6 +59,7 @@ fn now() -> Now {
 /// Runs an agent until `shutdown`, or until it is told to leave the fleet. The pool stays for the next one.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let node = Node::new(&config.node, Role::Agent)?;
+    let mut power_off = signal(SignalKind::user_defined1()).context("cannot listen for SIGUSR1")?;
     let host = open(&config, &node).await?;
     let crumb = host.agent.crumb();
     let shared = Arc::new(Mutex::new(host));
@@ -72,24 +78,23 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         Turns { shared: &shared, exports, alarm, pace: Pace::default(), rest_until_ms: 0, has_exports: false };
     let all_links_ms = now().ms + ALL_LINKS_MS;
     let serving = turns.until(|host, now| {
-        let open = host.links.iter().filter(|link| link.is_open()).count();
-        node.set_ready(open == host.links.len() || open > 0 && now.ms >= all_links_ms);
+        let has_link = host.mesh.links.iter().any(|link| link.is_welcome);
+        node.set_ready(has_link && (host.mesh.is_whole() || now.ms >= all_links_ms));
         false
     });
-    tokio::select! {
+    let stop = tokio::select! {
         biased;
-        () = serving => {}
-        () = pin!(shutdown.cancelled()) => {}
-        () = pin!(leave.cancelled()) => {}
-    }
+        _ = power_off.recv() => Stop::PowerOff,
+        () = pin!(leave.cancelled()) => Stop::Leave,
+        () = pin!(shutdown.cancelled()) => if config.leave_on_stop { Stop::Leave } else { Stop::Restart },
+        () = serving => unreachable!("it serves until it is stopped"),
+    };
     node.set_ready(false);
-    if leave.is_cancelled() || config.leave_on_stop {
-        turns.leave().await;
-    }
+    turns.stop(stop).await;
     let flushed = poll_fn(|context| {
         let mut host = lock(&shared);
-        host.poll_links(context);
-        if host.links.iter().all(Link::is_flushed) { Poll::Ready(()) } else { Poll::Pending }
+        host.poll_links(context, now());
+        if host.mesh.is_flushed() { Poll::Ready(()) } else { Poll::Pending }
     });
     // Whatever does not get out in time, the next agent offers again.
     let _ = tokio::time::timeout(LAST_WRITES, flushed).await;
@@ -100,12 +105,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
 }
 
 async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
-    let coordinators = &config.coordinators;
-    ensure!((1..=1024).contains(&coordinators.len()), "--coordinators needs 1 to 1024 addresses");
-    for (place, address) in coordinators.iter().enumerate() {
-        ensure!(!coordinators[..place].contains(address), "--coordinators names {address} twice");
-        node.security.check_dialable(address).context("--coordinators")?;
-    }
+    let seeds = &config.coordinators;
+    ensure!((1..=1024).contains(&seeds.len()), "--coordinators needs 1 to 1024 addresses");
+    seeds.iter().try_for_each(|address| node.security.check_dialable(address)).context("--coordinators")?;
     let mut rules_file = config.rules.clone().map(RulesFile::new);
     let rules = rules_file.as_mut().and_then(RulesFile::reload).transpose()?;
     let in_data_dir = || format!("--data-dir {}", config.data_dir.display());
@@ -115,7 +117,7 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
         name: node.name.as_str().into(),
         addresses: config.addresses.iter().map(Into::into).collect(),
         key: node.cluster_key,
-        coordinators: coordinators.iter().map(|address| HostId::of(address)).collect(),
+        coordinators: Vec::new(),
         horizon_ms: config.horizon.as_millis() as u64,
         fresh_epoch: Epoch(rand::random()),
         boot: xxhash_rust::xxh3::xxh3_64(&boot),
@@ -128,8 +130,30 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     }
     rules.into_iter().for_each(|rules| agent.set_rules(rules));
     let drain = Drain::open(&config.data_dir, &node.name, &mut agent, now()).with_context(in_data_dir)?;
-    let links = coordinators.iter().map(|address| Link::new(address, &node.security)).collect();
-    Ok(Host::new(agent, drain, links, rules_file))
+    Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), TierFile::open(&config.data_dir, seeds), rules_file))
+}
+
+/// Why the agent stops.
+#[derive(Clone, Copy)]
+enum Stop {
+    /// It was told that the host is gone for good.
+    Leave,
+    /// The machine is shutting down, and takes the pool with it.
+    PowerOff,
+    /// It was told nothing, so another agent may follow.
+    Restart,
+}
+
+impl Stop {
+    /// Whether the host may leave the roster. No coordinator asks a host that has left, so it must not while an
+    /// application could still record.
+    fn may_leave(self, host: &Host) -> bool {
+        match self {
+            Self::Leave => true,
+            Self::PowerOff => host.drain.rings() == 0,
+            Self::Restart => host.drain.rings() == 0 && host.agent.is_unused(),
+        }
+    }
 }
 
 /// The loop: a turn for each frame, export and deadline.
@@ -184,7 +208,7 @@ impl Turns<'_> {
             self.alarm.wake_at(context, self.rest_until_ms.min(drain.due_ms()));
             return Poll::Pending;
         }
-        if host.poll_links(context) | std::mem::take(&mut self.has_exports) || now.ms >= next_ms {
+        if host.poll_links(context, now) | std::mem::take(&mut self.has_exports) || now.ms >= next_ms {
             return Poll::Ready(());
         }
         self.alarm.wake_at(context, next_ms);
@@ -202,9 +226,9 @@ impl Turns<'_> {
         if is_done(&mut host, now) {
             return None;
         }
-        Some(if host.poll_links(context) || next_ms <= now.ms {
+        Some(if host.poll_links(context, now) || next_ms <= now.ms {
             (0, 0)
-        } else if host.links.iter().all(Link::is_flushed) && !host.agent.is_streaming() {
+        } else if host.mesh.is_flushed() && !host.agent.is_streaming() {
             (next_ms, self.pace.rest_ms(now.ms))
         } else {
             (next_ms, 0)
@@ -229,21 +253,26 @@ impl Turns<'_> {
         }
     }
 
-    /// Serves until nothing is pinned, and then deregisters.
-    async fn leave(&mut self) {
+    /// If the host is leaving, serves until its applications have exited and nothing is pinned, and then deregisters.
+    async fn stop(&mut self, stop: Stop) {
         let give_up_ms = now().ms + LEAVING_MS;
         self.until(|host, now| {
             host.drain.run(&mut host.agent, now);
-            host.agent.counts().pins == 0 || now.ms >= give_up_ms
+            let may_leave = stop.may_leave(host);
+            let stays = matches!(stop, Stop::Restart) && !may_leave;
+            stays || may_leave && host.agent.counts().pins == 0 || now.ms >= give_up_ms
         })
         .await;
         let mut host = lock(self.shared);
+        if !stop.may_leave(&host) {
+            return tracing::info!("applications use this agent, so the host stays registered");
+        }
         let pending: u64 = host.agent.counts().ledger.iter().map(|counts| counts.pending()).sum();
         if pending > 0 {
             return tracing::warn!(pending, "triggers are still pending, so the host stays registered");
         }
         host.agent.goodbye(now());
-        host.send();
+        host.send(now());
         tracing::info!("the host has left the fleet");
     }
 }

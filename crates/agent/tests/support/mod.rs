@@ -8,8 +8,9 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use backtrail_model::tier::Identity;
 use backtrail_model::{Fingerprint, Ticket, TraceId, Trigger};
-use backtrail_wire::frame::Codec;
+use backtrail_wire::frame::{Codec, HEADER_LEN};
 use backtrail_wire::link::{OfferReason, Outcome, RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::uplink::{Received, Receiver};
 use clap::Parser;
@@ -136,6 +137,10 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
     let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
     let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>)>::new();
     let mut receiver = Receiver::default();
+    let mut greeting = Vec::new();
+    socket.read_exact(&mut [0; HEADER_LEN + 1])?;
+    codec.encode(&[Identity::default()], false, &mut greeting);
+    socket.write_all(&greeting)?;
     let (mut tickets, mut replies) = (0, vec![ToAgent::Welcome]);
     let (started, mut round) = (Instant::now(), 0);
     loop {

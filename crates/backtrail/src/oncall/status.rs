@@ -38,6 +38,8 @@ struct Cluster {
 #[derive(Deserialize)]
 struct Coordinator {
     name: String,
+    #[serde(default)]
+    weight: u8,
 }
 
 #[derive(Deserialize)]
@@ -153,7 +155,9 @@ fn nodes(cluster: &Cluster) -> String {
         lines += &format!("WARNING: {replicas} missing, {groups} unable to store\n");
     }
     lines.extend(cluster.stores.iter().map(|store| store.warnings(cluster)));
-    let coordinators: Vec<_> = cluster.coordinators.iter().map(|coordinator| harmless(&coordinator.name)).collect();
+    let weighed =
+        |coordinator: &Coordinator| format!("{} (weight {})", harmless(&coordinator.name), coordinator.weight);
+    let coordinators: Vec<_> = cluster.coordinators.iter().map(weighed).collect();
     let names = if coordinators.is_empty() { "NONE, so nothing is collected".into() } else { coordinators.join(", ") };
     let down = cluster.down_coordinators.iter().map(|coordinator| format!("; {} is DOWN", harmless(&coordinator.name)));
     format!("{lines}\nCoordinators: {names}{}\n", down.collect::<String>())
@@ -225,6 +229,6 @@ fn left_out(total: usize, most: usize) -> String {
 #[test]
 fn a_coordinator_that_stopped_calling_is_named() {
     let store = json!({"address": "a", "up": true, "standing": "", "replicas": 1, "leads": 1, "waiting": 0});
-    let cluster = json!({"stores": [store], "coordinators": [{"name": "c0"}], "down_coordinators": [{"name": "c1"}]});
-    assert!(nodes(&Cluster::deserialize(&cluster).unwrap()).ends_with("Coordinators: c0; c1 is DOWN\n"));
+    let cluster = json!({"stores": [store], "coordinators": [{"name": "c0", "weight": 35}], "down_coordinators": [{"name": "c1"}]});
+    assert!(nodes(&Cluster::deserialize(&cluster).unwrap()).ends_with("Coordinators: c0 (weight 35); c1 is DOWN\n"));
 }

@@ -107,7 +107,8 @@ impl<'a> Planner<'a> {
 
     fn coordinator(&mut self, index: u16) -> anyhow::Result<Entry> {
         let (listen, http) = (self.ports.next()?, self.ports.next()?);
-        let flags: [(_, &dyn Display); _] = [("--listen", &listen), ("--stores", &list(&self.identity.stores))];
+        let flags: [(_, &dyn Display); _] =
+            [("--listen", &listen), ("--advertise", &listen), ("--stores", &list(&self.identity.stores))];
         let node = self.node(Role::Coordinator, format!("coordinator-{index}"), http, &flags);
         Ok(Entry { listen: Some(listen.to_string()), ..node })
     }

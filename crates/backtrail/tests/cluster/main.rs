@@ -6,3 +6,4 @@ mod ledger;
 mod local;
 mod oncall;
 mod support;
+mod tier;

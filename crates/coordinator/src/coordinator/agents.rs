@@ -53,6 +53,10 @@ impl Coordinator {
                 (ToCoordinator::Hello(hello), Some(link), _) => {
                     let Common { settings, fleet, rounds, now, .. } = &mut self.common;
                     let new = self.links.hello(link, *hello, settings.cluster_key, (fleet, rounds), *now);
+                    let has_tier = self.tier.version > 0;
+                    new.filter(|_| has_tier)
+                        .into_iter()
+                        .for_each(|new| fleet.send(new, ToAgent::Tier(self.tier.clone())));
                     new.filter(|_| self.is_draining).into_iter().for_each(|new| fleet.send(new, ToAgent::Draining));
                     host = self.links.host(link);
                 }

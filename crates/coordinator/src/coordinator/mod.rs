@@ -1,17 +1,21 @@
 //! The coordinator's decisions, as a state machine with no I/O and no clock.
 
 mod agents;
+mod delay;
 mod report;
 mod tick;
 mod turns;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_model::TraceId;
+use backtrail_model::tier::Tier;
 use backtrail_rules::Merger;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
 
+use self::delay::Delay;
 use self::report::Report;
 use crate::admission::Limit;
 use crate::fleet::{Absences, LinkAction, Links};
@@ -37,6 +41,10 @@ pub struct Coordinator {
     limit: Limit,
     /// How long this period's commits have taken.
     commits: Vec<Time>,
+    delay: Delay,
+    tier: Arc<Tier>,
+    /// Its own, in that table.
+    weight: u8,
     absences: Absences,
     report: Report,
     merger: Merger,
@@ -62,6 +70,9 @@ impl Coordinator {
             is_sharing: false,
             links: Links::default(),
             commits: Vec::new(),
+            delay: Delay::default(),
+            tier: Arc::default(),
+            weight: 0,
             absences: Absences::default(),
             report: Report::default(),
             to_store: Vec::new(),
@@ -82,8 +93,15 @@ impl Coordinator {
             is_shedding: self.common.now - self.refused_at < SILENCE,
             round_trip_us: self.limit.round_trip() as u64,
             commit_us: self.limit.commit() as u64,
+            delay_us: self.delay.expected() as u64,
+            weight: self.weight.into(),
             ..self.stats
         }
+    }
+
+    /// The newest table of coordinators that it has.
+    pub fn tier(&self) -> &Arc<Tier> {
+        &self.tier
     }
 
     /// Why the trace is not stored yet, if this coordinator is collecting it.
@@ -124,7 +142,11 @@ impl Coordinator {
         self.parts[part].input.replies.push(reply);
     }
 
-    fn handle_synced(&mut self, Synced { unix_ms, roster, manual }: Synced) {
+    fn handle_synced(&mut self, Synced { unix_ms, roster, manual, tier }: Synced) {
+        if tier.version > self.tier.version {
+            self.common.fleet.broadcast(&ToAgent::Tier(tier.clone()));
+            (self.weight, self.tier) = (tier.weight(self.common.settings.identity.id()), tier);
+        }
         let Common { fleet, store_clock, now, .. } = &mut self.common;
         store_clock.note_pong(self.report.sent_at(), unix_ms, *now);
         if let Some((version, roster)) = roster {

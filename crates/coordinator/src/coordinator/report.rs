@@ -1,10 +1,12 @@
 //! What the coordinator passes on to the store about the fleet, one sync at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use backtrail_model::tier::Tier;
 use backtrail_model::{Epoch, HostId, Refusal, Threshold, TriggerId};
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Sync};
+use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Sync, Vitals};
 
 use crate::fleet::Fleet;
 use crate::time::{Time, millis};
@@ -65,6 +67,8 @@ impl Report {
     pub(crate) fn tick(
         &mut self,
         common: &Common,
+        delay: Time,
+        tier: &Arc<Tier>,
         thresholds: impl FnOnce() -> Vec<Threshold>,
     ) -> Option<StoreRequest> {
         if self.is_in_flight || common.now < self.next_at {
@@ -98,8 +102,11 @@ impl Report {
             self.uncounted.push((*host, *epoch, open.refusals_made));
             self.refusals.extend(open.refused.iter().map(|refused| refused.on(*host)));
         }
+        let hosts = fleet.iter().filter(|(_, host)| host.link.is_some() && !fleet.is_silent(host, common.now)).count();
+        let identity = common.settings.identity.clone();
+        let vitals = Vitals { identity, hosts: hosts as u32, delay_ms: (delay / 1000) as u32, tier: tier.clone() };
         Some(StoreRequest::Sync(Box::new(Sync {
-            coordinator: common.settings.name.clone(),
+            coordinator: common.settings.identity.name.clone(),
             roster_version: common.fleet.roster_version,
             registered: unregistered.map(|host| host.info.clone()).collect(),
             departed: std::mem::take(&mut self.departed),
@@ -107,6 +114,7 @@ impl Report {
             refusals: std::mem::take(&mut self.refusals),
             manual_outcomes: std::mem::take(&mut self.manual_outcomes),
             thresholds,
+            vitals,
         })))
     }
 

@@ -36,7 +36,9 @@ impl Coordinator {
             self.swept_at = now;
             self.sweep_hosts();
         }
-        let sync = self.report.tick(&self.common, || self.merger.thresholds(now as u64 / 1000));
+        let sync = self
+            .report
+            .tick(&self.common, self.delay.expected(), &self.tier, || self.merger.thresholds(now as u64 / 1000));
         self.to_store.extend(sync);
         let is_hurried = self.is_hurried();
         self.links.flush(&mut self.common.fleet, is_hurried, now);
@@ -52,6 +54,7 @@ impl Coordinator {
             is_blocked: blocked.fold(false, |any, one| any | one),
         };
         self.commits.clear();
+        self.delay.note(&load, &self.stats, *now);
         self.limit.end_period(load);
         rounds.trim(fleet, *now);
         let has_new_links = std::mem::take(&mut self.links.has_news);

@@ -4,6 +4,7 @@ use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use backtrail_model::TraceId;
+use backtrail_model::tier::Tier;
 use backtrail_node::Node;
 use backtrail_store::StoreClient;
 use backtrail_wire::store::StoreReply;
@@ -42,6 +43,8 @@ pub(super) struct Inbox {
     arrival: Condvar,
     /// When the core last took its input.
     emptied_at: Mutex<Option<Instant>>,
+    /// The core's table of coordinators, for the lanes to read.
+    tier: Mutex<Arc<Tier>>,
 }
 
 impl Inbox {
@@ -56,6 +59,10 @@ impl Inbox {
     /// Whether the core is at work, however far behind.
     pub(super) fn is_attended(&self) -> bool {
         self.emptied_at.lock().unwrap_or_else(PoisonError::into_inner).is_some_and(|at| at.elapsed() < STUCK_AFTER)
+    }
+
+    pub(super) fn tier(&self) -> Arc<Tier> {
+        Arc::clone(&self.tier.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     fn swap(&self, events: &mut Vec<Event>, wait: bool) {
@@ -151,6 +158,7 @@ impl Driver {
     }
 
     fn send(&mut self) {
+        self.inbox.tier.lock().unwrap_or_else(PoisonError::into_inner).clone_from(self.core.tier());
         self.core.poll_store().for_each(|request| self.store.send(request));
         self.lanes.act(self.core.poll_links().inspect(|(link, action)| {
             if *action == LinkAction::Close {

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local, unconstrained, yield_now};
 
+use super::door::Door;
 use super::driver::{Event, Inbox};
 use super::link::{Link, Traffic, hand_over};
 use super::strain::Strain;
@@ -36,6 +37,7 @@ impl Lanes {
     pub(super) fn start(
         count: usize,
         inbox: &Arc<Inbox>,
+        door: &Door,
         traffic: &Traffic,
         strain: &mut Strain,
     ) -> std::io::Result<Self> {
@@ -50,8 +52,9 @@ impl Lanes {
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().on_thread_park(rest).on_thread_unpark(move || ended.end()).build()?;
             let ((sender, orders), inbox, traffic) = (mpsc::unbounded_channel(), Arc::clone(inbox), traffic.clone());
+            let door = door.clone();
             let run = move || {
-                let lane = Rc::new(Lane { links: RefCell::default(), inbox, traffic });
+                let lane = Rc::new(Lane { links: RefCell::default(), inbox, door, traffic });
                 LocalSet::new().block_on(&runtime, lane.run(orders));
             };
             std::thread::Builder::new().name("links".into()).spawn(run).map(|_| sender)
@@ -84,6 +87,7 @@ impl Lanes {
 struct Lane {
     links: RefCell<HashMap<LinkId, Rc<RefCell<Link>>>>,
     inbox: Arc<Inbox>,
+    door: Door,
     traffic: Traffic,
 }
 
@@ -110,7 +114,7 @@ impl Lane {
                 if let Some(ToAgent::Rejected(reason)) = messages.first() {
                     throttled!(warn, %reason, "rejected an agent");
                 }
-                link.borrow_mut().send(&messages);
+                link.borrow_mut().send(messages);
             }
             LinkAction::Close => link.borrow_mut().close(Ok(())),
         }
@@ -119,6 +123,10 @@ impl Lane {
     async fn serve(self: Rc<Self>, id: LinkId, incoming: Incoming) {
         let Ok((stream, peer)) = incoming.handshake_here().await else { return };
         let address = peer.address;
+        let admitted = self.door.admit(stream).await.inspect_err(|error| {
+            throttled!(warn, %address, error = %format!("{error:#}"), "turned an agent's connection away");
+        });
+        let Ok(Some(stream)) = admitted else { return };
         let link = Rc::new(RefCell::new(Link::new(id, stream, peer, self.traffic.clone())));
         self.links.borrow_mut().insert(id, Rc::clone(&link));
         self.inbox.push(Event::Opened(id));

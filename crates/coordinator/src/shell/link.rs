@@ -5,12 +5,13 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail};
 use backtrail_node::prometheus::IntCounter;
 use backtrail_node::{Metrics, Peer, Stream};
 use backtrail_wire::frame::Codec;
-use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::link::{HEARTBEAT_MS, ToAgent, ToCoordinator};
 use backtrail_wire::uplink::{Received, Receiver};
 use tokio::io::AsyncWrite;
 use tokio_util::io::poll_read_buf;
@@ -83,6 +84,9 @@ pub(super) struct Link {
     partial: Vec<u8>,
     unsent: Vec<u8>,
     is_flushed: bool,
+    /// Bytes have come since the last `Pong`, which was sent then.
+    owes_pong: bool,
+    ponged_at: Instant,
     /// Why it is to end, once that is decided.
     end: Option<io::Result<()>>,
     /// Of the task that serves it.
@@ -93,7 +97,22 @@ impl Link {
     pub(super) fn new(id: LinkId, stream: Stream, peer: Peer, traffic: Traffic) -> Self {
         let (receiver, intake, partial, unsent) = Default::default();
         let waker = Waker::noop().clone();
-        Self { id, stream, peer, traffic, receiver, intake, partial, unsent, is_flushed: true, end: None, waker }
+        let (is_flushed, owes_pong, ponged_at, end) = (true, false, Instant::now(), None);
+        Self {
+            id,
+            stream,
+            peer,
+            traffic,
+            receiver,
+            intake,
+            partial,
+            unsent,
+            is_flushed,
+            owes_pong,
+            ponged_at,
+            end,
+            waker,
+        }
     }
 
     /// Reads, and finishes the writes that had to wait, until the link ends.
@@ -101,12 +120,16 @@ impl Link {
         poll_fn(|context| link.borrow_mut().poll(context, inbox)).await
     }
 
-    /// Writes at once what the socket will take.
-    pub(super) fn send(&mut self, messages: &[ToAgent]) {
+    /// Writes at once what the socket will take. An owed `Pong` rides along, so that a busy link needs no pings.
+    pub(super) fn send(&mut self, mut messages: Vec<ToAgent>) {
+        if std::mem::take(&mut self.owes_pong) {
+            self.ponged_at = Instant::now();
+            messages.push(ToAgent::Pong);
+        }
         let waker = std::mem::replace(&mut self.waker, Waker::noop().clone());
         let written = SCRATCH.with_borrow_mut(|Scratch { codec, bytes, .. }| {
             bytes.clear();
-            codec.encode(messages, false, bytes);
+            codec.encode(&messages, false, bytes);
             self.traffic.sent.inc_by(bytes.len() as u64);
             self.write(&mut Context::from_waker(&waker), bytes)
         });
@@ -147,20 +170,23 @@ impl Link {
         if let Some(end) = self.end.take() {
             return Poll::Ready(end.context("writing"));
         }
-        let (owes_pong, read) = SCRATCH.with_borrow_mut(|scratch| {
+        let (is_pinged, read) = SCRATCH.with_borrow_mut(|scratch| {
             scratch.bytes.clear();
             move_bytes(&mut self.partial, &mut scratch.bytes);
             let before = scratch.bytes.len();
             let read = self.read(context, &mut scratch.bytes, before + MOST_READ_AT_ONCE);
             self.traffic.received.inc_by((scratch.bytes.len() - before) as u64);
             // Part of a large frame shows that the host is alive, too.
-            let owes_pong = scratch.bytes.len() > before && self.pass_on(scratch, inbox)?;
+            let has_read = scratch.bytes.len() > before;
+            self.owes_pong |= has_read && inbox.is_attended();
+            let is_pinged = has_read && self.pass_on(scratch, inbox)?;
             move_bytes(&mut scratch.bytes, &mut self.partial);
             scratch.bytes.shrink_to(KEEP_BYTES);
-            anyhow::Ok((owes_pong, read))
+            anyhow::Ok((is_pinged, read))
         })?;
-        if owes_pong {
-            self.send(&[ToAgent::Pong]);
+        // A ping may be stuck behind the bytes of a slow host, whose link is sound all the same.
+        if is_pinged || self.owes_pong && self.ponged_at.elapsed() >= Duration::from_millis(HEARTBEAT_MS) {
+            self.send(Vec::new());
         }
         read.map(|ended| ended.context("reading"))
     }
@@ -189,7 +215,7 @@ impl Link {
         bytes.drain(..used);
         received.messages.iter().try_for_each(|(message, _)| self.check_name(message))?;
         let ping = received.messages.iter().position(|(message, _)| matches!(message, ToCoordinator::Ping));
-        let ping = ping.filter(|_| inbox.is_attended()).map(|place| received.messages.remove(place));
+        let ping = ping.filter(|_| self.owes_pong).map(|place| received.messages.remove(place));
         self.intake.digest(self.id, received, inbound)?;
         if inbound.is_full() {
             push(inbound, inbox);

@@ -21,7 +21,7 @@ const COUNTERS: [(&str, &str, Reading); 8] = [
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 9] = [
+const GAUGES: [(&str, &str, Reading); 11] = [
     ("traces", "Traces being collected, or waiting their turn.", |stats| stats.traces),
     ("backlog", "Traces that wait their turn, pinned on their hosts.", |stats| stats.backlog),
     ("held_bytes", "Span bytes that the store has not acknowledged.", |stats| stats.held_bytes),
@@ -30,6 +30,10 @@ const GAUGES: [(&str, &str, Reading); 9] = [
         stats.round_trip_us
     }),
     ("commit_microseconds", "The median time that the store takes to commit.", |stats| stats.commit_us),
+    ("delay_microseconds", "How long a new trace would take to be stored.", |stats| stats.delay_us),
+    ("weight", "Its share of new traces, from 0 to 100. It falls while its delay exceeds its peers'.", |stats| {
+        stats.weight
+    }),
     ("in_hand_bytes", "The work in hand, in span bytes.", |stats| stats.in_hand_bytes),
     ("limit_bytes", "The limit on the work in hand, past which traces wait.", |stats| stats.limit_bytes),
     ("shedding", "1 while new traces are being refused for overload.", |stats| stats.is_shedding.into()),

@@ -1,6 +1,7 @@
 //! The coordinator as a process. Lanes read, decompress and split pieces, the core decides, and the store's
 //! client packs and sends on the runtime's threads.
 
+mod door;
 mod driver;
 mod http;
 mod lanes;
@@ -8,16 +9,18 @@ mod link;
 mod metrics;
 mod strain;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use backtrail_model::tier::Identity;
 use backtrail_node::{Node, NodeConfig, Role, parse};
 use backtrail_rules::MergerConfig;
 use backtrail_store::StoreClient;
 use tokio_util::sync::CancellationToken;
 
+use self::door::Door;
 use self::driver::{Driver, Event, Inbox};
 use self::lanes::Lanes;
 use self::strain::Strain;
@@ -31,6 +34,10 @@ pub struct Config {
     /// Where agents connect.
     #[arg(long, env = "BACKTRAIL_LISTEN", default_value = "127.0.0.1:7420", value_parser = parse::listen_address)]
     pub listen: SocketAddr,
+    /// The address at which agents and other coordinators reach this one. The default is --listen, with this machine's
+    /// address on the way to the store nodes in place of 0.0.0.0.
+    #[arg(long, env = "BACKTRAIL_ADVERTISE", value_name = "HOST:PORT", value_parser = parse::peer_address)]
+    pub advertise: Option<String>,
     /// The store nodes, as host:port.
     #[arg(long, env = "BACKTRAIL_STORES", default_value = "127.0.0.1:7430", value_delimiter = ',', value_parser = parse::peer_address)]
     pub stores: Vec<String>,
@@ -66,19 +73,46 @@ impl Config {
     }
 }
 
+async fn advertised(config: &Config, bound: SocketAddr) -> anyhow::Result<String> {
+    if let Some(address) = &config.advertise {
+        return Ok(address.clone());
+    } else if !bound.ip().is_unspecified() {
+        return Ok(bound.to_string());
+    }
+    for store in &config.stores {
+        if let Ok(ip) = address_towards(store, bound.ip()).await {
+            return Ok(SocketAddr::new(ip, bound.port()).to_string());
+        }
+    }
+    anyhow::bail!(
+        "--listen {bound} does not say where agents reach this node, and no store has a route: give --advertise"
+    )
+}
+
+/// Connecting a UDP socket sends nothing, and has the kernel choose the source address.
+async fn address_towards(peer: &str, any: IpAddr) -> std::io::Result<IpAddr> {
+    let socket = tokio::net::UdpSocket::bind((any, 0)).await?;
+    socket.connect(peer).await?;
+    Ok(socket.local_addr()?.ip().to_canonical())
+}
+
 /// Runs until `shutdown`, then finishes the traces in progress.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let node = Node::new(&config.node, Role::Coordinator)?;
     config.stores.iter().try_for_each(|address| node.security.check_dialable(address))?;
     let listener = node.security.listen(config.listen, &[Role::Agent])?;
+    let address = advertised(&config, listener.address()).await?;
+    node.security.check_dialable(&address).context("--advertise")?;
+    let identity = Identity { name: node.name.as_str().into(), address: address.into() };
     let stopped = CancellationToken::new();
     let (store, mut replies) = StoreClient::start(&config.stores, &node);
     let inbox = Arc::new(Inbox::default());
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
-    let lanes = Lanes::start(config.worker_threads(), &inbox, &link::Traffic::new(&node.metrics), &mut strain)?;
+    let (door, traffic) = (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics));
+    let lanes = Lanes::start(config.worker_threads(), &inbox, &door, &traffic, &mut strain)?;
     let mut core = Coordinator::new(Settings {
-        name: node.name.as_str().into(),
+        identity,
         cluster_key: node.cluster_key,
         sealer: rand::random(),
         memory: config.memory,

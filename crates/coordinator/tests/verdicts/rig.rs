@@ -414,6 +414,7 @@ impl Rig {
                     unix_ms: self.now_ms,
                     roster,
                     manual: self.manual.into_iter().collect(),
+                    tier: Default::default(),
                 }))
             }
             other => panic!("unexpected {other:?}"),

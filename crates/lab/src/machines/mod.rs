@@ -118,7 +118,7 @@ impl Machine {
                     ("--peers", stores.clone()),
                     ("--data-dir", site.dir.join(&name).display().to_string()),
                 ]),
-                _ => flags.push(("--stores", stores.clone())),
+                _ => flags.extend([("--advertise", address.dialled(node_port)), ("--stores", stores.clone())]),
             }
             self.node(role, name, address.bound(http_port), &flags)
         };

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use backtrail_model::{HostId, TraceId, rendezvous};
+use backtrail_model::tier::Identity;
+use backtrail_model::{TraceId, rendezvous};
 use bytes::Bytes;
 pub use pins::PinProbe;
 pub use poller::{Polling, Sighting, Watched, Watcher, is_finely_polled};
@@ -105,10 +106,13 @@ impl Subject {
         self.stores.ask(|store| async move { self.store_api.trace(&store, trace).await }).await
     }
 
-    /// The coordinator that agents choose while all are up. It only explains misses, and judges nothing.
+    /// The coordinator that agents choose while all have the same weight. It only explains misses, and judges nothing.
     pub fn owner(&self, trace: TraceId) -> usize {
         let addresses = self.coordinator_addresses.iter().enumerate();
-        addresses.max_by_key(|(_, address)| rendezvous(trace, HostId::of(address))).map_or(0, |(place, _)| place)
+        let id = |place, address| Identity { name: format!("coordinator-{place}").into(), address }.id();
+        addresses
+            .max_by_key(|&(place, address)| rendezvous(trace, id(place, address.into())))
+            .map_or(0, |(place, _)| place)
     }
 
     /// Empty if the store cannot say.

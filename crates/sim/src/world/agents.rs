@@ -1,12 +1,11 @@
-//! What an agent's shell does: poll the rings, dial, and carry frames.
+//! What an agent's shell does: poll the rings and carry frames.
 
 use backtrail_wire::link::{ToAgent, ToCoordinator};
-use rand::Rng;
 
 use super::{Event, World};
 use crate::agenda::{MS, NEVER, Time};
 use crate::host::clocks;
-use crate::network::{Frame, Link, Pipe};
+use crate::network::{Frame, Link};
 
 /// An agent hangs up on a coordinator that has been silent for this long.
 const HANG_UP_MS: u64 = 15_000;
@@ -92,39 +91,6 @@ impl World<'_> {
         self.agenda.add(self.links[link].up.send(frame, arrival), Event::DeliverUp(link));
     }
 
-    fn dial_soon(&mut self, host: usize, coordinator: usize, longest_wait: Time) {
-        if !std::mem::replace(&mut self.routes[host][coordinator].is_dialling, true) {
-            let wait = self.rng.random_range(0..=longest_wait + 2 * self.scenario.link_delay);
-            self.agenda.add(self.now + wait, Event::Dial { host, coordinator });
-        }
-    }
-
-    pub(super) fn dial(&mut self, host: usize, coordinator: usize) {
-        let (route, state) = (&mut self.routes[host][coordinator], &mut self.hosts[host]);
-        route.is_dialling = false;
-        let Some(agent) = state.agent.as_mut().filter(|_| route.link.is_none()) else { return };
-        let now = clocks(&self.applications.hosts[host], self.now);
-        let is_blocked = self.now < route.up_blocked_until.max(route.down_blocked_until).max(state.paused_until);
-        // The kernel accepts connections for a paused process too.
-        if is_blocked || self.coordinators[coordinator].core.is_none() {
-            if !is_blocked {
-                agent.link_down(now, coordinator);
-                self.wake_agent_by(host, self.now);
-            }
-            return self.dial_soon(host, coordinator, 500 * MS);
-        }
-        route.link = Some(self.links.len());
-        self.links.push(Link {
-            host,
-            coordinator,
-            up: Pipe::default(),
-            down: Pipe::default(),
-            intake: Some(Default::default()),
-        });
-        agent.link_up(now, coordinator);
-        self.wake_agent_by(host, self.now);
-    }
-
     /// The agent learns that its link is over.
     fn lose_link(&mut self, host: usize, coordinator: usize) {
         self.routes[host][coordinator].link = None;
@@ -138,8 +104,8 @@ impl World<'_> {
 
     pub(super) fn deliver_down(&mut self, link: usize) {
         let Link { host, coordinator, .. } = self.links[link];
-        let (route, state) = (self.routes[host][coordinator], &self.hosts[host]);
-        let ready = route.down_blocked_until.max(state.paused_until).max(state.off_until);
+        let state = &self.hosts[host];
+        let ready = self.blocked_until(link).1.max(state.paused_until).max(state.off_until);
         if self.now < ready {
             return self.agenda.add(ready, Event::DeliverDown(link));
         }

@@ -10,7 +10,7 @@ use super::{Bottleneck, Drag, Event, World};
 use crate::agenda::{MS, NEVER, Time};
 use crate::application::EXPORT_DELAY;
 use crate::network::{Frame, Link};
-use crate::{KEY, coordinator_name};
+use crate::{KEY, coordinator_identity};
 
 /// The real shell ticks every three milliseconds while it has work. Here ticks thin out while nothing arrives or leaves.
 const BUSY_TICK: Time = MS;
@@ -50,7 +50,7 @@ impl World<'_> {
             return;
         }
         let mut settings = Settings {
-            name: coordinator_name(coordinator).into(),
+            identity: coordinator_identity(coordinator),
             cluster_key: KEY,
             sealer: self.rng.random(),
             export_delay: Duration::from_micros(EXPORT_DELAY + 500 * MS),
@@ -132,9 +132,9 @@ impl World<'_> {
     }
 
     pub(super) fn deliver_up(&mut self, link: usize) {
-        let Link { host, coordinator, .. } = self.links[link];
+        let Link { coordinator, .. } = self.links[link];
         let state = &self.coordinators[coordinator];
-        let ready = self.routes[host][coordinator].up_blocked_until.max(state.paused_until).max(state.off_until);
+        let ready = self.blocked_until(link).0.max(state.paused_until).max(state.off_until);
         if self.now < ready {
             return self.agenda.add(ready, Event::DeliverUp(link));
         }

@@ -3,6 +3,7 @@
 use backtrail_model::Class;
 use rand::Rng;
 
+use super::dialling::DISCOVERY;
 use super::{Drag, Event, World};
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::network::Frame;
@@ -42,7 +43,10 @@ impl World<'_> {
             | SlowHost { .. } => {
                 self.truth.hosts[host].troubled.add(now, end + RECOVERY);
             }
-            BlockUp | BlockDown => self.truth.hosts[host].links[coordinator].add(now, end + RECOVERY),
+            BlockUp | BlockDown => {
+                let cut_until = if self.has_relay(fault) { end.min(now + DISCOVERY) } else { end };
+                self.truth.hosts[host].links[coordinator].add(now, cut_until + RECOVERY);
+            }
             ResetLink => self.truth.hosts[host].links[coordinator].add(now, now + RECOVERY),
             LoseCoordinator => {
                 self.truth.coordinators[coordinator].add(now, end + RECOVERY);
@@ -124,6 +128,7 @@ impl World<'_> {
             }
             SlowStore { delay } => self.store_drag = Drag { each: delay, until: end },
         }
+        self.discover_stalls();
     }
 
     pub(super) fn reset(&mut self, link: usize) {
@@ -180,6 +185,11 @@ impl World<'_> {
         let is_off = self.now < state.off_until;
         self.agenda.add(state.down_until, Event::StartCoordinator(coordinator));
         for link in 0..self.links.len() {
+            match self.links[link].via == Some(coordinator) {
+                true if is_off => self.agenda.add(probed(self.now, end), Event::KeepAlive(link)),
+                true => self.reset(link),
+                false => {}
+            }
             if self.links[link].coordinator != coordinator || self.links[link].intake.take().is_none() {
                 continue;
             }

@@ -2,6 +2,7 @@
 
 mod agents;
 mod coordinators;
+mod dialling;
 mod faults;
 mod log;
 mod membership;

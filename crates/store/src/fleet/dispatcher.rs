@@ -6,12 +6,15 @@ use backtrail_model::{Epoch, HostId, Text, TraceId, Trigger};
 use backtrail_wire::store::{Manual, Sync, Synced};
 
 use super::Fleet;
+use super::balancer::Balancer;
 
 const HANDOVER_MS: u64 = 700;
 
-/// Screens the coordinators' registrations, and gives each pending manual trigger to one coordinator.
+/// Screens the coordinators' registrations, weighs them, and gives each pending manual trigger to one that has weight.
 #[derive(Clone, Debug, Default)]
 pub struct Dispatcher {
+    balancer: Balancer,
+    /// When each coordinator that has weight last synced.
     synced_ms: BTreeMap<Text, u64>,
     /// Each trigger's coordinator, and when the first one got it.
     owners: BTreeMap<u64, (Text, u64)>,
@@ -41,10 +44,15 @@ impl Dispatcher {
 
     /// Answers a sync that `fleet` has applied. `now_ms` is on any steady clock.
     pub fn answer(&mut self, fleet: &Fleet, sync: &Sync, now_ms: u64) -> Synced {
-        self.synced_ms.insert(sync.coordinator.clone(), now_ms);
+        let tier = self.balancer.weigh(&sync.vitals, now_ms, fleet.synced_unix_ms);
+        let has_weight = tier.weight(sync.vitals.identity.id()) > 0;
+        if has_weight {
+            self.synced_ms.insert(sync.coordinator.clone(), now_ms);
+        }
         self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < HANDOVER_MS);
         self.owners.retain(|sequence, _| fleet.pending.contains_key(sequence));
         self.contested.retain(|id, _| fleet.hosts.contains_key(id));
+        let may_take = has_weight || self.synced_ms.is_empty();
         let hand_out = |&(trace, trigger): &(TraceId, Trigger)| {
             let (owner, since_ms) =
                 self.owners.entry(trigger.id.sequence).or_insert((sync.coordinator.clone(), now_ms));
@@ -58,7 +66,8 @@ impl Dispatcher {
         Synced {
             unix_ms: fleet.synced_unix_ms,
             roster: (sync.roster_version != version).then(|| (version, fleet.roster())),
-            manual: fleet.pending.values().filter_map(hand_out).collect(),
+            manual: fleet.pending.values().filter(|_| may_take).filter_map(hand_out).collect(),
+            tier,
         }
     }
 }

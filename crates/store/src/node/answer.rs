@@ -45,13 +45,15 @@ impl Context {
                 plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body))).await?)
             }
             Request::Prior(trace) => plain(Box::pin(self.prior(trace)).await?),
-            Request::Sync(sync) => plain(Box::pin(self.sync(sync)).await?),
+            Request::Sync(sync, vitals) => plain(Box::pin(self.sync(Box::new(Sync { vitals, ..*sync }))).await?),
             Request::Notes { refusals, thresholds } => {
                 self.notes.add_refusals(&refusals);
                 thresholds.into_iter().for_each(|thresholds| *self.notes.thresholds.lock() = thresholds);
                 plain(())
             }
-            Request::AwaitQueries { client, name } => plain(self.notes.await_queries(client, name).await),
+            Request::AwaitQueries { client, name, weight } => {
+                plain(self.notes.await_queries(client, name, weight).await)
+            }
             Request::Answers(answers) => {
                 self.notes.take_answers(answers);
                 plain(())
@@ -61,7 +63,7 @@ impl Context {
                 let may_ask = is_store
                     || matches!(
                         request,
-                        Request::Write(_) | Request::WriteHead(..) | Request::Prior(_) | Request::Sync(_)
+                        Request::Write(_) | Request::WriteHead(..) | Request::Prior(_) | Request::Sync(..)
                     );
                 let leader =
                     self.view.leader(group).filter(|_| may_ask).ok_or_else(|| unavailable("cannot relay that"))?;

@@ -39,6 +39,7 @@ pub struct Notes {
 
 struct Coordinator {
     name: Text,
+    weight: u8,
     called: Instant,
     queries: Vec<(u64, TraceId)>,
     wake: Arc<Notify>,
@@ -74,11 +75,11 @@ impl Notes {
         traces.iter().map(find).collect()
     }
 
-    /// The names of the coordinators that are in touch.
-    pub fn coordinators(&self) -> Vec<Text> {
+    /// The names and weights of the coordinators that are in touch.
+    pub fn coordinators(&self) -> Vec<(Text, u8)> {
         let mut coordinators = self.coordinators.lock();
         coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
-        let mut names: Vec<_> = coordinators.values().map(|coordinator| coordinator.name.clone()).collect();
+        let mut names: Vec<_> = coordinators.values().map(|known| (known.name.clone(), known.weight)).collect();
         names.sort();
         names
     }
@@ -100,7 +101,7 @@ impl Notes {
     /// The coordinators that were once in touch and are no longer, each with the length of its silence.
     pub fn down_coordinators(&self, now_unix_us: u64) -> Vec<(Text, Duration)> {
         let silence = |(name, unix_us): (Text, u64)| (name, Duration::from_micros(now_unix_us.saturating_sub(unix_us)));
-        let in_touch = self.coordinators();
+        let in_touch: Vec<Text> = self.coordinators().into_iter().map(|(name, _)| name).collect();
         self.coordinators_heard().into_iter().filter(|(name, _)| !in_touch.contains(name)).map(silence).collect()
     }
 
@@ -108,13 +109,15 @@ impl Notes {
         self.coordinators.lock().values().filter(|coordinator| coordinator.called.elapsed() < GONE).count()
     }
 
-    pub async fn await_queries(&self, client: u64, name: Text) -> Vec<(u64, TraceId)> {
+    pub async fn await_queries(&self, client: u64, name: Text, weight: u8) -> Vec<(u64, TraceId)> {
         self.heard.lock().insert(name.clone(), crate::unix_us());
         let wake = {
             let (mut coordinators, called) = (self.coordinators.lock(), Instant::now());
             coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
-            let new = || Coordinator { name, called, queries: Vec::new(), wake: Arc::default() };
-            coordinators.entry(client).and_modify(|known| known.called = called).or_insert_with(new).wake.clone()
+            let new = || Coordinator { name, weight, called, queries: Vec::new(), wake: Arc::default() };
+            let known = coordinators.entry(client).or_insert_with(new);
+            (known.weight, known.called) = (weight, called);
+            known.wake.clone()
         };
         timeout(LONGEST_POLL, wake.notified()).await.ok();
         self.coordinators.lock().get_mut(&client).map(|known| std::mem::take(&mut known.queries)).unwrap_or_default()

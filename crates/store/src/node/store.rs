@@ -340,7 +340,8 @@ impl Store for Context {
                 "settled": self.view.lead(group).is_some_and(|lead| lead.is_settled),
             })
         });
-        let coordinators = self.notes.coordinators().into_iter().map(|name| json!({ "name": name }));
+        let coordinators =
+            self.notes.coordinators().into_iter().map(|(name, weight)| json!({ "name": name, "weight": weight }));
         let down = self.notes.down_coordinators(crate::unix_us()).into_iter();
         let down = down.map(|(name, silence)| json!({ "name": name, "silent_ms": silence.as_millis() as u64 }));
         json!({

@@ -6,6 +6,7 @@ mod offers;
 mod pods;
 mod room;
 mod streams;
+mod tier;
 mod visits;
 
 use backtrail_model::record::{Body, Header, Record, records};

@@ -1,0 +1,55 @@
+//! One attempt to reach a coordinator, which ends when the coordinator has said who it is.
+
+use std::io;
+use std::time::Duration;
+
+use backtrail_model::tier::Identity;
+use backtrail_model::{HostId, Text};
+use backtrail_node::{Role, Security, Stream};
+use backtrail_wire::link::Opening;
+use futures::future::BoxFuture;
+use tokio::time::{sleep, timeout};
+
+/// As long as a handshake may take, which allows for a whole fleet that dials a restarted coordinator at once.
+const DIRECT_WAIT: Duration = Duration::from_secs(10);
+/// A relay that takes longer than the 2 s promised for a pin is given up for the next one.
+const RELAY_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// To this address.
+    Direct(Text),
+    /// To this coordinator, through the one at `via`.
+    Relayed { to: HostId, via: Text },
+}
+
+pub struct Greeted {
+    pub stream: Stream,
+    pub identity: Identity,
+}
+
+pub type Attempt = BoxFuture<'static, io::Result<Greeted>>;
+
+pub fn dial(security: &Security, way: Way, delay: Duration) -> Attempt {
+    let security = security.clone();
+    let wait = if matches!(way, Way::Direct(_)) { DIRECT_WAIT } else { RELAY_WAIT };
+    Box::pin(async move {
+        sleep(delay).await;
+        timeout(wait, greet(&security, &way)).await?
+    })
+}
+
+async fn greet(security: &Security, way: &Way) -> io::Result<Greeted> {
+    let (Way::Direct(address) | Way::Relayed { via: address, .. }) = way;
+    let mut stream = security.connect(address, Role::Coordinator).await?;
+    if let Way::Relayed { to, .. } = *way {
+        stream.send_one(Opening::Relay(to)).await?;
+        stream = security.tunnel(stream, Role::Coordinator).await?;
+    }
+    stream.send_one(Opening::Link).await?;
+    let identity = stream.receive_one().await.map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => io::Error::other("the coordinator hung up; its log says why"),
+        _ => error,
+    })?;
+    Ok(Greeted { stream, identity })
+}

@@ -1,0 +1,232 @@
+//! Keeps one link to each coordinator, by whichever way works.
+//!
+//! The agent dials its first addresses and those in the tier's table. Several may lead to one coordinator, which says
+//! who it is before the link begins. A listed coordinator that has no link, or a stalled one, is also dialled through
+//! another coordinator. A new connection replaces an open one only once it is known to work.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use backtrail_model::tier::Tier;
+use backtrail_model::{HostId, Text};
+use backtrail_node::{Backoff, Security, throttled};
+use backtrail_wire::frame::Codec;
+use backtrail_wire::link::ToAgent;
+use futures::FutureExt;
+
+use super::dial::{Attempt, Greeted, Way, dial};
+use super::link::Link;
+
+/// The wait between attempts at one address doubles from the first to the second.
+const REDIAL: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// The direct way's head start where there is no link: its first redial, and a handshake.
+const HEAD_START: Duration = Duration::from_millis(250);
+/// The time between relayed attempts, so that three fit in the 2 s promised for a pin.
+const RELAY_EVERY_MS: u64 = 500;
+/// The time between attempts that no trace waits for: a relay to a coordinator with no weight, which is most likely dead
+/// or slow, and the way back from a relay. 2,000 hosts then cost their coordinators 400 handshakes a second at most.
+const UNHURRIED_MS: u64 = 5_000;
+
+pub enum Event {
+    /// A link has opened, and takes the place of any earlier one.
+    Up,
+    Message(ToAgent),
+    /// The link has ended, or there is none and an attempt has failed.
+    Down,
+}
+
+struct Address {
+    text: Text,
+    /// It is from `--coordinators`.
+    is_seed: bool,
+    /// The coordinator that last answered there, or else the one that advertises it.
+    leads_to: Option<HostId>,
+    attempt: Option<Attempt>,
+    backoff: Backoff,
+    /// The wait before the next attempt.
+    delay: Duration,
+}
+
+impl Address {
+    fn new(text: Text, is_seed: bool, leads_to: Option<HostId>) -> Self {
+        let backoff = Backoff::new(REDIAL.0, REDIAL.1);
+        Self { text, is_seed, leads_to, attempt: None, backoff, delay: Duration::ZERO }
+    }
+}
+
+/// A listed coordinator, and the attempts to reach it through another.
+struct Member {
+    id: HostId,
+    has_weight: bool,
+    attempt: Option<(Way, Attempt)>,
+    tried_ms: u64,
+    /// Chooses the next relay. It starts at random, so that a fleet spreads over them.
+    turn: usize,
+}
+
+pub struct Mesh {
+    security: Security,
+    tier: Arc<Tier>,
+    addresses: Vec<Address>,
+    members: Vec<Member>,
+    pub links: Vec<Link>,
+    pub events: Vec<(HostId, Event)>,
+    pub received_bytes: u64,
+}
+
+fn find(links: &[Link], id: HostId) -> Option<&Link> {
+    links.iter().find(|link| link.id == id)
+}
+
+/// Whether a new connection by the direct way, or else by a relay, would be better than the coordinator's link.
+fn is_wanted(link: Option<&Link>, is_direct: bool, now_ms: u64) -> bool {
+    link.is_none_or(|link| match (is_direct, &link.way) {
+        (true, Way::Direct(_)) => false,
+        (true, Way::Relayed { .. }) => link.is_stalled(now_ms) || now_ms >= link.opened_ms + UNHURRIED_MS,
+        (false, _) => link.is_stalled(now_ms),
+    })
+}
+
+impl Mesh {
+    pub fn new(seeds: &[String], security: &Security) -> Self {
+        let (tier, members, links, events) = Default::default();
+        let addresses = seeds.iter().map(|seed| Address::new(seed.into(), true, None)).collect();
+        Self { security: security.clone(), tier, addresses, members, links, events, received_bytes: 0 }
+    }
+
+    /// Follows the table. A coordinator that it no longer lists keeps an open link, since it may have traces to finish.
+    pub fn set_tier(&mut self, tier: &Arc<Tier>) {
+        if Arc::ptr_eq(tier, &self.tier) {
+            return;
+        }
+        self.tier = tier.clone();
+        let is_listed = |text: &Text| tier.members.iter().any(|(identity, _)| identity.address == *text);
+        self.addresses.retain(|address| address.is_seed || is_listed(&address.text));
+        let mut former = std::mem::take(&mut self.members);
+        for (identity, weight) in &tier.members {
+            let id = identity.id();
+            match self.addresses.iter_mut().find(|address| address.text == identity.address) {
+                Some(address) => _ = address.leads_to.get_or_insert(id),
+                None => self.addresses.push(Address::new(identity.address.clone(), false, Some(id))),
+            }
+            let known = former.iter().position(|member| member.id == id).map(|place| former.swap_remove(place));
+            let turn = rand::random::<u16>().into();
+            let member = known.unwrap_or(Member { id, has_weight: false, attempt: None, tried_ms: 0, turn });
+            self.members.push(Member { has_weight: *weight > 0, ..member });
+        }
+    }
+
+    /// Whether every coordinator that it knows of has a link.
+    pub fn is_whole(&self) -> bool {
+        self.addresses.iter().all(|address| address.leads_to.is_some_and(|id| find(&self.links, id).is_some()))
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.links.iter().all(|link| link.flushed)
+    }
+
+    pub fn relayed(&self) -> usize {
+        self.links.iter().filter(|link| matches!(link.way, Way::Relayed { .. })).count()
+    }
+
+    /// Drops the link. The coordinator is dialled again after a while.
+    pub fn hang_up(&mut self, id: HostId) {
+        self.links.retain(|link| link.id != id);
+    }
+
+    /// Does what it can without waiting, and adds what happened to the events.
+    pub fn poll(&mut self, context: &mut Context<'_>, codec: &mut Codec, now_ms: u64) {
+        let Self { links, events, received_bytes, .. } = self;
+        links.retain_mut(|link| {
+            let id = link.id;
+            let each = |message| events.push((id, Event::Message(message)));
+            let Err(error) = link.poll(context, codec, received_bytes, now_ms, each) else { return true };
+            throttled!(warn, coordinator = %link.name, %error, "the link to a coordinator ended");
+            events.push((id, Event::Down));
+            false
+        });
+        (0..self.addresses.len()).for_each(|place| self.poll_direct(context, place, now_ms));
+        (0..self.members.len()).for_each(|place| self.poll_relayed(context, place, now_ms));
+    }
+
+    fn poll_direct(&mut self, context: &mut Context<'_>, place: usize, now_ms: u64) {
+        let address = &mut self.addresses[place];
+        let link = address.leads_to.and_then(|id| find(&self.links, id));
+        if !is_wanted(link, true, now_ms) {
+            address.attempt = None;
+            // Only a coordinator that works with this agent earns a quick redial.
+            if link.is_some_and(|link| link.is_welcome) && address.delay > REDIAL.0 {
+                address.backoff.reset();
+                address.delay = address.backoff.next_delay();
+            }
+            return;
+        }
+        let way = || Way::Direct(address.text.clone());
+        let attempt = address.attempt.get_or_insert_with(|| dial(&self.security, way(), address.delay));
+        let Poll::Ready(result) = attempt.poll_unpin(context) else { return };
+        let way = way();
+        (address.attempt, address.delay) = (None, address.backoff.next_delay());
+        // The next attempt has yet to be started.
+        context.waker().wake_by_ref();
+        match result {
+            Ok(greeted) => {
+                address.leads_to = Some(greeted.identity.id());
+                self.take(greeted, way, now_ms);
+            }
+            Err(error) => self.note_failure(place, &error),
+        }
+    }
+
+    fn note_failure(&mut self, place: usize, error: &io::Error) {
+        let Address { text, leads_to, .. } = &self.addresses[place];
+        // A first address may be that of a coordinator which has been removed.
+        if self.links.is_empty() || leads_to.is_some_and(|id| self.tier.member(id).is_some()) {
+            throttled!(warn, address = %text, %error, "cannot reach a coordinator");
+        }
+        self.events.extend(leads_to.filter(|&id| find(&self.links, id).is_none()).map(|id| (id, Event::Down)));
+    }
+
+    fn poll_relayed(&mut self, context: &mut Context<'_>, place: usize, now_ms: u64) {
+        let member = &mut self.members[place];
+        let link = find(&self.links, member.id);
+        if !is_wanted(link, false, now_ms) {
+            member.attempt = None;
+            return;
+        }
+        let every_ms = if member.has_weight { RELAY_EVERY_MS } else { UNHURRIED_MS };
+        if member.attempt.is_none() && now_ms >= member.tried_ms + every_ms {
+            let relays = self.links.iter().filter_map(|link| match &link.way {
+                Way::Direct(address) if link.is_welcome && !link.is_stalled(now_ms) => Some(address),
+                _ => None,
+            });
+            let Some(via) = relays.clone().nth(member.turn % relays.count().max(1)) else { return };
+            let way = Way::Relayed { to: member.id, via: via.clone() };
+            let delay = if link.is_none() { HEAD_START } else { Duration::ZERO };
+            member.attempt = Some((way.clone(), dial(&self.security, way, delay)));
+            (member.tried_ms, member.turn) = (now_ms, member.turn + 1);
+        }
+        let Some(Poll::Ready(result)) = member.attempt.as_mut().map(|(_, attempt)| attempt.poll_unpin(context)) else {
+            return;
+        };
+        if let Some((greeted, (way, _))) = result.ok().zip(member.attempt.take()) {
+            self.take(greeted, way, now_ms);
+        }
+    }
+
+    fn take(&mut self, greeted: Greeted, way: Way, now_ms: u64) {
+        let link = Link::new(greeted, way, now_ms);
+        if is_wanted(find(&self.links, link.id), matches!(link.way, Way::Direct(_)), now_ms) {
+            match &link.way {
+                Way::Direct(address) => tracing::debug!(coordinator = %link.name, %address, "connected"),
+                Way::Relayed { via, .. } => {
+                    throttled!(warn, coordinator = %link.name, %via, "connected through a relay")
+                }
+            }
+            self.hang_up(link.id);
+            self.events.push((link.id, Event::Up));
+            self.links.push(link);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! How agents find and reach the coordinators, and how a host leaves.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use backtrail_sdk::{Inbound, Recorder, TraceId};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::support::*;
+
+fn flag<'a>(node: &'a Value, name: &str) -> &'a str {
+    text(node["command"].as_array().unwrap().iter().skip_while(|word| *word != name).nth(1).unwrap())
+}
+
+fn with_flag(node: &Value, name: &str, value: &str) -> Value {
+    let mut node = node.clone();
+    *node["command"].as_array_mut().unwrap().iter_mut().skip_while(|word| *word != name).nth(1).unwrap() = value.into();
+    node
+}
+
+fn metric(node: &Value, name: &str) -> Result<u64, String> {
+    let (all, name) = (get(&format!("{}/metrics", text(&node["http"])), 200)?, format!("backtrail_{name} "));
+    Ok(all.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap())
+}
+
+#[track_caller]
+fn await_metric(node: &Value, name: &str, wanted: u64) {
+    eventually(|| metric(node, name).and_then(|value| holds(value == wanted, format!("{name} is {value}"))));
+}
+
+fn recorder(agent: &Value) -> Recorder {
+    let recorder = Recorder::builder("till").data_dir(text(&agent["data_dir"])).build().unwrap();
+    eventually(|| holds(recorder.is_attached(), "no agent"));
+    recorder
+}
+
+/// Fails new requests, and sees each stored whole, until this coordinator has stored one.
+fn store_through(up: &Up, recorder: &Recorder, coordinator: &Value) {
+    let stored = || metric(coordinator, r#"coordinator_revisions_total{verdict="complete"}"#).unwrap();
+    let before = stored();
+    eventually(|| {
+        let id = TraceId::from(rand::random::<u128>());
+        recorder.visit("pay", Inbound::root(id)).fail("declined");
+        up.complete_trace(&id.to_string());
+        holds(stored() > before, "it owns nothing")
+    });
+}
+
+/// Stands in front of a coordinator, and can swallow one direction of the connections that are open.
+#[derive(Default)]
+struct Wire {
+    opened: AtomicUsize,
+    /// For each direction, the number of connections that it no longer carries.
+    cut: [AtomicUsize; 2],
+}
+
+impl Wire {
+    fn start(behind: String) -> (Arc<Self>, String) {
+        let (wire, listener) = (Arc::new(Self::default()), TcpListener::bind("127.0.0.1:0").unwrap());
+        let started = (wire.clone(), listener.local_addr().unwrap().to_string());
+        std::thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(&behind) else { continue };
+                let number = wire.opened.fetch_add(1, SeqCst);
+                for (direction, ends) in [[&near, &far], [&far, &near]].into_iter().enumerate() {
+                    let (wire, ends) = (wire.clone(), ends.map(|end| end.try_clone().unwrap()));
+                    std::thread::spawn(move || wire.carry(number, direction, ends));
+                }
+            }
+        });
+        started
+    }
+
+    fn carry(&self, number: usize, direction: usize, [mut from, mut to]: [TcpStream; 2]) {
+        let mut bytes = [0; 4096];
+        while let Ok(len @ 1..) = from.read(&mut bytes) {
+            if number >= self.cut[direction].load(SeqCst) && to.write_all(&bytes[..len]).is_err() {
+                break;
+            }
+        }
+        to.shutdown(Shutdown::Both).ok();
+    }
+}
+
+#[test]
+fn an_idle_link_that_goes_deaf_or_mute_is_relayed_over_tls_until_the_direct_way_works() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--tls", "--hosts", "1", "--coordinators", "1", "--stores", "1"]);
+    let (agent, first) = (up.named("host-0"), up.named("coordinator-0"));
+    // A loopback address that no other test uses, so that the ports are free.
+    let host = format!("127.{}.{}.201", 1 + std::process::id() / 256 % 250, std::process::id() % 256);
+    let (wire, advertised) = Wire::start(format!("{host}:15420"));
+    let flags = [("--name", "added"), ("--advertise", &advertised), ("--listen", &format!("{host}:15420"))];
+    let mut added = flags.iter().fold(first.clone(), |node, (name, value)| with_flag(&node, name, value));
+    added = with_flag(&added, "--http", &format!("{host}:15421"));
+    added["http"] = format!("http://{host}:15421").into();
+    let (_added, recorder) = (Process::restart(&added), recorder(agent));
+    await_metric(agent, "agent_coordinators_connected", 2);
+
+    for direction in [0, 1] {
+        await_metric(agent, "agent_coordinators_relayed", 0);
+        wire.cut[direction].store(wire.opened.load(SeqCst), SeqCst);
+        await_metric(agent, "agent_coordinators_relayed", 1);
+        store_through(&up, &recorder, &added);
+    }
+    assert!(metric(first, "coordinator_relays_total").unwrap() >= 2);
+}
+
+#[test]
+fn an_agent_needs_one_first_address_however_it_is_spelled_and_outlives_it() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "1", "--coordinators", "2", "--stores", "1"]);
+    let (first, second) = (up.named("coordinator-0"), up.named("coordinator-1"));
+    end(up.named("host-0"), Signal::KILL);
+    let spelled = flag(first, "--listen").replace("127.0.0.1", "localhost");
+    let agent = with_flag(up.named("host-0"), "--coordinators", &format!("{spelled},{spelled}"));
+    let (mut process, recorder) = (Process::restart(&agent), recorder(&agent));
+    store_through(&up, &recorder, second);
+    await_metric(&agent, "agent_coordinators_connected", 2);
+    eventually(|| {
+        let status = up.ask(&["status"])?;
+        holds(status.contains("Coordinators: coordinator-0 (weight 100), coordinator-1 (weight 100)\n"), status)
+    });
+
+    let saved = std::path::Path::new(text(&agent["data_dir"])).join("coordinators");
+    eventually(|| {
+        holds(std::fs::read_to_string(&saved).is_ok_and(|text| text.contains(&spelled)), "the table is not saved")
+    });
+    end(first, Signal::TERM);
+    process.stop(Signal::TERM);
+    let _process = Process::restart(&agent);
+    store_through(&up, &recorder, second);
+}
+
+#[test]
+fn a_stopped_agent_leaves_only_if_no_application_uses_it_or_its_machine_shuts_down() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "4", "--coordinators", "1", "--stores", "1"]);
+    let [busy, lately_used, powered_off, idle] = [0, 1, 2, 3].map(|host| up.named(&format!("host-{host}")));
+    let [_running, ended, ending] = [busy, lately_used, powered_off].map(|agent| {
+        let recorder = recorder(agent);
+        store_through(&up, &recorder, up.named("coordinator-0"));
+        recorder
+    });
+    drop(ended);
+    await_metric(lately_used, "agent_rings", 0);
+    [busy, lately_used, idle].into_iter().for_each(|agent| end(agent, Signal::TERM));
+
+    kill_process(Pid::from_raw(powered_off["pid"].as_i64().unwrap() as i32).unwrap(), Signal::USR1).unwrap();
+    eventually(|| get(&format!("{}/ready", text(&powered_off["http"])), 503));
+    store_through(&up, &ending, up.named("coordinator-0"));
+    drop(ending);
+
+    eventually(|| {
+        let hosts = json(&get(&format!("{}/api/v1/fleet", text(&up.named("store-0")["http"])), 200)?);
+        let departed = hosts["hosts"].as_array().unwrap().iter().filter(|host| host["state"] == "departed");
+        let mut departed: Vec<_> = departed.map(|host| text(&host["name"])).collect();
+        departed.sort_unstable();
+        holds(departed == ["host-2", "host-3"], &hosts)
+    });
+}

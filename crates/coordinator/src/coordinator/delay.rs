@@ -1,0 +1,65 @@
+//! How long a trace that came now would take to be stored. The store weighs the coordinators by it.
+
+use crate::admission::Load;
+use crate::stats::Stats;
+use crate::time::{DELIVERY, SILENCE, Time};
+
+/// The round trips in a typical walk: the depth of a request that touches a dozen hosts.
+const WALK_ROUND_TRIPS: Time = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct Delay {
+    round_trip: Sample,
+    commit: Sample,
+    /// Traces that have ended: in all, and in each microsecond over about the last second.
+    ended: u64,
+    rate: f64,
+    backlog: u64,
+    noted_at: Time,
+}
+
+/// A measurement and its time. An old one counts as zero, or a coordinator that owns nothing would stay slow for ever.
+#[derive(Clone, Copy, Debug, Default)]
+struct Sample(Time, Time);
+
+impl Sample {
+    fn note(&mut self, delay: Option<Time>, now: Time) {
+        match delay {
+            Some(delay) => *self = Self(delay, now),
+            None if now - self.1 > SILENCE => self.0 = 0,
+            None => {}
+        }
+    }
+}
+
+impl Delay {
+    pub(super) fn note(&mut self, load: &Load, stats: &Stats, now: Time) {
+        self.round_trip.note(load.round_trip, now);
+        self.commit.note(load.commit, now);
+        let ended = stats.revisions() + stats.refused.iter().sum::<u64>();
+        let kept = (-((now - self.noted_at) as f64) / 1e6).exp();
+        self.rate = self.rate * kept + ended.saturating_sub(self.ended) as f64 / 1e6;
+        (self.ended, self.backlog, self.noted_at) = (ended, stats.backlog, now);
+    }
+
+    pub(super) fn expected(&self) -> Time {
+        let wait = (self.backlog as f64 / self.rate.max(f64::MIN_POSITIVE)).min(DELIVERY as f64) as Time;
+        WALK_ROUND_TRIPS * self.round_trip.0 + self.commit.0 + wait
+    }
+}
+
+#[test]
+fn the_delay_counts_the_backlog_and_passes_once_there_is_no_work() {
+    let (mut delay, mut stats) = (Delay::default(), Stats { backlog: 2_000, ..Stats::default() });
+    for period in 1..=50 {
+        stats.complete += 100;
+        delay.note(
+            &Load { round_trip: Some(100_000), commit: Some(300_000), ..Load::default() },
+            &stats,
+            period * 100_000,
+        );
+    }
+    assert!((2_500_000..2_800_000).contains(&delay.expected()), "{}", delay.expected());
+    delay.note(&Load::default(), &Stats { backlog: 0, ..stats }, 7_000_000);
+    assert_eq!(delay.expected(), 0);
+}

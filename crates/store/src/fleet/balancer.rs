@@ -1,0 +1,172 @@
+//! Gives each coordinator a weight, by how its delay compares with its peers'.
+//!
+//! Only differences count: a slow store or a storm that delays every coordinator moves nothing. Weight goes quickly and
+//! comes back slowly, so a coordinator that is still slow is found out while it owns few traces.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use backtrail_model::tier::{FULL_WEIGHT, Identity, Tier};
+use backtrail_wire::store::Vitals;
+
+/// A coordinator syncs every 200 to 325 ms. One that takes longer than this is late by the rest, which counts as delay:
+/// a coordinator with a bad link or no CPU may have nothing else to report.
+const SYNC_MS: u64 = 400;
+/// Weights are reviewed about once for each sync.
+const ROUND_MS: u64 = 250;
+/// Delays are compared with this added to both. It is a quarter of the 2 s in which a storm's traces should be stored,
+/// so that differences which no trace would notice move nothing.
+const SLACK_MS: f64 = 500.0;
+/// Past this ratio one coordinator is slower than another. Beside peers at a storm's usual 300 ms, that is 700 ms.
+const SLOWER: f64 = 1.5;
+/// The reports of one moment reach the leader up to a round apart, so one slow round proves nothing.
+const SLOW_ROUNDS: u32 = 2;
+/// The step in which weight comes back, and the least that is worth having. A coordinator that is still slow delays
+/// a twentieth of its share before it loses that again.
+const STEP: u8 = FULL_WEIGHT / 20;
+/// Long enough for a step's traces to show in the delay. The whole weight is back in 15 s.
+const STEP_MS: u64 = 750;
+/// The wait for the first step after a cut: the time in which a coordinator should have finished what it had.
+const REST_MS: u64 = 2_000;
+/// A coordinator owns nothing until it hears this share of the hosts that its best peer does. Each host that it lacks
+/// would be missing from its traces. A tenth leaves room for agents that are restarting.
+const REACH: f64 = 0.9;
+/// A coordinator that has stopped syncing stays listed for this long, so that agents keep dialling it while it restarts.
+const LISTED_MS: u64 = 60_000;
+/// Agents keep a link to each. It is far more than any fleet needs, and bounds the table.
+const MOST_MEMBERS: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Balancer {
+    /// The time for which coordinators have been syncing. A pause of this node makes none of them late.
+    clock_ms: u64,
+    synced_ms: u64,
+    round_ms: u64,
+    members: BTreeMap<Identity, Member>,
+    tier: Arc<Tier>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Member {
+    /// Its weight, if it reaches enough hosts.
+    capacity: u8,
+    hosts: u32,
+    reported_delay_ms: u64,
+    /// How late its last sync was.
+    late_ms: u64,
+    heard_ms: u64,
+    slow_rounds: u32,
+    /// The earliest times for the next cut, and the next step up.
+    cut_ms: u64,
+    step_ms: u64,
+}
+
+impl Member {
+    fn lateness_ms(&self, clock_ms: u64) -> u64 {
+        clock_ms.saturating_sub(self.heard_ms + SYNC_MS)
+    }
+
+    fn delay_ms(&self, clock_ms: u64) -> u64 {
+        self.reported_delay_ms + self.late_ms.max(self.lateness_ms(clock_ms))
+    }
+
+    fn review(&mut self, peers_delay_ms: Option<u64>, clock_ms: u64) {
+        let own_ms = self.delay_ms(clock_ms);
+        let peers_ms = peers_delay_ms.unwrap_or(own_ms);
+        let ratio = (own_ms as f64 + SLACK_MS) / (peers_ms as f64 + SLACK_MS);
+        self.slow_rounds = if ratio > SLOWER { self.slow_rounds.saturating_add(1) } else { 0 };
+        if self.slow_rounds >= SLOW_ROUNDS && clock_ms >= self.cut_ms {
+            let cut = (f64::from(self.capacity) / ratio) as u8;
+            self.capacity = if cut < STEP { 0 } else { cut };
+            // A cut shows only once the queues have turned over. Cutting on meanwhile would empty a coordinator
+            // that is merely the most overloaded.
+            (self.cut_ms, self.step_ms) = (clock_ms + peers_ms, clock_ms + REST_MS);
+        } else if self.slow_rounds == 0 && clock_ms >= self.step_ms && self.lateness_ms(clock_ms) == 0 {
+            self.capacity = self.capacity.saturating_add(STEP).min(FULL_WEIGHT);
+            // Peers that are slower than this one need its help sooner.
+            self.step_ms = clock_ms + if ratio * SLOWER < 1.0 { 0 } else { STEP_MS };
+        }
+    }
+}
+
+impl Balancer {
+    /// Takes a coordinator's report, and returns the table. `now_ms` is on any steady clock.
+    pub(super) fn weigh(&mut self, vitals: &Vitals, now_ms: u64, unix_ms: u64) -> Arc<Tier> {
+        self.clock_ms += now_ms.saturating_sub(std::mem::replace(&mut self.synced_ms, now_ms)).min(SYNC_MS);
+        if vitals.tier.version > self.tier.version {
+            self.adopt(vitals);
+        }
+        let (clock_ms, is_new) = (self.clock_ms, !self.members.contains_key(&vitals.identity));
+        if is_new && self.members.len() >= MOST_MEMBERS {
+            return self.tier.clone();
+        }
+        let new = Member { capacity: FULL_WEIGHT, heard_ms: clock_ms, ..Member::default() };
+        let member = self.members.entry(vitals.identity.clone()).or_insert(new);
+        (member.hosts, member.reported_delay_ms) = (vitals.hosts, vitals.delay_ms.into());
+        (member.late_ms, member.heard_ms) = (member.lateness_ms(clock_ms), clock_ms);
+        let is_due = clock_ms >= self.round_ms;
+        if is_due {
+            self.round_ms = clock_ms + ROUND_MS;
+            self.review();
+        }
+        if is_due || is_new {
+            self.publish(unix_ms);
+        }
+        self.tier.clone()
+    }
+
+    /// Carries on from another leader's table.
+    fn adopt(&mut self, vitals: &Vitals) {
+        let adopted = |(identity, weight): &(Identity, u8)| {
+            let member =
+                Member { capacity: *weight, hosts: vitals.hosts, heard_ms: self.clock_ms, ..Member::default() };
+            (identity.clone(), member)
+        };
+        self.members = vitals.tier.members.iter().map(adopted).collect();
+        self.tier = vitals.tier.clone();
+    }
+
+    fn review(&mut self) {
+        let clock_ms = self.clock_ms;
+        self.members.retain(|_, member| clock_ms - member.heard_ms < LISTED_MS);
+        let delays = self.members.values().map(|member| member.delay_ms(clock_ms));
+        let loads: Vec<(u64, u8)> = delays.zip(self.weights()).collect();
+        for (place, member) in self.members.values_mut().enumerate() {
+            member.review(median_delay_ms([&loads[..place], &loads[place + 1..]].concat()), clock_ms);
+        }
+    }
+
+    /// In the members' order. The greatest is always the full weight.
+    fn weights(&self) -> Vec<u8> {
+        // What a coordinator last said of its hosts is no measure for the others once it has gone quiet.
+        let is_heard = |member: &&Member| member.lateness_ms(self.clock_ms) < REST_MS;
+        let most_hosts = self.members.values().filter(is_heard).map(|member| member.hosts).max().unwrap_or(0);
+        let may_own = |member: &&Member| is_heard(member) && f64::from(member.hosts) >= REACH * f64::from(most_hosts);
+        let greatest = self.members.values().filter(may_own).map(|member| u32::from(member.capacity)).max();
+        let scaled = |member: &Member| (u32::from(member.capacity) * u32::from(FULL_WEIGHT)).checked_div(greatest?);
+        let weight = |member| if may_own(&member) { scaled(member).map_or(FULL_WEIGHT, |own| own as u8) } else { 0 };
+        self.members.values().map(weight).collect()
+    }
+
+    fn publish(&mut self, unix_ms: u64) {
+        let members: Vec<(Identity, u8)> = self.members.keys().cloned().zip(self.weights()).collect();
+        if members != self.tier.members {
+            // The date puts it after the tables of earlier leaders, even those that no coordinator has shown to this one.
+            self.tier = Arc::new(Tier { version: unix_ms.max(self.tier.version + 1), members });
+        }
+    }
+}
+
+/// The delay of the median trace, given coordinators' delays and weights. One that owns nothing is quick for no merit.
+fn median_delay_ms(mut loads: Vec<(u64, u8)>) -> Option<u64> {
+    loads.sort_unstable();
+    let total: u32 = loads.iter().map(|&(_, weight)| u32::from(weight)).sum();
+    let mut below = 0;
+    loads.into_iter().find_map(|(delay_ms, weight)| {
+        below += u32::from(weight);
+        (below > 0 && 2 * below >= total).then_some(delay_ms)
+    })
+}
+
+#[cfg(test)]
+mod tests;

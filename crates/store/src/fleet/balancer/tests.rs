@@ -1,0 +1,131 @@
+//! The balancer against three coordinators, each modelled as a queue.
+
+use super::*;
+
+const TICK_MS: u64 = 200;
+
+struct Rig {
+    balancer: Balancer,
+    now_ms: u64,
+    tier: Arc<Tier>,
+    /// Traces a second: for the tier, and the most that each coordinator can store. One at zero does not sync.
+    demand: f64,
+    rates: [f64; 3],
+    hosts: [u32; 3],
+    backlogs: [f64; 3],
+    /// The time that a trace takes apart from any backlog.
+    base_ms: f64,
+    /// Traces that were offered, those that met over 2 s of delay, and those that were stored.
+    counts: [f64; 3],
+}
+
+fn identity(place: usize) -> Identity {
+    Identity { name: format!("c{place}").into(), address: "here".into() }
+}
+
+impl Rig {
+    fn new(demand: f64) -> Self {
+        let (balancer, tier, backlogs, counts) = Default::default();
+        let (rates, hosts) = ([1000.0; 3], [500; 3]);
+        let mut rig = Self { balancer, now_ms: 0, tier, demand, rates, hosts, backlogs, base_ms: 300.0, counts };
+        rig.run(2_000);
+        rig
+    }
+
+    fn weights(&self) -> [u8; 3] {
+        [0, 1, 2].map(|place| self.tier.weight(identity(place).id()))
+    }
+
+    fn run(&mut self, ms: u64) -> [u8; 3] {
+        for _ in 0..ms / TICK_MS {
+            let (weights, seconds) = (self.weights().map(f64::from), TICK_MS as f64 / 1e3);
+            for place in 0..3 {
+                self.now_ms += TICK_MS / 3 + 1;
+                let (rate, backlog) = (self.rates[place], &mut self.backlogs[place]);
+                if rate == 0.0 {
+                    continue;
+                }
+                let offered = self.demand * seconds * weights[place] / weights.iter().sum::<f64>().max(1.0);
+                let stored = (*backlog + offered).min(rate * seconds);
+                *backlog += offered - stored;
+                let delay_ms = (self.base_ms + *backlog / rate * 1e3) as u32;
+                let late = if delay_ms > 2_000 { offered } else { 0.0 };
+                self.counts = [self.counts[0] + offered, self.counts[1] + late, self.counts[2] + stored];
+                let vitals =
+                    Vitals { identity: identity(place), hosts: self.hosts[place], delay_ms, tier: self.tier.clone() };
+                self.tier = self.balancer.weigh(&vitals, self.now_ms, 0);
+            }
+        }
+        self.weights()
+    }
+}
+
+#[test]
+fn a_slow_coordinator_delays_under_one_trace_in_a_hundred_and_gets_its_share_back() {
+    for rate in [250.0, 170.0, 100.0] {
+        let mut rig = Rig::new(1500.0);
+        rig.rates[0] = rate;
+        assert!(rig.run(3_000)[0] < 50);
+        assert_eq!(rig.run(57_000)[1..], [100, 100]);
+        let [offered, late, _] = rig.counts;
+        assert!(late < offered / 100.0, "{late} of {offered} at {rate}");
+        rig.rates[0] = 1000.0;
+        assert!(rig.run(2_000)[0] < 100, "weight comes back by steps");
+        assert_eq!(rig.run(20_000), [100; 3]);
+    }
+}
+
+#[test]
+fn two_slow_coordinators_both_lose_weight() {
+    let mut rig = Rig::new(900.0);
+    rig.rates = [50.0, 1000.0, 50.0];
+    assert_eq!(rig.run(4_000), [0, 100, 0]);
+}
+
+#[test]
+fn nothing_moves_when_all_are_equally_slow_or_the_leader_pauses() {
+    let mut rig = Rig::new(1500.0);
+    let version = rig.tier.version;
+    rig.base_ms = 4_000.0;
+    rig.run(5_000);
+    rig.now_ms += 30_000;
+    (rig.base_ms, rig.demand) = (300.0, 6_000.0);
+    rig.run(10_000);
+    assert_eq!((rig.weights(), rig.tier.version), ([100; 3], version));
+}
+
+#[test]
+fn an_overloaded_tier_keeps_every_coordinator_busy() {
+    let mut rig = Rig::new(4_000.0);
+    (rig.rates, rig.counts) = ([400.0, 1000.0, 900.0], [0.0; 3]);
+    rig.run(60_000);
+    assert!(rig.counts[2] > 0.97 * 60.0 * 2300.0, "{:?}", rig.counts);
+}
+
+#[test]
+fn a_coordinator_owns_nothing_until_most_hosts_have_dialled_it() {
+    let mut rig = Rig::new(100.0);
+    rig.hosts[2] = 300;
+    assert_eq!(rig.run(600), [100, 100, 0]);
+    rig.hosts[2] = 490;
+    assert_eq!(rig.run(600), [100; 3]);
+}
+
+#[test]
+fn a_coordinator_that_stops_syncing_loses_its_weight_and_later_its_place() {
+    let mut rig = Rig::new(100.0);
+    rig.rates[1] = 0.0;
+    assert_eq!((rig.run(3_000), rig.tier.members.len()), ([100, 0, 100], 3));
+    rig.run(LISTED_MS);
+    assert_eq!(rig.tier.members.len(), 2);
+}
+
+#[test]
+fn a_new_leader_carries_on_from_the_coordinators_table() {
+    let mut rig = Rig::new(1500.0);
+    rig.rates[0] = 20.0;
+    let (weights, version) = (rig.run(3_000), rig.tier.version);
+    rig.balancer = Balancer::default();
+    assert_eq!((rig.run(1_000), rig.tier.version), (weights, version));
+    assert_eq!(weights, [0, 100, 100]);
+}
