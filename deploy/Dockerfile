@@ -7,8 +7,8 @@ RUN cargo install --locked --path crates/backtrail --root /built
 
 FROM debian:bookworm-slim
 COPY --from=build /built/bin/backtrail /usr/local/bin/backtrail
-# For forwarding over HTTPS. The slim image trusts no authority.
-COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+# The authorities are for forwarding over HTTPS, and curl is for the agent's preStop hook.
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates curl && rm -rf /var/lib/apt/lists/*
 USER 7400:7400
 ENV BACKTRAIL_LOG_FORMAT=json
 ENTRYPOINT ["backtrail"]

@@ -7,7 +7,9 @@ spec:
   template:
     metadata: {labels: {app: backtrail-agent}}
     spec:
-      automountServiceAccountToken: false
+      serviceAccountName: agent
+      # A node that shuts down stops its critical pods last, so the agent outlives the applications.
+      priorityClassName: system-node-critical
       enableServiceLinks: false
       tolerations: [{operator: Exists}]
       securityContext: {runAsUser: 7400, runAsGroup: 7400, fsGroup: 7400}
@@ -36,6 +38,20 @@ spec:
             - {name: otlp-grpc, containerPort: 4317}
             - {name: otlp-http, containerPort: 4318}
           readinessProbe: {httpGet: {path: /ready, port: https, scheme: HTTPS}, periodSeconds: 2}
+          # A pod is stopped alike for a rollout and for a shutdown, so this asks whether its node is going away: the
+          # kubelet says so, or an autoscaler's taint does. SIGUSR1 then has the host leave the fleet.
+          lifecycle:
+            preStop:
+              exec:
+                command:
+                  - sh
+                  - -c
+                  - >-
+                    cd /var/run/secrets/kubernetes.io/serviceaccount &&
+                    curl -sS --max-time 3 --cacert ca.crt -H "Authorization: Bearer $(cat token)"
+                    "https://kubernetes.default.svc/api/v1/nodes/$BACKTRAIL_NAME"
+                    | grep -qE 'node is shutting down|"ToBeDeletedByClusterAutoscaler"|"karpenter.sh/disrupted"'
+                    && kill -USR1 1 || true
           # The default pool of 432 MiB, a sixth of that for its indexes, 144 MiB of OTLP requests, and the program.
           resources: {requests: {cpu: 100m, memory: 704Mi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
@@ -44,6 +60,21 @@ spec:
           volumeMounts:
             - {name: settings, mountPath: /etc/backtrail, readOnly: true}
             - {name: pool, mountPath: /pool}
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: agent}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: backtrail-agent}
+rules: [{apiGroups: [""], resources: [nodes], verbs: [get]}]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: backtrail-agent}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: backtrail-agent}
+subjects: [{kind: ServiceAccount, name: agent, namespace: backtrail}]
 ---
 # Leads each pod to the agent on its own node, and is not reachable from outside the cluster.
 apiVersion: v1
