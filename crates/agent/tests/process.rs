@@ -95,7 +95,8 @@ fn a_stop_keeps_the_pool_and_only_leaving_says_goodbye() {
     let mute = TcpListener::bind("127.0.0.1:0").unwrap();
     let start = |coordinator| AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=1MiB"]);
     let mut agent = start(mute.local_addr().unwrap());
-    agent.wait_until_ready();
+    eventually("the agent serves", || agent.request("GET", "/api/v1/crumb").is_some());
+    assert_eq!(agent.request("GET", "/ready").unwrap().0, 503, "an open port is not yet a coordinator");
     let (crumb, recorder) = (agent.request("GET", "/api/v1/crumb"), recorder(folder.path()));
     request(&recorder, trace, "n");
     assert!(recorder.trigger(trace, Class::Slow, REASON));
