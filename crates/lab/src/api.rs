@@ -1,6 +1,7 @@
 //! A client of the product's HTTP APIs, which are all that the checker sees of it.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,6 +10,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use reqwest::{Client, RequestBuilder, Response, StatusCode};
 use serde::{Deserialize, Deserializer};
 
+use crate::load::host_number;
+
 const QUICK: Duration = Duration::from_secs(2);
 const PATIENT: Duration = Duration::from_secs(30);
 
@@ -16,17 +19,32 @@ const PATIENT: Duration = Duration::from_secs(30);
 pub struct Gap {
     pub host: Option<String>,
     pub reason: String,
+    pub cause: Option<String>,
     pub detail: String,
 }
 
 impl Gap {
+    /// A crowd of doubtful hosts shares one gap, whose detail names them.
+    pub fn hosts(&self) -> impl Iterator<Item = &str> {
+        let detail = if self.host.is_none() && self.is_doubt() { &self.detail[..] } else { "" };
+        let words = detail.split(|letter: char| !letter.is_alphanumeric() && letter != '-');
+        words.filter(|word| host_number(word).is_some()).chain(self.host.as_deref())
+    }
+
     pub fn names(&self, host: &str) -> bool {
-        self.host.as_deref() == Some(host)
+        self.hosts().any(|own| own == host)
     }
 
     /// Nothing is known to be missing there, and the host could not confirm that.
     pub fn is_doubt(&self) -> bool {
         self.reason == "unverified"
+    }
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.host.as_deref().unwrap_or("(no host)"), self.reason)?;
+        self.cause.iter().try_for_each(|cause| write!(f, " ({cause})"))
     }
 }
 

@@ -75,7 +75,6 @@ impl Trial {
             troubles,
         } = self;
         troubles.iter().for_each(|(kind, detail)| eprintln!("{kind}: {detail}"));
-        circumstances.may_starve = !setting.timed;
         let overflowed = &watched.book.totals.overflowed;
         let unprovoked: Vec<u32> =
             overflowed.iter().copied().filter(|host| !circumstances.harms.contains_key(host)).collect();

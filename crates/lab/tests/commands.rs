@@ -2,33 +2,15 @@
 
 mod common;
 
-use std::process::{Command, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
-use common::{Running, lab, product, turn};
+use common::{Cluster, Running, lab, read_json, turn, until};
 use serde_json::{Value, json};
-
-fn until<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
-    let start = Instant::now();
-    loop {
-        if let Some(found) = found() {
-            return found;
-        }
-        assert!(start.elapsed() < Duration::from_secs(90), "gave up waiting for {what}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
-fn read_json(path: &std::path::Path) -> Option<Value> {
-    serde_json::from_slice(&std::fs::read(path).ok()?).ok()
-}
 
 #[test]
 fn a_replayed_request_is_stored_with_exactly_its_spans() {
-    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    let mut up = Command::new(product());
-    let _up = Running(up.args(["up", "--hosts", "8", "--dir"]).arg(dir.path()).stdout(Stdio::null()).spawn().unwrap());
-    let manifest = until("the cluster", || read_json(&dir.path().join("cluster.json")));
+    let (_turn, cluster) = (turn(), Cluster::start(8));
+    let dir = &cluster.dir;
     let (file, log) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sample.jsonl"), dir.path().join("triggers.jsonl"));
     assert!(
         lab("replay").arg(file).arg("--cluster").arg(dir.path()).arg("--log").arg(&log).status().unwrap().success()
@@ -37,13 +19,7 @@ fn a_replayed_request_is_stored_with_exactly_its_spans() {
     let fired: Value = read_json(&log).unwrap();
     let id = "5f0c1e7a9b3d4c2e8a6f0b1d2c3e4f50";
     assert_eq!([&fired["trace_id"], &fired["host"], &fired["class"]], [id, "host-0", "error"]);
-    let store = manifest["nodes"].as_array().unwrap().iter().find(|node| node["role"] == "store").unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let get = |id: &str| {
-        let url = format!("{}/api/v1/traces/{id}?revision=latest", store["http"].as_str().unwrap());
-        runtime.block_on(async { client.get(url).send().await.ok()?.json::<Value>().await.ok() })
-    };
+    let get = |id: &str| Some(cluster.ask(&format!("traces/{id}?revision=latest"), None));
     let trace = until("a complete trace", || get(id).filter(|trace| trace["complete"] == true));
     let each = |value: &Value, key: &str| value[key].as_array().unwrap().clone();
     let spans =
@@ -114,7 +90,7 @@ fn a_slow_disk_holds_up_each_sync() {
     let dir = tempfile::tempdir().unwrap();
     let control = dir.path().join("control");
     std::fs::write(&control, "0 300").unwrap();
-    let start = std::time::Instant::now();
+    let start = Instant::now();
     assert!(lab("slow-disk").arg(&control).args(["--", "sync"]).arg(&control).status().unwrap().success());
     assert!(start.elapsed().as_millis() >= 300);
 }

@@ -20,6 +20,8 @@ fn short(scenario: &str) -> &'static str {
         "coordinator-slow-at-peak" | "store-recovers" => "--hosts 6 --rps 40 --seconds 5 --slowness cpu",
         "coordinator-flapping" | "host-slow" => "--hosts 6 --rps 40 --seconds 5 --slowness loss",
         "store-slow-at-peak" | "store-flapping" => "--hosts 6 --rps 40 --seconds 5 --slowness disk",
+        "redelivery-after-eviction" => "--hosts 6 --seconds 4",
+        "ring-full" | "retry-on-new-host" | "coordinator-added" => "--hosts 6 --rps 40 --seconds 8",
         "walk" => "--hosts 12 --rps 200 --seconds 2",
         "overload-all" => "--hosts 6 --rps 10 --seconds 4",
         "giant" => "--hosts 6 --rps 20 --seconds 5",

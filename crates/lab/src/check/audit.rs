@@ -35,6 +35,7 @@ pub struct Outcome {
     /// The highest that was fired.
     pub class: Class,
     pub spans: u32,
+    pub triggers: u32,
     pub ended_ms: u32,
     pub is_harmed: bool,
     /// Its first trigger on a live host; [`NEVER`] if it has none.
@@ -234,6 +235,7 @@ impl Audit {
             fate,
             class: case.triggers.iter().map(|trigger| trigger.class).max()?,
             spans: case.request.spans() as u32,
+            triggers: case.triggers.len() as u32,
             ended_ms: case.ended_ms(),
             is_harmed: case.is_harmed(),
             live_trigger_ms: case.live_trigger_ms(),

@@ -6,6 +6,8 @@ use crate::truth::NEVER;
 
 /// How long after a host's return it may still be called unreachable, while its agent dials again.
 pub const RECONNECT_MS: u32 = 10_000;
+/// How long an application may take to find that its agent has a new pool, and to make a new ring.
+const REATTACH_MS: u32 = 2_000;
 
 /// The sum of what befell one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +18,8 @@ pub struct Harm {
     pub silent: bool,
     /// Its agent was slow, and may have answered too late.
     pub slow: bool,
+    /// It was not in the roster.
+    pub outside: bool,
     /// Its application died, so its last facts may be missing too.
     pub application_died: bool,
     /// Its pool was lost, with its pending triggers.
@@ -30,6 +34,7 @@ impl Harm {
         until_ms: 0,
         silent: false,
         slow: false,
+        outside: false,
         application_died: false,
         pool_lost: false,
         ring_lost: false,
@@ -49,6 +54,11 @@ impl Harm {
     pub fn loses_data(&self) -> bool {
         self.is_gone() || self.pool_lost || self.ring_lost
     }
+
+    /// Likewise for what it recorded at this time. What comes after the harm is owed again.
+    pub fn may_lose(&self, at_ms: u32) -> bool {
+        self.loses_data() && at_ms <= self.until_ms.saturating_add(REATTACH_MS)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,10 +70,6 @@ pub struct Circumstances {
     pub refuses: bool,
     /// Applications that die fire for their visits in flight.
     pub fires_on_crash: bool,
-    /// Coordinators or store nodes were struck, so a trace's outcome may have been reported by a stand-in.
-    pub collection_harmed: bool,
-    /// The run is untimed, so a live host may really have been too starved of CPU to answer in time.
-    pub may_starve: bool,
     /// The store forgets traces after this long.
     pub retention_ms: Option<u32>,
     /// How far the clocks of the lab's machines may disagree.
@@ -88,6 +94,7 @@ impl Circumstances {
             until_ms: NEVER,
             silent: harm.silent || new.silent,
             slow: harm.slow || new.slow,
+            outside: harm.outside || new.outside,
             application_died: harm.application_died || new.application_died,
             pool_lost: harm.pool_lost || new.pool_lost,
             ring_lost: harm.ring_lost || new.ring_lost,

@@ -7,20 +7,18 @@ use super::deadlines::DEADLINE_MS;
 use super::harm::RECONNECT_MS;
 use super::{Circumstances, Finding, Harm, Promise, Tally};
 use crate::api::{Gap, Head};
-use crate::load::{Cast, Hop, Process, Request, host_number};
+use crate::load::{Cast, Process, Request};
 use crate::truth::{NEVER, TriggerFact, VisitFact};
 
-/// More silent hosts than this may share one gap.
-const STRANGERS_LISTED: usize = 32;
 const MAX_GAPS_SHOWN: usize = 16;
 
 /// One request, and what it did.
 pub struct Case<'a> {
     pub request: &'a Request,
     cast: &'a Cast,
-    circumstances: &'a Circumstances,
+    pub(super) circumstances: &'a Circumstances,
     /// For each planned visit; `None` if it is not known to have begun.
-    facts: Vec<Option<VisitFact>>,
+    pub(super) facts: Vec<Option<VisitFact>>,
     pub triggers: &'a [TriggerFact],
 }
 
@@ -51,15 +49,15 @@ impl<'a> Case<'a> {
         Self { request, cast, circumstances, facts, triggers }
     }
 
-    fn places(&self) -> std::ops::Range<usize> {
+    pub(super) fn places(&self) -> std::ops::Range<usize> {
         0..self.facts.len()
     }
 
-    fn process(&self, place: usize) -> &Process {
+    pub(super) fn process(&self, place: usize) -> &Process {
         &self.cast.processes[self.request.visits[place].process as usize]
     }
 
-    fn harm(&self, place: usize) -> Harm {
+    pub(super) fn harm(&self, place: usize) -> Harm {
         self.circumstances.harm(self.process(place).host)
     }
 
@@ -98,7 +96,7 @@ impl<'a> Case<'a> {
 
     /// One of its triggers cannot have been lost with its host.
     pub fn is_owed(&self) -> bool {
-        self.triggers.iter().any(|trigger| !self.circumstances.harm(trigger.host).loses_data())
+        self.triggers.iter().any(|trigger| !self.circumstances.harm(trigger.host).may_lose(trigger.at_ms()))
     }
 
     /// An application on its path died, and may have fired without the lab learning of it.
@@ -132,9 +130,8 @@ impl<'a> Case<'a> {
         }
         let cut_ms = self.unsealed_until_ms();
         findings.extend(self.places().find_map(|place| self.unrecorded(revision, place)));
-        findings.extend(self.places().find_map(|place| self.undeclared(revision, place, cut_ms)));
-        let untrue = revision.head.gaps.iter().find(|gap| !self.is_true(revision, gap, cut_ms));
-        findings.extend(untrue.map(|gap| finding(Promise::Declared, "untrue gap", format!("{gap:?}"))));
+        let wrong = self.wrong_gaps(revision, cut_ms);
+        findings.extend(wrong.into_iter().map(|(promise, kind, detail)| finding(promise, kind, detail)));
         self.explained(revision, findings)
     }
 
@@ -142,26 +139,29 @@ impl<'a> Case<'a> {
     pub fn judge_latest(&self, revision: &Revision<'_>) -> Vec<Finding> {
         let is_owed = |&place: &usize| {
             let (harm, name) = (self.harm(place), &self.process(place).host_name);
-            let may_be_it = |gap: &Gap| match gap.reason.as_str() {
-                "evicted" if gap.names(name) => true,
-                // It has forgotten even that it evicted the piece.
-                "unverified" => self.circumstances.evicts && gap.names(name),
-                _ => false,
-            };
-            let evicted = revision.head.gaps.iter().any(may_be_it);
+            let is_evicted = |gap: &Gap| gap.names(name) && gap.cause.as_ref().unwrap_or(&gap.reason) == "evicted";
+            let evicted = revision.head.gaps.iter().any(is_evicted);
             let is_over = |fact: VisitFact| fact.ended_ms != NEVER || harm.application_died;
             let lacks = |fact: VisitFact| revision.tally.visits[place].spans < fact.spans;
-            self.facts[place].is_some_and(|fact| is_over(fact) && lacks(fact)) && !harm.loses_data() && !evicted
+            self.facts[place].is_some_and(|fact| is_over(fact) && lacks(fact) && !harm.may_lose(fact.began_ms))
+                && !evicted
         };
-        let undisturbed = self.circumstances.leaves_no_doubt();
+        let has_ended = |place: usize| self.facts[place].is_some_and(|fact| fact.ended_ms != NEVER);
+        let is_proved =
+            self.circumstances.leaves_no_doubt() && self.places().all(has_ended) || self.owes_nothing(revision);
+        let runs_for_ever = |gap: &Gap| {
+            let mut on_host = self.places().filter(|&place| gap.names(&self.process(place).host_name));
+            let is_over =
+                |place| !self.harm(place).loses_data() && (has_ended(place) || self.harm(place).application_died);
+            gap.reason == "running" && on_host.all(is_over)
+        };
         let crashed = |gap: &Gap| gap.reason == "crashed";
         let problem = if let Some(place) = self.places().find(is_owed) {
             Some(("spans of a live host never stored", self.describe(revision, place)))
-        } else if undisturbed
-            && self.facts.iter().all(|fact| fact.is_some_and(|fact| fact.ended_ms != NEVER))
-            && !revision.head.complete
-        {
+        } else if is_proved && !revision.head.complete {
             Some(("never complete", String::new()))
+        } else if revision.head.gaps.iter().any(runs_for_ever) {
+            Some(("running for ever", String::new()))
         } else if self.must_fire_by_crash() && !revision.head.gaps.iter().any(crashed) {
             Some(("crash not declared", String::new()))
         } else {
@@ -185,8 +185,7 @@ impl<'a> Case<'a> {
         let Head { revision: number, latest_revision, gaps, .. } = &revision.head;
         for Finding { detail, .. } in &mut findings {
             let (trace, fired) = (self.request.trace, self.first_trigger_ms());
-            let brief = |gap: &Gap| format!("{} {}", gap.host.as_deref().unwrap_or("(no host)"), gap.reason);
-            let gaps = gaps.iter().take(MAX_GAPS_SHOWN).map(brief).collect::<Vec<_>>().join(", ");
+            let gaps = gaps.iter().take(MAX_GAPS_SHOWN).map(Gap::to_string).collect::<Vec<_>>().join(", ");
             *detail = format!(
                 "{trace} revision {number} of {latest_revision}: {detail}; fired at {fired:?} ms; gaps: {gaps}"
             );
@@ -194,7 +193,7 @@ impl<'a> Case<'a> {
         findings
     }
 
-    fn describe(&self, revision: &Revision<'_>, place: usize) -> String {
+    pub(super) fn describe(&self, revision: &Revision<'_>, place: usize) -> String {
         let (plan, stored) = (self.request.visits[place], revision.tally.visits[place].spans);
         let ran = self.facts[place].map(|fact| (fact.began_ms, fact.ended_ms, fact.spans));
         format!(
@@ -209,7 +208,7 @@ impl<'a> Case<'a> {
         )
     }
 
-    fn has_all_of(&self, revision: &Revision<'_>, place: usize) -> bool {
+    pub(super) fn has_all_of(&self, revision: &Revision<'_>, place: usize) -> bool {
         revision.tally.visits[place].spans == self.request.visits[place].spans
     }
 
@@ -228,65 +227,5 @@ impl<'a> Case<'a> {
             return None;
         };
         Some(finding(Promise::Durable, kind, self.describe(revision, place)))
-    }
-
-    /// A visit that the revision lacks, in whole or in part, without saying so.
-    fn undeclared(&self, revision: &Revision<'_>, place: usize, cut_ms: u32) -> Option<Finding> {
-        if self.has_all_of(revision, place) {
-            return None;
-        }
-        let (plan, gaps) = (self.request.visits[place], &revision.head.gaps);
-        let is_absent = |place: usize| revision.tally.visits[place].spans == 0;
-        let caller_is_whole = place == 0 || self.has_all_of(revision, plan.parent as usize);
-        let may_be_later = is_absent(place) && self.facts[place].is_none_or(|fact| fact.began_ms >= cut_ms);
-        // A call that is matched to one visit leaves no sign of a delivery that has not begun yet.
-        if may_be_later && (!caller_is_whole || self.deliveries(place).any(|other| !is_absent(other as usize))) {
-            return None;
-        }
-        let is_dialled = caller_is_whole && plan.hop == Hop::Direct && !plan.copy && place != 0;
-        let left_no_sign = is_absent(place)
-            && !is_dialled
-            && (may_be_later || self.harm(place).loses_data() || self.harm(place).silent);
-        let kind = match gaps.iter().any(|gap| gap.names(&self.process(place).host_name)) {
-            _ if gaps.is_empty() => "false complete",
-            false if !left_no_sign => "missing host not named",
-            _ => return None,
-        };
-        Some(finding(Promise::Declared, kind, self.describe(revision, place)))
-    }
-
-    /// Every visit that the call to this one reaches.
-    fn deliveries(&self, place: usize) -> impl Iterator<Item = u32> {
-        let visits = &self.request.visits;
-        let is_original =
-            |&other: &usize| other == 0 || visits[other].parent == visits[place].parent && !visits[other].copy;
-        self.request.deliveries((0..=place).rfind(is_original).unwrap_or_default() as u32)
-    }
-
-    fn is_true(&self, revision: &Revision<'_>, gap: &Gap, cut_ms: u32) -> bool {
-        let host = gap.host.as_deref().and_then(host_number);
-        let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
-        let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
-        let is_starved = self.circumstances.may_starve && host.is_some();
-        let is_away = |harm: &Harm| (harm.silent || harm.slow) && harm.overlaps(self.began_ms(), NEVER);
-        let was_silent = is_starved || is_away(&harm);
-        let lost_records = harm.ring_lost || self.circumstances.evicts;
-        match gap.reason.as_str() {
-            "crashed" => harm.application_died || harm.pool_lost,
-            "evicted" => lost_records && on_host.next().is_some(),
-            "unreachable" => was_silent,
-            "running" => {
-                on_host.any(|place| harm.loses_data() || self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms))
-            }
-            "unanswered" => self.places().any(|place| !self.has_all_of(revision, place) || self.harm(place).ring_lost),
-            "unverified"
-                if gap.host.is_none()
-                    && self.circumstances.harms.values().filter(|harm| is_away(harm)).count() > STRANGERS_LISTED =>
-            {
-                true
-            }
-            "unverified" => was_silent || lost_records || harm.pool_lost,
-            _ => false,
-        }
     }
 }

@@ -7,9 +7,9 @@ use backtrail_model::Class;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::audit::{Audit, Audited, Fate};
+use super::audit::{Audit, Audited, Fate, Outcome};
 use super::{Findings, Promise};
-use crate::api::{Ledger, Refused};
+use crate::api::{Counts, Ledger, Refused};
 use crate::load::host_number;
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -79,7 +79,7 @@ fn fired(audit: &Audit) -> [(u64, u64); 3] {
     let mut fired = untracked.map(|count| if may_be_lost { (0, count) } else { (count, 0) });
     for trigger in audit.watched.book.triggers() {
         let (harm, (certain, doubtful)) = (audit.circumstances.harm(trigger.host), &mut fired[trigger.class as usize]);
-        *(if harm.loses_data() { doubtful } else { certain }) += 1;
+        *(if harm.may_lose(trigger.at_ms()) { doubtful } else { certain }) += 1;
     }
     fired
 }
@@ -125,21 +125,67 @@ fn compare(ledger: &Ledger, fired: [(u64, u64); 3], audit: &Audit, audited: &Aud
         // A host that is gone for good leaves its last report standing until it expires.
         let may_pend = if harms().any(|harm| harm.is_gone()) { doubtful } else { 0 };
         require(counts.pending <= may_pend, "triggers still pending", format!("at most {may_pend} {class:?} may pend"));
-        let is_refused =
-            |o: &&super::audit::Outcome| o.fate == Fate::Refused && o.class == class && o.has_live_trigger();
+        let is_refused = |o: &&Outcome| o.fate == Fate::Refused && o.class == class && o.has_live_trigger();
         let refused = audited.outcomes.iter().filter(is_refused).count() as u64;
         require(counts.refused >= refused, "refusals not counted", format!("{refused} {class:?} traces were refused"));
         let may_refuse = audit.circumstances.refuses || harms().any(|harm| harm.loses_data());
         require(may_refuse || counts.refused == 0, "refusals without cause", format!("no {class:?} may be refused"));
     }
-    if audited.is_whole && !may_fire_unseen {
-        let flagged = audited.outcomes.iter().filter(|outcome| matches!(outcome.fate, Fate::Stored | Fate::Expired));
-        let traces = flagged.count() as u64 + audited.unflagged_stored;
-        let stored = ledger.values().map(|counts| counts.stored).sum::<u64>();
-        // An agent that takes a starved coordinator for dead may be refused by the next, while the first stores the trace.
-        let may_fail_over = audit.circumstances.refuses && audit.circumstances.may_starve;
-        let is_exact = harms().next().is_none() && !audit.circumstances.collection_harmed && !may_fail_over;
-        let holds = if is_exact { stored == traces } else { stored <= traces };
-        require(holds, "stored traces miscounted", format!("{traces} traces are stored"));
+    if audited.is_whole {
+        let is_stored = |outcome: &&Outcome| matches!(outcome.fate, Fate::Stored | Fate::Expired);
+        let (stored, others): (Vec<&Outcome>, Vec<_>) = audited.outcomes.iter().partition(is_stored);
+        let store = Holdings {
+            traces: stored.len() as u64 + audited.unflagged_stored,
+            triggers_of_others: others.iter().map(|outcome| u64::from(outcome.triggers)).sum(),
+            triggers: fired.iter().map(|(certain, doubtful)| certain + doubtful).sum(),
+            // A machine that dies takes the lab's own record of its last requests with it.
+            may_have_more: audit.circumstances.skew_ms > 0 && harms().any(|harm| harm.application_died),
+        };
+        store.disagreements(ledger).for_each(|(kind, expected)| require(false, kind, expected));
+    }
+}
+
+/// What the store was found to have.
+#[derive(Clone, Copy, Debug)]
+struct Holdings {
+    traces: u64,
+    /// The triggers that the lab fired: all, and those whose traces are not stored.
+    triggers: u64,
+    triggers_of_others: u64,
+    /// It may also have traces that the lab does not know of.
+    may_have_more: bool,
+}
+
+impl Holdings {
+    fn disagreements(self, ledger: &Ledger) -> impl Iterator<Item = (&'static str, String)> + use<> {
+        let sum = |of: fn(&Counts) -> u64| ledger.values().map(of).sum::<u64>();
+        let stored = sum(|counts| counts.stored);
+        let is_miscounted = stored < self.traces || stored > self.traces && !self.may_have_more;
+        // An application that dies may have fired triggers that the lab never heard of.
+        let most_refused = self.triggers_of_others + sum(|counts| counts.fired).saturating_sub(self.triggers);
+        let miscounted = is_miscounted.then(|| ("stored traces miscounted", format!("{} are stored", self.traces)));
+        let overcounted = (sum(|counts| counts.refused) > most_refused)
+            .then(|| ("stored traces counted as refused", format!("only {most_refused} triggers have no trace")));
+        miscounted.into_iter().chain(overcounted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Twelve triggers fired. Ten of them belong to the eight traces that are stored.
+    fn judged(stored: u64, refused: u64) -> Vec<&'static str> {
+        let counts = Counts { fired: 12, merged: 12 - stored - refused, stored, refused, pending: 0 };
+        let store = Holdings { traces: 8, triggers: 12, triggers_of_others: 2, may_have_more: false };
+        store.disagreements(&[(Class::Error, counts)].into()).map(|(kind, _)| kind).collect()
+    }
+
+    #[test]
+    fn the_ledger_must_agree_with_the_store() {
+        assert_eq!(judged(8, 2), [""; 0]);
+        assert_eq!(judged(7, 2), ["stored traces miscounted"]);
+        assert_eq!(judged(9, 2), ["stored traces miscounted"]);
+        assert_eq!(judged(8, 3), ["stored traces counted as refused"]);
     }
 }

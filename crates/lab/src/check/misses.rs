@@ -100,7 +100,7 @@ fn cause(outcome: &Outcome, seen: Sighting, complete_ms: Option<u32>, may_be_har
 }
 
 fn verdict(head: &Head) -> String {
-    let brief = |gap: &Gap| format!("{} {}: {}", gap.host.as_deref().unwrap_or("(no host)"), gap.reason, gap.detail);
+    let brief = |gap: &Gap| format!("{gap}: {}", gap.detail);
     let gaps: Vec<String> = head.gaps.iter().take(MAX_GAPS_SHOWN).map(brief).collect();
     match head.revision {
         0 => format!("{} {}", head.state, head.reason.as_deref().unwrap_or_default()),

@@ -6,6 +6,7 @@ mod census;
 pub mod deadlines;
 pub mod expectations;
 mod findings;
+mod gaps;
 pub mod gates;
 mod harm;
 mod judge;

@@ -73,13 +73,28 @@ impl World {
     }
 
     fn gap(mut self, host: u32, reason: &str) -> Self {
-        self.gaps.push(Gap { host: Some(format!("host-{host}")), reason: reason.into(), detail: String::new() });
+        self.gaps.push(Gap { host: Some(format!("host-{host}")), reason: reason.into(), ..Gap::default() });
         self
     }
 
-    fn killed(mut self, host: u32) -> Self {
-        self.circumstances.strike(host, 50, Harm::SILENT);
+    fn doubt(self, host: u32, cause: &str) -> Self {
+        self.gap(host, "unverified").edit(|world| world.gaps.last_mut().unwrap().cause = Some(cause.into()))
+    }
+
+    fn struck(mut self, host: u32, harm: Harm) -> Self {
+        self.circumstances.strike(host, 50, harm);
         self
+    }
+
+    /// Only the three direct calls, which their replies close.
+    fn closed(mut self) -> Self {
+        self.request.visits.truncate(3);
+        self.facts.truncate(3);
+        self.without(3).without(4)
+    }
+
+    fn killed(self, host: u32) -> Self {
+        self.struck(host, Harm::SILENT)
     }
 
     fn edit(mut self, edit: impl FnOnce(&mut Self)) -> Self {
@@ -170,8 +185,9 @@ fn a_missing_host_must_be_named_with_the_true_reason() {
     dead().gap(1, "unreachable").shows(&[]);
     dead().gap(1, "crashed").shows(&["untrue gap"]);
     dead().gap(1, "evicted").shows(&["untrue gap"]);
-    dead().gap(1, "running").gap(2, "unreachable").shows(&["untrue gap"]);
-    dead().killed(6).gap(6, "unverified").shows(&["missing host not named"]);
+    dead().gap(1, "unreachable").gap(2, "unreachable").shows(&["untrue gap"]);
+    dead().gap(1, "running").shows(&["wrong reason", "untrue gap"]);
+    dead().killed(6).doubt(6, "unreachable").shows(&["missing host not named"]);
     dead().without(2).gap(1, "unreachable").shows(&["missing host not named"]);
     World::new().gap(2, "running").shows(&["untrue gap"]);
     World::new().gap(2, "unanswered").shows(&["untrue gap"]);
@@ -185,7 +201,7 @@ fn an_evicted_host_is_named() {
     evicted(1).edit(nameless).shows(&["missing host not named", "untrue gap"]);
     evicted(1).without(2).gap(1, "evicted").shows(&["missing host not named"]);
     evicted(1).without(2).gap(1, "evicted").edit(nameless).shows(&["missing host not named", "untrue gap"]);
-    assert_eq!(evicted(1).without(2).gap(1, "evicted").gap(2, "unverified").judged(), [[""; 0]; 2]);
+    assert_eq!(evicted(1).without(2).gap(1, "evicted").doubt(2, "evicted").judged(), [[""; 0]; 2]);
 }
 
 #[test]
@@ -208,4 +224,81 @@ fn a_running_visit_must_be_declared_and_later_stored() {
     };
     running(NEVER).shows(&["false complete"]);
     assert_eq!(running(9000).gap(3, "running").judged(), [vec![], vec!["spans of a live host never stored"]]);
+}
+
+const MISHAPS: [(&str, Harm); 4] = [
+    ("unreachable", Harm::SILENT),
+    ("crashed", Harm { pool_lost: true, ..Harm::NONE }),
+    ("crashed", Harm { application_died: true, ..Harm::NONE }),
+    ("evicted", Harm { ring_lost: true, ..Harm::NONE }),
+];
+
+#[test]
+fn a_host_that_was_dialled_gets_its_mishap_as_the_reason() {
+    for (reason, harm) in MISHAPS {
+        let lost = || World::new().without(2).struck(2, harm);
+        lost().gap(2, reason).shows(&[]);
+        lost().gap(2, "unanswered").shows(&["wrong reason"]);
+        lost().doubt(2, reason).shows(&["wrong reason"]);
+    }
+}
+
+#[test]
+fn a_host_that_nothing_names_is_listed_with_the_true_cause() {
+    for (cause, harm) in MISHAPS {
+        let lost = || World::new().without(3).without(4).struck(3, harm).struck(4, harm).doubt(3, cause);
+        lost().doubt(4, cause).shows(&[]);
+        lost().shows(&["missing host not named"]);
+        lost().gap(4, "unverified").shows(&["untrue gap"]);
+        for other in ["unreachable", "crashed", "evicted", "no_counts"].into_iter().filter(|&other| other != cause) {
+            lost().doubt(4, other).shows(&["untrue gap"]);
+        }
+    }
+}
+
+#[test]
+fn a_host_that_never_served_the_request_has_lost_none_of_it() {
+    for (reason, harm) in MISHAPS {
+        World::new().struck(6, harm).doubt(6, reason).shows(&[]);
+        World::new().struck(6, harm).gap(6, reason).shows(&["untrue gap"]);
+    }
+}
+
+#[test]
+fn only_a_crowd_shares_a_gap_and_each_is_named() {
+    let crowd = |silent: u32, named: std::ops::Range<u32>| {
+        let world = (4..4 + silent).fold(World::new().without(4), World::killed).doubt(4, "unreachable");
+        let detail = named.map(|host| format!("host-{host}, ")).collect();
+        world.edit(|world| (world.gaps[0].host, world.gaps[0].detail) = (None, detail))
+    };
+    crowd(65, 4..69).shows(&[]);
+    crowd(64, 4..68).shows(&["untrue gap"]);
+    crowd(65, 4..70).shows(&["untrue gap"]);
+    crowd(66, 5..70).shows(&["missing host not named"]);
+}
+
+#[test]
+fn a_trace_whose_edges_are_closed_owes_nothing_to_another_host() {
+    let beside_dead = || World::new().closed().killed(6);
+    assert_eq!(beside_dead().judged(), [[""; 0]; 2]);
+    assert_eq!(beside_dead().doubt(6, "unreachable").judged(), [["needless gap"], ["never complete"]]);
+}
+
+#[test]
+fn work_after_a_reboot_or_before_joining_is_owed() {
+    let redelivered = |harm: Harm, began_ms| {
+        let world = World::new().without(4).struck(4, harm).edit(|world| world.circumstances.mend(4, 1000));
+        world.edit(|world| (world.facts[4].began_ms, world.facts[4].ended_ms) = (began_ms, 9000)).judged()
+    };
+    let (wiped, outside) = (Harm { pool_lost: true, ..Harm::NONE }, Harm { outside: true, ..Harm::NONE });
+    assert_eq!(redelivered(wiped, 900), [[""; 0]; 2]);
+    assert_eq!(redelivered(wiped, 5000), [vec![], vec!["spans of a live host never stored"]]);
+    assert_eq!(redelivered(outside, 10), [vec![], vec!["spans of a live host never stored"]]);
+}
+
+#[test]
+fn a_visit_does_not_run_on_in_a_dead_process() {
+    let killed = World::new().struck(3, Harm { application_died: true, ..Harm::NONE });
+    let killed = killed.edit(|world| world.facts[3].ended_ms = NEVER).gap(3, "running");
+    assert_eq!(killed.judged(), [vec![], vec!["running for ever"]]);
 }

@@ -1,6 +1,7 @@
 //! A request as a flat list of visits in pre-order, so that no walk over it recurses.
 
 use backtrail_model::{Class, TraceId};
+use serde::{Deserialize, Serialize};
 
 use crate::content::SpanSpec;
 
@@ -34,7 +35,7 @@ pub fn host_number(name: &str) -> Option<u32> {
 }
 
 /// How a request reaches a visit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hop {
     /// The caller dials the callee's host and waits.
     #[default]
@@ -45,7 +46,7 @@ pub enum Hop {
     Message { service_known: bool },
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Visit {
     pub process: u32,
     pub operation: u32,
@@ -69,6 +70,8 @@ pub struct Visit {
     pub copy: bool,
     /// Something between caller and callee removes the trails.
     pub stripped: bool,
+    /// It also calls an API outside the fleet, whose reply has no trail.
+    pub calls_outside: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

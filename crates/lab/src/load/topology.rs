@@ -78,6 +78,12 @@ impl Topology {
         self.host_of(host % self.services, random)
     }
 
+    /// Another host that runs the same service, or else the next host.
+    pub fn twin(&self, host: u32) -> u32 {
+        let mut peers = (host % self.services..self.hosts).step_by(self.services as usize);
+        peers.find(|&peer| peer != host).unwrap_or((host + 1) % self.hosts)
+    }
+
     /// A host of the least busy service, which the `hot` scenarios make fail.
     pub fn failing_host(&self, random: &mut Random) -> u32 {
         self.host_of(self.services - 1, random)

@@ -73,6 +73,8 @@ pub enum Shape {
     Behind {
         host: u32,
     },
+    /// These visits, but for the entry's host and the operations.
+    Fixed(Vec<Visit>),
     /// Twelve visits on as many hosts, four levels deep, each with one span as small as can be.
     Bare,
     /// One visit on every host, fired by the last leaf or by all.
@@ -123,6 +125,11 @@ impl Shape {
                 plain(topology.inner_host(random), 1),
                 plain(topology.inner_host(random), 1),
             ],
+            Self::Fixed(ref visits) => {
+                let hosts = std::iter::once(entry).chain(visits[1..].iter().map(|visit| visit.process));
+                let placed = |(process, &visit)| Visit { process, operation: topology.operation(process, 0), ..visit };
+                hosts.zip(visits).map(placed).collect()
+            }
             Self::Bare => {
                 let bare = |place: u32| Visit {
                     spans: 1,

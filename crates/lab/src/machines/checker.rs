@@ -146,16 +146,13 @@ fn circumstances(machine: &Machine, presences: &[Presence]) -> (Circumstances, V
     let (scenario, seconds) = (&machine.programme.scenario, machine.programme.size.seconds);
     let step = |Step(at, act, who): &Step| format!("{:.0} ms: {act:?} {who:?}", 1e3 * at * seconds);
     let mut faults: Vec<String> = scenario.steps.iter().map(step).collect();
-    let mut circumstances =
-        Circumstances { skew_ms: SKEW_MS, collection_harmed: !faults.is_empty(), ..scenario.circumstances() };
+    let mut circumstances = Circumstances { skew_ms: SKEW_MS, ..scenario.circumstances() };
     for (index, presence) in (0..).zip(presences) {
         let Some(role) = machine.layout.role(index) else { continue };
         for (by_ms, death) in &presence.deaths {
-            circumstances.collection_harmed |= role != Role::Agent;
             faults.push(format!("by {by_ms} ms: {} on machine {index} had ended", death.name));
         }
         for harm in presence.harms() {
-            circumstances.collection_harmed |= role != Role::Agent;
             // A host that is cut off for long runs out of room for its pins.
             circumstances.refuses |= role == Role::Agent && !harm.application_died;
             for host in machine.part.script.hosts_of(index) {

@@ -17,7 +17,7 @@ const PHASES: Scenario =
 /// A machine can take a step by itself only if that is a signal to a coordinator or a store node.
 pub fn signal(&Step(_, act, who): &Step) -> Option<Signal> {
     match (act, who) {
-        (_, Who::Agents | Who::Applications) => None,
+        (_, Who::Agents | Who::Applications | Who::IdleAgent) => None,
         (Act::Pause, _) => Some(Signal::STOP),
         (Act::Resume, _) => Some(Signal::CONT),
         (Act::Kill, _) => Some(Signal::KILL),

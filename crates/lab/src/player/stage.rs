@@ -31,6 +31,8 @@ const BATCH_BYTES: u64 = 32 << 10;
 const BATCH_US: u64 = 200;
 /// A call to another machine is given up this long after its reply was due, and is not served if it is older.
 const REMOTE_PATIENCE_US: u64 = 2_000_000;
+/// Only a name in a record: the lab dials nothing.
+const OUTSIDE_API: &str = "api.example:443";
 const LARGE_PLANS: usize = 1024;
 const LARGE_PLAN_VISITS: usize = 64;
 
@@ -277,6 +279,9 @@ impl<'a> Stage<'a> {
         };
         let span =
             self.player.recorders[plan.process as usize].visit(&self.cast.operations[plan.operation as usize], inbound);
+        if plan.calls_outside {
+            span.call(Peer { dialled: OUTSIDE_API, service: "" }).replied("", Route::Dialled(OUTSIDE_API));
+        }
         // Taken afterwards: the checker holds the product to every visit that had begun by a given time.
         let began_ms = self.read_clock();
         let fact = VisitFact { key, visit, spans: 0, began_ms, ended_ms: NEVER, ids: 0 };

@@ -167,6 +167,7 @@ pub async fn run(args: Args) -> Result<bool> {
 impl Run<'_> {
     fn up_flags(&self) -> Vec<String> {
         let Setting { hosts, coordinators, stores, pool_size, .. } = self.setting;
+        let hosts = hosts + u32::from(self.scenario.steps.iter().any(|step| step.2 == Who::IdleAgent));
         let sizes = format!("--hosts {hosts} --coordinators {coordinators} --stores {stores} --pool-size {pool_size}");
         let retention = self.scenario.retention_s.map(|seconds| (Role::Store, format!("--retention {seconds}s")));
         let threads = self.setting.cores_set_apart[0]
@@ -249,7 +250,8 @@ impl Run<'_> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let part = self.part(&saboteur.nodes[Role::Agent as usize], listener.local_addr()?.to_string())?;
         let player = part.player()?;
-        ensure!(player.attach(|_| true).await, "the agents did not find the applications' rings");
+        let is_running = |host: u32| saboteur.nodes[Role::Agent as usize][host as usize].is_running();
+        ensure!(player.attach(is_running).await, "the agents did not find the applications' rings");
         let has_victims = part.script.addresses.len() > 1;
         let clock = Clock::starting_in(Duration::from_millis(if has_victims { 2000 } else { 300 }));
         if has_victims {

@@ -22,7 +22,7 @@ use crate::usage::Meter;
 use crate::watch::Stores;
 
 const PATIENCE: Duration = Duration::from_secs(90);
-/// Time for every agent to dial a coordinator that has started again.
+/// Time for the nodes to notice a change before the load, and to dial again.
 const REDIAL: Duration = Duration::from_secs(3);
 
 pub struct Saboteur<'a> {
@@ -52,13 +52,14 @@ fn places(who: Who, nodes: &[Vec<Node>], victims: &[u32]) -> (usize, Vec<usize>)
     match who {
         Who::Agents => (Role::Agent as usize, victims.iter().map(|&host| host as usize).collect()),
         Who::Applications => (APPLICATIONS, vec![0]),
+        Who::IdleAgent => (Role::Agent as usize, vec![nodes[Role::Agent as usize].len() - 1]),
         Who::One(role, place) => (role as usize, vec![place]),
         Who::Every(role) => (role as usize, (0..nodes[role as usize].len()).collect()),
     }
 }
 
 fn is_on_network(act: Act, slowness: Slowness) -> bool {
-    act == Act::CutOff || act == Act::Measure && matches!(slowness, Slowness::Bandwidth | Slowness::Loss)
+    matches!(act, Act::CutOff | Act::CutFromOne) || act == Act::Measure && slowness.is_on_network()
 }
 
 impl<'a> Saboteur<'a> {
@@ -105,6 +106,8 @@ impl<'a> Saboteur<'a> {
         self.nodes.iter().flatten().for_each(|node| node.meter(&self.meter));
         for &Step(_, act, who) in steps.iter().filter(|step| step.0 < 0.0) {
             self.act(act, who, &Stores::default()).await?;
+            self.account(act, who, 0, 0);
+            tokio::time::sleep(REDIAL).await;
         }
         Ok(())
     }
@@ -130,7 +133,7 @@ impl<'a> Saboteur<'a> {
 
     fn account(&mut self, act: Act, who: Who, from_ms: u32, until_ms: u32) {
         let harm = match (who, act) {
-            (Who::One(..) | Who::Every(_), _) => return self.circumstances.collection_harmed = true,
+            (Who::Agents, Act::Leave) => Harm { outside: true, ..Harm::NONE },
             (Who::Agents, Act::Kill | Act::Stop | Act::Pause | Act::CutOff) => Harm::SILENT,
             (Who::Agents, Act::Slow) => Harm { slow: true, ..Harm::NONE },
             (Who::Agents, Act::Wipe) => Harm { pool_lost: true, ..Harm::NONE },
@@ -150,7 +153,7 @@ impl<'a> Saboteur<'a> {
         let mut nodes: Vec<Node> = places.iter().map(|&place| self.nodes[role][place].clone()).collect();
         match act {
             Act::Kill => self.end(&nodes, Signal::KILL).await?,
-            Act::Stop => self.end(&nodes, Signal::TERM).await?,
+            Act::Stop | Act::Leave => self.end(&nodes, Signal::TERM).await?,
             Act::Slow | Act::Limit => {
                 let share = if act == Act::Slow { 1.0 / 3.0 } else { 1.0 };
                 note = nodes.iter().map(|node| self.brakes.slow(node, share)).collect::<Result<_>>()?;
@@ -179,7 +182,7 @@ impl<'a> Saboteur<'a> {
             Act::CorruptRings => files::corrupt_rings(&data_dir(node)?, &mut self.random)?,
             Act::TruncateRings => files::truncate_rings(&data_dir(node)?)?,
             Act::Forget => stores.set_member(&node.http, false),
-            Act::Add => self.add_store(node.clone(), stores).await?,
+            Act::Add => self.add(node.clone(), stores).await?,
             Act::Remove => self.remove_store(node).await?,
             Act::AwaitRebuilt => {
                 self.await_ready(node).await?;
@@ -197,9 +200,13 @@ impl<'a> Saboteur<'a> {
                     self.nodes.iter().flatten().map(|node| node.name.clone()).chain([String::new()]).collect();
                 self.brakes.set(node, Conditions { cut_from, ..Conditions::default() })?
             }
+            Act::CutFromOne => {
+                let cut_from = vec![self.nodes[Role::Coordinator as usize][0].name.clone()];
+                self.brakes.set(node, Conditions { cut_from, ..Conditions::default() })?
+            }
             Act::Measure => self.brakes.measure(node)?,
             Act::Reconnect | Act::Recover => self.brakes.release(node),
-            Act::Kill | Act::Stop | Act::Slow | Act::Limit => unreachable!("done for all at once"),
+            Act::Kill | Act::Stop | Act::Leave | Act::Slow | Act::Limit => unreachable!("done for all at once"),
         }
         Ok(())
     }
@@ -272,9 +279,10 @@ impl<'a> Saboteur<'a> {
         Ok(())
     }
 
-    async fn add_store(&mut self, mut node: Node, stores: &Stores) -> Result<()> {
-        let (listen, http) = (free_address()?, free_address()?);
-        node.name = format!("store-{}", self.nodes[Role::Store as usize].len());
+    /// Starts a node like this one, with addresses and a folder of its own.
+    async fn add(&mut self, mut node: Node, stores: &Stores) -> Result<()> {
+        let (role, listen, http) = (node.role().context("no role")?, free_address()?, free_address()?);
+        node.name = format!("{role}-{}", self.nodes[role as usize].len());
         let (name, dir) = (node.name.clone(), self.site.dir.join(&node.name));
         let dir_text = dir.display().to_string();
         let flags = [
@@ -284,12 +292,16 @@ impl<'a> Saboteur<'a> {
             ("--http", &http),
             ("--data-dir", &dir_text),
         ];
-        flags.into_iter().for_each(|(flag, value)| node.set_flag(flag, value));
+        for (flag, value) in flags {
+            if node.flag(flag).is_some() {
+                node.set_flag(flag, value);
+            }
+        }
         (node.http, node.data_dir) = (format!("http://{http}"), Some(dir));
         self.start(&mut node)?;
         self.await_ready(&node).await?;
-        stores.set_member(&node.http, true);
-        self.nodes[Role::Store as usize].push(node);
+        stores.set_member(&node.http, role == Role::Store);
+        self.nodes[role as usize].push(node);
         Ok(())
     }
 

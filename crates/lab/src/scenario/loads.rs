@@ -20,7 +20,7 @@ const OVERLOAD: Scenario = Scenario {
 const PEAK: Scenario = Scenario { rps_per_host: 8.25, seconds: 20.0, ..STORM };
 
 /// A coordinator core stores more than this many traces a second, and fewer than twice as many.
-const STORM_PER_CORE: f64 = 9000.0;
+pub const STORM_PER_CORE: f64 = 9000.0;
 
 fn cores_for_storm(size: &Size, share: f64) -> usize {
     ((share * size.rps * size.flagged / STORM_PER_CORE) as usize).max(1)

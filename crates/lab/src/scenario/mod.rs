@@ -4,6 +4,7 @@ mod faults;
 mod hidden;
 mod loads;
 mod slow;
+mod verdicts;
 
 use anyhow::{Context, Result, ensure};
 use backtrail_node::{Role, parse};
@@ -25,6 +26,8 @@ pub enum Who {
     Agents,
     /// The victims' applications, which run in a lab process of their own.
     Applications,
+    /// A further agent, which no application ever uses.
+    IdleAgent,
     One(Role, usize),
     Every(Role),
 }
@@ -34,6 +37,8 @@ pub enum Act {
     Kill,
     /// SIGTERM, and waits for the end.
     Stop,
+    /// The same for an agent with no application, which takes its host out of the roster.
+    Leave,
     Pause,
     Resume,
     Start,
@@ -47,7 +52,7 @@ pub enum Act {
     FlipBits,
     /// Waits until every shard has all its replicas again.
     AwaitRebuilt,
-    /// Starts a further store node, which takes the next number.
+    /// Starts a further coordinator or store node, which takes the next number.
     Add,
     /// Takes a store node out of the cluster with the operator's command.
     Remove,
@@ -58,6 +63,8 @@ pub enum Act {
     /// The node reaches no other, and then all again.
     CutOff,
     Reconnect,
+    /// The node no longer reaches the first coordinator.
+    CutFromOne,
     /// A node's usual rate is the one between two of these steps.
     Measure,
     /// Makes the node slow in the run's chosen way.
@@ -244,7 +251,7 @@ pub(crate) const STORM: Scenario = Scenario {
 };
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {
-    [loads::SCENARIOS, faults::SCENARIOS, slow::SCENARIOS, hidden::SCENARIOS].into_iter().flatten()
+    [loads::SCENARIOS, faults::SCENARIOS, slow::SCENARIOS, hidden::SCENARIOS, verdicts::SCENARIOS].into_iter().flatten()
 }
 
 /// Reads the name of one of the scenarios that are `offered`.

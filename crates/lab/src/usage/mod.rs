@@ -78,6 +78,11 @@ fn process_counts(pid: u32) -> Option<(u64, u64)> {
     Some((number(14)? + number(15)?, (kib("RssAnon:")? + kib("RssShmem:")?) << 10))
 }
 
+/// The CPU time that the process has used so far, in seconds.
+pub fn cpu_s(pid: u32) -> f64 {
+    process_counts(pid).unwrap_or_default().0 as f64 / rustix::param::clock_ticks_per_second() as f64
+}
+
 /// Waits, for a minute at most, until these processes have touched their warm memory. That can take a core for seconds.
 pub async fn await_warmth(pids: &[u32]) {
     let (resident, mut before) = (|| pids.iter().filter_map(|&pid| Some(process_counts(pid)?.1)).sum::<u64>(), 0);

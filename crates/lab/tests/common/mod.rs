@@ -1,10 +1,14 @@
 //! Runs the lab's program as a user does.
 
+#![allow(dead_code, reason = "each test program uses some of it")]
+
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 const LAB: &str = env!("CARGO_BIN_EXE_backtrail-lab");
 
@@ -50,5 +54,54 @@ impl Drop for Running {
             kill_process(Pid::from_child(&self.0), Signal::TERM).ok();
             self.0.wait().ok();
         }
+    }
+}
+
+pub fn until<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = found() {
+            return found;
+        }
+        assert!(start.elapsed() < Duration::from_secs(90), "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+pub fn read_json(path: &Path) -> Option<Value> {
+    serde_json::from_slice(&std::fs::read(path).ok()?).ok()
+}
+
+/// A running `backtrail up`.
+pub struct Cluster {
+    _up: Running,
+    pub dir: tempfile::TempDir,
+    manifest: Value,
+    client: reqwest::Client,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Cluster {
+    pub fn start(hosts: u32) -> Self {
+        let (dir, mut up) = (tempfile::tempdir().unwrap(), Command::new(product()));
+        up.args(["up", "--hosts", &hosts.to_string(), "--dir"]).arg(dir.path()).stdout(Stdio::null());
+        Self {
+            _up: Running(up.spawn().unwrap()),
+            manifest: until("the cluster", || read_json(&dir.path().join("cluster.json"))),
+            dir,
+            client: reqwest::Client::builder().no_proxy().build().unwrap(),
+            runtime: tokio::runtime::Runtime::new().unwrap(),
+        }
+    }
+
+    pub fn node(&self, name: &str) -> &Value {
+        self.manifest["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).unwrap()
+    }
+
+    /// A GET of the store's API, or a POST of `body`. The answer is null if none came.
+    pub fn ask(&self, path: &str, body: Option<Value>) -> Value {
+        let url = format!("{}/api/v1/{path}", self.node("store-0")["http"].as_str().unwrap());
+        let request = body.map_or(self.client.get(&url), |body| self.client.post(&url).json(&body));
+        self.runtime.block_on(async { request.send().await?.json().await }).unwrap_or_default()
     }
 }

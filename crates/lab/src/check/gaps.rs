@@ -1,0 +1,118 @@
+//! Holds what a revision declares against what befell the hosts: each gap must be true, and each loss must have the
+//! gap that the evidence allows.
+
+use super::judge::{Case, Revision};
+use super::{Harm, Promise};
+use crate::api::Gap;
+use crate::load::{Hop, host_number};
+use crate::truth::NEVER;
+
+/// The reasons that say what befell a host. An `unverified` gap gives one of them as its cause.
+const MISHAPS: [&str; 3] = ["unreachable", "crashed", "evicted"];
+/// More doubtful hosts than this, with one cause, may share a gap.
+const MOST_HOSTS_LISTED: usize = 64;
+/// The player gives up on a call to another lab process no sooner than this, which would leave an open edge.
+const LEAST_PATIENCE_MS: u32 = 1000;
+
+impl Case<'_> {
+    /// The first example of each way in which the revision's gaps are wrong. Nothing was sealed before `cut_ms`.
+    pub(super) fn wrong_gaps(&self, revision: &Revision<'_>, cut_ms: u32) -> Vec<(Promise, &'static str, String)> {
+        let gaps = &revision.head.gaps;
+        let loss = |place| Some((self.misdeclared(revision, place, cut_ms)?, self.describe(revision, place)));
+        let untrue = gaps.iter().find(|gap| !self.is_true(revision, gap, cut_ms));
+        let needless = gaps.iter().find(|gap| gap.is_doubt() && untrue.is_none() && self.owes_nothing(revision));
+        let wrong = [("untrue gap", untrue), ("needless gap", needless)];
+        let wrong = wrong.into_iter().filter_map(|(kind, gap)| Some((kind, format!("{:?}", gap?))));
+        let all = self.places().find_map(loss).into_iter().chain(wrong);
+        all.map(|(kind, detail)| (Promise::Declared, kind, detail)).collect()
+    }
+
+    /// The revision has every span, from unharmed hosts, and a reply closed every call. No other host matters then.
+    pub(super) fn owes_nothing(&self, revision: &Revision<'_>) -> bool {
+        let is_closed = |place: usize| {
+            let plan = &self.request.visits[place];
+            plan.hop == Hop::Direct && plan.timeout_us.is_none() && !plan.stripped && !plan.calls_outside
+        };
+        let is_brief = self.ended_ms().saturating_sub(self.began_ms()) < LEAST_PATIENCE_MS;
+        is_brief && !self.is_harmed() && self.places().all(|place| is_closed(place) && self.has_all_of(revision, place))
+    }
+
+    /// What is wrong with the gaps, if the revision lacks some of this visit.
+    fn misdeclared(&self, revision: &Revision<'_>, place: usize, cut_ms: u32) -> Option<&'static str> {
+        if self.has_all_of(revision, place) || self.was_outside_roster(place) {
+            return None;
+        }
+        let (plan, gaps, harm) = (self.request.visits[place], &revision.head.gaps, self.harm(place));
+        let is_absent = |place: usize| revision.tally.visits[place].spans == 0;
+        let caller_is_whole = place == 0 || self.has_all_of(revision, plan.parent as usize);
+        let may_be_later = is_absent(place) && self.facts[place].is_none_or(|fact| fact.began_ms >= cut_ms);
+        // A call that is matched to one visit leaves no sign of a delivery that has not begun yet.
+        if may_be_later && (!caller_is_whole || self.deliveries(place).any(|other| !is_absent(other as usize))) {
+            return None;
+        }
+        let is_dialled = caller_is_whole && plan.hop == Hop::Direct && !plan.copy && place != 0;
+        let own = gaps.iter().filter(|gap| gap.names(&self.process(place).host_name));
+        let reasons: Vec<&str> = own.map(|gap| gap.reason.as_str()).collect();
+        let died_before = harm.is_gone() && harm.from_ms.saturating_add(LEAST_PATIENCE_MS) < self.began_ms();
+        let fits = |reason: &&str| match *reason {
+            "running" => self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms),
+            "unanswered" => may_be_later && !died_before,
+            reason => MISHAPS.contains(&reason),
+        };
+        if gaps.is_empty() {
+            Some("false complete")
+        } else if may_be_later && !is_dialled {
+            None
+        } else if reasons.is_empty() {
+            Some("missing host not named")
+        } else {
+            // Evidence names a host that was dialled, or that has sent a part of the visit.
+            ((is_dialled || !is_absent(place)) && !reasons.iter().any(fits)).then_some("wrong reason")
+        }
+    }
+
+    /// No revision need know of a host that has not joined. Its spans are still owed once it has.
+    fn was_outside_roster(&self, place: usize) -> bool {
+        self.harm(place).outside && self.harm(place).overlaps(self.began_ms(), NEVER)
+    }
+
+    /// Every visit that the call to this one reaches.
+    fn deliveries(&self, place: usize) -> impl Iterator<Item = u32> {
+        let visits = &self.request.visits;
+        let is_original =
+            |&other: &usize| other == 0 || visits[other].parent == visits[place].parent && !visits[other].copy;
+        self.request.deliveries((0..=place).rfind(is_original).unwrap_or_default() as u32)
+    }
+
+    fn befell(&self, harm: Harm, mishap: &str) -> bool {
+        let is_recent = harm.overlaps(self.began_ms(), NEVER);
+        match mishap {
+            "unreachable" => is_recent && (harm.silent || harm.slow),
+            "crashed" => is_recent && (harm.application_died || harm.pool_lost),
+            "evicted" => is_recent && harm.ring_lost || self.circumstances.evicts,
+            _ => false,
+        }
+    }
+
+    fn is_true(&self, revision: &Revision<'_>, gap: &Gap, cut_ms: u32) -> bool {
+        let host = gap.host.as_deref().and_then(host_number);
+        let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
+        let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
+        match (gap.reason.as_str(), gap.cause.as_deref()) {
+            ("unverified", Some(cause)) => {
+                let is_so =
+                    |name| host_number(name).is_some_and(|host| self.befell(self.circumstances.harm(host), cause));
+                (host.is_some() || gap.hosts().count() > MOST_HOSTS_LISTED) && gap.hosts().all(is_so)
+            }
+            ("running", None) => on_host.any(|place| self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms)),
+            ("unanswered", None) => {
+                let may_be_meant = |&place: &usize| host.is_none_or(|host| self.process(place).host == host);
+                // A visit's spans can outlast the record that matches it to its call.
+                let is_unmatched = |place| !self.has_all_of(revision, place) || self.harm(place).loses_data();
+                self.places().filter(may_be_meant).any(is_unmatched)
+            }
+            (reason, None) => on_host.next().is_some() && self.befell(harm, reason),
+            _ => false,
+        }
+    }
+}
