@@ -7,7 +7,7 @@ use crate::truth::NEVER;
 /// How long after a host's return it may still be called unreachable, while its agent dials again.
 pub const RECONNECT_MS: u32 = 10_000;
 /// How long an application may take to find that its agent has a new pool, and to make a new ring.
-const REATTACH_MS: u32 = 2_000;
+pub const REATTACH_MS: u32 = 2_000;
 
 /// The sum of what befell one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,7 +4,7 @@
 //! revision to everything that began before then, and to every call of a visit that the revision has in full.
 
 use super::deadlines::DEADLINE_MS;
-use super::harm::RECONNECT_MS;
+use super::harm::{REATTACH_MS, RECONNECT_MS};
 use super::{Circumstances, Finding, Harm, Promise, Tally};
 use crate::api::{Gap, Head};
 use crate::load::{Cast, Process, Request};
@@ -77,7 +77,8 @@ impl<'a> Case<'a> {
     /// One of its hosts was struck before the request could be collected.
     pub fn is_harmed(&self) -> bool {
         let until_ms = self.ended_ms().max(self.first_trigger_ms().unwrap_or_default()).saturating_add(RECONNECT_MS);
-        let overlaps = |harm: Harm| harm.from_ms <= until_ms && self.began_ms() <= harm.until_ms;
+        let overlaps =
+            |harm: Harm| harm.from_ms <= until_ms && self.began_ms() <= harm.until_ms.saturating_add(REATTACH_MS);
         !self.circumstances.harms.is_empty() && self.places().any(|place| overlaps(self.harm(place)))
     }
 

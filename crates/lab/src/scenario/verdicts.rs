@@ -53,8 +53,8 @@ fn twin(size: &Size) -> u32 {
 }
 
 /// Unflagged requests that record so many MB on the victim in half a second.
-fn filler(size: &Size, at: f64, megabytes: f64) -> Stream {
-    let large = Visit { spans: 100, span_bytes: 10_000, ..visit(size.victims[0], 0) };
+fn filler(size: &Size, at: f64, megabytes: f64, span_bytes: u32) -> Stream {
+    let large = Visit { spans: 1_000_000 / span_bytes, span_bytes, ..visit(size.victims[0], 0) };
     let window = (at * size.seconds, at * size.seconds + 0.5);
     Stream::flagged("filler", Shape::Fixed(vec![visit(0, 0), large]), window, 2.0 * megabytes).unflagged()
 }
@@ -84,7 +84,7 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "storm-late-mirrors",
-        about: "One coordinator takes 6,000 proxied requests a second, while mirrored copies start after their seals",
+        about: "Mirrored copies start after their seals, amid 6,000 proxied requests a second; give --hosts 500",
         rps_per_host: 12.0,
         least_rps: 6000.0,
         coordinators: 1,
@@ -131,7 +131,8 @@ pub const SCENARIOS: &[Scenario] = &[
             let callee = Visit { spans: 1, span_bytes: 0, work_us: 10, ..visit((size.victims[0] + 1) % size.hosts, 0) };
             let mut visits = delivered_twice(size, MESSAGE, size.victims[0], 0.9 * size.seconds);
             visits.extend(std::iter::repeat_n(callee, calls));
-            let fillers = (10..16).map(|twentieths| filler(size, f64::from(twentieths) / 20.0, size.seconds * 2.5));
+            let fillers =
+                (10..16).map(|twentieths| filler(size, f64::from(twentieths) / 20.0, size.seconds * 2.5, 10_000));
             fillers.chain([Stream::flagged("aimed", Shape::Fixed(visits), (0.0, 1.0), 1.0)]).collect()
         },
         pool_size: "24MiB",
@@ -170,7 +171,8 @@ pub const SCENARIOS: &[Scenario] = &[
         about: "An agent stalls until its ring is full, and callers that dialled it time out",
         streams: |size| {
             let callee = Visit { work_us: 50_000, timeout_us: Some(10_000), ..visit(size.victims[0], 0) };
-            vec![aimed(size, (0.2, 0.6), vec![entry(0.3 * size.seconds), callee]), filler(size, 0.32, 40.0)]
+            // Large spans would leave room for small records at the end of each of the ring's chunks.
+            vec![aimed(size, (0.2, 0.6), vec![entry(0.3 * size.seconds), callee]), filler(size, 0.32, 60.0, 200)]
         },
         steps: &[Step(0.3, Pause, Agents), Step(0.55, Resume, Agents)],
         expects: &[Gap(&["evicted"])],
@@ -193,12 +195,12 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "coordinator-added",
-        about: "A coordinator joins that no agent was told of, and the others then stop",
+        about: "A coordinator joins that no agent was told of, and the others are then killed",
         seconds: 20.0,
         steps: &[
             Step(0.1, Add, One(Coordinator, 0)),
-            Step(0.8, Stop, One(Coordinator, 0)),
-            Step(0.8, Stop, One(Coordinator, 1)),
+            Step(0.8, Kill, One(Coordinator, 0)),
+            Step(0.8, Kill, One(Coordinator, 1)),
         ],
         ..STORM
     },
