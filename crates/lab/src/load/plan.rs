@@ -42,6 +42,8 @@ pub enum Hop {
     Direct,
     /// The caller dials a proxy and waits. It knows only the callee's service.
     Proxied,
+    /// The same, and it does not know even that.
+    Routed,
     /// The caller sends a message and goes on. It may know the service that consumes it.
     Message { service_known: bool },
 }

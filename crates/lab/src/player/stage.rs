@@ -330,6 +330,7 @@ impl<'a> Stage<'a> {
         let call = match plan.hop {
             Hop::Direct => stay.span.call(Peer { dialled: &process.host_name, service: &process.service }),
             Hop::Proxied => stay.span.call(Peer { dialled: "proxy:8080", service: &process.service }),
+            Hop::Routed => stay.span.call(Peer { dialled: "proxy:8080", service: "" }),
             Hop::Message { service_known: true } => stay.span.message(Peer { dialled: "", service: &process.service }),
             Hop::Message { service_known: false } => stay.span.message(Peer::default()),
         };

@@ -52,6 +52,12 @@ fn twin(size: &Size) -> u32 {
     Topology::new(size.hosts).twin(size.victims[0])
 }
 
+/// The whole rate in small flagged requests, each with one open edge, that avoid the victim.
+fn flood(size: &Size, hop: Hop) -> Stream {
+    let visits = vec![entry(0.0), Visit { hop, spans: 1, ..visit(twin(size), 0) }];
+    Stream::flagged("others", Shape::Fixed(visits), size.window(0.0, 1.0), size.rps)
+}
+
 /// Unflagged requests that record so many MB on the victim in half a second.
 fn filler(size: &Size, at: f64, megabytes: f64, span_bytes: u32) -> Stream {
     let large = Visit { spans: 1_000_000 / span_bytes, span_bytes, ..visit(size.victims[0], 0) };
@@ -89,9 +95,8 @@ pub const SCENARIOS: &[Scenario] = &[
         least_rps: 6000.0,
         coordinators: 1,
         streams: |size| {
-            let proxied = Mix { size: 0.3, proxies: 1.0, copies: 0.0, ..Mix::PLAIN };
-            let late = aimed(size, (0.3, 0.8), delivered_twice(size, Hop::Proxied, twin(size), 2.0));
-            [size.traffic("proxied", proxied, WHOLE, 1.0), vec![late]].concat()
+            let late = aimed(size, (0.3, 0.8), delivered_twice(size, Hop::Routed, twin(size), 2.0));
+            vec![flood(size, Hop::Routed), late]
         },
         expects: &[LaterRevisions],
         ..AIMED
@@ -103,9 +108,8 @@ pub const SCENARIOS: &[Scenario] = &[
         least_rps: 4000.0,
         seconds: 50.0,
         streams: |size| {
-            let others = Shape::Fixed(vec![entry(0.0), Visit { hop: MESSAGE, spans: 1, ..visit(twin(size), 0) }]);
             let late = aimed(size, (0.0, 0.05), delivered_twice(size, MESSAGE, twin(size), 0.9 * size.seconds));
-            vec![Stream::flagged("others", others, size.window(0.0, 1.0), size.rps), late]
+            vec![flood(size, MESSAGE), late]
         },
         pool_size: "64MiB",
         expects: &[LaterRevisions],
