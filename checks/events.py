@@ -148,6 +148,7 @@ class Body(NamedTuple):
     service: str = ""
     start: float = 0
     duration_ns: int = 0
+    last: float = 0  # the time of its latest work or trigger
 
 
 class Read(NamedTuple):

@@ -45,6 +45,7 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
         trace["service"],
         _seconds(trace["start"]),
         trace["duration_ns"],
+        _seconds(trace["last"]),
     )
 
 

@@ -6,6 +6,9 @@ from datetime import datetime
 from checks.events import CLASSES, Body, Search
 from checks.judge.facts import Case, Facts, Finding
 
+# A trace that was active for longer than this is sorted by its latest activity.
+LONG_SECONDS = 60
+
 
 def check(facts: Facts) -> Iterator[Finding]:
     for search in facts.searches:
@@ -21,7 +24,7 @@ def _faults_of(facts: Facts, search: Search) -> Iterator[tuple[str, str, str]]:
         case = facts.cases.get(trace)
         body = next((body for body in case.revisions if body.revision == revision), None) if case else None
         if case and body and _fits(case, body, search.query):
-            starts.append(body.start)
+            starts.append(body.last if body.last > body.start + LONG_SECONDS else body.start)
         else:
             yield "search finds what does not fit", trace, f"revision {revision}"
     if starts != sorted(starts, reverse=True):
@@ -55,8 +58,10 @@ def _meets(case: Case, body: Body, key: str, value: str) -> bool:
             return value == min((listed.cls for listed in body.triggers), key=CLASSES.index, default=None)
         case "verdict":
             return value == body.verdict
-        case "start" | "end":
-            return (body.start >= datetime.fromisoformat(value).timestamp()) == (key == "start")
+        case "start":
+            return max(body.start, body.last) >= datetime.fromisoformat(value).timestamp()
+        case "end":
+            return body.start < datetime.fromisoformat(value).timestamp()
         case "min_duration":
             return body.duration_ns >= int(value.removesuffix("ms")) * 1_000_000
         case "max_duration":

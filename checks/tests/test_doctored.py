@@ -346,6 +346,11 @@ class Doctored(unittest.TestCase):
             self.shows(searched(key, other), "search finds what does not fit")
             self.shows(searched(key, other).change(Search, found=[]))
 
+    def test_a_range_matches_any_time_at_which_a_trace_was_active(self) -> None:
+        active = Sample().change(Body, start=100.0, last=102.0).change(Search, query={"start": "1970-01-01T00:01:41Z"})
+        self.shows(active)
+        self.shows(active.change(Search, found=[]), "search misses a trace")
+
     def test_search_gives_the_newest_first(self) -> None:
         def is_in_order(*traces: str) -> bool:
             read = Read("store-0", UNFLAGGED, "", END, END, 200, "newer", 1)
