@@ -175,7 +175,11 @@ impl<'a> Saboteur<'a> {
             Act::Resume => node.signal(Signal::CONT),
             Act::Start => self.start(node)?,
             Act::AwaitReady => self.await_ready(node).await?,
-            Act::Wipe => std::fs::remove_dir_all(data_dir(node)?)?,
+            Act::Wipe => {
+                // It is moved away first, since an application that runs on makes its ring again at once.
+                let gone = data_dir(node)?.with_extension("gone");
+                std::fs::rename(data_dir(node)?, &gone).and_then(|()| std::fs::remove_dir_all(gone))?
+            }
             Act::Save => files::copy(&data_dir(node)?, &saved)?,
             Act::Restore => std::fs::remove_dir_all(data_dir(node)?).and(std::fs::rename(saved, data_dir(node)?))?,
             Act::FlipBits => ensure!(files::flip_bits(&data_dir(node)?, &mut self.random) > 0, "it has no large file"),
