@@ -67,6 +67,23 @@ fleet that fills the tier.
 One rule went the other way. The history check required 0.3.0's waits before a silent host was named, and the design now forbids
 waiting for a host that nothing names.
 
+## Whole and complete, by kind of fleet
+
+First revisions in the history check's profiles, on 16 hosts. About 2% of the SDK's requests run on past their first revision.
+The second figure is that of the first build with the new proof.
+
+| profile | whole, 0.3.0 and then | `complete`, 0.3.0 and then | whole on unharmed hosts |
+| --- | --- | --- | --- |
+| `native` | 97.9%, 97.6% | 97.9%, 97.6% | the same |
+| `native-dead` | 91.0%, 90.7% | 76.9%, 58.7% | 98.0%, 97.7% |
+| `mixed` | 98.0%, 97.7% | 90.3%, 50.6% | the same |
+| `mixed-dead` | 89.0%, 88.7% | 71.2%, 46.6% | 98.1%, 97.8% |
+| `stock` | 100%, 100% | 0, 0 | the same |
+| `stock-dead` | 89.9%, 89.8% | 0, 0 | 100%, 100% |
+
+Listing every host that cannot say "no" costs no spans, and much of the share called `complete`. A third of these requests are
+proxied, so they have more open edges than the lab's usual traffic.
+
 ## Aimed scenarios
 
 | scenario, on 10 hosts | 0.3.0 |

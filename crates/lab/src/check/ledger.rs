@@ -98,7 +98,9 @@ async fn compare_refusals(ledger: &Ledger, refusals: &[Refused], audit: &Audit, 
     if let Some((row, host)) = unharmed.max_by_key(|(row, _)| row.count) {
         let metrics = audit.subject.agent_api.metrics(&audit.subject.agents[host as usize]).await;
         let shown = metrics.map(|metrics| metrics.sum(&["triggers_refused_total", row.class.name(), &row.reason]));
-        if !shown.as_ref().is_ok_and(|&shown| shown as u64 == row.count) {
+        // A counter cannot fall, so it keeps the refusals that the ledger withdrew when their traces were stored after all.
+        let most = row.count + ledger[&row.class].merged + ledger[&row.class].stored;
+        if !shown.as_ref().is_ok_and(|&shown| (row.count..=most).contains(&(shown as u64))) {
             findings.add(Promise::Counted, "refusals not in the metrics", format!("{shown:?} against {row:?}"));
         }
     }
