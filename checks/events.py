@@ -149,6 +149,7 @@ class Body(NamedTuple):
     start: float = 0
     duration_ns: int = 0
     last: float = 0  # the time of its latest work or trigger
+    cause_service: str = ""
 
 
 class Read(NamedTuple):

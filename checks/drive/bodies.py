@@ -46,6 +46,7 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
         _seconds(trace["start"]),
         trace["duration_ns"],
         _seconds(trace["last"]),
+        trace["cause"]["service"],
     )
 
 

@@ -49,7 +49,8 @@ def _meets(case: Case, body: Body, key: str, value: str) -> bool:
     match key:
         case "service":
             is_named = value == body.service and value in _possible_names(case, body)
-            return is_named or any(span.service == value for span in body.spans)
+            is_cause = value == body.cause_service and any(visit.service == value for visit in case.request.visits)
+            return is_named or is_cause or any(span.service == value for span in body.spans)
         case "host":
             return any(row.host == value for rows in (body.spans, body.gaps, body.triggers) for row in rows)
         case "attribute":

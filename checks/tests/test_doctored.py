@@ -327,6 +327,11 @@ class Doctored(unittest.TestCase):
         foreign = searched("running", "svc/9").change(Search, query={"service": "svc/9"})
         self.shows(foreign, "search finds what does not fit")
 
+    def test_search_by_the_service_of_a_cause(self) -> None:
+        for service, kinds in (("svc/2", []), ("svc/9", ["search finds what does not fit"])):
+            sample = wiped("host-2").holding(SPANS[:4], ("host-2", "crashed")).change(Body, cause_service=service)
+            self.shows(sample.change(Search, query={"service": service}), *kinds)
+
     def test_each_filter_is_exact(self) -> None:
         def searched(key: str, value: str) -> Sample:
             return Sample().change(Body, start=100.0, duration_ns=5_000_000).change(Search, query={key: value})
