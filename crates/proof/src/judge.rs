@@ -90,34 +90,45 @@ impl Case<'_> {
         stock_hosts.dedup();
         open.extend(stock_hosts.into_iter().map(Obligation::Counts));
 
-        let calls: Vec<&Sent> = shape.edges.iter().filter(|edge| !edge.is_closed).map(|edge| edge.sent).collect();
-        let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
-        let search = self.search(since, evicting, |host| !(only_edges_are_open && (self.is_off_route)(host, &calls)));
+        let mut search = self.search(since, leads.filter(|lead| lead.may_have_evicted).map(Lead::host));
+        if only_edges_are_open && self.routes_answer_all(&search, &shape) {
+            (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
+        }
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
         Verdict { open, search: Some(search) }
     }
 
-    fn search(
-        &self,
-        since: Since,
-        evicting: impl Iterator<Item = HostId>,
-        may_serve: impl Fn(HostId) -> bool,
-    ) -> Search {
+    fn search(&self, since: Since, evicting: impl Iterator<Item = HostId>) -> Search {
         let mut search = match self.earlier {
             Some(earlier) if earlier.reaches_back_to(since) => earlier.clone().narrowed_to(since),
             Some(earlier) => Search { since, until: Moment::MIN, ..earlier.clone() },
             None => Search::new(since),
         };
         if let Some(roll) = self.roll {
-            search.clear_silent(roll, &may_serve);
+            search.clear_silent(roll);
             if search.until < self.changed_at {
-                search.doubts.extend(evicting.map(|host| (host, Doubt::Evicted)));
-                search.extend(roll, &may_serve);
+                search.extend(roll);
             }
         }
+        search.doubt_for_good(evicting);
         search
+    }
+
+    /// Whether the only doubts are of stock SDKs that no open edge can reach. Routes cannot answer for some hosts alone:
+    /// a host that stays in doubt may have served the request, and made calls that are not known.
+    fn routes_answer_all(&self, search: &Search, shape: &Shape<'_>) -> bool {
+        if search.doubts.is_empty() && !search.has_many_stock_sdks {
+            return false;
+        }
+        let calls: Vec<&Sent> = shape.edges.iter().filter(|edge| !edge.is_closed).map(|edge| edge.sent).collect();
+        let is_off_route = |host| (self.is_off_route)(host, &calls);
+        // An earlier revision kept no list of its many hosts, and they may not be those of this roll call.
+        let has_list = !self.earlier.is_some_and(|earlier| earlier.has_many_stock_sdks);
+        search.doubts.iter().all(|&(host, doubt)| doubt == Doubt::NoCounts && is_off_route(host))
+            && (!search.has_many_stock_sdks
+                || (has_list && self.roll.is_some_and(|roll| roll.stock_hosts().all(is_off_route))))
     }
 }
 

@@ -13,6 +13,7 @@
 //! | a crumb | a visit on its host | the same |
 //! | a host's claim to hold records | those records | a piece that leaves nothing behind, from the same pool |
 //! | an open edge, or any obligation above | "no more" from every host | an answer that vouches for the request's whole life |
+//! | a host with a stock SDK | the same | declared routes that avoid it, if nothing else is owed |
 //!
 //! The crate has no clock, timer, queue or link. It does not know why an obligation is open, or how long to wait.
 

@@ -17,16 +17,18 @@ pub const MOST_LISTED: usize = 64;
 pub struct Search {
     pub since: Since,
     pub until: Moment,
-    /// Sorted. Only [`Doubt::Unreachable`] can be cleared.
+    /// Sorted. An answer can clear only [`Doubt::Unreachable`], and routes only [`Doubt::NoCounts`].
     pub doubts: Vec<(HostId, Doubt)>,
     /// Over [`MOST_LISTED`] hosts have a stock SDK that could have served the request.
     pub has_many_stock_sdks: bool,
+    /// The hosts that evicted the trace after a revision had their piece. Sorted, and all among the doubts.
+    pub evicting: Vec<HostId>,
 }
 
 impl Search {
     /// A search that has covered nothing yet.
     pub(crate) fn new(since: Since) -> Self {
-        Self { since, until: Moment::MIN, doubts: Vec::new(), has_many_stock_sdks: false }
+        Self { since, until: Moment::MIN, doubts: Vec::new(), has_many_stock_sdks: false, evicting: Vec::new() }
     }
 
     pub(crate) fn reaches_back_to(&self, since: Since) -> bool {
@@ -43,25 +45,34 @@ impl Search {
     }
 
     /// Takes the answers of the hosts that were silent before.
-    pub(crate) fn clear_silent(&mut self, roll: &RollCall, may_serve: impl Fn(HostId) -> bool) {
+    pub(crate) fn clear_silent(&mut self, roll: &RollCall) {
         self.doubts.retain_mut(|(host, doubt)| {
             let Some(answer) = roll.answer(*host).filter(|_| *doubt == Doubt::Unreachable) else { return true };
-            let no_counts = (answer.has_stock_sdk && may_serve(*host)).then_some(Doubt::NoCounts);
+            let no_counts = answer.has_stock_sdk.then_some(Doubt::NoCounts);
             answer.loss(self.since).or(no_counts).map(|left| *doubt = left).is_some()
         });
     }
 
+    /// Adds hosts that may have evicted a visit which no revision has, and tidies the doubts. Such a host says so only
+    /// until the next revision is stored, so no later answer clears it.
+    pub(crate) fn doubt_for_good(&mut self, evicting: impl Iterator<Item = HostId>) {
+        self.evicting.extend(evicting);
+        self.evicting.sort_unstable();
+        self.evicting.dedup();
+        self.doubts.extend(self.evicting.iter().map(|&host| (host, Doubt::Evicted)));
+        self.doubts.sort_unstable();
+        self.doubts.dedup();
+    }
+
     /// Extends the search to the moment of a later roll call.
-    pub(crate) fn extend(&mut self, roll: &RollCall, may_serve: impl Fn(HostId) -> bool) {
+    pub(crate) fn extend(&mut self, roll: &RollCall) {
         let since = Since { lost: self.since.lost.max(self.until), forgot: self.since.forgot.max(self.until) };
         self.doubts.extend(roll.unable(since));
-        let stock: Vec<_> = roll.stock_hosts().filter(|&host| may_serve(host)).take(MOST_LISTED + 1).collect();
+        let stock: Vec<_> = roll.stock_hosts().take(MOST_LISTED + 1).collect();
         match stock.len() > MOST_LISTED {
             true => self.has_many_stock_sdks = true,
             false => self.doubts.extend(stock.into_iter().map(|host| (host, Doubt::NoCounts))),
         }
-        self.doubts.sort_unstable();
-        self.doubts.dedup();
         self.until = roll.asked_at();
     }
 }

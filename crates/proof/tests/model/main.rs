@@ -4,7 +4,7 @@
 //! roll calls, answers and seals, and compares the crate's verdict with the truth in every state. It leaves out what the
 //! proof takes on trust: that each host is in the roster, and that a stock SDK has contacted its agent.
 //!
-//! `BACKTRAIL_MODEL_SCOPE=FAULTS,SILENT,ROLL_CALLS,REVISIONS` checks another scope: `2,1,1,2`, for example.
+//! `BACKTRAIL_MODEL_SCOPE=FAULTS,SILENCES,OVERLAPS,ROLL_CALLS,REVISIONS` checks another scope: `2,1,1,1,2`, for example.
 
 mod collector;
 mod hosts;
@@ -20,8 +20,10 @@ use world::World;
 struct Scope {
     /// Losses, pieces in parts, new links, and releases that are not heard. 
     faults: u8,
-    /// The hosts that answer a roll call late or never. Any host's piece may always be late.
-    silent: u8,
+    /// Answers to roll calls that come late or never. Any piece may always be late.
+    silences: u8,
+    /// How often the request moves on in the middle of a collection. Between two it always may.
+    overlaps: u8,
     /// For each revision.
     roll_calls: u8,
     revisions: u8,
@@ -52,8 +54,8 @@ enum Bug {
     RevisionDropsDoubts,
 }
 
-const TWO_REVISIONS: Scope = Scope { faults: 1, silent: 1, roll_calls: 1, revisions: 2 };
-const TWO_FAULTS: Scope = Scope { faults: 2, silent: 1, roll_calls: 1, revisions: 1 };
+const TWO_REVISIONS: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 1, revisions: 2 };
+const TWO_FAULTS: Scope = Scope { faults: 2, silences: 1, overlaps: 1, roll_calls: 1, revisions: 1 };
 
 fn check(scope: Scope) {
     let mut violations = Vec::new();
@@ -75,10 +77,10 @@ fn check(scope: Scope) {
 fn every_verdict_is_true_over_two_revisions() {
     check(std::env::var("BACKTRAIL_MODEL_SCOPE").map_or(TWO_REVISIONS, |text| {
         let numbers: Option<Vec<u8>> = text.split(',').map(|number| number.parse().ok()).collect();
-        let Some(&[faults, silent, roll_calls @ 1..=2, revisions @ 1..=3]) = numbers.as_deref() else {
-            panic!("the scope is faults, silent hosts, roll calls (1 or 2) and revisions (1 to 3), such as 2,1,1,2");
+        let Some(&[faults, silences, overlaps, roll_calls @ 1..=2, revisions @ 1..=3]) = numbers.as_deref() else {
+            panic!("the scope is faults, silences, overlaps, roll calls (1 or 2) and revisions (1 to 3), such as 2,1,1,1,2");
         };
-        Scope { faults, silent, roll_calls, revisions }
+        Scope { faults, silences, overlaps, roll_calls, revisions }
     }));
 }
 

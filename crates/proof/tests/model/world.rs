@@ -23,6 +23,10 @@ pub struct State {
     pub revisions: u8,
     roll_calls: u8,
     faults: u8,
+    silences: u8,
+    overlaps: u8,
+    /// The collection has moved since the request last did, and has not been sealed.
+    is_collecting: bool,
     /// The hosts that have lost anything since the request began.
     pub is_harmed: [bool; HOSTS],
 }
@@ -82,6 +86,7 @@ impl World {
     }
 
     fn tell(&mut self, state: &mut State, input: Input) {
+        state.is_collecting = true;
         let key = (state.collector, input);
         state.collector = self.successors.get(&key).copied().unwrap_or_else(|| {
             let mut collector = Collector::clone(&self.collectors[state.collector as usize].0);
@@ -96,13 +101,15 @@ impl World {
         let (collector, verdict) = &self.collectors[state.collector as usize];
         let may_fail = state.faults < self.scope.faults;
         let (done, to_come) = self.steps.split_at(state.steps.into());
-        if let Some(&(_, records)) = to_come.first() {
+        if let Some(&(_, records)) = to_come.first()
+            && (!state.is_collecting || state.overlaps < self.scope.overlaps)
+        {
             moves.push(Move::Step(0));
             let single = (0..Records::BITS).map(|place| 1 << place & records).filter(|&one| one != 0 && one != records);
             moves.extend(single.chain([records]).filter(|&dropped| may_fail && dropped != 0).map(Move::Step));
         }
         if state.steps > 0 && state.roll_calls < self.scope.roll_calls {
-            moves.extend((0..1u8 << HOSTS).filter(|late| late.count_ones() <= self.scope.silent.into()).map(Move::Ask));
+            moves.extend((0..1u8 << HOSTS).filter(|late| late.count_ones() <= (self.scope.silences - state.silences).into()).map(Move::Ask));
         }
         let is_last = state.revisions + 1 == self.scope.revisions;
         let may_seal = !is_last && collector.collected != 0 && (collector.roll.is_some() || verdict.open.is_empty());
@@ -140,6 +147,7 @@ impl World {
         let mut harm = None;
         match next {
             Move::Step(dropped) => {
+                state.overlaps += u8::from(std::mem::take(&mut state.is_collecting));
                 let (index, records) = self.steps[usize::from(state.steps)];
                 (state.now, state.steps) = (moment(state.steps) as u8, state.steps + 1);
                 state.hosts[index].write(records & !dropped);
@@ -157,6 +165,7 @@ impl World {
             }
             Move::Ask(late) => {
                 (state.now, state.roll_calls) = (state.now + 2, state.roll_calls + 1);
+                state.silences += late.count_ones() as u8;
                 let asked_at = (state.now - 1).into();
                 self.tell(&mut state, Input::Ask(asked_at));
                 let prompt = (0..HOSTS).filter(|index| late >> index & 1 == 0);
@@ -178,6 +187,7 @@ impl World {
                     self.send(&mut state, index, records);
                 }
                 self.tell(&mut state, Input::ReadStore);
+                state.is_collecting = false;
             }
             Move::LosePool(index) => {
                 state.hosts[index].lose_pool(state.now);
