@@ -24,7 +24,11 @@ pub type PoolLosses = [u8; HOSTS];
 pub enum Input {
     Piece(usize, Piece, PoolLosses),
     Ask(Moment),
-    Answer { host: usize, losses: Losses, is_hit: bool },
+    Answer {
+        host: usize,
+        losses: Losses,
+        is_hit: bool,
+    },
     /// Stores a revision, and starts a new collection that has yet to read it.
     Seal,
     ReadStore,
@@ -165,7 +169,12 @@ impl Collector {
             if *is_stored {
                 lead.excuse_eviction();
             }
-            self.stored.leads.iter().find(|old| old.host() == lead.host()).into_iter().for_each(|&old| lead.absorb(old));
+            self.stored
+                .leads
+                .iter()
+                .find(|old| old.host() == lead.host())
+                .into_iter()
+                .for_each(|&old| lead.absorb(old));
         }
         self.stored.leads.clear();
     }
@@ -225,7 +234,8 @@ impl Collector {
             Op::Span => (visit.records, visit.spans) = (1, 1),
             Op::Send(number) | Op::Publish(number) => {
                 let is_message = record.op == Op::Publish(number);
-                (call.number, call.sent) = (number, Some(Sent { span: span_of(record.visit), is_message, target: None }));
+                (call.number, call.sent) =
+                    (number, Some(Sent { span: span_of(record.visit), is_message, target: None }));
             }
             Op::Direct(number, replier) | Op::Proxied(number, replier) => {
                 let is_direct = matches!(record.op, Op::Direct(..)) || bug == Some(Bug::ProxiedReplyIsDirect);
@@ -236,7 +246,8 @@ impl Collector {
                 (call.number, call.reply) = (number, Some(Reply { has_trail: false, replier: None, is_direct: false }));
             }
             Op::End => {
-                let is_counted = |other: &Record| other.visit == record.visit && !matches!(other.op, Op::Begin(_) | Op::End);
+                let is_counted =
+                    |other: &Record| other.visit == record.visit && !matches!(other.op, Op::Begin(_) | Op::End);
                 let known = if bug == Some(Bug::EndCountsWhatArrived) { self.collected } else { Records::MAX };
                 visit.end = Some((request.select(is_counted) & known).count_ones());
             }

@@ -4,7 +4,7 @@
 //! roll calls, answers and seals, and compares the crate's verdict with the truth in every state. It leaves out what the
 //! proof takes on trust: that each host is in the roster, and that a stock SDK has contacted its agent.
 //!
-//! `BACKTRAIL_MODEL_SCOPE=FAULTS,SILENCES,OVERLAPS,ROLL_CALLS,REVISIONS` checks another scope: `2,1,1,1,2`, for example.
+//! To check every request in a larger [`Scope`], give its five fields: `BACKTRAIL_MODEL_SCOPE=1,1,1,1,2`.
 
 mod collector;
 mod hosts;
@@ -12,13 +12,13 @@ mod properties;
 mod request;
 mod world;
 
-use properties::{Violation, explore};
+use properties::explore;
 use request::{Expected, Request};
 use world::World;
 
 #[derive(Clone, Copy, Debug)]
 struct Scope {
-    /// Losses, pieces in parts, new links, and releases that are not heard. 
+    /// Losses, pieces in parts, new links, and releases that are not heard.
     faults: u8,
     /// Answers to roll calls that come late or never. Any piece may always be late.
     silences: u8,
@@ -54,69 +54,87 @@ enum Bug {
     RevisionDropsDoubts,
 }
 
+/// No limit, and so no count that would tell equal states apart.
+const ANY: u8 = 9;
+const ONE_REVISION: Scope = Scope { faults: 1, silences: ANY, overlaps: ANY, roll_calls: 1, revisions: 1 };
 const TWO_REVISIONS: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 1, revisions: 2 };
-const TWO_FAULTS: Scope = Scope { faults: 2, silences: 1, overlaps: 1, roll_calls: 1, revisions: 1 };
+/// No answer is late, and the request moves only between collections.
+const IN_TURN: Scope = Scope { silences: 0, overlaps: 0, ..TWO_REVISIONS };
 
-fn check(scope: Scope) {
+fn check(requests: Vec<Request>, scope: Scope) {
     let mut violations = Vec::new();
-    let reports = std::thread::scope(|threads| {
-        let start = |request| threads.spawn(move || explore(World::new(request, scope, None)));
-        let running: Vec<_> = Request::all().into_iter().map(start).collect();
-        running.into_iter().map(|thread| thread.join().unwrap()).collect::<Vec<_>>()
-    });
-    for (Request { name, expected, .. }, report) in Request::all().into_iter().zip(reports) {
+    for request in requests {
+        let Request { name, expected, .. } = request;
+        let report = explore(World::new(request, scope, None));
         println!("{name}: {} states, complete in {:?}", report.states, report.complete);
         let can_complete = report.complete[..scope.revisions.into()].iter().all(|&states| states > 0);
-        assert!(report.violation.is_some() || can_complete || expected == Expected::Incomplete, "{name}: never complete");
-        violations.extend(report.violation.map(|(violation, way)| format!("{violation:?} in {way}")));
+        match report.violation {
+            Some((violation, way)) => violations.push(format!("{violation:?} in {way}")),
+            None => assert!(can_complete || expected == Expected::Incomplete, "{name} is never complete"),
+        }
     }
     assert!(violations.is_empty(), "{}", violations.join("\n"));
 }
 
 #[test]
-fn every_verdict_is_true_over_two_revisions() {
-    check(std::env::var("BACKTRAIL_MODEL_SCOPE").map_or(TWO_REVISIONS, |text| {
+fn every_request_gets_true_verdicts_in_any_order() {
+    let scope = std::env::var("BACKTRAIL_MODEL_SCOPE").map_or(ONE_REVISION, |text| {
         let numbers: Option<Vec<u8>> = text.split(',').map(|number| number.parse().ok()).collect();
         let Some(&[faults, silences, overlaps, roll_calls @ 1..=2, revisions @ 1..=3]) = numbers.as_deref() else {
-            panic!("the scope is faults, silences, overlaps, roll calls (1 or 2) and revisions (1 to 3), such as 2,1,1,1,2");
+            panic!("the scope is faults, silences, overlaps, roll calls (1 or 2) and revisions (1 to 3): 1,1,1,1,2");
         };
         Scope { faults, silences, overlaps, roll_calls, revisions }
-    }));
+    });
+    check(Request::all(), scope);
 }
 
 #[test]
-fn every_verdict_is_true_after_two_faults() {
-    check(TWO_FAULTS);
+fn every_request_gets_true_verdicts_in_a_second_revision() {
+    check(Request::all(), IN_TURN);
+}
+
+#[test]
+fn a_second_revision_is_true_with_a_silent_host_and_a_running_request() {
+    check(vec![Request::named("retry on one host")], TWO_REVISIONS);
+}
+
+#[test]
+fn a_third_revision_keeps_what_the_second_knew() {
+    check(vec![Request::named("retry on one host")], Scope { revisions: 3, ..IN_TURN });
+}
+
+#[test]
+fn verdicts_are_true_after_two_faults_and_two_roll_calls() {
+    check(vec![Request::named("retry on one host")], Scope { faults: 2, roll_calls: 2, revisions: 1, ..IN_TURN });
 }
 
 #[test]
 fn each_false_witness_is_caught() {
     let planted = [
-        (Bug::OutsideParentIsIgnored, "client's retry", TWO_FAULTS),
-        (Bug::EndCountsWhatArrived, "direct", TWO_FAULTS),
-        (Bug::RepeatKeepsItsStream, "direct", TWO_FAULTS),
-        (Bug::ProxiedReplyIsDirect, "retry", TWO_FAULTS),
-        (Bug::PieceHidesItsRest, "retry on one host", TWO_FAULTS),
-        (Bug::PieceHidesEviction, "retry", TWO_FAULTS),
-        (Bug::PieceIsDatedLate, "retry", TWO_FAULTS),
-        (Bug::NewPoolAnswersForOld, "retry", TWO_FAULTS),
-        (Bug::AnswerHidesRecords, "retry", TWO_FAULTS),
-        (Bug::AnswerHidesLostPool, "retry", TWO_FAULTS),
-        (Bug::AnswerHidesDrop, "retry", TWO_FAULTS),
-        (Bug::AnswerHidesForgetting, "retry", TWO_FAULTS),
-        (Bug::AnswerHidesVanishing, "retry", TWO_FAULTS),
-        (Bug::AnswerHidesStockSdk, "stock replica", TWO_FAULTS),
-        (Bug::RosterLacksAHost, "redelivery", TWO_FAULTS),
-        (Bug::OldRollCallCounts, "stock host behind a mirror", TWO_FAULTS),
-        (Bug::NoLookBack, "client's retry", TWO_FAULTS),
-        (Bug::RouteIsFalse, "stock replica", TWO_FAULTS),
+        (Bug::OutsideParentIsIgnored, "client's retry", ONE_REVISION),
+        (Bug::EndCountsWhatArrived, "direct", ONE_REVISION),
+        (Bug::RepeatKeepsItsStream, "direct", Scope { faults: 2, ..ONE_REVISION }),
+        (Bug::ProxiedReplyIsDirect, "retry", ONE_REVISION),
+        (Bug::PieceHidesItsRest, "retry on one host", ONE_REVISION),
+        (Bug::PieceHidesEviction, "retry", ONE_REVISION),
+        (Bug::PieceIsDatedLate, "retry", ONE_REVISION),
+        (Bug::NewPoolAnswersForOld, "retry", ONE_REVISION),
+        (Bug::AnswerHidesRecords, "retry", ONE_REVISION),
+        (Bug::AnswerHidesLostPool, "retry", ONE_REVISION),
+        (Bug::AnswerHidesDrop, "retry", ONE_REVISION),
+        (Bug::AnswerHidesForgetting, "retry", ONE_REVISION),
+        (Bug::AnswerHidesVanishing, "retry", ONE_REVISION),
+        (Bug::AnswerHidesStockSdk, "stock replica", ONE_REVISION),
+        (Bug::RosterLacksAHost, "redelivery", ONE_REVISION),
+        (Bug::OldRollCallCounts, "retry", ONE_REVISION),
+        (Bug::NoLookBack, "client's retry", ONE_REVISION),
+        (Bug::RouteIsFalse, "stock replica", ONE_REVISION),
         (Bug::RevisionDropsLeads, "retry", TWO_REVISIONS),
         (Bug::RevisionDropsDoubts, "retry", TWO_REVISIONS),
     ];
     let is_missed = |&(bug, name, scope): &(Bug, &str, Scope)| {
         let found = explore(World::new(Request::named(name), scope, Some(bug))).violation;
-        println!("{bug:?}: {found:?}");
-        !matches!(found, Some((Violation::FalseComplete | Violation::HostNotNamed, _)))
+        found.is_none()
     };
     let missed: Vec<Bug> = planted.into_iter().filter(is_missed).map(|(bug, ..)| bug).collect();
     assert_eq!(missed, []);

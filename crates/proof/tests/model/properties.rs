@@ -17,6 +17,8 @@ pub enum Violation {
     FalseComplete,
     /// Such a visit ran on a host that no open obligation names.
     HostNotNamed,
+    /// The trace is complete only as of a time before some of its own records, which says too little.
+    StaleComplete,
     /// Direct calls tie all the visits together, all are here, and something is still owed.
     ClosedIsIncomplete,
     /// No host has lost anything, and yet all their pieces and answers leave something owed.
@@ -43,7 +45,8 @@ struct TrueVisit {
 pub fn explore(mut world: World) -> Report {
     let request = world.request.clone();
     let true_visit = |(visit, &host)| {
-        let has_end = request.select(|record| record.visit == visit && matches!(record.op, Op::End | Op::Export(_))) != 0;
+        let has_end =
+            request.select(|record| record.visit == visit && matches!(record.op, Op::End | Op::Export(_))) != 0;
         let records = has_end.then(|| request.select(|record| record.visit == visit && record.op != Op::Unseen));
         TrueVisit { host, began_at: moment(request.first(visit).step), records }
     };
@@ -91,15 +94,21 @@ fn check_truth(world: &World, state: &State, visits: &[TrueVisit]) -> Option<Vio
     if visits.iter().any(unnamed) {
         return Some(if verdict.open.is_empty() { Violation::FalseComplete } else { Violation::HostNotNamed });
     }
+    let newest = world.request.list(collector.collected).last();
+    if verdict.open.is_empty() && newest.is_some_and(|record| as_of <= moment(record.step)) {
+        return Some(Violation::StaleComplete);
+    }
     let is_all_here = || {
-        let is_read = |visit: &TrueVisit| !state.is_harmed[visit.host] && collector.leads[visit.host].unread().is_none();
+        let is_read =
+            |visit: &TrueVisit| !state.is_harmed[visit.host] && collector.leads[visit.host].unread().is_none();
         visits.iter().all(|visit| is_whole(visit) && is_read(visit)) && state.hosts.iter().all(|host| !host.has_news())
     };
     (world.bug.is_none() && world.request.expected == Expected::Closed && !verdict.open.is_empty() && is_all_here())
         .then_some(Violation::ClosedIsIncomplete)
 }
 
-/// However the collection has gone so far, it ends complete once every host has sent its piece and answered.
+/// However the collection has gone so far, it ends complete once every host has sent its piece and answered. A planted
+/// bug is not excused by failing here: it must show in a false verdict.
 fn check_progress(world: &mut World, mut state: State) -> Option<Violation> {
     if world.bug.is_some()
         || world.request.expected == Expected::Incomplete

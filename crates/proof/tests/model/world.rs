@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use crate::collector::{Collector, Input, PoolLosses, host_id};
 use crate::hosts::Host;
 use crate::request::{HOSTS, Op, Records, Request, moment};
-use crate::{Bug, Scope};
+use crate::{ANY, Bug, Scope};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
@@ -86,7 +86,7 @@ impl World {
     }
 
     fn tell(&mut self, state: &mut State, input: Input) {
-        state.is_collecting = true;
+        state.is_collecting = self.scope.overlaps != ANY;
         let key = (state.collector, input);
         state.collector = self.successors.get(&key).copied().unwrap_or_else(|| {
             let mut collector = Collector::clone(&self.collectors[state.collector as usize].0);
@@ -109,7 +109,11 @@ impl World {
             moves.extend(single.chain([records]).filter(|&dropped| may_fail && dropped != 0).map(Move::Step));
         }
         if state.steps > 0 && state.roll_calls < self.scope.roll_calls {
-            moves.extend((0..1u8 << HOSTS).filter(|late| late.count_ones() <= (self.scope.silences - state.silences).into()).map(Move::Ask));
+            moves.extend(
+                (0..1u8 << HOSTS)
+                    .filter(|late| late.count_ones() <= (self.scope.silences - state.silences).into())
+                    .map(Move::Ask),
+            );
         }
         let is_last = state.revisions + 1 == self.scope.revisions;
         let may_seal = !is_last && collector.collected != 0 && (collector.roll.is_some() || verdict.open.is_empty());
@@ -165,7 +169,7 @@ impl World {
             }
             Move::Ask(late) => {
                 (state.now, state.roll_calls) = (state.now + 2, state.roll_calls + 1);
-                state.silences += late.count_ones() as u8;
+                state.silences += if self.scope.silences == ANY { 0 } else { late.count_ones() as u8 };
                 let asked_at = (state.now - 1).into();
                 self.tell(&mut state, Input::Ask(asked_at));
                 let prompt = (0..HOSTS).filter(|index| late >> index & 1 == 0);
