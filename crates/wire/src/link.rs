@@ -74,6 +74,7 @@ pub enum ToCoordinator {
     Sketches(Vec<Sketch>),
     /// Sent after 300 ms of silence while an offer awaits its outcome, or after a second with only subscriptions. After
     /// 400 ms more, the coordinator counts as silent until it is heard again, and its traces are offered to the next one.
+    /// It is also sent after [`HEARTBEAT_MS`] without a `Pong`.
     Ping,
     /// Answers a [`ToAgent::Welcome`] before anything else, and a [`ToAgent::Ping`] after all that came before it.
     Pong {

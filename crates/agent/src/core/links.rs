@@ -29,7 +29,7 @@ pub enum Owed {
 
 #[derive(Debug, Default)]
 pub struct Link {
-    id: HostId,
+    pub id: HostId,
     /// From the table in force; zero if that does not list it.
     weight: u8,
     /// The version of the last table that came on this connection.

@@ -88,8 +88,11 @@ impl Agent {
         if let Some(offered) = standing.filter(|_| pin.pending.iter().all(|pending| pending.offered)) {
             return moves_ms.or((!offered.answered).then_some(retry_ms(offered)));
         }
-        let Some(owner) = self.links.owner(pin.trace, Some(pin), now_ms).filter(|&owner| self.links[owner].is_live())
-        else {
+        let is_late = pin.pending.is_empty() && pin.asked.is_none();
+        let caller = if is_late { self.roll_caller(hash) } else { None };
+        let pin = self.pins.get_mut(hash)?;
+        let owner = caller.or_else(|| self.links.owner(pin.trace, Some(pin), now_ms));
+        let Some(owner) = owner.filter(|&owner| self.links[owner].is_live()) else {
             self.links.set_offered(pin, None, now_ms);
             return self.links.starting_until_ms(now_ms);
         };

@@ -19,7 +19,7 @@ impl Agent {
                     self.pin_hit(called, class);
                 }
             }
-            self.watch(batch);
+            self.watch(link, batch);
             before += (batch.len() / Fingerprint::BYTES) as u32;
         }
         let oldest_watch_ms = self.pool.called.forgotten_ms(&self.pool.memory);

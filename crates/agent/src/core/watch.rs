@@ -4,6 +4,7 @@ use backtrail_model::record::Record;
 use backtrail_model::{Class, Fingerprint, TraceId};
 
 use super::Agent;
+use super::links::Link;
 use super::triggers::LATER_RETRY_MS;
 use crate::pool::chains::fingerprint;
 
@@ -32,6 +33,8 @@ const ENDINGS: [Ending; 5] = [
     Ending::Closed,
 ];
 const ENDING_BITS: u64 = 7;
+/// Below a watched fingerprint lie these bits of the ID of the coordinator that called the roll.
+const CALLER_BITS: u64 = (1 << 24) - 1;
 /// The buckets of this many fingerprints stay in the nearest cache.
 const WATCHED_TOGETHER: usize = 256;
 /// As many as the pool has traces, at about 500 bytes each.
@@ -57,11 +60,12 @@ impl Agent {
         }
     }
 
-    /// Watches a batch of fingerprints.
-    pub(super) fn watch(&mut self, batch: &[u8]) {
+    /// Watches a batch of fingerprints for the coordinator on this link.
+    pub(super) fn watch(&mut self, link: usize, batch: &[u8]) {
+        let caller = self.links[link].id.0 & CALLER_BITS;
         for group in batch.chunks(WATCHED_TOGETHER * Fingerprint::BYTES) {
             self.pool.called.warm(Fingerprint::read_all(group));
-            let hashes = Fingerprint::read_all(group).map(|fingerprint| fingerprint.0 << 24);
+            let hashes = Fingerprint::read_all(group).map(|fingerprint| fingerprint.0 << 24 | caller);
             self.pool.called.extend(&mut self.pool.memory, hashes, self.now.ms);
         }
     }
@@ -86,6 +90,14 @@ impl Agent {
     #[inline]
     pub(super) fn was_called(&self, hash: u64) -> bool {
         self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next().is_some()
+    }
+
+    /// The link to the coordinator that last called the roll for a trace, if it is fit to take an offer. It may be
+    /// waiting for this host's work, and need not be the owner: weights change, and API triggers go to any coordinator.
+    pub(super) fn roll_caller(&self, hash: u64) -> Option<usize> {
+        let newest = self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next()?;
+        let is_fit = |link: &Link| link.is_live() && !link.draining && !self.links.is_benched(link);
+        self.links.iter().position(|link| (link.id.0 ^ newest) & CALLER_BITS == 0 && is_fit(link))
     }
 
     /// Pins a watched trace for a `Late` offer, as its next record arrives. Returns whether it did.

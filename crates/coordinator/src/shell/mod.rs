@@ -73,13 +73,12 @@ impl Config {
     }
 }
 
-async fn advertised(config: &Config, bound: SocketAddr) -> anyhow::Result<String> {
-    if let Some(address) = &config.advertise {
-        return Ok(address.clone());
-    } else if !bound.ip().is_unspecified() {
+/// What to advertise without `--advertise`.
+async fn default_address(bound: SocketAddr, stores: &[String]) -> anyhow::Result<String> {
+    if !bound.ip().is_unspecified() {
         return Ok(bound.to_string());
     }
-    for store in &config.stores {
+    for store in stores {
         if let Ok(ip) = address_towards(store, bound.ip()).await {
             return Ok(SocketAddr::new(ip, bound.port()).to_string());
         }
@@ -101,7 +100,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let node = Node::new(&config.node, Role::Coordinator)?;
     config.stores.iter().try_for_each(|address| node.security.check_dialable(address))?;
     let listener = node.security.listen(config.listen, &[Role::Agent])?;
-    let address = advertised(&config, listener.address()).await?;
+    let address = match &config.advertise {
+        Some(address) => address.clone(),
+        None => default_address(listener.address(), &config.stores).await?,
+    };
     node.security.check_dialable(&address).context("--advertise")?;
     let identity = Identity { name: node.name.as_str().into(), address: address.into() };
     let stopped = CancellationToken::new();
@@ -140,4 +142,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     stopped.cancel();
     http.stopped().await;
     result
+}
+
+#[tokio::test]
+async fn a_coordinator_on_every_interface_advertises_its_address_towards_the_store() {
+    let any = SocketAddr::from(([0, 0, 0, 0], 7420));
+    assert_eq!(default_address(any, &["127.0.0.1:7430".into()]).await.unwrap(), "127.0.0.1:7420");
+    assert!(default_address(any, &[]).await.unwrap_err().to_string().ends_with("give --advertise"));
 }

@@ -133,15 +133,15 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
 #[test]
 fn a_watched_trace_is_offered_when_it_arrives_and_let_go_after_half_a_minute_of_denials() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.call_roll(0, &[1, 2]);
+    let caller = owners(1)[1];
+    rig.call_roll(caller, &[1, 2]);
     rig = rig.restart();
     rig.record(&[span(1, 0, 50), span(3, 0, 50)]);
-    let owner = owners(1)[0];
     let denials = [1_000, 2_000, 4_000, 8_000, 16_000, 0].map(|pause_ms| (Outcome::Unflagged, pause_ms));
     for (outcome, pause_ms) in [(Outcome::Later, 2_000)].into_iter().chain(denials) {
         let [(link, offer)] = rig.offers().try_into().unwrap();
-        assert_eq!((link, offer.trace, offer.reason), (owner, id(1), OfferReason::Late));
-        rig.answer_offer(owner, 1, outcome);
+        assert_eq!((link, offer.trace, offer.reason), (caller, id(1), OfferReason::Late));
+        rig.answer_offer(caller, 1, outcome);
         rig.wait(pause_ms - pause_ms.min(1));
         assert_eq!(rig.offers(), []);
         rig.wait(51);

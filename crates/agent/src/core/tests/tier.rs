@@ -63,3 +63,15 @@ fn a_coordinator_with_no_weight_stands_in_for_a_silent_one() {
     rig.wait(1_000);
     assert_eq!(rig.offered_to(), [0, 1]);
 }
+
+#[test]
+fn work_that_a_roll_call_awaits_goes_to_its_caller_whoever_owns_the_trace_now() {
+    let mut rig = rig();
+    rig.call_roll(2, &[1, 2]);
+    rig.receive(0, table(1, [100, 100, 1]));
+    rig.record(&[begin(1, 1, 0), end(1, 1)]);
+    assert_eq!(rig.offered_to(), [2]);
+    rig.receive(0, table(2, [100, 0, 0]));
+    rig.record(&[begin(2, 1, 0), end(2, 1)]);
+    assert_eq!(rig.offered_to(), [0]);
+}
