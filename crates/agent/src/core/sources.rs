@@ -18,6 +18,8 @@ use crate::pool::log::LONGEST_OPEN_MS;
 /// A service or exporter is announced for this many horizons after its last record, which outlasts the memory of
 /// evicted traces.
 pub const LATELY_HORIZONS: u64 = 10;
+/// A week, which covers a service that is used only on some days.
+const IDLE_EXPORTER_MS: u64 = 7 * 24 * 3_600_000;
 /// A coordinator takes no more numbers than this on one link.
 const MOST_NUMBERS: usize = 1 << 16;
 /// Making room reads every pinned record, so it frees this share of the budget at once.
@@ -288,17 +290,24 @@ impl Agent {
         pinned
     }
 
+    /// Nothing tells when a stock SDK's process ends, and one that is idle may take a call at any moment. So its host
+    /// stays in doubt until the service records through a ring or a spool, or has been silent for a week.
     pub(super) fn expire_sources(&mut self) {
         let long_ago = self.now.ms.saturating_sub(LATELY_HORIZONS * self.settings.horizon_ms);
-        if self.sources.unused(long_ago).next().is_some() {
+        if let Some(seen_ms) = self.totals.loose_ms.filter(|&seen_ms| seen_ms < long_ago) {
+            let counted = self.sources.services_where(|held| held.process.is_some());
+            let has_moved_on = self.sources.ownerless_services().iter().all(|service| counted.contains(service));
+            if !has_moved_on && self.now.ms < seen_ms + IDLE_EXPORTER_MS {
+                return;
+            }
+            (self.totals.exporter, self.totals.loose_ms) = (None, None);
+            (self.changes.any, self.reports.info_stale) = (true, true);
+        }
+        // While there is an exporter, the sources that no process owns are what names its services.
+        if self.totals.loose_ms.is_none() && self.sources.unused(long_ago).next().is_some() {
             let unnamed = self.sources.unused(long_ago.min(self.pool.log.oldest_ms().unwrap_or(u64::MAX)));
             let unnamed: Vec<u32> = unnamed.map(|(number, _)| number).collect();
             unnamed.into_iter().for_each(|number| self.forget_source(number));
-        }
-        if self.totals.exporter.take_if(|&mut (_, seen_ms)| seen_ms < long_ago).is_some()
-            | self.totals.loose_ms.take_if(|seen_ms| *seen_ms < long_ago).is_some()
-        {
-            (self.changes.any, self.reports.info_stale) = (true, true);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use backtrail_digest::Digest;
 use backtrail_model::fetch::{fetch, fetch_end};
-use backtrail_model::{Attempt, Cause, Class, Crumb, HostId, TraceId, Trigger};
+use backtrail_model::{Attempt, Cause, Class, Crumb, Epoch, HostId, TraceId, Trigger};
 use backtrail_proof::{Call, Facts, Visit, VisitId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
@@ -167,7 +167,9 @@ impl Collection {
         }) {
             self.triggers.list(trigger, cause, fleet);
             if let Some(origin) = fleet.find(trigger.id.host).filter(|_| trigger.class != Class::Manual) {
-                self.stream(origin, shared).lead.name(trigger.id.epoch.tag());
+                // The visit may have gone into an earlier pool than the trigger did.
+                let lead = &mut self.stream(origin, shared).lead;
+                [trigger.id.epoch, Epoch::default()].into_iter().for_each(|epoch| lead.name(epoch.tag()));
                 self.visit(origin, shared);
             }
         }

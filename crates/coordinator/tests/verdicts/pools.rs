@@ -1,6 +1,8 @@
 //! Which of a host's pools is the live one.
 
 use backtrail_model::Epoch;
+use backtrail_model::{Class, HostId, Trigger, TriggerId};
+use backtrail_wire::link::OfferReason;
 
 use crate::rig::{Rig, Via};
 
@@ -53,4 +55,17 @@ fn a_span_that_was_read_into_two_pools_is_counted_once() {
     rig.end(&[entry, callee], 0);
     rig.run(1000);
     assert_eq!(rig.verdicts(), ["2 spans"]);
+}
+
+#[test]
+fn a_trigger_that_outlives_its_requests_only_pool_names_the_crash() {
+    let mut rig = Rig::new(3);
+    rig.visit(1, 0, "");
+    rig.lose_pool(1);
+    rig.run(1000);
+    let id = TriggerId { host: HostId::of("host-1"), epoch: rig.hosts[1].info.epoch, sequence: 1 };
+    let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
+    rig.offer(1, OfferReason::Fired { trigger, cause: <_>::default() });
+    rig.run(500);
+    assert_eq!(rig.verdicts(), ["0 spans, host-1 crashed"]);
 }

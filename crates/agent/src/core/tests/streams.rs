@@ -45,17 +45,21 @@ fn a_source_is_defined_once_with_the_host_before_its_first_piece_and_its_service
 }
 
 #[test]
-fn an_exporter_is_announced_while_it_is_recent() {
+fn an_idle_exporter_is_announced_until_its_service_keeps_counts() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.sent.clear();
+    let announced = |rig: &mut Rig| {
+        rig.take(|link, message| match message {
+            ToCoordinator::Hello(hello) if link == 0 => Some((hello.info.export_delay_ms, hello.info.uncounted)),
+            _ => None,
+        })
+    };
     rig.ingest(Batch { records: &record(1, 0, 0, Body::Span(b"")), ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) });
     rig = rig.restart();
-    rig.wait(11 * HORIZON_MS);
-    let announced = rig.take(|link, message| match message {
-        ToCoordinator::Hello(hello) if link == 0 => Some((hello.info.export_delay_ms, hello.info.uncounted)),
-        _ => None,
-    });
-    assert_eq!(announced, [(5_500, true), (0, false)]);
+    rig.wait(30 * HORIZON_MS);
+    assert_eq!(announced(&mut rig).pop(), Some((5_500, true)));
+    rig.record(&[span(2, 0, 50)]);
+    rig.wait(HORIZON_MS);
+    assert_eq!(announced(&mut rig).pop(), Some((0, false)));
 }
 
 #[test]
