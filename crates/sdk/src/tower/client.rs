@@ -37,7 +37,7 @@ impl ClientLayer {
         Self::default()
     }
 
-    /// The `service.name` of every server that this client can reach. It narrows roll calls to that service's hosts.
+    /// The `service.name` of every server that this client can reach. It names the span, and the receiver in a gap.
     pub fn service(self, service: &str) -> Self {
         Self { service: Some(service.into()), ..self }
     }
