@@ -4,13 +4,13 @@ import { REFUSALS } from "./absent.js";
 import { CLASSES, ask } from "./api.js";
 import { badge, fill, h, note, panel, table, warning } from "./dom.js";
 import { card } from "./findings.js";
-import { bytes, count, duration, number } from "./format.js";
+import { bytes, clock, count, duration, number } from "./format.js";
 import { keepFresh, whileInUse } from "./live.js";
 import { ledgerPlot } from "./plot.js";
 
 /** @import { Classes, Cluster, Host, Sample, Store } from "./api.js" */
 /** @import { Child } from "./dom.js" */
-/** @typedef {Classes & {refusals: {class: string, reason: string, host: string | null, count: number}[], unknown: {host: string}[]}} Ledger */
+/** @typedef {Classes & {refusals: {class: string, reason: string, host: string | null, count: number}[], unknown: {host: string, stretches: {from: string | null, to: string}[]}[]}} Ledger */
 /** @typedef {{service: string, operation: string, slow_ns: number, samples: number}} Threshold */
 
 const ROWS = 100;
@@ -117,6 +117,10 @@ function ledgerPanel(ledger, samples, width) {
       refusal.host ?? "hosts that left",
       h("span", {}, refusal.reason, h("small", {}, REFUSALS.get(refusal.reason))),
     ]);
+  const unknown = ledger.unknown
+    .flatMap(({ host, stretches }) => stretches.map((stretch) => ({ host, ...stretch })))
+    .toSorted((a, b) => b.to.localeCompare(a.to))
+    .map(({ host, from, to }) => [host, from ? clock(from) : "its start", clock(to)]);
   const legend = h(
     "span",
     {},
@@ -137,8 +141,13 @@ function ledgerPanel(ledger, samples, width) {
         ? firstRows(["#Refused", "Class", "Host", "Because"], refusals, 8)
         : note("No trigger has been refused."),
     ),
-    ledger.unknown.length > 0 &&
-      note(`${count(ledger.unknown.length, "host")} lost a pool. Triggers fired just before that are in no count.`),
+    unknown.length > 0 &&
+      h(
+        "div",
+        {},
+        note("These hosts died between reports. A trigger from those times is counted only if it stored its trace."),
+        firstRows(["Unknown on", "From", "To"], unknown, 8),
+      ),
   );
 }
 

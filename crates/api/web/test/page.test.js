@@ -254,6 +254,17 @@ test("a host that is killed is named as a gap, in the tree and in the fleet", as
   await shows("#health", "host-4 silent");
 });
 
+test("the time in which a lost host's triggers are unknown is shown", async (context) => {
+  const stretches = [{ from: "2020-02-03T04:05:06.000000Z", to: "2020-02-03T04:07:08.000000Z" }];
+  await page.route("**/api/v1/ledger", async (route) => {
+    const ledger = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...ledger, unknown: [{ host: "host-9", lost_pools: 1, stretches }] } });
+  });
+  context.after(() => page.unrouteAll({ behavior: "wait" }));
+  await page.goto(`${site}/fleet`);
+  await shows("tr", /host-9\s*2020-02-03 04:05:06\s*2020-02-03 04:07:08/);
+});
+
 test("dead nodes are named, and with no quorum the revision that can be read is offered", async () => {
   const id = await quote("atlantis");
   await page.goto(`${site}/trace/${id}`);
