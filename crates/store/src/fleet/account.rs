@@ -1,7 +1,7 @@
 //! One origin's counts: what it reported, corrected by what the shards committed.
 
 use backtrail_api::Stretch;
-use backtrail_model::{Class, Counts, Ledger, PendingTrigger, RefusalReason, RefusedTriggers};
+use backtrail_model::{Class, Counts, Ledger, PendingTrigger, RefusalReason};
 use serde::{Deserialize, Serialize};
 
 /// What the store knows of one pool's triggers, beyond the counts in its last status.
@@ -68,8 +68,8 @@ impl Account {
         }
     }
 
-    pub fn overturn(&mut self, refused: RefusedTriggers) {
-        self.overturned[refused.class as usize][refused.reason as usize] += u64::from(refused.count);
+    pub fn overturn(&mut self, class: Class, reason: RefusalReason, count: u64) {
+        self.overturned[class as usize][reason as usize] += count;
     }
 
     /// The time in which the pool's triggers may have fired and been counted nowhere.

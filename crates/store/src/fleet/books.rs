@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_api::Stretch;
-use backtrail_model::{Class, Epoch, HostId, Ledger, OpenTriggers, RefusedTriggers, StoredBy, TraceId};
+use backtrail_model::{Class, Epoch, HostId, Ledger, OpenTriggers, PendingTrigger, RefusedTriggers, StoredBy, TraceId};
 use backtrail_wire::store::ManualOutcome;
 use serde::{Deserialize, Serialize};
 
@@ -72,13 +72,17 @@ pub struct Tally {
     to: Progress,
     /// The sequence number and class of each trigger that stored a trace.
     stored: BTreeMap<Origin, Vec<(u64, Class)>>,
-    overturned: Vec<Row>,
+    /// How many refused triggers of each sort turned out to have a stored trace.
+    overturned: BTreeMap<(Origin, Refused), u64>,
+    /// Those traces, and the number of refusals that there had been when they were looked up.
+    cleared: BTreeSet<TraceId>,
+    refusals: u64,
 }
 
 impl Books {
-    pub(super) fn refuse(&mut self, origin: Origin, refused: RefusedTriggers) {
-        if self.is_open && refused.count > 0 {
-            self.refused.add(refused.trace, origin, Refused::Reported(refused));
+    pub(super) fn refuse(&mut self, origin: Origin, RefusedTriggers { trace, class, reason, count }: RefusedTriggers) {
+        if self.is_open && count > 0 {
+            self.refused.add(Row { trace, origin, refused: Refused::Reported(class, reason), count });
         }
     }
 
@@ -104,8 +108,8 @@ impl Books {
     pub(super) fn end(&mut self, origin: Origin, unix_ms: u64, is_clean: bool) {
         let Some(account) = self.account(origin) else { return };
         account.end = Some(End { unix_ms, is_clean });
-        for trigger in self.accounts[&origin].uncovered() {
-            self.refused.add(trigger.trace, origin, Refused::WithOrigin(trigger.sequence));
+        for PendingTrigger { trace, sequence, count, .. } in self.accounts[&origin].uncovered() {
+            self.refused.add(Row { trace, origin, refused: Refused::WithOrigin(sequence), count });
         }
     }
 
@@ -148,7 +152,7 @@ impl Fleet {
         let after = |shard| asked_at.positions.get(&shard).copied().unwrap_or(0);
         let mut by_shard: Vec<_> = (0..shards).map(|shard| Question { after: after(shard), refused: vec![] }).collect();
         let mut looked_up = asked_at.looked_up;
-        for (number, trace) in self.books.refused.since(asked_at.looked_up).take(MOST_LOOKUPS) {
+        for (number, Row { trace, .. }) in self.books.refused.since(asked_at.looked_up).take(MOST_LOOKUPS) {
             by_shard[trace.shard(shards) as usize].refused.push(trace);
             looked_up = number + 1;
         }
@@ -159,7 +163,7 @@ impl Fleet {
     pub fn draw_up(&self, questions: Questions, answers: Vec<Option<Answer>>) -> Option<Tally> {
         let Questions { by_shard, asked_at: from, looked_up } = questions;
         let (mut to, mut stored) = (Progress { looked_up, ..from.clone() }, BTreeMap::<_, Vec<_>>::new());
-        let (mut overturned, mut seen) = (Vec::new(), BTreeSet::new());
+        let (refused, mut overturned, mut cleared) = (&self.books.refused, BTreeMap::new(), BTreeSet::new());
         for ((shard, question), answer) in (0..).zip(by_shard).zip(answers) {
             let Some(answer) = answer else {
                 to.looked_up = if question.refused.is_empty() { to.looked_up } else { from.looked_up };
@@ -170,11 +174,16 @@ impl Fleet {
                 stored.entry((id.host, id.epoch)).or_default().push((id.sequence, *class));
             }
             let traces = answer.commits.iter().map(|(trace, _)| *trace).chain(answer.stored);
-            overturned
-                .extend(traces.flat_map(|trace| self.books.refused.of(trace)).filter(|row| seen.insert(row.number)));
+            for trace in traces.filter(|&trace| refused.of(trace).next().is_some()) {
+                if cleared.insert(trace) {
+                    refused.of(trace).for_each(|row| {
+                        *overturned.entry((row.origin, row.refused)).or_default() += u64::from(row.count);
+                    });
+                }
+            }
         }
         // A tally that moves no cursor could be applied twice.
-        (to != from).then_some(Tally { from, to, stored, overturned })
+        (to != from).then_some(Tally { from, to, stored, overturned, cleared, refusals: refused.next_number() })
     }
 
     pub fn tally(&mut self, tally: Tally) {
@@ -190,10 +199,10 @@ impl Fleet {
                 triggers.iter().for_each(|&(sequence, _)| self.settle(sequence, ManualOutcome::Stored));
             }
         }
-        for row in tally.overturned {
-            self.books.refused.remove(&row);
-            self.books.accounts.entry(row.origin).and_modify(|account| match row.refused {
-                Refused::Reported(refused) => account.overturn(refused),
+        tally.cleared.into_iter().for_each(|trace| self.books.refused.overturn(trace, tally.refusals));
+        for ((origin, refused), count) in tally.overturned {
+            self.books.accounts.entry(origin).and_modify(|account| match refused {
+                Refused::Reported(class, reason) => account.overturn(class, reason, count),
                 Refused::WithOrigin(sequence) => account.cover(sequence),
             });
         }
