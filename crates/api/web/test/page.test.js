@@ -87,7 +87,6 @@ test("a trace page outlasts failed requests", async () => {
   await page.goto(`${site}/trace/${id}`);
   await shows(".absent", "Trying again");
   await shows(".details dt", "span ID");
-  await page.unrouteAll();
   await page.goto(`${site}/trace/nonsense`);
   await shows("main > .warning", "trace ID");
 });
@@ -254,13 +253,12 @@ test("a host that is killed is named as a gap, in the tree and in the fleet", as
   await shows("#health", "host-4 silent");
 });
 
-test("the time in which a lost host's triggers are unknown is shown", async (context) => {
+test("the time in which a lost host's triggers are unknown is shown", async () => {
   const stretches = [{ from: "2020-02-03T04:05:06.000000Z", to: "2020-02-03T04:07:08.000000Z" }];
-  await page.route("**/api/v1/ledger", async (route) => {
+  await page.route(/\/ledger\?/, async (route) => {
     const ledger = await (await route.fetch()).json();
     await route.fulfill({ json: { ...ledger, unknown: [{ host: "host-9", lost_pools: 1, stretches }] } });
   });
-  context.after(() => page.unrouteAll({ behavior: "wait" }));
   await page.goto(`${site}/fleet`);
   await shows("tr", /host-9\s*2020-02-03 04:05:06\s*2020-02-03 04:07:08/);
 });

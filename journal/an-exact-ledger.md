@@ -1,0 +1,65 @@
+# An exact ledger
+
+## The problem
+
+In 0.3.0 each origin counted its triggers' outcomes, and the store summed the origins' reports. An origin cannot know an outcome for sure:
+
+- It dies before the release, or between the release and its next status. Ten requests were flagged, their host rebooted, all ten were
+  stored, and the ledger said stored 0, refused 10. Killing one host in the lab left 597 stored for 600 traces.
+- One coordinator refuses it while another trigger, or another coordinator, stores the trace.
+
+The simulator's `stored` was short of its store's count in 174 of 2,000 seeds.
+
+## Options
+
+Only the last was built. The others were dropped on paper, each for a fault that it cannot survive.
+
+| Option | Why not |
+| --- | --- |
+| Coordinators report their commits | A coordinator can die between the commit and its report. |
+| Origins remember refusals, and correct them at a later release | It needs the origin alive and reached, which is the case that was failing. |
+| Count commits, and derive `refused` by subtraction | Counts cannot say which trigger was stored. One that fired after the last report and was stored would hide a pending one that was lost. |
+| Each shard keeps counts in its own state | A shard's snapshot stands for its expired entries, and its index is rebuilt from the log, so the counts would be needed at two positions. |
+| Refusals are written to the trace's shard | It is exact without a window, but puts an index write for each refusal on disks that are overloaded or full. |
+| Match commits with the refusals that every node keeps for lookups | Those are sent once without acknowledgement, and two leaders could each overturn the same one. |
+| **The fleet's leader follows each shard's log** | Chosen. |
+
+## The design
+
+A first revision names its trigger in the pack's directory. Four times a second the fleet's leader asks each shard for the first revisions after a
+position, and commits their counts together with the new position. That entry applies only to the position that it was made from, so a change of leader
+neither repeats nor skips a commit. Shards keep no new state.
+
+A status names its pending triggers, and its refusals until the store has acknowledged them. The agent keeps those in its journal, so neither a dead
+coordinator nor a killed agent loses the IDs. Each new refusal is looked up in its shard once, and each new commit is looked up among the refusals, so
+their order does not matter. The pending triggers of a lost or expired pool enter the same table.
+
+`merged` is what remains: the triggers whose trace is stored, less the commits. A commit that names a trigger which no status has counted adds to `fired`.
+Old logs keep their own sync format, and the counts that origins had reported by the upgrade are carried over.
+
+## Results
+
+With the first check and a new one, that no origin counts more refusals than it has triggers without a trace, no ledger check fails in 2,000 plain, 400 harsh, 200
+slow and 200 stalling seeds. Both lists of IDs are needed: statuses that name no refusals fail 2 of 150 seeds, and statuses that name no pending triggers
+fail 3 of 500 plain and 42 of 500 harsh ones.
+
+In the lab, with a coordinator paused and `--max-traces 300`, 13,561 of 18,000 flagged traces were refused, and the ledger's `stored` was the other 4,439.
+
+The cost of one second of a storm, with 2,000 hosts and 76,000 commits, was measured on the fleet's state alone, in the dev profile on a busy machine.
+It leaves out Raft, the network and the shards' lookups, and takes one snapshot a second.
+
+| Beside the commits | Log | Snapshot | CPU on the leader | Memory |
+| --- | --- | --- | --- | --- |
+| 76,000 triggers pending | 2.1 MB | 2.0 MB | 35 ms | 28 MB |
+| 76,000 refused, table in two B-trees (2 million rows) | 1.9 MB | 4.1 MB | 770 ms | 338 MB |
+| 76,000 refused, table as a queue with a hash index (1.8 million) | 1.9 MB | 2.8 MB | 90 ms | 280 MB |
+
+I had guessed a tenth of a core for the B-trees. They took three quarters of one, under the lock that every sync needs, and were replaced in the commit
+"Keep refusals in a queue with a hash index".
+
+## What is left
+
+- A `lane_full` trigger cannot be overturned. The application had no room to write its trace ID, and may not wait for any.
+- A refusal is overturned only while it is among the latest 1.8 million, or the latest 65,536 on a replica that has restarted. A status names 16,384 pending
+  triggers, and as many refusals of each class. Past these, `stored` is still exact.
+- A commit is missed if the fleet's group has no leader for longer than retention. Holding back expiry for it would keep data past its time.
