@@ -80,6 +80,25 @@ pub fn write_varint(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
+/// The bytes that [`write_varint`] takes.
+#[inline(always)]
+pub fn varint_len(value: u64) -> usize {
+    (((value | 1).ilog2() * 9 + 73) / 64) as usize
+}
+
+/// Writes the length of `out[start..]` before it, where one byte was left for that.
+pub fn finish_length(out: &mut Vec<u8>, start: usize) {
+    let end = out.len();
+    if end - start < 0x80 {
+        out[start - 1] = (end - start) as u8;
+        return;
+    }
+    write_varint(out, (end - start) as u64);
+    out[start - 1] = out.remove(end);
+    let extra = out.len() - end;
+    out[start..].rotate_right(extra);
+}
+
 #[inline]
 pub fn write_field(out: &mut Vec<u8>, number: u32, value: Value<'_>) {
     let mut tag = |wire_type: u32| write_varint(out, u64::from(number << 3 | wire_type));
@@ -139,11 +158,7 @@ impl<'a> SpanHead<'a> {
                 (6, Value::Varint(kind)) => head.kind = kind as u8,
                 (7, Value::Fixed64(start)) => head.start_unix_ns = start,
                 (8, Value::Fixed64(end)) => head.end_unix_ns = end,
-                (15, Value::Bytes(status)) => Fields::new(status).for_each(|field| match field {
-                    (2, Value::Bytes(message)) => head.status_message = message,
-                    (3, Value::Varint(code)) => head.failed = code == 2,
-                    _ => {}
-                }),
+                (15, Value::Bytes(status)) => head.read_status(status),
                 _ => {}
             }
             if is_enough(&head) {
@@ -151,6 +166,15 @@ impl<'a> SpanHead<'a> {
             }
         }
         head
+    }
+
+    /// Takes in an encoded `Status`.
+    pub fn read_status(&mut self, status: &'a [u8]) {
+        Fields::new(status).for_each(|field| match field {
+            (2, Value::Bytes(message)) => self.status_message = message,
+            (3, Value::Varint(code)) => self.failed = code == 2,
+            _ => {}
+        });
     }
 
     /// `None` where the start is zero or the end lies before it.

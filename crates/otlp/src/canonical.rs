@@ -2,7 +2,7 @@
 //!
 //! Exporters differ in all three, and the store tells resent spans by their bytes.
 
-use backtrail_model::proto::{Fields, Value, write_field, write_varint};
+use backtrail_model::proto::{Fields, Value, finish_length, write_field};
 
 use crate::failure::Failure;
 use crate::schema::{Field, MAX_DEPTH, Message, Type};
@@ -64,16 +64,7 @@ pub fn nested<E>(out: &mut Vec<u8>, number: u32, write: impl FnOnce(&mut Vec<u8>
     write_field(out, number, Value::Bytes(&[]));
     let start = out.len();
     write(out)?;
-    let end = out.len();
-    if end - start < 0x80 {
-        out[start - 1] = (end - start) as u8;
-        return Ok(());
-    }
-    // The length needs more than the one byte that was left for it.
-    write_varint(out, (end - start) as u64);
-    out[start - 1] = out.remove(end);
-    let extra = out.len() - end;
-    out[start..].rotate_right(extra);
+    finish_length(out, start);
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! Writing OTLP protobuf straight into a record.
 
-use backtrail_model::proto::{self, Fields, Value as Field};
+use backtrail_model::proto::{self, Fields, Value as Field, varint_len};
 
 use crate::quick::{self, copy};
 use crate::value::{Attributes, Value};
@@ -220,11 +220,6 @@ fn value_len(value: Value<'_>) -> usize {
         Value::Array(values) => field_len(array_len(values)),
         Value::Map(attributes) => field_len(attributes_len(attributes)),
     }
-}
-
-#[inline(always)]
-fn varint_len(value: u64) -> usize {
-    (((value | 1).ilog2() * 9 + 73) / 64) as usize
 }
 
 /// The longest start of `text` that has at most `len` bytes.

@@ -1,0 +1,181 @@
+//! What has been learnt about the spans of one *shape*, which is a layout of fields and usually a name: how much of
+//! each field is worth keeping in their templates.
+//!
+//! A field starts as [`Keep::Constant`] and only ever moves down the list. So a shape settles after a bounded number
+//! of templates, whatever its spans hold.
+
+use crate::field::{Field, Role, hash, tag};
+use crate::text;
+
+/// Shorter content costs little in the values, and is not worth a template for each value that it takes.
+const SHORTEST_RECURRING: usize = 12;
+/// A shorter common start is more likely chance than structure.
+const SHORTEST_COMMON: usize = 4;
+const LONGEST_KEPT: usize = 8 << 10;
+/// A shape that has asked for this many new templates gives up on the fields that vary most.
+const MOST_NOVELTIES: u32 = 256;
+/// One novelty is forgiven after this many spans, so that slow change is followed for ever.
+const SPANS_A_NOVELTY: u32 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Keep {
+    /// It has had only one value.
+    Constant,
+    /// It takes a few values, such as a service's statements. Each gets a template.
+    Whole,
+    /// Its values differ near their end, as stack traces that end in a message do. Each [`start_len`] gets a template.
+    Start,
+    /// Only what all its values began with, such as a URL's path up to an ID.
+    Common,
+}
+
+#[derive(Debug)]
+struct Habit {
+    keep: Keep,
+    /// What all the values so far began with.
+    common: Vec<u8>,
+    /// The values that were new since the last demotion.
+    novelties: u32,
+}
+
+#[derive(Debug)]
+pub struct Shape {
+    habits: Box<[Habit]>,
+    /// The places of the fields that choose between its templates.
+    choosers: Vec<u8>,
+    /// Differs between shapes, and changes with the habits.
+    seed: u64,
+    novelties: u32,
+    /// The number of spans that it has had.
+    pub spans: u32,
+    /// It has had a span since the learner last looked.
+    pub is_used: bool,
+}
+
+/// A length a little below `len`, of which there are few: a multiple of 32 with at most three significant bits.
+#[inline(always)]
+fn start_len(len: usize) -> usize {
+    let step = (1 << (len | 1).ilog2() >> 2).max(32);
+    (len & !(step - 1)).min(LONGEST_KEPT)
+}
+
+impl Habit {
+    /// How much of the content goes into a template, if not all. A *general* template serves every span of its shape.
+    #[inline(always)]
+    fn kept(&self, content: &[u8], is_general: bool) -> Option<usize> {
+        match self.keep {
+            Keep::Constant => None,
+            Keep::Whole if !is_general && content.len() <= LONGEST_KEPT => None,
+            Keep::Start if !is_general => Some(start_len(content.len())),
+            _ => Some(self.common.len()),
+        }
+    }
+
+    #[inline(always)]
+    fn choice<'a>(&self, content: &'a [u8]) -> &'a [u8] {
+        self.kept(content, false).and_then(|len| content.get(..len)).unwrap_or(content)
+    }
+
+    /// Makes the habit true of one more value. Returns whether it changed.
+    fn widen(&mut self, field: &Field<'_>) -> bool {
+        if field.role == Role::EventTime || self.keep == Keep::Constant && self.common == field.content {
+            return false;
+        }
+        let before = (self.keep, self.common.len());
+        if self.keep == Keep::Constant {
+            let may_recur = tag::has_length(field.tag)
+                && field.content.len().max(self.common.len()) >= SHORTEST_RECURRING
+                && !text::write_id(field.content, &mut Vec::new());
+            self.keep = if may_recur { Keep::Whole } else { Keep::Common };
+        }
+        let len = self.common.iter().zip(field.content).take_while(|(one, other)| one == other).count();
+        self.common.truncate(if can_split(field) && len >= SHORTEST_COMMON { len } else { 0 });
+        before != (self.keep, self.common.len())
+    }
+}
+
+/// Only an attribute's text may lie partly in a template.
+fn can_split(field: &Field<'_>) -> bool {
+    field.role == Role::Attribute && tag::has_length(field.tag)
+}
+
+impl Shape {
+    pub fn new(seed: u64, fields: &[Field<'_>]) -> Self {
+        let habit = |field: &Field<'_>| {
+            let common = field.content[..field.content.len().min(LONGEST_KEPT)].to_vec();
+            Habit { keep: Keep::Constant, common, novelties: 0 }
+        };
+        let habits = fields.iter().map(habit).collect();
+        Self { habits, choosers: Vec::new(), seed, novelties: 0, spans: 0, is_used: true }
+    }
+
+    /// At least the memory that a shape made from these fields ever takes.
+    pub fn weight_of(fields: &[Field<'_>]) -> usize {
+        128 + fields.iter().map(|field| size_of::<Habit>() + 1 + field.content.len().min(LONGEST_KEPT)).sum::<usize>()
+    }
+
+    pub fn weight(&self) -> usize {
+        128 + self.habits.iter().map(|habit| size_of::<Habit>() + 1 + habit.common.capacity()).sum::<usize>()
+    }
+
+    /// Counts a span. False if it has another number of fields, which takes a collision of hashes.
+    #[inline(always)]
+    pub fn take(&mut self, fields: &[Field<'_>]) -> bool {
+        (self.spans, self.is_used) = (self.spans.wrapping_add(1), true);
+        self.novelties = self.novelties.saturating_sub(self.spans.is_multiple_of(SPANS_A_NOVELTY).into());
+        fields.len() == self.habits.len()
+    }
+
+    /// A hash that is equal for two spans of this shape if they are due the same template.
+    #[inline(always)]
+    pub fn choice(&self, fields: &[Field<'_>]) -> u64 {
+        let choices = self.choosers.iter().map(|&place| usize::from(place));
+        choices.fold(self.seed, |seed, place| hash(seed, self.habits[place].choice(fields[place].content)))
+    }
+
+    /// Stands for the general template as [`Shape::choice`] does for the others.
+    pub fn general_choice(&self) -> u64 {
+        self.seed
+    }
+
+    /// For each field, as [`Habit::kept`]. The span must have been passed to [`Shape::widen`].
+    pub fn kept(&self, fields: &[Field<'_>], is_general: bool) -> impl Iterator<Item = Option<usize>> {
+        self.habits.iter().zip(fields).map(move |(habit, field)| habit.kept(field.content, is_general))
+    }
+
+    pub fn widen(&mut self, fields: &[Field<'_>]) {
+        if self.habits.iter_mut().zip(fields).fold(false, |changed, (habit, field)| habit.widen(field) | changed) {
+            self.habits_changed();
+        }
+    }
+
+    /// Counts a span whose choice was new. `is_new` says the same of a hash of one field's value.
+    pub fn note_novelty(&mut self, fields: &[Field<'_>], mut is_new: impl FnMut(u64) -> bool) {
+        for place in self.choosers.iter().map(|&place| usize::from(place)) {
+            let habit = &mut self.habits[place];
+            let value = hash(self.seed ^ (1 + place as u64), habit.choice(fields[place].content));
+            habit.novelties = habit.novelties.saturating_add(is_new(value).into());
+        }
+        self.novelties += 1;
+        if self.novelties < MOST_NOVELTIES {
+            return;
+        }
+        let most = self.habits.iter().map(|habit| habit.novelties).max().unwrap_or(0);
+        for (habit, field) in self.habits.iter_mut().zip(fields) {
+            habit.keep = match habit.keep {
+                keep if std::mem::take(&mut habit.novelties) < most.div_ceil(2) => keep,
+                Keep::Constant => Keep::Constant,
+                Keep::Whole if can_split(field) => Keep::Start,
+                _ => Keep::Common,
+            };
+        }
+        self.novelties = 0;
+        self.habits_changed();
+    }
+
+    fn habits_changed(&mut self) {
+        let chooses = |&place: &u8| matches!(self.habits[usize::from(place)].keep, Keep::Whole | Keep::Start);
+        self.choosers = (0..self.habits.len() as u8).filter(chooses).collect();
+        self.seed = hash(self.seed, b"changed");
+    }
+}

@@ -1,0 +1,293 @@
+//! A template, and the ways between a span and its values.
+
+use std::ops::Range;
+
+use backtrail_model::proto::{self, Fields, SpanHead, Value, read_varint, varint_len, write_varint};
+use backtrail_model::record::Malformed;
+
+use crate::FIXED_LEN;
+use crate::field::{Field, MOST_FIELDS, Role, Scanned, head_place, tag, take_number, take_sized};
+use crate::text::{self, Text};
+
+/// The fields, keys and recurring text of many spans. Equal templates have equal bytes on every host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Template {
+    bytes: Box<[u8]>,
+    slots: Box<[Slot]>,
+    id: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Slot {
+    role: Role,
+    tag: u8,
+    has_rest: bool,
+    in_event: bool,
+    key: Range<u16>,
+    constant: Range<u16>,
+}
+
+/// One field of a span, put together from its slot and the values.
+struct Filled<'a> {
+    slot: &'a Slot,
+    key: &'a [u8],
+    constant: &'a [u8],
+    rest: Text<'a>,
+    /// For an ID or time, its content as a little-endian number.
+    word: u64,
+}
+
+impl Template {
+    /// No template is longer. Nor, therefore, does a span outgrow twice its values by more than this and its tags.
+    pub const MAX_LEN: usize = 32 << 10;
+
+    /// Checks a template that may have come from anywhere.
+    pub fn parse(bytes: &[u8]) -> Result<Self, Malformed> {
+        let slots = (bytes.len() <= Self::MAX_LEN).then(|| parse_slots(bytes)).flatten().ok_or(Malformed)?;
+        Ok(Self { bytes: bytes.into(), slots: slots.into(), id: Self::id_of(bytes) })
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// A hash of its bytes. It tells templates apart unless somebody has made two collide on purpose.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub(crate) fn id_of(bytes: &[u8]) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(bytes)
+    }
+
+    /// The memory that it takes.
+    pub fn weight(&self) -> usize {
+        128 + self.bytes.len() + size_of_val(&*self.slots)
+    }
+
+    /// Appends the slot for a field, with the first `kept` bytes of its content and a rest, or else with all of it.
+    pub(crate) fn write_slot(field: &Field<'_>, kept: Option<usize>, out: &mut Vec<u8>) {
+        let kept = if field.role == Role::EventTime { Some(0) } else { kept };
+        out.extend_from_slice(&[field.role as u8, field.tag, kept.is_some().into()]);
+        for part in [field.key, &field.content[..kept.unwrap_or(field.content.len())]] {
+            write_varint(out, part.len() as u64);
+            out.extend_from_slice(part);
+        }
+    }
+
+    #[inline(always)]
+    fn part(&self, range: &Range<u16>) -> &[u8] {
+        &self.bytes[range.start.into()..range.end.into()]
+    }
+
+    /// Appends the span's values if it fits, and otherwise nothing.
+    #[inline]
+    pub(crate) fn encode(&self, span: &Scanned<'_>, values: &mut Vec<u8>) -> bool {
+        let (before, [id, parent, start, end]) = (values.len(), span.head);
+        values.extend_from_slice([id, parent, start].map(u64::to_le_bytes).as_flattened());
+        write_varint(values, zigzag(end.wrapping_sub(start)));
+        let mut pairs = self.slots.iter().zip(&span.fields);
+        let fits = self.slots.len() == span.fields.len()
+            && pairs.all(|(slot, field)| self.encode_field(slot, field, start, values));
+        if !fits {
+            values.truncate(before);
+        }
+        fits
+    }
+
+    #[inline(always)]
+    fn encode_field(&self, slot: &Slot, field: &Field<'_>, start: u64, values: &mut Vec<u8>) -> bool {
+        if (slot.role, slot.tag) != (field.role, field.tag) || !same(self.part(&slot.key), field.key) {
+            return false;
+        }
+        let constant = self.part(&slot.constant);
+        if !slot.has_rest {
+            return same(constant, field.content);
+        }
+        let Some((first, rest)) = field.content.split_at_checked(constant.len()) else { return false };
+        match (slot.role, tag::has_length(slot.tag), rest.first_chunk()) {
+            (Role::Attribute, true, _) => text::write_packed(rest, values),
+            (_, true, _) => text::write_raw(rest, values),
+            (Role::EventTime, _, Some(&time)) => {
+                write_varint(values, zigzag(u64::from_le_bytes(time).wrapping_sub(start)));
+            }
+            _ => rest.iter().for_each(|&byte| values.push(byte)),
+        }
+        same(constant, first)
+    }
+
+    /// Passes on each field in order.
+    #[inline(always)]
+    fn fill<'a>(&'a self, mut values: &'a [u8], mut each: impl FnMut(Filled<'a>)) -> Result<(), Malformed> {
+        let fixed = values.split_off(..FIXED_LEN).ok_or(Malformed)?.as_chunks().0;
+        let [id, parent, start] = [0, 1, 2].map(|place| u64::from_le_bytes(fixed[place]));
+        let take_time = |values: &mut &[u8]| read_varint(values).map(|offset| start.wrapping_add(unzigzag(offset)));
+        let head = [id, parent, start, take_time(&mut values).ok_or(Malformed)?];
+        for slot in &self.slots {
+            let (mut rest, mut word) = (Text::Raw(&[]), 0);
+            match slot.role {
+                Role::Head => word = head[head_place(slot.tag).ok_or(Malformed)?],
+                Role::EventTime => word = take_time(&mut values).ok_or(Malformed)?,
+                _ if !slot.has_rest => {}
+                _ if tag::has_length(slot.tag) => rest = Text::take(&mut values).ok_or(Malformed)?,
+                _ => rest = Text::Raw(take_number(slot.tag, &mut values).ok_or(Malformed)?),
+            }
+            each(Filled { slot, key: self.part(&slot.key), constant: self.part(&slot.constant), rest, word });
+        }
+        values.is_empty().then_some(()).ok_or(Malformed)
+    }
+
+    /// Appends the span as OTLP. After an error `out` is as it was.
+    pub fn decode(&self, values: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
+        let (before, mut event_start) = (out.len(), 0);
+        out.reserve(self.bytes.len() + 2 * values.len());
+        let filled = self.fill(values, |field| match field.slot.role {
+            Role::Plain => field.write_content(out),
+            Role::Attribute => field.write_attribute(out),
+            Role::Head | Role::EventTime => {
+                out.push(field.slot.tag);
+                out.extend(tag::has_length(field.slot.tag).then_some(8));
+                out.extend_from_slice(&field.word.to_le_bytes());
+            }
+            Role::EventStart => {
+                out.extend_from_slice(&[tag::EVENT, 0]);
+                event_start = out.len();
+            }
+            Role::EventEnd => proto::finish_length(out, event_start),
+        });
+        filled.inspect_err(|_| out.truncate(before))
+    }
+
+    /// What [`SpanHead::scan`] gives for the decoded span.
+    pub fn head<'a>(&'a self, values: &'a [u8]) -> Result<SpanHead<'a>, Malformed> {
+        let mut head = SpanHead::default();
+        self.fill(values, |field| match (field.slot.role, field.slot.tag) {
+            _ if field.slot.in_event => {}
+            (Role::Head, tag::SPAN_ID) => head.id = field.word.swap_bytes(),
+            (Role::Head, tag::PARENT) => head.parent = field.word.swap_bytes(),
+            (Role::Head, tag::START) => head.start_unix_ns = field.word,
+            (Role::Head, tag::END) => head.end_unix_ns = field.word,
+            (Role::Plain, tag::NAME) => head.name = field.plain_content(),
+            (Role::Plain, tag::KIND) => head.kind = read_varint(&mut field.plain_content()).unwrap_or(0) as u8,
+            (Role::Plain, tag::STATUS) => head.read_status(field.plain_content()),
+            _ => {}
+        })?;
+        Ok(head)
+    }
+
+    /// Passes on the key of each of the span's own attributes that has a value, and the one field of its `AnyValue`.
+    pub fn attributes(&self, values: &[u8], mut each: impl FnMut(&[u8], (u32, Value<'_>))) -> Result<(), Malformed> {
+        let mut any_value = Vec::new();
+        self.fill(values, |field| {
+            if field.slot.role == Role::Attribute && !field.slot.in_event {
+                any_value.clear();
+                field.write_content(&mut any_value);
+                Fields::new(&any_value).for_each(|value| each(field.key, value));
+            }
+        })
+    }
+}
+
+impl<'a> Filled<'a> {
+    /// A plain field is all in the template or all in the values, so that it can be borrowed.
+    fn plain_content(&self) -> &'a [u8] {
+        match self.rest {
+            Text::Raw(rest) if self.slot.has_rest => rest,
+            _ => self.constant,
+        }
+    }
+
+    /// The bytes that [`Filled::write_content`] appends.
+    #[inline(always)]
+    fn tagged_len(&self) -> usize {
+        let len = self.constant.len() + self.rest.len();
+        varint_len(self.slot.tag.into()) + if tag::has_length(self.slot.tag) { sized_len(len) } else { len }
+    }
+
+    /// Appends the content, after its tag and any length.
+    #[inline(always)]
+    fn write_content(&self, out: &mut Vec<u8>) {
+        write_varint(out, self.slot.tag.into());
+        if tag::has_length(self.slot.tag) {
+            write_varint(out, (self.constant.len() + self.rest.len()) as u64);
+        }
+        out.extend_from_slice(self.constant);
+        self.rest.append_to(out);
+    }
+
+    #[inline(always)]
+    fn write_attribute(&self, out: &mut Vec<u8>) {
+        let value_len = self.tagged_len();
+        out.push(if self.slot.in_event { tag::EVENT_ATTRIBUTE } else { tag::ATTRIBUTE });
+        write_varint(out, (2 + sized_len(self.key.len()) + sized_len(value_len)) as u64);
+        proto::write_field(out, (tag::KEY >> 3).into(), Value::Bytes(self.key));
+        out.push(tag::VALUE);
+        write_varint(out, value_len as u64);
+        self.write_content(out);
+    }
+}
+
+fn parse_slots(bytes: &[u8]) -> Option<Vec<Slot>> {
+    let (mut slots, mut rest, mut in_event) = (Vec::new(), bytes, false);
+    while let Some(&[role, tag, has_rest @ (0 | 1)]) = rest.first_chunk() {
+        rest = &rest[3..];
+        let (role, has_rest) = (*Role::ALL.get(usize::from(role))?, has_rest == 1);
+        let mut take_range = || {
+            let (len, end) = (take_sized(&mut rest)?.len(), bytes.len() - rest.len());
+            Some((end - len) as u16..end as u16)
+        };
+        let (key, constant) = (take_range()?, take_range()?);
+        let mut number = &bytes[constant.start.into()..constant.end.into()];
+        let is_sound = match role {
+            Role::Attribute if tag::has_length(tag) => true,
+            Role::Plain | Role::Attribute if has_rest => constant.is_empty() && matches!(tag & 7, 0 | 1 | 2 | 5),
+            Role::Plain | Role::Attribute => {
+                tag::has_length(tag) || take_number(tag, &mut number).is_some() && number.is_empty()
+            }
+            _ if !constant.is_empty() || has_rest != (role == Role::EventTime) => false,
+            Role::Head => head_place(tag).is_some() && !in_event,
+            Role::EventTime => tag == tag::EVENT_TIME && in_event,
+            Role::EventStart | Role::EventEnd => tag == tag::EVENT && in_event == (role == Role::EventEnd),
+        };
+        if !is_sound || tag < 8 || role != Role::Attribute && !key.is_empty() || slots.len() == MOST_FIELDS {
+            return None;
+        }
+        slots.push(Slot { role, tag, has_rest, in_event, key, constant });
+        in_event ^= matches!(role, Role::EventStart | Role::EventEnd);
+    }
+    (rest.is_empty() && !in_event).then_some(slots)
+}
+
+/// The length of `len` bytes with their length before them.
+#[inline(always)]
+fn sized_len(len: usize) -> usize {
+    varint_len(len as u64) + len
+}
+
+#[inline(always)]
+fn zigzag(difference: u64) -> u64 {
+    difference << 1 ^ (difference as i64 >> 63) as u64
+}
+
+#[inline(always)]
+fn unzigzag(zigzag: u64) -> u64 {
+    zigzag >> 1 ^ (zigzag & 1).wrapping_neg()
+}
+
+/// Compares text as short as keys are by its two ends, which is quicker than calling `memcmp`.
+#[inline(always)]
+fn same(one: &[u8], other: &[u8]) -> bool {
+    #[inline(always)]
+    fn ends<const N: usize>(one: &[u8], other: &[u8]) -> bool {
+        (one.first_chunk::<N>() == other.first_chunk()) & (one.last_chunk::<N>() == other.last_chunk())
+    }
+    one.len() == other.len()
+        && match one.len() {
+            0 => true,
+            len @ 1..4 => (one[0] == other[0]) & (one[len / 2] == other[len / 2]) & (one[len - 1] == other[len - 1]),
+            4..8 => ends::<4>(one, other),
+            8..=16 => ends::<8>(one, other),
+            17..=32 => ends::<16>(one, other),
+            _ => one == other,
+        }
+}

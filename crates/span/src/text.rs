@@ -1,0 +1,139 @@
+//! Text among the values. IDs are most of what differs between spans, so hex digits and UUIDs take half a byte each.
+
+use std::ops::Range;
+
+use backtrail_model::proto::{read_varint, write_varint};
+use wide::{bytemuck, i16x8, u8x16, u16x8};
+
+/// Digits are converted this many at a time, and shorter text stays as it is.
+const BLOCK: usize = 16;
+const UUID_LEN: usize = 36;
+const UUID_GROUPS: [Range<usize>; 5] = [0..8, 9..13, 14..18, 19..23, 24..36];
+const UUID_HEADER: u64 = 1;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Text<'a> {
+    Raw(&'a [u8]),
+    Hex { digits: usize, packed: &'a [u8] },
+    Uuid(&'a [u8; 16]),
+}
+
+impl<'a> Text<'a> {
+    #[inline]
+    pub fn take(values: &mut &'a [u8]) -> Option<Self> {
+        let header = read_varint(values)?;
+        let len = usize::try_from(header >> 1).ok()?;
+        Some(match header {
+            UUID_HEADER => Self::Uuid(values.split_off(..16)?.first_chunk()?),
+            _ if header & 1 == 0 => Self::Raw(values.split_off(..len)?),
+            _ => Self::Hex { digits: len, packed: values.split_off(..len.div_ceil(2))? },
+        })
+    }
+
+    #[inline]
+    pub fn len(self) -> usize {
+        match self {
+            Self::Raw(bytes) => bytes.len(),
+            Self::Hex { digits, .. } => digits,
+            Self::Uuid(_) => UUID_LEN,
+        }
+    }
+
+    #[inline]
+    pub fn append_to(self, out: &mut Vec<u8>) {
+        match self {
+            Self::Raw(bytes) => out.extend_from_slice(bytes),
+            Self::Hex { digits, packed } => {
+                let (blocks, tail) = packed.split_at(digits / BLOCK * 8);
+                blocks.as_chunks().0.iter().for_each(|&block| out.extend_from_slice(&unpack(block)));
+                if !tail.is_empty() {
+                    let mut last = [0; 8];
+                    last[8 - tail.len()..].copy_from_slice(tail);
+                    out.extend_from_slice(&unpack(last)[BLOCK - digits % BLOCK..]);
+                }
+            }
+            Self::Uuid(packed) => {
+                let digits = bytemuck::cast::<_, [[u8; 8]; 2]>(*packed).map(unpack);
+                let mut uuid = [b'-'; UUID_LEN];
+                for (group, dashes) in UUID_GROUPS.into_iter().zip(0..) {
+                    uuid[group.clone()]
+                        .copy_from_slice(&digits.as_flattened()[group.start - dashes..group.end - dashes]);
+                }
+                out.extend_from_slice(&uuid);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+pub fn write_raw(text: &[u8], out: &mut Vec<u8>) {
+    write_varint(out, 2 * text.len() as u64);
+    out.extend_from_slice(text);
+}
+
+#[inline(always)]
+pub fn write_packed(text: &[u8], out: &mut Vec<u8>) {
+    if !write_id(text, out) {
+        write_raw(text, out);
+    }
+}
+
+/// Writes the text if it is a UUID, or at least 16 hex digits, in lower case.
+#[inline(always)]
+pub fn write_id(text: &[u8], out: &mut Vec<u8>) -> bool {
+    let start = out.len();
+    let written = match text.try_into() {
+        Ok(uuid) if text[8] == b'-' => write_uuid(uuid, out),
+        _ => write_hex(text, out),
+    };
+    if written.is_none() {
+        out.truncate(start);
+    }
+    written.is_some()
+}
+
+/// The digits after the last whole block are the end of a block that overlaps it.
+#[inline(always)]
+fn write_hex(text: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    let (last, (blocks, tail)) = (pack(text.last_chunk()?)?, text.as_chunks());
+    write_varint(out, 2 * text.len() as u64 + 1);
+    for block in blocks {
+        out.extend_from_slice(&pack(block)?);
+    }
+    if !tail.is_empty() {
+        let spare = 8 - tail.len().div_ceil(2);
+        out.extend_from_slice(&(u64::from_le_bytes(last) >> (8 * spare)).to_le_bytes());
+        out.truncate(out.len() - spare);
+    }
+    Some(())
+}
+
+fn write_uuid(uuid: &[u8; UUID_LEN], out: &mut Vec<u8>) -> Option<()> {
+    let mut digits = [[0; BLOCK]; 2];
+    for (group, dashes) in UUID_GROUPS.into_iter().zip(0..) {
+        uuid.get(group.end).is_none_or(|&byte| byte == b'-').then_some(())?;
+        digits.as_flattened_mut()[group.start - dashes..group.end - dashes].copy_from_slice(&uuid[group]);
+    }
+    out.push(UUID_HEADER as u8);
+    out.extend_from_slice([pack(&digits[0])?, pack(&digits[1])?].as_flattened());
+    Some(())
+}
+
+#[inline(always)]
+fn pack(digits: &[u8; BLOCK]) -> Option<[u8; 8]> {
+    let digits = u8x16::from_array(*digits);
+    let (number, letter) = (digits - u8x16::splat(b'0'), digits - u8x16::splat(b'a'));
+    let strays = number.saturating_sub(u8x16::splat(9)).min(letter.saturating_sub(u8x16::splat(5)));
+    let pairs: u16x8 = bytemuck::cast(number.min(letter + u8x16::splat(10)));
+    let bytes: i16x8 = bytemuck::cast((pairs << 4 | pairs >> 8) & u16x8::splat(0xff));
+    let [packed, _]: [[u8; 8]; 2] = bytemuck::cast(u8x16::narrow_i16x8(bytes, bytes));
+    strays.simd_eq(u8x16::ZERO).all().then_some(packed)
+}
+
+#[inline(always)]
+fn unpack(packed: [u8; 8]) -> [u8; BLOCK] {
+    let pairs = u16x8::from_u8x16_low(bytemuck::cast([packed, [0; 8]]));
+    let nibbles: u8x16 = bytemuck::cast((pairs >> 4 | pairs << 8) & u16x8::splat(0x0f0f));
+    let is_number = nibbles.min(u8x16::splat(9)).simd_eq(nibbles);
+    (nibbles + u8x16::splat(b'a' - 10) - (is_number & u8x16::splat(b'a' - 10 - b'0'))).to_array()
+}
