@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use backtrail_model::tier::FULL_WEIGHT;
+
 use super::Coordinator;
 use crate::admission::Load;
 use crate::fleet::quantile;
@@ -56,6 +58,7 @@ impl Coordinator {
         self.commits.clear();
         self.delay.note(&load, &self.stats, *now);
         self.limit.end_period(load);
+        fleet.is_congested = self.limit.is_near_target() || (self.tier.version > 0 && self.weight < FULL_WEIGHT);
         rounds.trim(fleet, *now);
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));

@@ -27,6 +27,9 @@ use crate::time::{SILENCE, Time};
 const PHASES: usize = 32;
 /// A host is silent only once it has taken this many times as long as the quickest quarter of the fleet.
 const OUTLIER: Time = 4;
+/// A congested coordinator waits this many times as long. It is the most that keeps one wait for a dead host within the
+/// 2.5 s in which other hosts' traces should be stored.
+const CONGESTED_PATIENCE: Time = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Fleet {
@@ -46,6 +49,9 @@ pub(crate) struct Fleet {
     pub listening_since: Time,
     /// How long the quickest quarter of the hosts take to answer.
     quick_round_trip: Time,
+    /// This coordinator is slower than its peers, or near its limit. On a narrow link its busiest hosts then queue behind
+    /// their own bytes while the others are still quick, so comparing hosts does not show whose fault a delay is.
+    pub is_congested: bool,
     /// By phase, the hosts whose outbox may hold something.
     to_flush: [Vec<HostIndex>; PHASES],
 }
@@ -103,7 +109,12 @@ impl Fleet {
     }
 
     pub(crate) fn overdue_at(&self, owed_since: Time) -> Time {
-        owed_since.max(self.listening_since) + SILENCE.max(OUTLIER * self.quick_round_trip)
+        self.after_waits(owed_since, if self.is_congested { CONGESTED_PATIENCE } else { 1 })
+    }
+
+    /// When so many of the usual waits for an answer will have passed.
+    pub(crate) fn after_waits(&self, since: Time, waits: Time) -> Time {
+        since.max(self.listening_since) + waits * SILENCE.max(OUTLIER * self.quick_round_trip)
     }
 
     pub(crate) fn is_silent(&self, host: &Host, now: Time) -> bool {

@@ -1,11 +1,13 @@
 //! A coordinator among scripted hosts and a scripted store, on a clock that the test moves.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_coordinator::{Coordinator, Intake, LinkAction, LinkId, Settings};
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag, records};
+use backtrail_model::tier::Tier;
 use backtrail_model::{
     Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, RosterEntry, Seal, Source, Ticket, TraceId,
     Trigger, TriggerId,
@@ -74,6 +76,7 @@ pub struct Rig {
     pub held_seals: Option<Vec<StoreRequest>>,
     /// Pending until it has an outcome.
     pub manual: Option<Manual>,
+    pub tier: Arc<Tier>,
     links: u64,
     /// For each visit: its host, and the records that it has written.
     visits: BTreeMap<u64, (usize, u32)>,
@@ -98,6 +101,7 @@ impl Rig {
             is_store_down: false,
             held_seals: None,
             manual: None,
+            tier: Arc::default(),
             links: 0,
             visits,
         };
@@ -414,7 +418,7 @@ impl Rig {
                     unix_ms: self.now_ms,
                     roster,
                     manual: self.manual.into_iter().collect(),
-                    tier: Default::default(),
+                    tier: self.tier.clone(),
                 }))
             }
             other => panic!("unexpected {other:?}"),

@@ -1,6 +1,7 @@
 //! Work and answers that arrive around the seal.
 
 use backtrail_model::Class;
+use backtrail_model::tier::{Identity, Tier};
 use backtrail_wire::link::OfferReason;
 
 use crate::rig::{Rig, Via};
@@ -157,4 +158,17 @@ fn the_callees_of_a_request_that_outlives_its_seal_are_found_without_their_calle
     rig.lose_pool(0);
     assert!(rig.hosts[2].rolls_heard > 0);
     assert_eq!(rig.revise(2, 7100), "2 spans, host-0 crashed");
+}
+
+#[test]
+fn a_coordinator_that_has_lost_weight_does_not_blame_a_host_whose_answers_queue() {
+    for (weight, is_blamed) in [(100, true), (30, false)] {
+        let mut rig = Rig::new(8);
+        rig.tier = Tier { version: 1, members: vec![(Identity::default(), weight)] }.into();
+        rig.run(500);
+        rig.hosts[3].delay_ms = 1500;
+        rig.visit(0, 70, "");
+        let verdicts = rig.collect(0, 2500);
+        assert_eq!(verdicts[0].contains("host-3"), is_blamed, "{verdicts:?}");
+    }
 }
