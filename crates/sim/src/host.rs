@@ -29,6 +29,9 @@ pub struct Host {
     pub lossy_until: Time,
     pub ring_full_until: Time,
     pub bottleneck: Bottleneck,
+    /// What its agents have been given in all: record bytes, and traces to watch.
+    pub fed_bytes: usize,
+    pub watches_asked: usize,
     /// Its machine is shutting down, so no process starts.
     pub is_leaving: bool,
     /// Rings whose source the running agent has seen.
@@ -64,6 +67,8 @@ impl Host {
             ring_full_until: 0,
             bottleneck: Bottleneck::default(),
             is_leaving: false,
+            fed_bytes: 0,
+            watches_asked: 0,
             introduced: Vec::new(),
             next_beat: 0,
         }
@@ -122,6 +127,7 @@ impl Host {
             if ring.dropped_records > 0 {
                 history.drops_noticed.add(time, time);
             }
+            self.fed_bytes += ring.records.len();
             let fired = |(trace, class)| Fired { trace, class, unix_us: now.unix_us, cause: Cause::default() };
             let delay_ms = (EXPORT_DELAY / MS) as u32 + 500;
             let batch = Batch {

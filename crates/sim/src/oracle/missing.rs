@@ -39,7 +39,8 @@ impl Case<'_> {
         if stated_as_of + error < flagged || stated_as_of > *sealed {
             return self.violation(Check::WrongTime, format!("it states {stated_as_of} us"));
         }
-        if *watched_until + error < flagged + HORIZON {
+        let least_watch = if self.truth.has_watch_overflowed { 0 } else { HORIZON };
+        if *watched_until + error < flagged + least_watch {
             return self.violation(Check::WrongTime, format!("its watch ends at {watched_until} us"));
         }
         Ok(())
@@ -48,7 +49,9 @@ impl Case<'_> {
     pub fn check_missing(&self) -> Finding {
         let trace = self.trace;
         for (place, visit) in trace.visits.iter().enumerate() {
-            let is_covered = self.is_in_scope(visit) || self.shows(visit) || self.has_signed_a_shown_callee(place);
+            let is_covered = self.is_in_scope(visit)
+                || self.shows(visit)
+                || self.is_in_roster(visit.host) && self.has_signed_a_shown_callee(place);
             if is_covered && !self.is_whole(visit) {
                 self.check_declared(place, visit)?;
             }

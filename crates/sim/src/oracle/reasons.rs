@@ -114,9 +114,11 @@ impl Case<'_> {
         // that was not listening learns only when it left.
         let is_cleared = |left: Time| {
             let was_listening = !self.truth.coordinators[*sealer].touch(left, *sealed) && !history.has_exporter(left);
+            // The roster dates a departure by a clock that stands still while no coordinator reports.
+            let was_dated = self.truth.coordinators.iter().any(|coordinator| !coordinator.touch(left, *sealed));
             let was_heard =
                 !history.was_troubled(left - 1, left - 1) && !self.truth.was_tier_troubled(left, left + ROSTER_LAG);
-            was_heard && left + ROSTER_LAG < *as_of && (was_listening || left + ROSTER_LAG < since)
+            was_heard && left + ROSTER_LAG < *as_of && (was_listening || was_dated && left + ROSTER_LAG < since)
         };
         let had_no_part = history.pool_losses.len() == 1 && self.trace.visits_on(host).next().is_none();
         if doubt != Doubt::Evicted && had_no_part && history.left.is_some_and(is_cleared) {

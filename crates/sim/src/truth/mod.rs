@@ -19,6 +19,8 @@ pub struct Truth {
     /// When each coordinator, and the store, was in trouble.
     pub coordinators: Vec<Periods>,
     pub store: Periods,
+    /// Some host has been asked to watch more traces than its table holds.
+    pub has_watch_overflowed: bool,
 }
 
 #[derive(Debug, Default)]

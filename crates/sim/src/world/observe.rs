@@ -1,5 +1,7 @@
-//! Writes down the truths that only the product's own state shows: pins, evictions and the roster.
+//! Writes down the truths that only the product's own state shows: pins, evictions, watches and the roster.
 
+use backtrail_model::Fingerprint;
+use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use super::World;
@@ -17,7 +19,8 @@ impl World<'_> {
             }
             !is_pinned
         });
-        if self.scenario.has_small_pools() && agent.status().evicting {
+        // Asking costs a look at every block, so a pool that cannot be full yet is not asked.
+        if self.hosts[host].fed_bytes > self.scenario.pool_bytes / 8 && agent.status().evicting {
             // The pool counts whole milliseconds.
             let through = (self.now / MS - agent.status().history_ms + 1) * MS;
             let evictions = &mut self.truth.hosts[host].evictions;
@@ -25,6 +28,14 @@ impl World<'_> {
                 evictions.push((self.now, through));
             }
         }
+    }
+
+    pub(super) fn observe_watches(&mut self, host: usize, message: &ToAgent) {
+        let ToAgent::RollCall(call) = message else { return };
+        let state = &mut self.hosts[host];
+        state.watches_asked += call.asked.iter().map(|batch| batch.len() / Fingerprint::BYTES).sum::<usize>();
+        // The table has an entry for each 512 bytes of the pool, and forgets a thirty-second of them at a time.
+        self.truth.has_watch_overflowed |= state.watches_asked > self.scenario.pool_bytes / 512 * 31 / 32;
     }
 
     pub(super) fn observe_roster(&mut self, request: &StoreRequest) {
