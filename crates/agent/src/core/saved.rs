@@ -173,6 +173,7 @@ impl Agent {
             // Had one of its visits been open too long, the trace would be pinned just as it is.
             self.visits.excuse(trace, now.ms.saturating_sub(self.real_horizon_ms() / 2));
         }
+        self.visits.assume_latest_arrivals(now.ms);
         Ok(())
     }
 }

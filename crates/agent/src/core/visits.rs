@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::{Agent, Map, new_map};
 use crate::pool::Pool;
+use crate::pool::log::LONGEST_OPEN_MS;
 
 /// An exporter's visit is given up after this many horizons, since its process may have died unseen.
 const EXPORTED_HORIZONS: u64 = 5;
@@ -125,6 +126,13 @@ impl Visits {
     pub fn excuse(&mut self, trace: TraceId, time_ms: u64) {
         let visits = self.by_trace.get_mut(&trace).into_iter().flatten();
         visits.filter(|visit| visit.since_ms <= time_ms).for_each(|visit| visit.flags &= !flag::ENTRY);
+    }
+
+    /// The pool dates a record by its block, which may be earlier. No visit may be called hung because of that.
+    pub fn assume_latest_arrivals(&mut self, now_ms: u64) {
+        for visit in self.by_trace.values_mut().flatten() {
+            visit.since_ms = now_ms.min(visit.since_ms + LONGEST_OPEN_MS);
+        }
     }
 
     fn retain(&mut self, mut keep: impl FnMut(TraceId, &mut Visit) -> bool) {

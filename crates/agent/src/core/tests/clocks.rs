@@ -68,3 +68,28 @@ fn an_exporters_begin_from_before_the_pool_is_not_taken_for_a_hung_request() {
     rig.advance();
     assert_eq!([1, 2].map(|trace| rig.is_pinned(trace)), [false, true]);
 }
+
+#[test]
+fn a_request_is_not_dated_by_older_records_that_share_its_block() {
+    let mut rig = new_pool(at(5_000, LEAD_MS));
+    rig.record(&[begun(1, rig.now)]);
+    rig.now = at(5_900, LEAD_MS);
+    rig.record(&[begun(2, rig.now), record(2, 1, 0, Body::End { records: 0 })]);
+    rig.now = at(8_000, LEAD_MS);
+    assert_eq!([age_ms(&mut rig, 1), age_ms(&mut rig, 2)], [3_000, 2_100]);
+}
+
+#[test]
+fn a_restart_does_not_make_a_request_hang_early() {
+    let mut rig = new_pool(at(5_000, LEAD_MS));
+    rig.record(&[begun(1, rig.now), record(1, 1, 0, Body::End { records: 0 })]);
+    rig.now = at(5_900, LEAD_MS);
+    rig.record(&[begun(2, rig.now)]);
+    rig.advance();
+    let mut rig = Rig::open(rig.agent.into_memory(), at(5_800 + HORIZON_MS / 2, LEAD_MS));
+    rig.advance();
+    assert!(!rig.is_pinned(2));
+    rig.now.ms += 2_000;
+    rig.advance();
+    assert!(rig.is_pinned(2));
+}
