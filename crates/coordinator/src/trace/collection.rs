@@ -53,6 +53,8 @@ pub(crate) struct Collection {
     pub(super) born_at: Time,
     pub triggers: Triggers,
     pub walk: Walk,
+    /// Crumbs that named no known host, before the roster was read.
+    pub(super) unplaced_crumbs: Vec<Crumb>,
     pub(super) facts: Facts,
     /// The facts' weight when they were last judged, and when it last grew.
     pub(super) weight: u64,
@@ -107,6 +109,7 @@ impl Collection {
             born_at: fired_at,
             triggers: Triggers::new(),
             walk: Walk::default(),
+            unplaced_crumbs: Vec::new(),
             facts: Facts::default(),
             weight: 0,
             changed_at: place.since,
@@ -243,11 +246,16 @@ impl Collection {
 
     pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
         for &crumb in crumbs {
-            if !self.walk.has_followed(crumb)
-                && let Some(index) = shared.fleet.find(crumb.host)
-            {
-                self.stream(index, shared).lead.name(crumb.epoch_tag);
-                self.visit(index, shared);
+            if self.walk.has_followed(crumb) {
+                continue;
+            }
+            match shared.fleet.find(crumb.host) {
+                Some(index) => {
+                    self.stream(index, shared).lead.name(crumb.epoch_tag);
+                    self.visit(index, shared);
+                }
+                None if shared.fleet.roster_version == 0 => self.unplaced_crumbs.push(crumb),
+                None => {}
             }
         }
     }
@@ -278,6 +286,11 @@ impl Collection {
             return false;
         }
         let (before, epoch_tag) = (stream.asks_open(), host.info.epoch.tag());
+        // The host may have evicted what it claimed and forgotten that, which only its next roll call shows. Or the
+        // claim was for another trace with the same fingerprint.
+        if stream.is_claim_unmet(&piece) {
+            self.changed_at = *now;
+        }
         stream.count_piece(&piece, epoch_tag);
         self.asks_open = self.asks_open + stream.asks_open() - before;
         self.is_known_stored |= piece.is_stored;

@@ -40,6 +40,10 @@ impl Collection {
     pub(crate) fn decide(&mut self, shared: &mut Shared) -> Next {
         self.was_pulling = false;
         self.place_triggers(shared);
+        if shared.fleet.roster_version != 0 {
+            let crumbs = std::mem::take(&mut self.unplaced_crumbs);
+            self.follow(&crumbs, shared);
+        }
         if self.phase == Phase::Collecting && self.is_known_stored && self.read_at.is_none() {
             self.read_store(shared);
         }

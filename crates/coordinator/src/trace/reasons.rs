@@ -33,11 +33,13 @@ pub(super) struct Finding {
     pub expiry: Time,
     /// The visit whose end it waits for.
     pub running: Option<VisitId>,
+    /// Only the deadline left it open, so another turn of the collection would close it.
+    pub is_cut_short: bool,
 }
 
 fn finding(host: Option<HostId>, reason: GapReason, detail: impl Into<Text>, expiry: Time) -> Finding {
     let gap = Gap { host: None, reason, cause: None, detail: detail.into(), parent_span: 0 };
-    Finding { gap, host, expiry, running: None }
+    Finding { gap, host, expiry, running: None, is_cut_short: false }
 }
 
 fn doubt(host: Option<HostId>, cause: Doubt, detail: &'static str, expiry: Time) -> Finding {
@@ -74,24 +76,24 @@ impl<'a> Reasons<'a> {
             .filter(|open| !is_vague(open) && !self.is_denied(open))
             .map(|open| self.explain(open))
             .collect();
-        let is_running = findings.iter().any(|found| found.gap.reason == GapReason::Running);
+        // A revision holds only as of its last roll call, so it needs no gap for that where it is partial anyway.
+        let is_partial = findings.iter().any(|found| found.gap.reason != GapReason::Unverified);
         let is_explained = !findings.is_empty();
-        let is_needed = |open: &&Obligation| if **open == Obligation::RollCall { !is_running } else { !is_explained };
+        let is_needed = |open: &&Obligation| if **open == Obligation::RollCall { !is_partial } else { !is_explained };
         findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
         assert_eq!(findings.is_empty(), open.is_empty(), "reasons cannot change a verdict");
         findings
     }
 
-    /// Whether a host that a crumb names has been asked, has nothing, and has never lost anything. The crumb is then
+    /// Whether a host that a crumb names has sent all that it has, and its last answer disowns the crumb. That is then
     /// forged, and only a further roll call is lacking to prove it.
     fn is_denied(&self, obligation: &Obligation) -> bool {
         let (Obligation::Caller(crumb) | Obligation::Named(crumb)) = *obligation else { return false };
         let stream = self.common.fleet.find(crumb.host).and_then(|index| self.collection.walk.get(index));
-        stream.is_none_or(|stream| {
-            stream.generation != 0 && !stream.owes() && stream.received == 0 && !stream.has_evicted
-        }) && self
-            .roll
-            .is_some_and(|roll| roll.asked_at() < self.collection.changed_at && roll.disowns(crumb, self.since()))
+        stream.is_none_or(|stream| stream.generation != 0 && !stream.owes() && !stream.has_evicted)
+            && self
+                .roll
+                .is_some_and(|roll| roll.asked_at() < self.collection.changed_at && roll.disowns(crumb, self.since()))
             && self.verdict.open.contains(&Obligation::RollCall)
     }
 
@@ -113,7 +115,8 @@ impl<'a> Reasons<'a> {
             Obligation::Caller(crumb) => self.missing_visit(crumb, "made a call, but has no record of it"),
             Obligation::Named(crumb) => self.missing_visit(crumb, "served this request, but has no record of it"),
             Obligation::Unread(crumb) => self.out_of_reach(crumb).unwrap_or_else(|| {
-                finding(Some(crumb.host), GapReason::Running, "recorded more as the trace was being sealed", NEVER)
+                let detail = "recorded more as the trace was being sealed";
+                Finding { is_cut_short: true, ..finding(Some(crumb.host), GapReason::Running, detail, NEVER) }
             }),
             Obligation::Evicted(host) => {
                 finding(Some(host), GapReason::Evicted, "evicted records of this request", LONG_AGO)
@@ -147,7 +150,8 @@ impl<'a> Reasons<'a> {
             }
             Obligation::RollCall => {
                 let host = self.collection.last_records.map(|(_, host)| fleet[host].id);
-                finding(host, GapReason::Running, "recorded more after the last roll call", LONG_AGO)
+                let detail = "recorded more after the last roll call";
+                Finding { is_cut_short: true, ..finding(host, GapReason::Running, detail, LONG_AGO) }
             }
         }
     }
@@ -261,10 +265,14 @@ impl<'a> Reasons<'a> {
             .unwrap_or_else(|| finding(Some(id), GapReason::Running, "had yet to send its visit", NEVER))
     }
 
-    /// Whether an unanswered call to the host was matched only by its parent span, to what may be a sibling's receiver.
+    /// Whether a call to the host, which no reply says who took, was matched only by its parent span, to what may be a sibling's receiver.
     fn is_dialled_in_vain(&self, id: HostId) -> bool {
         let (facts, fleet) = (&self.collection.facts, &self.common.fleet);
-        let unanswered = facts.calls.iter().filter(|call| call.reply.is_none()).filter_map(|call| call.sent.as_ref());
+        let unanswered = facts
+            .calls
+            .iter()
+            .filter(|call| call.reply.is_none_or(|reply| reply.has_trail && reply.replier.is_none()))
+            .filter_map(|call| call.sent.as_ref());
         let mut to_it = unanswered.filter(|sent| fleet.dialled_by(sent).is_some_and(|index| fleet[index].id == id));
         let its_parents = || facts.visits.iter().filter(|visit| visit.id.host == id).filter_map(|visit| visit.begin);
         to_it.any(|sent| its_parents().all(|begin| begin.parent_span != sent.span))

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use backtrail_model::{Class, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
-use backtrail_proof::{Lead, Obligation, RollCall, Verdict};
+use backtrail_proof::{Lead, Obligation, RollCall, Search, Verdict};
 use backtrail_store::shard::MAX_REVISIONS;
 use backtrail_wire::store::{Prior, StoreRequest};
 
 use super::collection::{Collection, Phase};
 use super::reasons::{Finding, Reasons};
-use super::skeleton::Head;
+use super::skeleton::{Base, Head};
 use super::{Next, Shared};
 use crate::time::{HORIZON, LONG_AGO, NEVER, SILENCE, Time};
 
@@ -77,21 +77,24 @@ impl Collection {
         // With no roll call at all, the verdict has a gap for that, and speaks only of what was pulled.
         let searched_until = verdict.search.as_ref().map(|search| search.until).filter(|&until| until > LONG_AGO);
         let mut as_of = searched_until.unwrap_or(shared.now);
-        match self
-            .base
-            .as_deref()
-            .filter(|base| self.weight <= base.weight && !(is_judged && is_news(&gaps, &base.gaps)))
-        {
+        // A host tells of an eviction after storing only until its release, so that must be kept now.
+        let evicting = |search: Option<&Search>| search.map_or(0, |search| search.evicting.len());
+        let has_news = |base: &Base| {
+            is_news(&gaps, &base.gaps) || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
+        };
+        let same = self.base.as_deref().filter(|base| self.weight <= base.weight && !(is_judged && has_news(base)));
+        // No end of a visit will bring these hosts back, so their own late offers must.
+        let is_unfinished = |found: &&Finding| match same {
+            Some(_) => is_judged && found.is_cut_short,
+            None => found.gap.reason == GapReason::Running && found.running.is_none(),
+        };
+        for host in findings.iter().filter(is_unfinished).filter_map(|found| common.fleet.find(found.host?)) {
+            self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
+        }
+        match same {
             Some(base) if self.triggers.class <= base.class => return Next::Unchanged,
             Some(base) => (gaps, verdict.search, as_of) = (base.gaps.clone(), base.search.clone(), base.as_of),
-            // No end of a visit will bring these hosts back, so their own late offers must.
-            None => {
-                let unfinished =
-                    findings.iter().filter(|found| found.gap.reason == GapReason::Running && found.running.is_none());
-                for host in unfinished.filter_map(|found| common.fleet.find(found.host?)) {
-                    self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
-                }
-            }
+            None => {}
         }
         self.sealed.is_complete = gaps.is_empty();
         self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);

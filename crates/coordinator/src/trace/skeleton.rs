@@ -164,7 +164,10 @@ impl Collection {
                     let stream = self.stream(index, shared);
                     stream.lead.absorb(lead);
                     // Only a piece that comes after a claim answers it.
-                    stream.is_offering |= lead.unread().is_some();
+                    if lead.unread().is_some() {
+                        stream.is_offering = true;
+                        stream.make_due();
+                    }
                 }
                 None => self.base.iter_mut().for_each(|base| base.stray_leads.push(lead)),
             }
@@ -175,7 +178,7 @@ impl Collection {
     /// Moves the head's moments onto this coordinator's clock, erring early, and returns its leads.
     fn take_head(&mut self, head: Head, base: &mut Base, age_ms: u64, shared: &Shared) -> Vec<Lead> {
         // The store dates a revision by its commit, which an outage can put long after its seal.
-        let committed_at = self.read_at.unwrap_or(shared.now) - millis(age_ms);
+        let committed_at = shared.now - millis(age_ms);
         let sealed_at = match head.sealer == self.attempt.sealer {
             true => head.sealed_at,
             false => committed_at.min(shared.store_clock.earliest(head.sealed_unix_ms, shared.now)),

@@ -104,6 +104,12 @@ impl Stream {
         self.allowed = self.allowed.max(allowance);
     }
 
+    /// Whether the stream's first piece has nothing, though the host said that it held something.
+    pub(crate) fn is_claim_unmet(&self, piece: &Arrival) -> bool {
+        let is_empty = piece.record_bytes == 0 && piece.left == 0 && !piece.evicted;
+        is_empty && self.answered == 0 && self.lead.unread().is_some()
+    }
+
     pub(crate) fn count_piece(&mut self, piece: &Arrival, epoch_tag: u32) {
         (self.answered, self.left) = (piece.asks, piece.left);
         self.received += u64::from(piece.record_bytes);

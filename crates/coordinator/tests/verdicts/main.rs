@@ -6,6 +6,7 @@ mod flow;
 mod limits;
 mod losses;
 mod pools;
+mod races;
 mod rig;
 mod stalls;
 mod timing;

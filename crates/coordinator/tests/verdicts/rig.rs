@@ -210,7 +210,7 @@ impl Rig {
         self.core.handle_agent(now, *link, intake, vec![message]).unwrap();
     }
 
-    fn crumb(&self, host: usize) -> String {
+    pub fn crumb(&self, host: usize) -> String {
         let info = &self.hosts[host].info;
         String::from_utf8(Crumb::new(HostId::of(&info.name), info.epoch).to_text().to_vec()).unwrap()
     }

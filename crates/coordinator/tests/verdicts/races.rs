@@ -1,0 +1,92 @@
+//! What changes between one message and the next: a host forgets, a roster arrives, or a deadline falls.
+
+use backtrail_model::record::Body;
+use backtrail_model::{Class, Epoch, HostId};
+
+use crate::rig::{Rig, TICK_MS, Via};
+
+#[test]
+fn a_host_that_forgets_what_it_claimed_at_a_roll_call_is_listed() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    let copy = rig.visit(2, entry, &trail);
+    rig.fire(0, Class::Error);
+    while rig.hosts[2].rolls_heard == 0 {
+        rig.run(TICK_MS);
+    }
+    rig.drop_visit(copy);
+    rig.run(3000);
+    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified"]);
+}
+
+#[test]
+fn a_silent_host_that_comes_back_having_evicted_the_trace_stays_in_doubt() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 500), ["2 spans"]);
+    rig.kill(1);
+    rig.visit(2, entry, &trail);
+    assert_eq!(rig.revise(2, 3000), "3 spans, host-1 unverified");
+    rig.visit(1, entry, &trail);
+    rig.evict(1);
+    rig.start(1);
+    assert_eq!(rig.revise(1, 8000), "3 spans, host-1 unverified");
+}
+
+#[test]
+fn an_eviction_after_storing_is_stored_at_once_since_its_host_will_not_repeat_it() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 500), ["2 spans"]);
+    rig.visit(1, entry, &trail);
+    rig.evict(1);
+    assert_eq!(rig.revise(1, 3000), "2 spans, host-1 unverified");
+}
+
+#[test]
+fn a_crumb_that_comes_before_the_roster_still_names_its_host() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let middle = rig.call(entry, 1, Via::Queue);
+    let trail = rig.send_call(middle, 2, Via::Queue) + &rig.crumb(0);
+    let last = rig.begin(2, middle, &trail);
+    rig.end(&[entry, middle, last], 0);
+    [0, 1].into_iter().for_each(|host| rig.kill(host));
+    rig.is_store_down = true;
+    rig.replace_coordinator();
+    rig.fire(2, Class::Error);
+    rig.run(500);
+    rig.is_store_down = false;
+    rig.run(9000);
+    assert_eq!(rig.verdicts(), ["1 spans, host-0 unreachable, host-1 unreachable"]);
+}
+
+#[test]
+fn a_host_that_sent_everything_is_not_called_running_beside_another_hosts_loss() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.remove(entry, |body| matches!(body, Body::End { .. }));
+    rig.hosts[0].lost_ms = Some(rig.now_ms);
+    rig.fire(0, Class::Error);
+    rig.run(5000);
+    rig.visit(1, entry, &trail);
+    rig.run(3000);
+    assert_eq!(rig.verdicts(), ["2 spans, host-0 evicted"]);
+}
+
+#[test]
+fn a_forged_caller_does_not_make_a_host_with_a_finished_visit_running() {
+    let mut rig = Rig::new(4);
+    let forged = backtrail_model::Crumb::new(HostId::of("host-1"), Epoch(99)).to_text();
+    let entry = rig.begin(0, 77, &format!("1{:016x}0.{}", 77, String::from_utf8_lossy(&forged)));
+    let callee = rig.call(entry, 1, Via::Direct);
+    rig.end(&[callee], 0);
+    rig.fire(0, Class::Error);
+    for _ in 0..1600 {
+        rig.run(TICK_MS);
+        rig.send_call(entry, 2, Via::Outside);
+    }
+    assert_eq!(rig.verdicts(), ["2 spans, host-0 running"]);
+}
