@@ -20,7 +20,7 @@ The table needs no consensus, because two owners are safe. A new leader carries 
 ## What it gains
 
 `backtrail-lab run SCENARIO --hosts 40 --slowness KIND --seed 3`: 52,980 flagged traces, three coordinators, dev builds. The 32-core
-machine had a load average of 37 to 86 from other work, so the tails are pessimistic. Each row is one run, and none refused a trace.
+machine had a load average of 37 to 86 from other work, so the tails are pessimistic. Times are from one run, the later where there were two. None refused a trace.
 
 | scenario and kind | complete in 10 s | p99 | slowest pin | untrue `unverified` gaps, without and with the longer wait below |
 | --- | --- | --- | --- | --- |
