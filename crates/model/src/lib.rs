@@ -18,7 +18,7 @@ pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};
 pub use seal::{
     Attempt, Basis, Chunk, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
-    TriggerNote, Wait,
+    TriggerNote, Wait, Watch,
 };
 pub use trigger::{
     Cause, Class, Counts, Ledger, OpenTriggers, PendingTrigger, Refusal, RefusalReason, RefusedTriggers, StoredBy,

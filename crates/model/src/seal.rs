@@ -207,6 +207,21 @@ pub struct Seal {
     pub as_of_unix_us: u64,
     /// Work that begins up to this time still comes in a later revision. Zero if it is unknown.
     pub watched_until_unix_us: u64,
+    /// The sealer's latest round of roll calls that told the fleet to watch the trace, if any did.
+    pub round: Option<u64>,
     /// The evidence behind the verdict, which only coordinators read, to make the next revision.
     pub skeleton: Vec<u8>,
+}
+
+/// What another coordinator needs to keep up a seal's watch for late work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watch {
+    pub round: u64,
+    pub until_unix_s: u64,
+}
+
+impl Seal {
+    pub fn watch(&self) -> Option<Watch> {
+        Some(Watch { round: self.round?, until_unix_s: self.watched_until_unix_us.div_ceil(1_000_000) })
+    }
 }

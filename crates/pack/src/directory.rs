@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use backtrail_model::{Attempt, Class, StoredBy, TraceId, plain};
+use backtrail_model::{Attempt, Class, StoredBy, TraceId, Watch, plain};
 use serde::{Deserialize, Serialize};
 
 use crate::format_3;
 use crate::section::{self, PackError, VERSION};
 
 const MAGIC: [u8; 3] = *b"BTP";
-const PREFIX_LEN: usize = 8;
+const PREFIX_LEN: usize = Directory::PREFIX_LEN;
 
 /// A range of a pack's bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,9 +67,14 @@ pub struct Directory {
     pub entries: Vec<Entry>,
     /// For each entry, its [`backtrail_model::Seal::stored_by`]. Empty in formats before 4.
     pub stored_by: Vec<Option<StoredBy>>,
+    /// Likewise its [`backtrail_model::Seal::watch`].
+    pub watches: Vec<Option<Watch>>,
 }
 
 impl Directory {
+    /// The bytes at a pack's start that give its directory's [length](Self::len).
+    pub const PREFIX_LEN: usize = 8;
+
     /// Reads and checks the directory alone. `pack` may stop anywhere after it.
     pub fn parse(pack: &[u8]) -> Result<Self, PackError> {
         Ok(Self::parse_with_end(pack)?.0)
@@ -104,31 +109,49 @@ impl Directory {
         self.entries.last().map_or(0, |entry| entry.location.note.range().end)
     }
 
-    fn parse_with_end(pack: &[u8]) -> Result<(Self, usize), PackError> {
+    /// The bytes that [`Self::parse`] needs.
+    pub fn len(pack: &[u8]) -> Result<usize, PackError> {
+        Ok(Self::locate(pack)?.1.range().end)
+    }
+
+    /// The pack's format, and where its directory lies.
+    fn locate(pack: &[u8]) -> Result<(u8, Extent), PackError> {
         let &[b, t, p, version, w, x, y, z] = pack.first_chunk::<PREFIX_LEN>().ok_or(PackError::Corrupt)?;
         if [b, t, p] != MAGIC {
             return Err(PackError::Corrupt);
         }
         section::check_version(version)?;
-        let extent = Extent { offset: PREFIX_LEN as u32, len: u32::from_le_bytes([w, x, y, z]) };
+        Ok((version, Extent { offset: PREFIX_LEN as u32, len: u32::from_le_bytes([w, x, y, z]) }))
+    }
+
+    fn parse_with_end(pack: &[u8]) -> Result<(Self, usize), PackError> {
+        let (version, extent) = Self::locate(pack)?;
         let content = section::open(extent.of(pack)?)?;
         let ((notes_len, mut entries), rest): ((u32, Vec<Entry>), _) = postcard::take_from_bytes(content)?;
-        let stored_by = if version > format_3::VERSION { postcard::from_bytes(rest)? } else { Vec::new() };
+        let (stored_by, watches) =
+            if version > format_3::VERSION { postcard::from_bytes(rest)? } else { Default::default() };
         let end = extent.offset.checked_add(extent.len).ok_or(PackError::Corrupt)?;
         for Entry { location, .. } in &mut entries {
             location.note = location.note.moved(end)?;
             location.block = location.block.moved(end)?.moved(notes_len)?;
         }
-        Ok((Self { entries, stored_by }, end as usize))
+        Ok((Self { entries, stored_by, watches }, end as usize))
     }
 }
 
 /// Joins a pack. The entries' extents count from the start of `notes` and of `blocks`.
-pub(crate) fn join(entries: &[Entry], stored_by: &[Option<StoredBy>], notes: &[u8], blocks: &[u8]) -> Vec<u8> {
+pub(crate) fn join(
+    entries: &[Entry],
+    stored_by: &[Option<StoredBy>],
+    watches: &[Option<Watch>],
+    notes: &[u8],
+    blocks: &[u8],
+) -> Vec<u8> {
     let mut pack = Vec::with_capacity(32 + entries.len() * 96 + notes.len() + blocks.len());
     pack.extend_from_slice(&MAGIC);
     pack.extend_from_slice(&[VERSION, 0, 0, 0, 0]);
-    let extent = section::write(&mut pack, |out| plain::append(&(notes.len() as u32, entries, stored_by), out));
+    let extent =
+        section::write(&mut pack, |out| plain::append(&(notes.len() as u32, entries, stored_by, watches), out));
     pack[4..PREFIX_LEN].copy_from_slice(&extent.len.to_le_bytes());
     pack.extend_from_slice(notes);
     pack.extend_from_slice(blocks);

@@ -97,7 +97,8 @@ impl Packer {
             entries[first..].iter_mut().for_each(|entry| entry.location.block = block);
         }
         let stored_by: Vec<_> = items.iter().map(|item| item.seal()?.stored_by).collect();
-        directory::join(&entries, &stored_by, &self.notes, &self.blocks)
+        let watches: Vec<_> = items.iter().map(|item| item.seal()?.watch()).collect();
+        directory::join(&entries, &stored_by, &watches, &self.notes, &self.blocks)
     }
 }
 

@@ -140,6 +140,7 @@ fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
         as_of_unix_us: trace + 5,
         watched_until_unix_us: trace + 9,
         stored_by: None,
+        round: None,
         skeleton: trace.to_le_bytes().into(),
     }
 }

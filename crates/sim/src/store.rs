@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::{Attempt, Class, HostId, Seal, SpanGroup, StoredBy, TraceId};
 use backtrail_pack::{Entry, Part};
-use backtrail_store::fleet::{Answer, Dispatcher, Fleet};
+use backtrail_store::fleet::{Answer, Dispatcher, EXPIRE_MS, Fleet};
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
-use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest};
+use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest, Watched};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::agenda::{MS, Time};
@@ -28,6 +28,7 @@ pub struct Store {
     latest: BTreeMap<TraceId, (Time, Prior)>,
     /// The first revisions, in the order of their commits.
     first_revisions: Vec<(TraceId, StoredBy)>,
+    watched: Vec<(Time, Watched)>,
 }
 
 /// A seal that was written, with the spans that it adds to its base.
@@ -100,6 +101,8 @@ impl Store {
                     let prior = Prior { revision, age_ms: 0, triggers, gaps, headline, skeletons };
                     self.latest.insert(seal.trace, (now, prior));
                     self.first_revisions.extend(seal.stored_by.map(|by| (seal.trace, by)));
+                    let (trace, class, sealer) = (seal.trace, seal.class, seal.attempt.sealer);
+                    self.watched.extend(seal.watch().map(|watch| (now, Watched { trace, class, sealer, watch })));
                     commit = Some(Commit { seal, spans });
                 }
                 StoreReply::Seal { attempt: seal.attempt, result }
@@ -115,6 +118,10 @@ impl Store {
                 self.fleet.sync(sync, (crate::UNIX_US + now) / MS);
                 self.tally();
                 StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
+            }
+            StoreRequest::Watched { live } => {
+                let recent = self.watched.iter().filter(|(at, _)| now - at <= EXPIRE_MS * MS);
+                StoreReply::Watched(recent.map(|&(_, seal)| seal).filter(|seal| !live.contains(&seal.sealer)).collect())
             }
             StoreRequest::Pending { .. } => return (None, None),
         };

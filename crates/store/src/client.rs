@@ -9,7 +9,7 @@ use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
 use backtrail_pack::{Directory, Effort, Packer};
-use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync, Synced};
+use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync, Synced, Watched};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::future::OptionFuture;
@@ -180,6 +180,10 @@ impl Shared {
                         self.spawn(self.clone().sync(shards, sync));
                         continue;
                     }
+                    StoreRequest::Watched { live } => {
+                        self.spawn(self.clone().read_watched(shards, live));
+                        continue;
+                    }
                     StoreRequest::Pending { query, pending } => {
                         answers.push((query, pending));
                         continue;
@@ -290,6 +294,24 @@ impl Shared {
         let synced: Box<Synced> = self.insist(fleet, Request::Sync(sync, vitals), None).await;
         self.weight.store(synced.tier.weight(id), Relaxed);
         self.replies.send(vec![StoreReply::Sync(synced)]).ok();
+    }
+
+    /// Reads one page at a time, since a coordinator's death is when the store is busiest.
+    async fn read_watched(self: Arc<Self>, shards: u32, live: Vec<u64>) {
+        let mut watched = Vec::new();
+        for shard in 0..shards {
+            let mut from = None;
+            loop {
+                let request = Request::Watched { shard, live: live.clone(), from };
+                let page: Vec<Watched>;
+                (page, from) = self.insist(shard, request, None).await;
+                watched.extend(page);
+                if from.is_none() {
+                    break;
+                }
+            }
+        }
+        self.replies.send(vec![StoreReply::Watched(watched)]).ok();
     }
 
     async fn insist<T: DeserializeOwned>(&self, group: Group, request: Request, pack: Option<Bytes>) -> T {

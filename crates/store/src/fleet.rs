@@ -11,6 +11,7 @@ mod format_3;
 #[cfg(test)]
 mod ledger_tests;
 mod refused;
+mod sealers;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};

@@ -152,6 +152,7 @@ mod tests {
                 as_of_unix_us: 0,
                 watched_until_unix_us: 0,
                 stored_by: None,
+                round: None,
                 skeleton,
             };
             lane.push(Write::Seal(seal.into()), PACK_BYTES / 2, since, UNIX_US);

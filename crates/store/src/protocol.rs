@@ -45,6 +45,8 @@ pub enum Request {
     Relay(Group),
     /// Only a store node's certificate may ask these.
     Inner(Inner),
+    /// A page of `Watched` seals, and the position of the next if there is one.
+    Watched { shard: Group, live: Vec<u64>, from: Option<u64> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

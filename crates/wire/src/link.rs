@@ -168,6 +168,20 @@ pub struct RollCall {
     pub asked: [Bytes; Class::ALL.len()],
     /// These traces wait their turn at the coordinator. Their pins end after [`HOLD_MS`], unless they are renewed.
     pub held: [Bytes; Class::ALL.len()],
+    /// Where the host stands in the sender's log once it has answered.
+    pub cursor: Option<Cursor>,
+}
+
+impl RollCall {
+    /// A round with this number or a higher one repeats traces that a dead coordinator sealed.
+    pub const INHERITED: u64 = 1 << 63;
+}
+
+/// A host has had all that it needs of one coordinator process's rounds before `next`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub sealer: u64,
+    pub next: u64,
 }
 
 /// Follows every piece that the drain before it made ready, so that an answer covers the subscribed traces too.
@@ -180,6 +194,8 @@ pub struct RollAnswer {
     pub losses: Losses,
     /// How long the host can watch a trace: its horizon, or less if its table of watches overflows.
     pub watch_ms: u64,
+    /// Given only for a round that is [inherited](RollCall::INHERITED).
+    pub cursors: Vec<Cursor>,
 }
 
 /// The last moments at which a record may have been written that the host neither holds nor remembers.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{
-    Attempt, Chunk, Epoch, HostId, HostInfo, HostStatus, OpenTriggers, Refusal, RefusalReason, RosterEntry, Seal, Text,
-    Threshold, Ticket, TraceId, Trigger, TriggerId,
+    Attempt, Chunk, Class, Epoch, HostId, HostInfo, HostStatus, OpenTriggers, Refusal, RefusalReason, RosterEntry,
+    Seal, Text, Threshold, Ticket, TraceId, Trigger, TriggerId, Watch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,10 @@ pub enum StoreRequest {
     },
     /// Sent every 250 ms or so, one at a time.
     Sync(Box<Sync>),
+    /// Reads the watched seals of all other processes than these, as far back as a host in the roster can have been silent.
+    Watched {
+        live: Vec<u64>,
+    },
     /// Answers [`StoreReply::IsPending`]. It has no reply.
     Pending {
         query: u64,
@@ -49,6 +53,8 @@ pub enum StoreReply {
         prior: Option<Box<Prior>>,
     },
     Sync(Box<Synced>),
+    /// In any order, and some may come twice.
+    Watched(Vec<Watched>),
     /// A store node was asked for a trace that it lacks, and wants to know whether it is being collected.
     IsPending {
         query: u64,
@@ -117,6 +123,8 @@ pub struct Sync {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     pub identity: Identity,
+    /// Its process, as in [`Attempt::sealer`].
+    pub sealer: u64,
     /// The hosts that have a link to it and answer.
     pub hosts: u32,
     /// How long a trace that it took now would need to be stored, by the delays that it has lately seen.
@@ -152,6 +160,25 @@ pub struct Synced {
     /// has an outcome, and moves to another when that one has not synced for 700 ms.
     pub manual: Vec<Manual>,
     pub tier: Arc<Tier>,
+    /// In every answer to the one coordinator that was chosen at the latest death of another.
+    pub succession: Option<Succession>,
+}
+
+/// Tells a coordinator to take over the watch of every process that is not `live`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// Differs from the last one's.
+    pub id: u64,
+    pub live: Vec<u64>,
+}
+
+/// A seal whose trace the fleet was told to watch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watched {
+    pub trace: TraceId,
+    pub class: Class,
+    pub sealer: u64,
+    pub watch: Watch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

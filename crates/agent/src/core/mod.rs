@@ -125,6 +125,8 @@ pub struct Agent {
     judge: Judge,
     /// Stored or watched traces with work that found no room for its pin, and since when.
     unpinned: Map<TraceId, u64>,
+    /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
+    cursors: Vec<backtrail_wire::link::Cursor>,
     /// When stale visits, sources and watches are next looked for.
     sweep_ms: u64,
 }
@@ -164,6 +166,7 @@ impl Agent {
             reports: Reports::new(now.ms),
             judge: Judge::default(),
             unpinned: new_map(key),
+            cursors: Vec::new(),
             sweep_ms: now.ms,
             pool,
             settings,

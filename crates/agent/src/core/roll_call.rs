@@ -8,6 +8,9 @@ use super::Agent;
 use super::triggers::LATER_RETRY_MS;
 use super::watch::Ending;
 
+/// Enough for a tier of 40 coordinators that has been restarted twice.
+const MOST_CURSORS: usize = 128;
+
 impl Agent {
     /// Returns its work, in bytes.
     pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
@@ -25,7 +28,13 @@ impl Agent {
         let oldest_watch_ms = self.pool.called.forgotten_ms(&self.pool.memory);
         let watch_ms =
             oldest_watch_ms.map_or(u64::MAX, |ms| self.now.ms.saturating_sub(ms)).min(self.settings.horizon_ms);
-        let answer = RollAnswer { round: call.round, hits, losses: self.losses(), watch_ms };
+        if let Some(cursor) = call.cursor {
+            self.cursors.retain(|known| known.sealer != cursor.sealer);
+            self.cursors.push(cursor);
+            self.cursors.drain(..self.cursors.len().saturating_sub(MOST_CURSORS));
+        }
+        let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
+        let answer = RollAnswer { round: call.round, hits, losses: self.losses(), watch_ms, cursors };
         self.links[link].out.push(ToCoordinator::RollAnswer(answer));
         before as usize * Fingerprint::BYTES
     }

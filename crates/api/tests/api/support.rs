@@ -159,6 +159,7 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
         },
         spans,
         stored_by: None,
+        round: None,
         skeleton: Vec::new(),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::store::HostReport;
 use backtrail_wire::uplink::Received;
 
@@ -76,6 +76,9 @@ impl Coordinator {
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
         let Common { fleet, rounds, store_clock, now, .. } = &mut self.common;
         match message {
+            ToCoordinator::RollAnswer(answer) if answer.round >= RollCall::INHERITED => {
+                self.inherited.take_answer(fleet, host, &answer, *now);
+            }
             ToCoordinator::RollAnswer(answer) => rounds.take_answer(fleet, host, &answer, *now),
             ToCoordinator::Status { status, open } => {
                 let (epoch, unix_ms) = (fleet[host].info.epoch, store_clock.remote_us(*now, *now) / 1000);

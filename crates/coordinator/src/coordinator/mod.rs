@@ -18,7 +18,7 @@ use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
 use self::delay::Delay;
 use self::report::Report;
 use crate::admission::Limit;
-use crate::fleet::{Absences, LinkAction, Links};
+use crate::fleet::{Absences, Inherited, LinkAction, Links, Rounds};
 use crate::ids::{LinkId, PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS, Part};
 use crate::settings::Settings;
@@ -46,6 +46,7 @@ pub struct Coordinator {
     /// Its own, in that table.
     weight: u8,
     absences: Absences,
+    inherited: Inherited,
     report: Report,
     merger: Merger,
     to_store: Vec<StoreRequest>,
@@ -64,7 +65,7 @@ impl Coordinator {
         Self {
             merger: Merger::new(settings.merger),
             limit: Limit::new(settings.memory),
-            common: Common { settings, ..Common::default() },
+            common: Common { rounds: Rounds::new(settings.sealer), settings, ..Common::default() },
             parts: std::array::from_fn(Part::new),
             threads: None,
             is_sharing: false,
@@ -74,6 +75,7 @@ impl Coordinator {
             tier: Arc::default(),
             weight: 0,
             absences: Absences::default(),
+            inherited: Inherited::default(),
             report: Report::default(),
             to_store: Vec::new(),
             stats: Stats::default(),
@@ -135,6 +137,10 @@ impl Coordinator {
         self.set_time(now);
         let part = match reply {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
+            StoreReply::Watched(watched) => {
+                let Common { settings, fleet, store_clock, now, .. } = &mut self.common;
+                return self.inherited.take(&watched, settings.cluster_key, *store_clock, fleet, *now);
+            }
             StoreReply::Chunk { attempt, .. } | StoreReply::Seal { attempt, .. } => part_of_ticket(attempt.ticket),
             StoreReply::Prior { ticket, .. } => part_of_ticket(ticket),
             StoreReply::IsPending { trace, .. } => part_of_trace(trace),
@@ -142,7 +148,8 @@ impl Coordinator {
         self.parts[part].input.replies.push(reply);
     }
 
-    fn handle_synced(&mut self, Synced { unix_ms, roster, manual, tier }: Synced) {
+    fn handle_synced(&mut self, Synced { unix_ms, roster, manual, tier, succession }: Synced) {
+        self.to_store.extend(self.inherited.succeed(succession));
         if tier.version > self.tier.version {
             self.common.fleet.broadcast(&ToAgent::Tier(tier.clone()));
             (self.weight, self.tier) = (tier.weight(self.common.settings.identity.id()), tier);

@@ -104,7 +104,13 @@ impl Report {
         }
         let hosts = fleet.iter().filter(|(_, host)| host.link.is_some() && !fleet.is_silent(host, common.now)).count();
         let identity = common.settings.identity.clone();
-        let vitals = Vitals { identity, hosts: hosts as u32, delay_ms: (delay / 1000) as u32, tier: tier.clone() };
+        let vitals = Vitals {
+            identity,
+            sealer: common.settings.sealer,
+            hosts: hosts as u32,
+            delay_ms: (delay / 1000) as u32,
+            tier: tier.clone(),
+        };
         Some(StoreRequest::Sync(Box::new(Sync {
             coordinator: common.settings.identity.name.clone(),
             roster_version: common.fleet.roster_version,

@@ -60,6 +60,7 @@ impl Coordinator {
         self.limit.end_period(load);
         fleet.is_congested = self.limit.is_near_target() || (self.tier.version > 0 && self.weight < FULL_WEIGHT);
         rounds.trim(fleet, *now);
+        self.inherited.tick(fleet, *now);
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
         let has_room = !load.is_blocked && !self.limit.is_near_target() && !self.is_draining;

@@ -8,6 +8,7 @@ use backtrail_wire::link::{Losses, ToAgent};
 use bytes::Bytes;
 
 use super::clock::RemoteClock;
+use super::inherited::Replay;
 use crate::ids::LinkId;
 use crate::time::{Time, millis};
 
@@ -74,6 +75,8 @@ pub(crate) struct Host {
     pub(super) pool_made_at_ms: u64,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
     pub(super) rounds_unsent: BTreeSet<u64>,
+    /// Likewise for the rounds of coordinators that have died.
+    pub(super) replay: Replay,
 }
 
 impl Host {

@@ -3,6 +3,7 @@
 mod absences;
 mod clock;
 mod host;
+mod inherited;
 mod links;
 mod roster;
 mod rounds;
@@ -16,6 +17,7 @@ use foldhash::HashMap;
 pub(crate) use self::absences::Absences;
 pub(crate) use self::clock::RemoteClock;
 pub(crate) use self::host::{Departure, Host};
+pub(crate) use self::inherited::Inherited;
 pub use self::links::LinkAction;
 pub(crate) use self::links::{Links, PHASE_STEP};
 pub(crate) use self::rounds::{Entrant, Round, Rounds};

@@ -1,13 +1,14 @@
 //! The log of roll calls. Each round puts a batch of traces to every host, and each host has a cursor in the log.
 //!
 //! The log is also the watch for late work. A host that was away gets the rounds that it missed, and a new pool gets
-//! those of the last horizon, newest first. Each then pins what it holds of them, and watches the rest.
+//! those of the last horizon, newest first. Each then pins what it holds of them, and watches the rest. If this
+//! coordinator dies, [another](super::inherited) does the same from the store.
 
 use std::collections::VecDeque;
 
 use backtrail_model::{Class, Fingerprint, Ticket};
 use backtrail_proof::RollCall as Tally;
-use backtrail_wire::link::{HOLD_MS, RollAnswer, RollCall, ToAgent};
+use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 use bytes::Bytes;
 
 use super::Fleet;
@@ -53,6 +54,8 @@ impl Round {
 
 #[derive(Debug, Default)]
 pub(crate) struct Rounds {
+    /// This process, by which a host's cursor names the log.
+    sealer: u64,
     /// The number of the first of `log`. The round being filled follows the last.
     first: u64,
     log: VecDeque<Round>,
@@ -67,6 +70,10 @@ pub(crate) struct Rounds {
 }
 
 impl Rounds {
+    pub(crate) fn new(sealer: u64) -> Self {
+        Self { sealer, ..Self::default() }
+    }
+
     pub(crate) fn next_number(&self) -> u64 {
         self.first + self.log.len() as u64
     }
@@ -107,7 +114,7 @@ impl Rounds {
         }
         let has_tally = fleet.roster_version != 0 && !tickets.is_empty();
         let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
-        let call = RollCall { round: number, asked: asked.map(Bytes::from), held: held.map(Bytes::from) };
+        let call = RollCall { round: number, asked: asked.map(Bytes::from), held: held.map(Bytes::from), cursor: None };
         let round = Round { asked_at: now, call, tickets, tally, is_settled: false, watch: HORIZON };
         self.bytes += round.bytes();
         self.log.push_back(round);
@@ -182,7 +189,9 @@ impl Rounds {
             && let Some(number) = fleet[index].rounds_unsent.pop_last()
         {
             let Some(round) = self.get(number) else { continue };
-            let mut call = Box::new(round.call.clone());
+            let next = fleet[index].rounds_unsent.first().copied().unwrap_or(self.next_number());
+            let mut call =
+                Box::new(RollCall { cursor: Some(Cursor { sealer: self.sealer, next }), ..round.call.clone() });
             if now - round.asked_at > millis(HOLD_MS) / 3 {
                 // They have been renewed since, if they still wait.
                 call.held = Default::default();

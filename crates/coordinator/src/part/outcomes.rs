@@ -22,7 +22,7 @@ impl Turn<'_> {
             StoreReply::Chunk { attempt, result: Err(reason), .. } => self.refuse(attempt.ticket, reason),
             StoreReply::Seal { attempt, result } => self.handle_sealed(attempt.ticket, result),
             StoreReply::Prior { ticket, prior } => self.handle_prior(ticket, prior),
-            StoreReply::Sync(_) => {}
+            StoreReply::Sync(_) | StoreReply::Watched(_) => {}
             StoreReply::IsPending { query, trace } => {
                 let pending = self.table.find(trace).is_some_and(|collection| collection.triggers.first.is_some());
                 shared.output.to_store.push(StoreRequest::Pending { query, pending });

@@ -164,6 +164,7 @@ impl Collection {
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
             as_of_unix_us: common.store_clock.remote_us(as_of, now),
             watched_until_unix_us: common.store_clock.remote_us(as_of + watch, now),
+            round: self.round,
             skeleton: head.encode(&self.facts.above(Prior::parent(base + 1))),
         });
         (self.phase, self.spool.lent_to) = (Phase::Sealing, Some(Arc::clone(&seal)));

@@ -9,6 +9,7 @@ mod pools;
 mod races;
 mod rig;
 mod stalls;
+mod succession;
 mod timing;
 
 use backtrail_model::{Class, Epoch, HostId, Trigger, TriggerId};

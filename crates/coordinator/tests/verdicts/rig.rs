@@ -12,8 +12,10 @@ use backtrail_model::{
     Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, RosterEntry, Seal, Source, Ticket, TraceId,
     Trigger, TriggerId,
 };
-use backtrail_wire::link::{Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, ToAgent, ToCoordinator};
-use backtrail_wire::store::{Manual, Prior, SealResult, StoreReply, StoreRequest, Synced};
+use backtrail_wire::link::{
+    Cursor, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, ToAgent, ToCoordinator,
+};
+use backtrail_wire::store::{Manual, Prior, SealResult, StoreReply, StoreRequest, Succession, Synced, Watched};
 
 pub const TRACE: TraceId = TraceId([7; 16]);
 pub const TICK_MS: u64 = 5;
@@ -49,6 +51,7 @@ pub struct Host {
     pub released: Vec<Outcome>,
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
+    cursors: Vec<Cursor>,
 }
 
 /// How a visit was called.
@@ -77,6 +80,7 @@ pub struct Rig {
     /// Pending until it has an outcome.
     pub manual: Option<Manual>,
     pub tier: Arc<Tier>,
+    pub succession: Option<Succession>,
     links: u64,
     /// For each visit: its host, and the records that it has written.
     visits: BTreeMap<u64, (usize, u32)>,
@@ -102,6 +106,7 @@ impl Rig {
             held_seals: None,
             manual: None,
             tier: Arc::default(),
+            succession: None,
             links: 0,
             visits,
         };
@@ -139,6 +144,7 @@ impl Rig {
         let state = &mut self.hosts[host];
         (state.records, state.oldest_ms, state.pool_born_ms) = (Vec::new(), None, self.now_ms);
         state.info.epoch.0 += 1;
+        state.cursors.clear();
         self.start(host);
     }
 
@@ -356,10 +362,18 @@ impl Rig {
                     None => host.has_evicted || !host.records.is_empty(),
                 };
                 let hits = ours.filter(|_| is_hit).map(|place| place as u32).into_iter().collect();
+                host.cursors.extend(call.cursor);
+                let cursors = host.cursors.clone();
                 let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: None };
                 self.send(
                     index,
-                    ToCoordinator::RollAnswer(RollAnswer { round: call.round, hits, losses, watch_ms: 60_000 }),
+                    ToCoordinator::RollAnswer(RollAnswer {
+                        round: call.round,
+                        hits,
+                        losses,
+                        watch_ms: 60_000,
+                        cursors,
+                    }),
                 );
             }
             ToAgent::Release { outcome, .. } => {
@@ -419,7 +433,19 @@ impl Rig {
                     roster,
                     manual: self.manual.into_iter().collect(),
                     tier: self.tier.clone(),
+                    succession: self.succession.clone(),
                 }))
+            }
+            StoreRequest::Watched { .. } => {
+                let watched = |(_, seal): &(u64, Seal)| {
+                    Some(Watched {
+                        trace: seal.trace,
+                        class: seal.class,
+                        sealer: seal.attempt.sealer,
+                        watch: seal.watch()?,
+                    })
+                };
+                StoreReply::Watched(self.revisions.iter().filter_map(watched).collect())
             }
             other => panic!("unexpected {other:?}"),
         };

@@ -85,6 +85,7 @@ impl Workload {
             as_of_unix_us: 0,
             watched_until_unix_us: 0,
             stored_by: None,
+            round: None,
             skeleton,
         }
     }

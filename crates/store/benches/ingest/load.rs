@@ -82,6 +82,7 @@ impl Load {
             watched_until_unix_us: 0,
             headline: Headline { spans: self.spans.into(), hosts: HOSTS, ..Default::default() },
             stored_by: None,
+            round: None,
             skeleton: Vec::new(),
         };
         self.clients[self.sent as usize % self.clients.len()].0.send(StoreRequest::Seal(seal.into()));

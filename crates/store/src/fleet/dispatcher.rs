@@ -7,6 +7,7 @@ use backtrail_wire::store::{Manual, Sync, Synced};
 
 use super::Fleet;
 use super::balancer::Balancer;
+use super::sealers::Sealers;
 
 const HANDOVER_MS: u64 = 700;
 
@@ -14,6 +15,7 @@ const HANDOVER_MS: u64 = 700;
 #[derive(Clone, Debug, Default)]
 pub struct Dispatcher {
     balancer: Balancer,
+    sealers: Sealers,
     /// When each coordinator that has weight last synced.
     synced_ms: BTreeMap<Text, u64>,
     /// Each trigger's coordinator, and when the first one got it.
@@ -68,6 +70,7 @@ impl Dispatcher {
             roster: (sync.roster_version != version).then(|| (version, fleet.roster())),
             manual: fleet.pending.values().filter(|_| may_take).filter_map(hand_out).collect(),
             tier,
+            succession: self.sealers.hear(sync.vitals.sealer, now_ms),
         }
     }
 }

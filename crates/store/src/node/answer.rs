@@ -45,6 +45,7 @@ impl Context {
                 plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body))).await?)
             }
             Request::Prior(trace) => plain(Box::pin(self.prior(trace)).await?),
+            Request::Watched { shard, live, from } => plain(Box::pin(self.watched(shard, live, from)).await?),
             Request::Sync(sync, vitals) => plain(Box::pin(self.sync(Box::new(Sync { vitals, ..*sync }))).await?),
             Request::Notes { refusals, thresholds } => {
                 self.notes.add_refusals(&refusals);
@@ -63,7 +64,11 @@ impl Context {
                 let may_ask = is_store
                     || matches!(
                         request,
-                        Request::Write(_) | Request::WriteHead(..) | Request::Prior(_) | Request::Sync(..)
+                        Request::Write(_)
+                            | Request::WriteHead(..)
+                            | Request::Prior(_)
+                            | Request::Sync(..)
+                            | Request::Watched { .. }
                     );
                 let leader =
                     self.view.leader(group).filter(|_| may_ask).ok_or_else(|| unavailable("cannot relay that"))?;

@@ -10,6 +10,7 @@ mod readers;
 mod store;
 mod tally;
 mod upkeep;
+mod watched;
 
 use std::fs::{File, TryLockError};
 use std::path::Path;

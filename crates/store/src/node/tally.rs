@@ -53,7 +53,7 @@ impl Context {
         let after = if question.after == 0 { last_of_older_format(&replica).await? } else { question.after };
         let mut answer = Answer { through: after, ..Answer::default() };
         for commit in replica.commits(after, MOST_PACKS).await? {
-            let Directory { entries, stored_by } = directory(&commit)?;
+            let Directory { entries, stored_by, .. } = directory(&commit)?;
             let first_revision = |&place: &u32| {
                 let entry =
                     entries.get(place as usize).filter(|entry| matches!(entry.part, Part::Seal { base: 0, .. }));

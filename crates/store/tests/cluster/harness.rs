@@ -389,6 +389,7 @@ impl Writer {
             watched_until_unix_us: 0,
             headline: Headline { spans: 1, ..Default::default() },
             stored_by: None,
+            round: None,
             skeleton: self.next.to_le_bytes().into(),
         }
     }

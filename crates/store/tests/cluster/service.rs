@@ -1,9 +1,10 @@
 //! What a healthy cluster does.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use backtrail_model::{
-    Chunk, Class, Epoch, HostId, HostInfo, Refusal, RefusalReason, Seal, StoredBy, Ticket, TriggerId,
+    Attempt, Chunk, Class, Epoch, HostId, HostInfo, Refusal, RefusalReason, Seal, StoredBy, Ticket, TriggerId,
 };
 use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
 
@@ -51,6 +52,25 @@ async fn a_loser_learns_the_prior_and_its_chunks_appear_only_in_the_next_revisio
         assert_eq!(cluster.read(node, trace, "1").await.unwrap(), ["first"]);
         assert_eq!(cluster.read(node, trace, "latest").await.unwrap(), ["chunk", "first", "last"]);
     }
+}
+
+#[tokio::test]
+async fn the_watched_seals_of_dead_processes_are_read_back_after_every_node_has_restarted() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let (mut writer, mut expected) = (cluster.writer(), BTreeSet::new());
+    for (number, (sealer, is_watched)) in (0..12).zip([(1, true), (1, false), (2, true)].into_iter().cycle()) {
+        let seal = writer.seal();
+        let (attempt, round) = (Attempt { sealer, ..seal.attempt }, is_watched.then_some(number));
+        expected.extend(round.filter(|_| sealer == 1).map(|round| (seal.trace, round, 61)));
+        writer.commit(Seal { attempt, round, watched_until_unix_us: 60_500_000, ..seal }).await;
+    }
+    for node in 0..3 {
+        cluster.crash(node).await;
+    }
+    (0..3).for_each(|node| cluster.run(node));
+    let StoreReply::Watched(watched) = writer.ask(StoreRequest::Watched { live: vec![2] }).await else { panic!() };
+    let found = watched.iter().map(|seal| (seal.trace, seal.watch.round, seal.watch.until_unix_s));
+    assert_eq!(found.collect::<BTreeSet<_>>(), expected);
 }
 
 #[tokio::test]

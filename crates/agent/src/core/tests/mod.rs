@@ -103,7 +103,7 @@ fn roll_call(asked: &[u64], held: &[u64]) -> ToAgent {
         traces.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut batch));
         [batch.into(), <_>::default(), <_>::default()]
     };
-    ToAgent::RollCall(Box::new(RollCall { round: 5, asked: batches(asked), held: batches(held) }))
+    ToAgent::RollCall(Box::new(RollCall { round: 5, asked: batches(asked), held: batches(held), cursor: None }))
 }
 
 struct Rig {

@@ -1,7 +1,7 @@
 //! Subscriptions, allowances, roll calls and late records.
 
 use backtrail_model::proto::{Value, write_field};
-use backtrail_wire::link::{HOLD_MS, Losses, MAX_PIECE_BYTES};
+use backtrail_wire::link::{Cursor, HOLD_MS, Losses, MAX_PIECE_BYTES};
 
 use super::*;
 
@@ -120,7 +120,7 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
     rig.ask(0, 3, Class::Error);
     assert_eq!(
         rig.call_roll(0, &[9, 1, 2, 3]),
-        RollAnswer { round: 5, hits: vec![1, 2], losses: Losses::default(), watch_ms: HORIZON_MS }
+        RollAnswer { round: 5, hits: vec![1, 2], losses: Losses::default(), watch_ms: HORIZON_MS, cursors: Vec::new() }
     );
     assert_eq!(rig.call_roll(1, &[3]).hits, [0]);
     assert_eq!(rig.pull(0, 1), (vec![], true));
@@ -296,4 +296,20 @@ fn redacted_attributes_never_leave_and_taken_counts_what_did() {
     let stream = rig.store(1, Class::Error, None);
     assert!(stream.windows(4).any(|text| text == b"card") && !stream.windows(4).any(|text| text == b"4111"));
     assert!(!rig.is_pinned(1));
+}
+
+#[test]
+fn an_inherited_round_is_answered_with_the_latest_cursor_in_each_log() {
+    let mut rig = Rig::new(1 << 20);
+    let mut answer_to = |round, cursor| {
+        rig.receive(0, ToAgent::RollCall(Box::new(RollCall { round, cursor, ..RollCall::default() })));
+        let pick = |_, message: &_| match message {
+            ToCoordinator::RollAnswer(answer) => Some(answer.cursors.clone()),
+            _ => None,
+        };
+        rig.take(pick).concat()
+    };
+    let cursors = [(7, 1), (8, 5), (7, 2)].map(|(sealer, next)| Cursor { sealer, next });
+    cursors.into_iter().for_each(|cursor| assert_eq!(answer_to(cursor.next - 1, Some(cursor)), []));
+    assert_eq!(answer_to(RollCall::INHERITED, None), cursors[1..]);
 }

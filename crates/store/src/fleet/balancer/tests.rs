@@ -51,8 +51,13 @@ impl Rig {
                 let delay_ms = (self.base_ms + *backlog / rate * 1e3) as u32;
                 let late = if delay_ms > 2_000 { offered } else { 0.0 };
                 self.counts = [self.counts[0] + offered, self.counts[1] + late, self.counts[2] + stored];
-                let vitals =
-                    Vitals { identity: identity(place), hosts: self.hosts[place], delay_ms, tier: self.tier.clone() };
+                let vitals = Vitals {
+                    sealer: 0,
+                    identity: identity(place),
+                    hosts: self.hosts[place],
+                    delay_ms,
+                    tier: self.tier.clone(),
+                };
                 self.tier = self.balancer.weigh(&vitals, self.now_ms, 0);
             }
         }

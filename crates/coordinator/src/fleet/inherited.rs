@@ -1,0 +1,149 @@
+//! The watch of coordinators that have died.
+//!
+//! A coordinator's log of roll calls dies with it, but each seal names its round in the store, and each host knows how
+//! far it got in each log. After a death one live coordinator reads those seals back, and sends each host the ones that
+//! it missed. A host that kept up gets none.
+//!
+//! ```text
+//! heir                                      host
+//!   RollCall, empty ─────────────────────────►
+//!     ◄───────────── RollAnswer, with cursors       "I have the rounds of process 7 before 1,200"
+//!   RollCall, process 7's from round 1,200 ──►      pins what it holds, and watches the rest
+//!     ◄───────────── RollAnswer, with cursors       and so on, until none is left
+//! ```
+
+use std::collections::BTreeMap;
+
+use backtrail_model::{Class, ClusterKey, Epoch};
+use backtrail_store::fleet::EXPIRE_MS;
+use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
+use backtrail_wire::store::{StoreRequest, Succession, Watched};
+use bytes::Bytes;
+
+use super::{Fleet, RemoteClock};
+use crate::ids::HostIndex;
+use crate::time::{HORIZON, Time, millis};
+
+/// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
+const CALL_BYTES: usize = 512 << 10;
+
+/// The traces of one process's round whose watch ends in the same second.
+#[derive(Debug)]
+struct Batch {
+    sealer: u64,
+    round: u64,
+    watched_until: Time,
+    fingerprints: [Vec<u8>; Class::ALL.len()],
+}
+
+/// How far a host has got with one succession's batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Replay {
+    #[default]
+    Unasked,
+    /// On the link of this generation. Its answer comes after all the batches before `next`.
+    Asked {
+        generation: u32,
+        round: u64,
+        next: usize,
+    },
+    Done(Epoch),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Inherited {
+    /// The latest succession that this coordinator was given.
+    succession: Option<u64>,
+    is_reading: bool,
+    /// Oldest first, so that a host whose table overflows forgets the oldest.
+    batches: Vec<Batch>,
+    read_at: Time,
+    calls: u64,
+}
+
+impl Inherited {
+    /// Takes what a sync's answer says. One reading is in flight at a time, and the next sync starts the next.
+    pub(crate) fn succeed(&mut self, succession: Option<Succession>) -> Option<StoreRequest> {
+        let Succession { id, live } = succession.filter(|new| !self.is_reading && Some(new.id) != self.succession)?;
+        (self.succession, self.is_reading) = (Some(id), true);
+        Some(StoreRequest::Watched { live })
+    }
+
+    /// Each reading has the seals of all the dead, so it replaces the last.
+    pub(crate) fn take(
+        &mut self,
+        watched: &[Watched],
+        key: ClusterKey,
+        clock: RemoteClock,
+        fleet: &mut Fleet,
+        now: Time,
+    ) {
+        let mut batches = BTreeMap::<_, [Vec<u8>; Class::ALL.len()]>::new();
+        for Watched { trace, class, sealer, watch } in watched {
+            let batch = batches.entry((watch.until_unix_s, *sealer, watch.round)).or_default();
+            key.fingerprint(*trace).append_to(&mut batch[*class as usize]);
+        }
+        let batch = |((until_unix_s, sealer, round), fingerprints): ((u64, _, _), _)| {
+            // The store's clock gives no upper bound on a time to come, so this dates its start.
+            let watched_until =
+                clock.latest((until_unix_s * 1000).saturating_sub(HORIZON as u64 / 1000), now) + HORIZON;
+            Batch { sealer, round, watched_until, fingerprints }
+        };
+        (self.batches, self.read_at, self.is_reading) = (batches.into_iter().map(batch).collect(), now, false);
+        fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
+    }
+
+    /// Asks for the cursors of each pool that has not had its replay, again if its link has been replaced.
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time) {
+        if now - self.read_at > millis(EXPIRE_MS) {
+            self.batches = Vec::new();
+        }
+        if self.batches.is_empty() {
+            return;
+        }
+        for index in fleet.indices() {
+            let host = &fleet[index];
+            let is_due = match host.replay {
+                Replay::Unasked => true,
+                Replay::Asked { generation, .. } => generation != host.generation,
+                Replay::Done(epoch) => epoch != host.info.epoch,
+            };
+            if is_due && host.link.is_some() {
+                self.call(fleet, index, Default::default(), 0);
+            }
+        }
+    }
+
+    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {
+        let host = &mut fleet[index];
+        let Replay::Asked { round, mut next, .. } = host.replay else { return };
+        if round != answer.round {
+            return;
+        }
+        let pool_made_at = host.clock.earliest(host.pool_made_at_ms, now);
+        let is_missed = |batch: &Batch| {
+            let has_had =
+                answer.cursors.iter().any(|cursor| cursor.sealer == batch.sealer && batch.round < cursor.next);
+            !has_had && pool_made_at <= batch.watched_until
+        };
+        let (mut asked, mut bytes): ([Vec<u8>; Class::ALL.len()], _) = (Default::default(), 0);
+        while let Some(batch) = self.batches.get(next).filter(|_| bytes < CALL_BYTES) {
+            next += 1;
+            for (asked, fingerprints) in asked.iter_mut().zip(&batch.fingerprints).filter(|_| is_missed(batch)) {
+                asked.extend_from_slice(fingerprints);
+                bytes += fingerprints.len();
+            }
+        }
+        match bytes {
+            0 => host.replay = Replay::Done(host.info.epoch),
+            _ => self.call(fleet, index, asked.map(Bytes::from), next),
+        }
+    }
+
+    fn call(&mut self, fleet: &mut Fleet, index: HostIndex, asked: [Bytes; Class::ALL.len()], next: usize) {
+        self.calls += 1;
+        let round = RollCall::INHERITED + self.calls;
+        fleet[index].replay = Replay::Asked { generation: fleet[index].generation, round, next };
+        fleet.send(index, ToAgent::RollCall(Box::new(RollCall { round, asked, ..RollCall::default() })));
+    }
+}

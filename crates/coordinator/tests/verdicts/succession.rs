@@ -1,0 +1,54 @@
+//! Who gets the traces that a dead coordinator told the fleet to watch.
+
+use backtrail_wire::store::Succession;
+
+use crate::rig::{Rig, Via};
+
+/// Host 2 is silent while a trace with an open edge is sealed, and then the coordinator is replaced.
+fn orphaned() -> Rig {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Queue);
+    rig.kill(2);
+    assert_eq!(rig.collect(0, 2500), ["2 spans, host-2 unverified"]);
+    rig.hosts.iter_mut().for_each(|host| host.rolls_heard = 0);
+    rig.replace_coordinator();
+    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig
+}
+
+fn heard(rig: &mut Rig) -> Vec<usize> {
+    rig.run(1000);
+    rig.hosts.iter().map(|host| host.rolls_heard).collect()
+}
+
+#[test]
+fn only_the_hosts_that_missed_the_round_are_sent_it_and_only_once() {
+    let mut rig = orphaned();
+    assert_eq!(heard(&mut rig), [0, 0, 0, 0]);
+    rig.lose_pool(3);
+    assert_eq!(heard(&mut rig), [0, 0, 0, 1]);
+    rig.run(200_000);
+    rig.start(2);
+    assert_eq!(heard(&mut rig), [0, 0, 1, 1]);
+    rig.describe(2, |_| {});
+    assert_eq!(heard(&mut rig), [0, 0, 1, 1]);
+}
+
+#[test]
+fn a_pool_that_began_after_the_watch_is_not_sent_it() {
+    let mut rig = orphaned();
+    rig.run(65_000);
+    rig.lose_pool(3);
+    assert_eq!(heard(&mut rig), [0, 0, 0, 0]);
+}
+
+#[test]
+fn a_replay_that_was_lost_with_its_link_is_made_again() {
+    let mut rig = orphaned();
+    rig.hosts[2].is_paused = true;
+    rig.start(2);
+    assert_eq!(heard(&mut rig), [0, 0, 0, 0]);
+    rig.hosts[2].is_paused = false;
+    rig.describe(2, |_| {});
+    assert_eq!(heard(&mut rig), [0, 0, 1, 0]);
+}

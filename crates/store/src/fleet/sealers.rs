@@ -1,0 +1,60 @@
+//! Which coordinator processes are alive, and which of them takes over the watch of those that are not.
+
+use std::collections::BTreeMap;
+
+use backtrail_wire::store::Succession;
+
+/// A process that has not synced for this long is taken for dead. A mistake costs one reading of the store.
+const DEAD_AFTER_MS: u64 = 2_000;
+/// With no sync at all for this long, this node may not have been the leader, and any process may have died unseen.
+const BLIND_AFTER_MS: u64 = 700;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sealers {
+    /// When each live process last synced.
+    synced_ms: BTreeMap<u64, u64>,
+    /// When every process that is alive will have synced since this node was blind.
+    census_ms: Option<u64>,
+    /// The process that was chosen at the latest death, and what it is told.
+    heir: Option<(u64, Succession)>,
+}
+
+impl Sealers {
+    /// Takes a process's sync, and returns its succession if it is the heir.
+    pub(super) fn hear(&mut self, sealer: u64, now_ms: u64) -> Option<Succession> {
+        if self.synced_ms.values().all(|&synced_ms| now_ms.saturating_sub(synced_ms) >= BLIND_AFTER_MS) {
+            self.synced_ms.clear();
+            self.census_ms = Some(now_ms + DEAD_AFTER_MS);
+        }
+        self.synced_ms.insert(sealer, now_ms);
+        let before = self.synced_ms.len();
+        self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < DEAD_AFTER_MS);
+        if self.census_ms.take_if(|due_ms| *due_ms <= now_ms).is_some() || self.synced_ms.len() < before {
+            self.heir = Some((sealer, Succession { id: now_ms, live: self.synced_ms.keys().copied().collect() }));
+        }
+        self.heir.as_ref().filter(|(heir, _)| *heir == sealer).map(|(_, succession)| succession.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The successions that are given out while these processes sync, each with its heir.
+    fn run(sealers: &mut Sealers, live: &[u64], ms: std::ops::Range<u64>) -> Vec<(u64, Vec<u64>)> {
+        let syncs = ms.step_by(200).flat_map(|now_ms| live.iter().map(move |&sealer| (sealer, now_ms)));
+        let mut given: Vec<_> =
+            syncs.filter_map(|(sealer, now_ms)| Some((sealer, sealers.hear(sealer, now_ms)?))).collect();
+        given.dedup();
+        given.into_iter().map(|(heir, succession)| (heir, succession.live)).collect()
+    }
+
+    #[test]
+    fn one_live_process_succeeds_at_each_death_and_after_each_change_of_leader() {
+        let mut sealers = Sealers::default();
+        assert_eq!(run(&mut sealers, &[1, 2, 3], 0..10_000), [(1, vec![1, 2, 3])]);
+        assert_eq!(run(&mut sealers, &[2, 3, 4], 10_000..20_000), [(2, vec![2, 3, 4])]);
+        // Another node led for a second, and a process may have come and gone.
+        assert_eq!(run(&mut sealers, &[3, 4], 21_000..30_000), [(3, vec![3, 4])]);
+    }
+}

@@ -1,0 +1,60 @@
+//! Reads back which traces the fleet was told to watch, from the directories of a shard's recent packs.
+
+use backtrail_api::Unavailable;
+use backtrail_pack::Directory;
+use backtrail_wire::store::Watched;
+use openraft::LogIdOptionExt;
+
+use super::Context;
+use crate::disk::log::Log;
+use crate::fleet::EXPIRE_MS;
+use crate::raft::Group;
+use crate::{blocking, unavailable};
+
+/// The log entries that one answer covers, which is several seconds of a storm.
+const MOST_ENTRIES: u64 = 512;
+
+impl Context {
+    /// The watched traces that other processes than the `live` ones sealed, from a position in the log or else from
+    /// [`EXPIRE_MS`] ago, since a host that has been silent for longer has left the roster.
+    /// Also gives the position to go on from, unless that was all.
+    pub(super) async fn watched(
+        &self,
+        shard: Group,
+        live: Vec<u64>,
+        from: Option<u64>,
+    ) -> Result<(Vec<Watched>, Option<u64>), Unavailable> {
+        let replica = self.replica(shard)?;
+        replica.barrier().await?;
+        let (reader, now_us, end) = (replica.clone(), self.now_us(), replica.applied().next_index());
+        let read = move || {
+            let (log, oldest_us) = (&reader.log, now_us.saturating_sub(EXPIRE_MS * 1000));
+            let purged = log.purged().index().unwrap_or(0);
+            let first = from.unwrap_or_else(|| log.last_older(purged, oldest_us, now_us).unwrap_or(purged) + 1);
+            let positions = first..end.min(first + MOST_ENTRIES);
+            (positions.clone().map(|position| (position, directory_alone(log, position))).collect(), positions.end)
+        };
+        let (directories, next): (Vec<_>, _) = blocking(read).await;
+        let mut watched = Vec::new();
+        for (position, mut directory) in directories {
+            // The entry has no pack, is not on the disk yet, or is damaged. The replica tells these apart.
+            if directory.is_none() {
+                let commit = replica.commits(position - 1, 1).await?.pop().filter(|commit| commit.position == position);
+                directory = commit.map(|commit| Directory::parse(&commit.head)).transpose().map_err(unavailable)?;
+            }
+            let Some(Directory { entries, watches, .. }) = directory else { continue };
+            let of_the_dead =
+                entries.into_iter().zip(watches).filter(|(entry, _)| !live.contains(&entry.attempt.sealer));
+            watched.extend(of_the_dead.filter_map(|(entry, watch)| {
+                Some(Watched { trace: entry.trace, class: entry.class, sealer: entry.attempt.sealer, watch: watch? })
+            }));
+        }
+        Ok((watched, (next < end).then_some(next)))
+    }
+}
+
+/// Leaves the pack's notes unread, which are most of its head.
+fn directory_alone(log: &Log, position: u64) -> Option<Directory> {
+    let len = Directory::len(&log.read_part(position, 0..Directory::PREFIX_LEN)?).ok()?;
+    Directory::parse(&log.read_part(position, 0..len)?).ok()
+}
