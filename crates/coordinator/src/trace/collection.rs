@@ -201,6 +201,7 @@ impl Collection {
     /// A pool says at a roll call that it holds records which it has not sent.
     pub(crate) fn hit(&mut self, index: HostIndex, epoch_tag: u32, shared: &mut Shared) {
         let host = &shared.common().fleet[index];
+        self.renew_last_call(shared.common());
         let stream = self.stream(index, shared);
         stream.lead.claim(epoch_tag);
         stream.make_due();
@@ -208,6 +209,11 @@ impl Collection {
         if !(stream.is_subscribed(host) && stream.asks_open() > 0) {
             self.ask(index, shared);
         }
+    }
+
+    /// A trace that waited past its deadline with nothing to store needs a last call for what has now turned up.
+    fn renew_last_call(&mut self, Common { fleet, now, .. }: &Common) {
+        self.closing.take_if(|since| self.last_records.is_none() && fleet.is_overdue(*since + SILENCE, *now));
     }
 
     /// What the trace waits for may have changed.
@@ -305,6 +311,7 @@ impl Collection {
             }
         }
         if piece.record_bytes > 0 {
+            self.renew_last_call(shared.common());
             self.last_records = Some((*now, index));
         }
         let visits = &contents.visits[piece.visits.range()];

@@ -131,6 +131,9 @@ impl Collection {
         let base = self.base.as_ref().map_or(0, |base| base.revision);
         let watches = self.walk.iter().filter_map(|stream| common.fleet[stream.host].horizon);
         let watch = watches.chain(self.last_round(common).map(|round| round.watch)).min().unwrap_or(HORIZON);
+        // Each passage between clocks errs early, which must not take a revision back before its base.
+        let as_of_unix_us =
+            common.store_clock.remote_us(as_of, now).max(self.base.as_ref().map_or(0, |base| base.as_of_unix_us));
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),
@@ -139,6 +142,7 @@ impl Collection {
             sealed_at: now,
             sealed_unix_ms: common.store_clock.remote_us(now, now) / 1000,
             as_of,
+            as_of_unix_us,
             born_at: self.born_at,
             changed_at: self.changed_at,
             leads: self.open_leads(&verdict.open),
@@ -162,8 +166,8 @@ impl Collection {
             gaps,
             triggers: self.triggers.notes.clone(),
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
-            as_of_unix_us: common.store_clock.remote_us(as_of, now),
-            watched_until_unix_us: common.store_clock.remote_us(as_of + watch, now),
+            as_of_unix_us,
+            watched_until_unix_us: as_of_unix_us + watch as u64,
             round: self.round,
             skeleton: head.encode(&self.facts.above(Prior::parent(base + 1))),
         });

@@ -36,6 +36,8 @@ pub(super) struct Head {
     /// The same moment by the store's clock.
     pub sealed_unix_ms: u64,
     pub as_of: Time,
+    /// That moment as the revision states it.
+    pub as_of_unix_us: u64,
     pub born_at: Time,
     pub changed_at: Time,
     pub search: Option<Search>,
@@ -72,6 +74,7 @@ pub(crate) struct Base {
     pub(super) spans: u64,
     pub(super) gaps: Vec<Gap>,
     pub(super) as_of: Time,
+    pub(super) as_of_unix_us: u64,
     pub(super) search: Option<Search>,
     /// Of hosts that the fleet has forgotten.
     pub(super) stray_leads: Vec<Lead>,
@@ -134,6 +137,7 @@ impl Collection {
             spans: prior.headline.spans,
             gaps: prior.gaps,
             as_of: shared.now - millis(prior.age_ms),
+            as_of_unix_us: head.as_ref().map_or(0, |head| head.as_of_unix_us),
             search: None,
             stray_leads: Vec::new(),
             lacks_facts,
@@ -154,7 +158,8 @@ impl Collection {
         let first = head.as_ref().map_or(Trigger { id, class: base.class, kind: 0, unix_us: 0 }, |head| head.first);
         self.triggers.build_on(first, prior.triggers);
         self.is_recheck |= base.gaps.iter().any(super::seal::may_close);
-        (self.awaited, self.weight) = (None, base.weight);
+        // A seal that lost its race has kept its deadline through the winner, so the next gets a last call of its own.
+        (self.awaited, self.closing, self.weight) = (None, None, base.weight);
         let is_closed = head.as_ref().is_some_and(|head| head.is_closed);
         let leads = head.map(|head| self.take_head(head, &mut base, prior.age_ms, shared)).unwrap_or_default();
         self.base = Some(Box::new(base));

@@ -90,3 +90,28 @@ fn a_forged_caller_does_not_make_a_host_with_a_finished_visit_running() {
     }
     assert_eq!(rig.verdicts(), ["2 spans, host-0 running"]);
 }
+
+#[test]
+fn records_that_turn_up_long_after_the_deadline_get_a_roll_call_of_their_own() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(1, 0, "");
+    rig.send_call(entry, 2, Via::Outside);
+    rig.end(&[entry], 0);
+    rig.hosts[1].stalled_until_ms = rig.now_ms + 15_000;
+    rig.fire(0, Class::Manual);
+    rig.run(17_000);
+    assert_eq!(rig.verdicts(), ["1 spans"]);
+}
+
+#[test]
+fn a_revision_that_only_raises_the_class_holds_as_of_the_same_time() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Proxy);
+    rig.fire(0, Class::Slow);
+    rig.run(1000);
+    rig.replace_coordinator();
+    rig.fire(0, Class::Error);
+    rig.run(1000);
+    let times = Vec::from_iter(rig.revisions.iter().map(|(_, seal)| seal.as_of_unix_us));
+    assert!(times.len() == 2 && times[0] > 0 && times[1] == times[0], "{times:?}");
+}

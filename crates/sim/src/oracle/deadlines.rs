@@ -64,10 +64,12 @@ impl Oracle {
         if let Some(trigger) = triggers.iter().find(|trigger| end.could_travel(trigger, PIN_LIMIT)) {
             self.check_pins(trace, trigger, end);
         }
-        // An API trigger for a trace that no live host holds waits, and is then refused.
+        // A trigger with nothing to store waits while a silent host may have it all. One from the API is then refused.
         let is_due = |trigger: &&Trigger| {
             let (from, to) = (trigger.at, trigger.at + FAILOVER_LIMIT);
-            (trigger.origin.is_some() || trace.visits.iter().any(|visit| end.is_there(visit, from, to)))
+            let can_all_answer = !end.truth.hosts.iter().any(|host| host.was_troubled(from, to));
+            (trigger.origin.is_some() && can_all_answer
+                || trace.visits.iter().any(|visit| end.is_there(visit, from, to)))
                 && end.could_travel(trigger, FAILOVER_LIMIT)
                 && !end.truth.store.touch(from, to)
         };
