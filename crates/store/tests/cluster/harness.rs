@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
@@ -14,19 +14,17 @@ use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use serde_json::Value;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::WriteHalf;
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::relay::relay;
+
 pub const SHARDS: u32 = 3;
 /// Only a hang reaches this.
 pub const PATIENCE: Duration = Duration::from_secs(60);
-const STICKS_AFTER: u64 = 100_000;
-const DETOUR: Duration = Duration::from_millis(200);
 
 pub struct Store {
     pub config: Config,
@@ -271,57 +269,6 @@ impl Drop for Cluster {
 
 fn ports(config: &Config) -> [SocketAddr; 3] {
     [config.listen, config.advertise.as_ref().unwrap().parse().unwrap(), config.node.http.unwrap()]
-}
-
-async fn relay(
-    from: SocketAddr,
-    to: SocketAddr,
-    cut: watch::Receiver<bool>,
-    sticky: Arc<AtomicUsize>,
-    is_far: Arc<AtomicBool>,
-) {
-    let listener = tokio::net::TcpListener::bind(from).await.unwrap();
-    loop {
-        let (mut near, mut cut, sticky) = (listener.accept().await.unwrap().0, cut.clone(), sticky.clone());
-        let is_far = is_far.clone();
-        tokio::spawn(async move {
-            let mut far = tokio::net::TcpStream::connect(to).await.ok()?;
-            near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
-            let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
-            let inward = async {
-                loop {
-                    carry((&mut from_near).take(STICKS_AFTER), &mut to_far, &is_far).await?;
-                    if from_near.peek(&mut [0]).await? == 0 {
-                        return std::io::Result::Ok(());
-                    }
-                    if sticky.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
-                        std::future::pending::<()>().await;
-                    }
-                }
-            };
-            let outward = tokio::io::copy(&mut from_far, &mut to_near);
-            let mut copying = futures::future::select(Box::pin(inward), Box::pin(outward));
-            loop {
-                cut.wait_for(|is_cut| !is_cut).await.ok()?;
-                tokio::select! {
-                    _ = &mut copying => return Some(()),
-                    _ = cut.changed() => {}
-                }
-            }
-        });
-    }
-}
-
-async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, is_far: &AtomicBool) -> std::io::Result<()> {
-    let mut bytes = Vec::with_capacity(64 << 10);
-    while from.read_buf(&mut bytes).await? > 0 {
-        if is_far.load(Relaxed) {
-            sleep(DETOUR).await;
-        }
-        to.write_all(&bytes).await?;
-        bytes.clear();
-    }
-    Ok(())
 }
 
 pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {

@@ -5,6 +5,7 @@ mod faults;
 mod harness;
 mod membership;
 mod old_disks;
+mod relay;
 mod service;
 mod slow;
 mod space;

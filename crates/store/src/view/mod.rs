@@ -1,7 +1,9 @@
 //! The store nodes as one process sees them. Each is asked for its status a few times a second, and that alone gives
 //! the layout, the leaders and who is alive.
 
-use std::collections::{BTreeMap, VecDeque};
+mod peer;
+
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -13,144 +15,29 @@ use backtrail_node::{Metrics, throttled};
 use bytes::Bytes;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
+pub use peer::{Peer, Seen};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::beat::{self, BEAT};
-use crate::bulk::Bulk;
-use crate::delays::{Trouble, find_slow};
+use crate::delays::find_slow;
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
 use crate::raft::{Group, node_id};
-use crate::replica::CatchUp;
-use crate::rpc::{Dialer, Link, Message, outcome};
+use crate::rpc::{Dialer, Link, Message};
 use crate::unavailable;
 
 /// The shortest time between two polls of a node, and between two tries of a call.
 const HURRIED_POLL: Duration = Duration::from_millis(25);
 /// The longest time between two tries of a pack at the same leader.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// A poll has been missed once the last status is this old.
-const LATE: Duration = Duration::from_millis(600);
-/// A status counts for this long.
-const FRESH: Duration = Duration::from_millis(1500);
 /// After this long without a status, every connection to the node is dialled afresh.
 const POLL_PATIENCE: Duration = Duration::from_secs(2);
 /// A node that neither the settings nor the layout name is dropped after this long without an answer.
 const FORGET: Duration = Duration::from_secs(60);
-/// A node's round trip is the median of its last few, of which at most one is taken in each beat.
-const ROUND_TRIPS_KEPT: usize = 5;
 const MAX_PEERS: usize = 1024;
-
-pub struct Peer {
-    pub address: String,
-    /// For small calls, which never wait behind a pack.
-    pub control: Link,
-    bulk: Bulk,
-    /// For the API's questions, and for the bytes that it reads.
-    pub questions: Link,
-    pub extents: Link,
-    pub catch_up: CatchUp,
-    seen: Mutex<Seen>,
-    /// When each recent poll began, and how long it took.
-    round_trips: Mutex<VecDeque<(Instant, Duration)>>,
-    slowness: Mutex<Trouble>,
-    /// It is slow, and falls behind on writes.
-    lagging: Mutex<Trouble>,
-}
-
-#[derive(Clone)]
-pub struct Seen {
-    pub status: Option<Arc<Status>>,
-    /// When that status was asked for, or else when this process learned of the node.
-    pub asked: Instant,
-    /// When its disk last had room for every class, or else when this process learned of the node.
-    pub had_room: Instant,
-    /// When that status arrived.
-    pub answered: Instant,
-    /// Since when nothing has listened at the address.
-    pub refused: Option<Instant>,
-    /// At least one poll has ended.
-    pub was_tried: bool,
-    /// It has answered before, and the last poll failed.
-    is_down: bool,
-}
-
-impl Seen {
-    pub fn fresh(&self) -> Option<&Arc<Status>> {
-        self.status.as_ref().filter(|_| self.refused.is_none() && self.asked.elapsed() < FRESH)
-    }
-}
-
-impl Peer {
-    /// For a request or an answer with packs. A node that is silent altogether is not sent a second copy.
-    pub async fn exchange_bulk(&self, request: Message, patience: Duration) -> std::io::Result<Message> {
-        Box::pin(self.bulk.exchange(request, patience, || !self.is_late())).await
-    }
-
-    pub async fn call_bulk<T: DeserializeOwned>(&self, request: Message, patience: Duration) -> Result<T, Unavailable> {
-        Ok(outcome(&self.address, self.exchange_bulk(request, patience).await)?.0)
-    }
-
-    pub fn seen(&self) -> Seen {
-        self.seen.lock().clone()
-    }
-
-    pub fn fresh(&self) -> Option<Arc<Status>> {
-        self.seen.lock().fresh().cloned()
-    }
-
-    /// Its last status still counts, but the next one is late.
-    pub fn is_late(&self) -> bool {
-        self.seen.lock().asked.elapsed() > LATE
-    }
-
-    pub fn is_slow(&self) -> bool {
-        self.slowness.lock().is_present()
-    }
-
-    /// Whether it is slow, or was too lately to be relied on.
-    pub fn is_avoided(&self) -> bool {
-        self.slowness.lock().recovery() < 1.0
-    }
-
-    /// The share of its usual writes that it should be sent.
-    pub fn write_share(&self) -> f64 {
-        self.lagging.lock().recovery()
-    }
-
-    /// How long a poll takes. For a node that has missed one, it is the time since the last answered poll began.
-    pub fn round_trip(&self) -> Duration {
-        let mut times: Vec<_> = self.round_trips.lock().iter().map(|(_, took)| *took).collect();
-        times.resize(ROUND_TRIPS_KEPT, Duration::ZERO);
-        times.sort_unstable();
-        if self.is_late() { self.seen.lock().asked.elapsed() } else { times[ROUND_TRIPS_KEPT / 2] }
-    }
-
-    fn note_round_trip(&self, asked: Instant) {
-        let mut round_trips = self.round_trips.lock();
-        if round_trips.front().is_none_or(|(last, _)| asked - *last > BEAT / 2) {
-            round_trips.truncate(ROUND_TRIPS_KEPT - 1);
-            round_trips.push_front((asked, asked.elapsed()));
-        }
-    }
-
-    /// Gives up a call to this node as soon as its status no longer counts.
-    pub async fn while_live<T>(&self, call: impl Future<Output = Result<T, Unavailable>>) -> Result<T, Unavailable> {
-        let silence = async {
-            while self.fresh().is_some() {
-                sleep(FRESH.saturating_sub(self.seen().asked.elapsed())).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = silence => Err(unavailable(format!("store node {} is silent", self.address))),
-            answer = call => answer,
-        }
-    }
-}
 
 pub struct View {
     dialer: Dialer,
@@ -198,25 +85,7 @@ impl View {
         if let Some(peer) = peers.get(address) {
             return peer.clone();
         }
-        let (asked, had_room) = (Instant::now(), Instant::now());
-        let seen =
-            Seen { status: None, asked, answered: asked, had_room, refused: None, was_tried: false, is_down: false }
-                .into();
-        let [questions, extents] = [(); _].map(|()| Link::new(address, &self.readers_dialer));
-        let (control, bulk) = (Link::new(address, &self.dialer), Bulk::new(address, &self.dialer));
-        let (address, (catch_up, round_trips, slowness, lagging)) = (address.to_string(), <_>::default());
-        let peer = Arc::new(Peer {
-            address,
-            control,
-            bulk,
-            questions,
-            extents,
-            catch_up,
-            seen,
-            round_trips,
-            slowness,
-            lagging,
-        });
+        let peer = Arc::new(Peer::new(address, &self.dialer, &self.readers_dialer));
         self.dialer.runtime.spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
         peers.insert(peer.address.clone(), peer.clone());
         peer

@@ -1,0 +1,144 @@
+//! One store node as this process sees it: the connections to it, its last status, and how quick it is.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backtrail_api::Unavailable;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::sleep;
+
+use crate::beat::BEAT;
+use crate::bulk::Bulk;
+use crate::delays::Trouble;
+use crate::protocol::Status;
+use crate::replica::CatchUp;
+use crate::rpc::{Dialer, Link, Message, outcome};
+use crate::unavailable;
+
+/// A poll has been missed once the last status is this old.
+const LATE: Duration = Duration::from_millis(600);
+/// A status counts for this long.
+const FRESH: Duration = Duration::from_millis(1500);
+/// A node's round trip is the median of its last few, of which at most one is taken in each beat.
+const ROUND_TRIPS_KEPT: usize = 5;
+
+pub struct Peer {
+    pub address: String,
+    /// For small calls, which never wait behind a pack.
+    pub control: Link,
+    pub(super) bulk: Bulk,
+    /// For the API's questions, and for the bytes that it reads.
+    pub questions: Link,
+    pub extents: Link,
+    pub catch_up: CatchUp,
+    pub(super) seen: Mutex<Seen>,
+    /// When each recent poll began, and how long it took.
+    round_trips: Mutex<VecDeque<(Instant, Duration)>>,
+    pub(super) slowness: Mutex<Trouble>,
+    /// It is slow, and falls behind on writes.
+    pub(super) lagging: Mutex<Trouble>,
+}
+
+#[derive(Clone)]
+pub struct Seen {
+    pub status: Option<Arc<Status>>,
+    /// When that status was asked for, or else when this process learned of the node.
+    pub asked: Instant,
+    /// When its disk last had room for every class, or else when this process learned of the node.
+    pub had_room: Instant,
+    /// When that status arrived.
+    pub answered: Instant,
+    /// Since when nothing has listened at the address.
+    pub refused: Option<Instant>,
+    /// At least one poll has ended.
+    pub was_tried: bool,
+    /// It has answered before, and the last poll failed.
+    pub(super) is_down: bool,
+}
+
+impl Seen {
+    pub fn fresh(&self) -> Option<&Arc<Status>> {
+        self.status.as_ref().filter(|_| self.refused.is_none() && self.asked.elapsed() < FRESH)
+    }
+}
+
+impl Peer {
+    pub(super) fn new(address: &str, dialer: &Dialer, readers_dialer: &Dialer) -> Self {
+        let (asked, had_room) = (Instant::now(), Instant::now());
+        let seen =
+            Seen { status: None, asked, answered: asked, had_room, refused: None, was_tried: false, is_down: false }
+                .into();
+        let [questions, extents] = [(); _].map(|()| Link::new(address, readers_dialer));
+        let (control, bulk) = (Link::new(address, dialer), Bulk::new(address, dialer));
+        let (address, (catch_up, round_trips, slowness, lagging)) = (address.to_string(), <_>::default());
+        Self { address, control, bulk, questions, extents, catch_up, seen, round_trips, slowness, lagging }
+    }
+
+    /// For a request or an answer with packs. A node that is silent altogether is not sent a second copy.
+    pub async fn exchange_bulk(&self, request: Message, patience: Duration) -> std::io::Result<Message> {
+        Box::pin(self.bulk.exchange(request, patience, || !self.is_late())).await
+    }
+
+    pub async fn call_bulk<T: DeserializeOwned>(&self, request: Message, patience: Duration) -> Result<T, Unavailable> {
+        Ok(outcome(&self.address, self.exchange_bulk(request, patience).await)?.0)
+    }
+
+    pub fn seen(&self) -> Seen {
+        self.seen.lock().clone()
+    }
+
+    pub fn fresh(&self) -> Option<Arc<Status>> {
+        self.seen.lock().fresh().cloned()
+    }
+
+    /// Its last status still counts, but the next one is late.
+    pub fn is_late(&self) -> bool {
+        self.seen.lock().asked.elapsed() > LATE
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.slowness.lock().is_present()
+    }
+
+    /// Whether it is slow, or was too lately to be relied on.
+    pub fn is_avoided(&self) -> bool {
+        self.slowness.lock().recovery() < 1.0
+    }
+
+    /// The share of its usual writes that it should be sent.
+    pub fn write_share(&self) -> f64 {
+        self.lagging.lock().recovery()
+    }
+
+    /// How long a poll takes. For a node that has missed one, it is the time since the last answered poll began.
+    pub fn round_trip(&self) -> Duration {
+        let mut times: Vec<_> = self.round_trips.lock().iter().map(|(_, took)| *took).collect();
+        times.resize(ROUND_TRIPS_KEPT, Duration::ZERO);
+        times.sort_unstable();
+        if self.is_late() { self.seen.lock().asked.elapsed() } else { times[ROUND_TRIPS_KEPT / 2] }
+    }
+
+    pub(super) fn note_round_trip(&self, asked: Instant) {
+        let mut round_trips = self.round_trips.lock();
+        if round_trips.front().is_none_or(|(last, _)| asked - *last > BEAT / 2) {
+            round_trips.truncate(ROUND_TRIPS_KEPT - 1);
+            round_trips.push_front((asked, asked.elapsed()));
+        }
+    }
+
+    /// Gives up a call to this node as soon as its status no longer counts.
+    pub async fn while_live<T>(&self, call: impl Future<Output = Result<T, Unavailable>>) -> Result<T, Unavailable> {
+        let silence = async {
+            while self.fresh().is_some() {
+                sleep(FRESH.saturating_sub(self.seen().asked.elapsed())).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = silence => Err(unavailable(format!("store node {} is silent", self.address))),
+            answer = call => answer,
+        }
+    }
+}
