@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 /// A delay is long if it is this many times the lower quartile of its kind, plus the kind's [`Kind::slack`]. With one
 /// slow node of three, four of the six round trips are long, so the median would not do.
 const TIMES_USUAL: u32 = 4;
+/// The memory of an overload fades by half in this time. A node that stays slow afterwards is found in under 10 s.
+const HALF_LIFE: Duration = Duration::from_secs(3);
 /// A node that was slow or away is relied on again after this long. A takeover can delay a shard by a second, so a node
 /// that flaps delays its shards for at most a tenth of the time.
 const PROBATION: Duration = Duration::from_secs(10);
@@ -27,6 +29,8 @@ pub enum Kind {
 }
 
 impl Kind {
+    const ALL: [Self; 3] = [Self::RoundTrip, Self::Replication, Self::Disk];
+
     /// A delay that does no harm: a tenth of the 0.2 s that a read may take, or an eighth of the 2 s for a write.
     pub fn slack(self) -> Duration {
         Duration::from_millis(if self == Self::RoundTrip { 20 } else { 250 })
@@ -41,7 +45,7 @@ pub struct Delay {
     pub time: Duration,
 }
 
-/// What [`find_slow`] has said of a node over time.
+/// What [`Judge::find_slow`] has said of a node over time.
 #[derive(Clone, Copy, Default)]
 pub enum Trouble {
     #[default]
@@ -81,39 +85,75 @@ struct Edge {
     kind: Kind,
     /// The node that measured it, and the peer.
     ends: [u64; 2],
+    time: Duration,
     is_long: bool,
 }
 
-/// The slow nodes, given the delays of each node that answers, and for each whether it falls behind on writes.
+/// Remembers how long delays have lately been between nodes that were not to blame.
+///
+/// When all nodes are overloaded their delays swing widely, and at any moment one looks far worse than another. Moving
+/// its work would only add the resent packs to the load.
+#[derive(Default)]
+pub struct Judge {
+    /// For each kind: the highest recent median, and when it was seen.
+    peaks: BTreeMap<Kind, (Duration, Instant)>,
+}
+
+impl Judge {
+    /// The slow nodes, given the delays of each node that answers, and for each whether it falls behind on writes.
+    pub fn find_slow(&mut self, reports: &BTreeMap<u64, &[Delay]>, now: Instant) -> BTreeMap<u64, bool> {
+        let edge =
+            |node, delay: &Delay| Edge { kind: delay.kind, ends: [node, delay.peer], time: delay.time, is_long: false };
+        let rows = reports.iter().map(|(&node, delays)| delays.iter().map(move |delay| edge(node, delay)));
+        let edges: Vec<_> = rows.flatten().collect();
+        if edges.iter().all(|edge| edge.time <= edge.kind.slack()) {
+            return BTreeMap::new();
+        }
+        // The first pass has no memory, or a slow node's own delays would raise the limit that should expose it.
+        let (_, blameless) = name_slow(edges.clone(), reports, |_| Duration::ZERO);
+        for kind in Kind::ALL {
+            let median = quantile(&blameless, kind, 0.5);
+            if median > self.recent(kind, now) {
+                self.peaks.insert(kind, (median, now));
+            }
+        }
+        name_slow(edges, reports, |kind| self.recent(kind, now)).0
+    }
+
+    fn recent(&self, kind: Kind, now: Instant) -> Duration {
+        let faded =
+            |&(peak, seen): &(Duration, Instant)| peak.mul_f64((-(now - seen).div_duration_f64(HALF_LIFE)).exp2());
+        self.peaks.get(&kind).map_or(Duration::ZERO, faded)
+    }
+}
+
+fn quantile(edges: &[Edge], kind: Kind, share: f64) -> Duration {
+    let mut times: Vec<_> = edges.iter().filter(|edge| edge.kind == kind).map(|edge| edge.time).collect();
+    times.sort_unstable();
+    times.get((times.len() as f64 * share) as usize).copied().unwrap_or_default()
+}
+
+/// The slow nodes, and the edges that have none of them at either end.
 ///
 /// The node with the most long delays is named first, and its delays are then not held against their other ends. At
 /// most a third of the nodes that answer are named: if more are slow, the cluster is busy and moving work gains nothing.
-pub fn find_slow(reports: &BTreeMap<u64, &[Delay]>) -> BTreeMap<u64, bool> {
-    let all = || reports.iter().flat_map(|(&node, delays)| delays.iter().map(move |delay| (node, delay)));
-    let mut slow = BTreeMap::new();
-    if all().all(|(_, delay)| delay.time <= delay.kind.slack()) {
-        return slow;
-    }
-    let mut edges = Vec::new();
-    for kind in [Kind::RoundTrip, Kind::Replication, Kind::Disk] {
-        let of_kind = || all().filter(|(_, delay)| delay.kind == kind);
-        let mut times: Vec<_> = of_kind().map(|(_, delay)| delay.time).collect();
-        times.sort_unstable();
-        let usual = times.get(times.len().saturating_sub(1) / 4).copied().unwrap_or_default();
+fn name_slow(
+    mut edges: Vec<Edge>,
+    reports: &BTreeMap<u64, &[Delay]>,
+    least_usual: impl Fn(Kind) -> Duration,
+) -> (BTreeMap<u64, bool>, Vec<Edge>) {
+    for kind in Kind::ALL {
+        let usual = quantile(&edges, kind, 0.25).max(least_usual(kind));
         let limit = usual.saturating_mul(TIMES_USUAL).saturating_add(kind.slack());
-        edges.extend(of_kind().map(|(node, delay)| Edge {
-            kind,
-            ends: [node, delay.peer],
-            is_long: delay.time > limit,
-        }));
+        edges.iter_mut().filter(|edge| edge.kind == kind).for_each(|edge| edge.is_long = edge.time > limit);
     }
-    let mut may_name = reports.len().div_ceil(3);
+    let (mut slow, mut may_name) = (BTreeMap::new(), reports.len().div_ceil(3));
     while let Some(node) = worst(&edges, |node| may_name > 0 || !reports.contains_key(&node)) {
         may_name -= usize::from(reports.contains_key(&node));
         let explained: Vec<_> = edges.extract_if(.., |edge| edge.ends.contains(&node)).collect();
         slow.insert(node, explained.iter().any(|edge| edge.is_long && edge.kind != Kind::RoundTrip));
     }
-    slow
+    (slow, edges)
 }
 
 /// A node is suspect if, of one kind and in one direction, two of its delays are long, or the only one. A single long
@@ -141,10 +181,30 @@ mod tests {
 
     /// Nodes `0..live` answer, and measure each of `0..count` for which `ms` gives a time.
     fn slow(live: u64, count: u64, kind: Kind, ms: impl Fn(u64, u64) -> Option<u64>) -> Vec<u64> {
+        judged(&mut Judge::default(), Instant::now(), [live, count], kind, ms)
+    }
+
+    fn judged(
+        judge: &mut Judge,
+        now: Instant,
+        [live, count]: [u64; 2],
+        kind: Kind,
+        ms: impl Fn(u64, u64) -> Option<u64>,
+    ) -> Vec<u64> {
         let delay = |node, peer| Some(Delay { kind, peer, time: Duration::from_millis(ms(node, peer)?) });
         let row = |node| (0..count).filter(|&peer| peer != node).filter_map(|peer| delay(node, peer)).collect();
         let rows: Vec<Vec<_>> = (0..live).map(row).collect();
-        find_slow(&(0..).zip(rows.iter().map(Vec::as_slice)).collect()).into_keys().collect()
+        judge.find_slow(&(0..).zip(rows.iter().map(Vec::as_slice)).collect(), now).into_keys().collect()
+    }
+
+    #[test]
+    fn a_node_that_looks_worst_for_a_moment_of_an_overload_is_blamed_only_if_that_lasts() {
+        let (mut judge, start) = (Judge::default(), Instant::now());
+        assert!(judged(&mut judge, start, [3, 3], Replication, |_, _| Some(1500)).is_empty());
+        let one_is_worst = |node, peer| Some(if node == 1 || peer == 1 { 1500 } else { 10 });
+        let at = |second| judged(&mut judge, start + Duration::from_secs(second), [3, 3], Replication, one_is_worst);
+        let verdicts: Vec<_> = (1..=10).map(at).collect();
+        assert_eq!((&verdicts[2][..], &verdicts[9][..]), (&[][..], &[1][..]));
     }
 
     #[test]
@@ -184,6 +244,7 @@ mod tests {
             })
         };
         assert_eq!(slow(4, 6, RoundTrip, round_trips), [1, 4, 5]);
-        assert_eq!(slow(6, 6, Replication, |_, peer| Some(if peer < 4 { 900 } else { 0 })).len(), 2);
+        assert_eq!(slow(6, 6, Replication, |_, peer| Some(if peer < 3 { 900 } else { 0 })).len(), 2);
+        assert!(slow(6, 6, Replication, |_, peer| Some(if peer < 4 { 900 } else { 0 })).is_empty());
     }
 }

@@ -110,7 +110,7 @@ impl Context {
         self.view.peer(&self.address).is_slow()
     }
 
-    /// This node's measurements, for [`crate::delays::find_slow`].
+    /// This node's measurements, for [`crate::delays::Judge`].
     fn delays(&self) -> Vec<Delay> {
         let (layout, replicas) = (self.view.layout(), self.replicas());
         let members = layout.iter().flat_map(|layout| &layout.members);

@@ -22,7 +22,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::beat::{self, BEAT};
-use crate::delays::find_slow;
+use crate::delays::Judge;
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
 use crate::raft::{Group, node_id};
@@ -49,6 +49,7 @@ pub struct View {
     layout: watch::Sender<Option<Arc<Layout>>>,
     leaders: watch::Sender<Vec<Option<String>>>,
     hurry: Arc<Notify>,
+    judge: Mutex<Judge>,
     found_slow: Notify,
     this: Weak<Self>,
 }
@@ -66,6 +67,7 @@ impl View {
             layout: watch::Sender::default(),
             leaders: watch::Sender::default(),
             hurry: Arc::default(),
+            judge: Mutex::default(),
             found_slow: Notify::new(),
             this: this.clone(),
         });
@@ -163,7 +165,8 @@ impl View {
 
     fn find_slow_nodes(&self) {
         let live = self.live();
-        let slow = find_slow(&live.iter().map(|(_, status)| (node_id(&status.address), &status.delays[..])).collect());
+        let reports = live.iter().map(|(_, status)| (node_id(&status.address), &status.delays[..])).collect();
+        let slow = self.judge.lock().find_slow(&reports, Instant::now());
         for peer in self.peers() {
             // A seed may be another name for a node.
             let id = peer.seen().status.map_or(node_id(&peer.address), |status| node_id(&status.address));
