@@ -47,3 +47,5 @@ Seed 20 of `cuts` was late again at bf78801, once, on an overloaded machine: 44 
 relay's log showed most of them *during* the cut, 20 to 30 a second to the silent node. A dial belonged to the call that began it. When that call timed out, the next
 in line dialled afresh with the few milliseconds that it had left, so a slow handshake could fail again and again. A dial now belongs to its link (460a237). A run opens about 950 connections
 in place of 1,330. The late run did not recur in four runs before the change or two after, so this is the likeliest cause and not a proven one.
+
+This rule has since been replaced by the [takeover from any slow node](a-slow-store-node.md).

@@ -45,7 +45,8 @@ impl Context {
         let mut holders: Vec<_> = live.filter_map(|(peer, one)| Some((one.replica(group)?.applied?, peer))).collect();
         let leader = self.view.leader(group).map(|leader| leader.address.clone());
         holders.sort_by_cached_key(|(applied, peer)| {
-            (peer.is_late(), peer.is_avoided(), leader.as_ref() != Some(&peer.address), std::cmp::Reverse(*applied))
+            let is_follower = leader.as_ref() != Some(&peer.address);
+            (peer.is_late(), peer.is_slow(), is_follower, peer.is_avoided(), std::cmp::Reverse(*applied))
         });
         holders.into_iter().map(|(_, peer)| peer).collect()
     }

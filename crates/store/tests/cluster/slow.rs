@@ -29,16 +29,15 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     cluster.check(&cluster.up(), &writer.stored).await;
 }
 
-/// Writes rival seals until some pack has been placed apart from its head, and then some more.
+/// Writes rival seals until dozens have been placed apart from their heads. Only the winners among them are read.
 async fn store_apart(cluster: &Cluster, writer: &mut Writer) {
     cluster.stores[0].is_far.store(true, Relaxed);
     until("packs go to the shard that the slow node is not in", async || {
         writer.store(8).await;
         let placed = futures::future::join_all((1..4).map(|node| cluster.metric(node, "placed_bytes_total"))).await;
-        placed.iter().sum::<u64>() > 0
+        placed.iter().sum::<u64>() > 30_000
     })
     .await;
-    writer.store(20).await;
     cluster.stores[0].is_far.store(false, Relaxed);
 }
 

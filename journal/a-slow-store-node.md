@@ -1,0 +1,73 @@
+# A slow store node
+
+**Problem.** One of six store nodes with a third of its usual bandwidth made 13% of a storm late, where a dead one costs an election.
+It kept the lead of two shards, because it still answered every heartbeat. Four rules each caught one extreme: a
+[deaf leader](deaf-leader.md), a leader that nobody could dial, a stalled disk, and a process under 10 s old.
+
+**Method.** `backtrail-lab run store-slow --hosts 40`, which is 1,500 traces/s, built in the test profile. The slow node's link carried about 1.5 MB/s. Every figure
+is one run on one shared machine of 32 cores whose load average was 45 to 150, so only large differences count. Runs marked * were at
+normal priority, and the others at nice -10. Six more at a load of 190 to 245 refused traces, and were made again. Nothing here ran on separate machines.
+
+## Three parts, and what each gains
+
+1. **Takeover** (45a35b8). Nodes publish the delays that they measure, and the node that the long ones have in common is slow. Its
+   follower calls an election. A handover would have to wait for entries that the slow leader cannot send.
+2. **Free placement.** While a node lags, its shards' packs go to other shards, and only their heads go home.
+3. **Proxied reads** (323d488). A slow node passes a read whole to a quick node, since a sixth of all reads arrive at it.
+
+The parts were switched off one at a time in one build.
+
+| one node at a third of its bandwidth | complete in 10 s | p99 wait, s | p99 read, ms | p99 search, s |
+| --- | --- | --- | --- | --- |
+| Before all three * | 86.9% | 4.6 | 934 | 10.7 |
+| Takeover alone, in an earlier build * | 100% | 1.03 | 1,323 | 15.6 |
+| Proxied reads alone | 86.8% | 16.7 | 299 | 1.0 |
+| Takeover and proxied reads | 100% | 0.92 | 254 | 3.1 |
+| Placement and proxied reads | 100% | 1.15 | 119 | 2.1 |
+| Takeover and placement | 100% | 0.56 | 342 | 6.8 |
+| All three | 100% | 0.82 | 173 | 1.0 |
+
+| and another node killed at the peak | complete in 10 s | p99 wait, s |
+| --- | --- | --- |
+| Takeover and proxied reads | 90.6% | 0.69, of those seen |
+| Placement and proxied reads | 100% | 1.20 |
+| All three | 100% | 1.00 |
+
+I expected takeover to be enough, and placement to be a refinement. But a slow follower falls further behind every second, and when
+its shard loses another node, nothing commits until it has caught up. Only placement keeps it current. Placement alone also meets the gate. Takeover stays because
+three nodes have no other shard to use, and because it replaces the four rules. The lab's scenario needs six nodes, so three were tested but not timed.
+
+| all three, with the rewritten coordinator; all 100% in 10 s | p99 wait, s | p99 read, ms | read before *, ms |
+| --- | --- | --- | --- |
+| Bandwidth, from the start | 0.78 | 113 | 934 |
+| Bandwidth, from the peak | 0.84 | 153 | 891 |
+| Bandwidth, flapping | 0.95 | 175 | 714 |
+| Bandwidth, recovering; it led its share again | 0.92 | 85 | |
+| A tenth of the CPU | 0.81 | 188 | 351 |
+| 5% loss and 50 ms | 0.89 | 155 | 263 |
+| A slow disk | 0.60 | 19 | 32 |
+
+Reads have little slack. After the change under "Overload", three runs at once beside a build gave waits of 1.1 to 1.4 s and reads of 231 to 245 ms.
+
+## Choices
+
+- **The whole pack is the body.** Placing single seals would have changed the index, search and every reader. With the head at home, only the read of
+  a block takes a detour. The price is a second commit and a second copy of the head, paid only while a node lags. Giants' chunks are not spread otherwise.
+- **Only a lagging node moves packs.** My first version moved them for any slow node. A node that is merely far away would then skew the shards' sizes for good.
+- **Layouts mix the nodes.** Six nodes used to form two fixed sets of three, so placement would have doubled the load of one set. An existing cluster keeps its sets.
+- **Packs return over 10 s.** A node that gets no bytes looks quick, so only load can show whether it has recovered.
+
+## Overload
+
+In `burst --hosts 10`, all three nodes' links are full. I had thought that comparing with the lower quartile would blame nobody then. But a new leader's
+delays start at zero, so each takeover made the next node look slow, and resent its packs. The judge now remembers the median between blameless nodes.
+
+| | takeovers | stored during the burst | never whole |
+| --- | --- | --- | --- |
+| No memory * | 195 | 65 traces/s | 248 |
+| A half-life of 3 s | 2 | 311 traces/s | 0 |
+
+That scenario still fails: 2,300 errors were late. Polls time out behind the packs, connections are reset, and 38 traces/s were stored after the burst. Nothing limits a
+client's packs on the wire by their delay.
+
+Not covered: a path that is slow only between one coordinator and one node. Coordinators publish no delays.
