@@ -48,6 +48,11 @@ fn copied_elsewhere(size: &Size) -> Vec<Stream> {
     vec![aimed(size, WHOLE, delivered_twice(size, Hop::Proxied, named, 0.0))]
 }
 
+/// The traces are sealed before the faults at 0.3, and their messages come again after those.
+fn redelivered_after_faults(size: &Size) -> Vec<Stream> {
+    vec![aimed(size, (0.0, 0.15), delivered_twice(size, MESSAGE, twin(size), 0.3 * size.seconds + 4.0))]
+}
+
 fn twin(size: &Size) -> u32 {
     Topology::new(size.hosts).twin(size.victims[0])
 }
@@ -118,10 +123,24 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "redelivery-after-reboot",
         about: "Messages are delivered again to a host that has lost its pool since their traces were sealed",
-        streams: |size| {
-            vec![aimed(size, (0.0, 0.15), delivered_twice(size, MESSAGE, twin(size), 0.3 * size.seconds + 4.0))]
-        },
+        streams: redelivered_after_faults,
         steps: REBOOT,
+        expects: &[LaterRevisions],
+        ..AIMED
+    },
+    Scenario {
+        name: "redelivery-after-two-deaths",
+        about: "Messages are delivered again to a host that has lost its pool, and the coordinator that sealed their \
+                traces has been killed and restarted too",
+        streams: redelivered_after_faults,
+        coordinators: 1,
+        steps: &[
+            Step(0.3, Kill, One(Coordinator, 0)),
+            REBOOT[0],
+            REBOOT[1],
+            REBOOT[2],
+            Step(0.3, Start, One(Coordinator, 0)),
+        ],
         expects: &[LaterRevisions],
         ..AIMED
     },
