@@ -32,6 +32,7 @@ Cursors are in the agent's memory. An agent that restarts within five minutes of
 | | before | after |
 | --- | --- | --- |
 | Seeds that lose late work, of 1,000 | 15 | 3 |
+| Redeliveries stored in the lab's `redelivery-after-two-deaths`, of 15 | 0 | 15 |
 
 Those three have pools of 128 KiB, whose table of watches is too small for their storms. In the one that was read, the host had answered the round and no coordinator died.
 
