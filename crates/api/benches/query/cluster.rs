@@ -14,21 +14,51 @@ use tokio::sync::Semaphore;
 
 const WRITES_IN_FLIGHT: u32 = 20_000;
 
+/// A benchmark's program is also its store nodes'.
+#[derive(clap::Subcommand)]
+pub enum ChildCommand {
+    #[command(hide = true)]
+    Store(backtrail_store::Config),
+}
+
+/// Runs the store node if this process is one, and otherwise the benchmark.
+pub fn run(child: Option<ChildCommand>, benchmark: impl Future<Output = ()>) {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    match child {
+        Some(ChildCommand::Store(config)) => {
+            let runtime = runtime.worker_threads(config.worker_threads()).enable_all().build().unwrap();
+            runtime.block_on(backtrail_store::run(config, Default::default())).unwrap();
+        }
+        None => runtime.enable_all().build().unwrap().block_on(benchmark),
+    }
+}
+
+/// Prints the median, the 99th percentile and the greatest, in milliseconds.
+pub fn report(name: &str, mut times: Vec<Duration>) {
+    times.sort();
+    let at = |share: f64| times[(times.len() as f64 * share).ceil() as usize - 1].as_secs_f64() * 1e3;
+    println!("{name:34} {:8.1} {:8.1} {:8.1}", at(0.5), at(0.99), at(1.0));
+}
+
 pub struct Cluster {
     pub urls: Vec<String>,
-    children: Vec<Child>,
+    pub children: Vec<Child>,
     client: StoreClient,
     room: Arc<Semaphore>,
 }
 
 impl Cluster {
-    pub async fn start(stores: usize, dir: &Path) -> Self {
-        let sockets: Vec<_> = (0..2 * stores).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-        let addresses: Vec<String> =
-            sockets.into_iter().map(|socket| socket.local_addr().unwrap().to_string()).collect();
+    /// Runs `program store` for each node. A `dir` that was used before keeps its addresses and its traces.
+    pub async fn start(program: &Path, stores: usize, dir: &Path) -> Self {
+        let addresses = std::fs::read_to_string(dir.join("addresses")).unwrap_or_else(|_| {
+            let sockets: Vec<_> = (0..2 * stores).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+            sockets.iter().map(|socket| format!("{}\n", socket.local_addr().unwrap())).collect()
+        });
+        std::fs::write(dir.join("addresses"), &addresses).unwrap();
+        let addresses: Vec<String> = addresses.lines().map(String::from).collect();
         let (peers, https) = addresses.split_at(stores);
         let start = |(number, (peer, http)): (usize, (&String, &String))| {
-            let (name, mut command) = (format!("store-{number}"), Command::new(std::env::current_exe().unwrap()));
+            let (name, mut command) = (format!("store-{number}"), Command::new(program));
             backtrail_store::bootstrap(&dir.join(&name), peer, peers, DEFAULT_SHARDS).unwrap();
             command.args(["store", "--name", &name, "--listen", peer, "--http", http, "--peers", &peers.join(",")]);
             // As in `backtrail store`, freed memory is kept.

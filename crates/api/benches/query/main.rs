@@ -15,7 +15,7 @@ use backtrail_model::{Class, Seal};
 use backtrail_pack::term::{self, Term};
 use backtrail_wire::store::StoreRequest;
 use clap::Parser;
-use cluster::Cluster;
+use cluster::{ChildCommand, Cluster, report};
 use futures::future::join_all;
 use serde_json::Value;
 use workload::{FIRST_START_UNIX_NS, START_STEP_NS, Workload};
@@ -44,13 +44,7 @@ struct Options {
     #[arg(long, hide = true)]
     bench: bool,
     #[command(subcommand)]
-    child: Option<Child>,
-}
-
-#[derive(clap::Subcommand)]
-enum Child {
-    #[command(hide = true)]
-    Store(backtrail_store::Config),
+    child: Option<ChildCommand>,
 }
 
 /// What the checks know of a stored trace.
@@ -68,19 +62,13 @@ impl Facts {
 }
 
 fn main() {
-    let (mut options, mut runtime) = (Options::parse(), tokio::runtime::Builder::new_multi_thread());
-    match options.child.take() {
-        Some(Child::Store(config)) => {
-            let runtime = runtime.worker_threads(config.worker_threads()).enable_all().build().unwrap();
-            runtime.block_on(backtrail_store::run(config, Default::default())).unwrap();
-        }
-        None => runtime.enable_all().build().unwrap().block_on(drive(options)),
-    }
+    let mut options = Options::parse();
+    cluster::run(options.child.take(), drive(options));
 }
 
 async fn drive(options: Options) {
     let (seed, dir) = (rand::random(), tempfile::tempdir_in(&options.dir).unwrap());
-    let cluster = Arc::new(Cluster::start(options.stores, dir.path()).await);
+    let cluster = Arc::new(Cluster::start(&std::env::current_exe().unwrap(), options.stores, dir.path()).await);
     let started = Instant::now();
     let facts = load(&cluster, seed, options.traces).await;
     println!("seed {seed}; {} traces on {} nodes in {:.1?}", facts.len(), options.stores, started.elapsed());
@@ -135,12 +123,6 @@ struct Client {
     http: reqwest::Client,
     urls: Vec<String>,
     workload: Workload,
-}
-
-fn report(name: &str, mut times: Vec<Duration>) {
-    times.sort();
-    let at = |share: f64| times[(times.len() as f64 * share).ceil() as usize - 1].as_secs_f64() * 1e3;
-    println!("{name:34} {:8.1} {:8.1} {:8.1}", at(0.5), at(0.99), at(1.0));
 }
 
 fn items(value: &Value) -> impl Iterator<Item = &Value> {
