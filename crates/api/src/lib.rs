@@ -21,6 +21,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use backtrail_node::Metrics;
 use bytes::Bytes;
@@ -28,6 +29,7 @@ pub use forward::Config;
 use futures::future::OptionFuture;
 pub use reader::blocking;
 pub use store::{Absence, Commit, Fleet, FleetHost, Glance, Replica, Revision, Store, Stored, Stretch, Unavailable};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
@@ -36,24 +38,35 @@ use tokio_util::sync::CancellationToken;
 pub struct Api {
     store: Arc<dyn Store>,
     index: Arc<search::Index>,
+    scheduler: Arc<search::Scheduler>,
     /// For the traces that are being sent.
     trace_memory: Arc<send::Budget>,
     /// For answers of many traces. These also wait for `trace_memory`, so one budget for both could deadlock.
     list_memory: Arc<send::Budget>,
     large_loads: Arc<Semaphore>,
+    /// Searches use these in place of `large_loads`.
+    large_search_loads: Arc<Semaphore>,
     history: Arc<fleet::History>,
     forwarder: Option<Arc<forward::Forwarder>>,
 }
 
 impl Api {
     /// `index_dir` holds the search index, which is rebuilt from the store's commits wherever it is missing.
-    pub fn new(store: Arc<dyn Store>, config: Config, index_dir: &Path) -> anyhow::Result<Self> {
+    /// Searches run on `search_threads`, which should serve nothing else.
+    pub fn new(
+        store: Arc<dyn Store>,
+        config: Config,
+        index_dir: &Path,
+        search_threads: Handle,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             index: search::Index::new(store.clone(), index_dir).into(),
+            scheduler: search::Scheduler::new(search_threads).into(),
             store,
             trace_memory: Arc::default(),
             list_memory: Arc::default(),
             large_loads: Semaphore::new(reader::LARGE_LOADS).into(),
+            large_search_loads: Semaphore::new(reader::LARGE_LOADS / 2).into(),
             history: Arc::default(),
             forwarder: forward::Forwarder::new(config)?,
         })
@@ -61,11 +74,15 @@ impl Api {
 
     /// Every route but `/metrics` and `/ready`.
     pub fn router(&self) -> Router {
-        Router::new()
+        let searches = Router::new()
             .route("/api/v1/traces", get(search::search))
+            .route("/api/v1/kinds", get(search::kinds))
+            .merge(compat::searches())
+            .route_layer(from_fn_with_state(self.clone(), search::on_search_threads))
+            .with_state(self.for_searches());
+        Router::new()
             .route("/api/v1/traces/{id}", get(traces::trace))
             .route("/api/v1/traces/{id}/outline", get(traces::outline))
-            .route("/api/v1/kinds", get(search::kinds))
             .route("/api/v1/triggers", post(traces::trigger))
             .route("/api/v1/bulk/status", post(bulk::status))
             .route("/api/v1/bulk/traces", post(bulk::traces))
@@ -75,16 +92,17 @@ impl Api {
             .route("/api/v1/thresholds", get(fleet::thresholds))
             .route("/api/v1/cluster", get(fleet::cluster))
             .route("/api/v1/forwarding", get(forward::status))
-            .merge(compat::router())
+            .merge(compat::reads())
             .with_state(self.clone())
+            .merge(searches)
             .merge(web::router())
     }
 
-    /// Adds forwarding's metrics to the node's, if it is on.
     fn now_unix_ns(&self) -> u64 {
         self.store.now_unix_us().saturating_mul(1000)
     }
 
+    /// Adds forwarding's metrics to the node's, if it is on.
     pub fn export_metrics(&self, metrics: &Metrics) {
         if let Some(forwarder) = self.forwarder.clone() {
             forwarder.export(metrics, Arc::downgrade(&self.store));
@@ -100,7 +118,12 @@ impl Api {
 
     /// Answers a question given to [`Store::ask`], from this node's replica of the shard.
     pub async fn answer(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
-        self.index.answer(shard, &question, self.reader()).await
+        let api = self.for_searches();
+        self.scheduler.run(async move { api.index.answer(shard, &question, api.reader(), &api.scheduler).await }).await
+    }
+
+    fn for_searches(&self) -> Self {
+        Self { large_loads: self.large_search_loads.clone(), ..self.clone() }
     }
 
     fn reader(&self) -> reader::Reader {

@@ -25,10 +25,9 @@ use crate::{Api, json};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
-pub(super) fn router() -> Router<Api> {
+pub(super) fn searches() -> Router<Api> {
     Router::new()
         .route("/traces", get(search))
-        .route("/traces/{id}", get(trace))
         .route("/services", get(services))
         // Grafana does not escape the slashes in a service's name.
         .route("/services/{*path}", get(operation_names))
@@ -36,7 +35,7 @@ pub(super) fn router() -> Router<Api> {
         .route("/dependencies", get(dependencies))
 }
 
-struct Error(Failure);
+pub(super) struct Error(Failure);
 
 impl<E: Into<Failure>> From<E> for Error {
     fn from(error: E) -> Self {
@@ -72,7 +71,7 @@ fn render(opened: &Opened, caveat: Option<&str>) -> NeverEmpty<Warned<Trace>> {
     NeverEmpty::new(opened, Warned::new(opened, caveat, Trace::new(opened)))
 }
 
-async fn trace(api: State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
+pub(super) async fn trace(api: State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
     let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
     let inner = render(&opened, None);
     let render = Framed { before: opening(Value::Null), inner, after: ["]}"; 2] };

@@ -25,16 +25,15 @@ use crate::traces::JSON;
 const BEFORE: &[u8] = b"{\"result\":{\"resourceSpans\":[";
 const AFTER: &str = "]}}";
 
-pub(super) fn router() -> Router<Api> {
+pub(super) fn searches() -> Router<Api> {
     Router::new()
         .route("/traces", get(search))
-        .route("/traces/{id}", get(trace))
         .route("/trace-summaries", get(summaries))
         .route("/services", get(services))
         .route("/operations", get(operations))
 }
 
-struct Error(Failure);
+pub(super) struct Error(Failure);
 
 impl<E: Into<Failure>> From<E> for Error {
     fn from(error: E) -> Self {
@@ -54,7 +53,7 @@ fn render(opened: &Opened, caveat: Option<&str>) -> NeverEmpty<Warned<Strict<otl
     NeverEmpty::new(opened, Warned::new(opened, caveat, json))
 }
 
-async fn trace(api: State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
+pub(super) async fn trace(api: State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
     let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
     let render = Framed { before: BEFORE.into(), inner: render(&opened, None), after: [AFTER; 2] };
     Ok(api.respond(&opened, Window::default(), render, JSON).await?)
@@ -89,8 +88,10 @@ async fn search(api: State<Api>, params: Params) -> Result<Response, Error> {
 
 async fn summaries(api: State<Api>, params: Params) -> Result<Json<Value>, Error> {
     let mut summaries = Vec::new();
-    api.survey(query(params)?, |opened, spans| summaries.push(summary(opened, &spans))).await?;
-    Ok(Json(json!({"summaries": summaries})))
+    let caveat = api.survey(query(params)?, |opened, spans| summaries.push(summary(opened, &spans))).await?;
+    let mut body = json!({"summaries": summaries});
+    caveat.into_iter().for_each(|caveat| body["warnings"] = json!([caveat]));
+    Ok(Json(body))
 }
 
 fn summary(opened: &Opened, spans: &[Skimmed]) -> Value {

@@ -9,12 +9,19 @@ mod viewable;
 mod warned;
 
 use axum::Router;
+use axum::routing::get;
 
 use crate::Api;
 
-pub(crate) fn router() -> Router<Api> {
+/// The routes that read by ID.
+pub(crate) fn reads() -> Router<Api> {
     Router::new()
-        .nest("/jaeger/api", jaeger::router())
-        .nest("/jaeger/api/v3", jaeger_v3::router())
+        .route("/jaeger/api/traces/{id}", get(jaeger::trace))
+        .route("/jaeger/api/v3/traces/{id}", get(jaeger_v3::trace))
         .nest("/tempo", tempo::router())
+}
+
+/// The routes that search.
+pub(crate) fn searches() -> Router<Api> {
+    Router::new().nest("/jaeger/api", jaeger::searches()).nest("/jaeger/api/v3", jaeger_v3::searches())
 }

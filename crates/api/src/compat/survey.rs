@@ -11,6 +11,7 @@ use backtrail_pack::SpanSet;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
 use crate::error::Failure;
+use crate::json::time_ns;
 use crate::params::Params;
 use crate::reader::{Opened, Reader, Wanted, ahead};
 use crate::search::{Bounds, MAX_LIMIT, Page, Terms};
@@ -78,11 +79,12 @@ impl Api {
     pub(super) async fn find(&self, Query { bounds, terms, limit }: Query) -> Result<Found, Unavailable> {
         let limit = limit.filter(|&limit| limit > 0).unwrap_or(DEFAULT_LIMIT).min(MAX_LIMIT);
         let results = self.search(&bounds, &terms, Page::default(), limit, |opened| opened.trace).await?;
-        let caveat = match results.unreachable.0.len() {
-            0 if results.next.is_none() || results.found.len() == limit => None,
-            0 => Some("the search ran out of time before the oldest traces: narrow its range".to_owned()),
-            shards => Some(format!("the search could not reach {shards} of {} shards", self.store.shards())),
-        };
+        let out_of_time = results.searched_back_to_unix_ns.map(time_ns).map(|time| {
+            format!("the search ran out of time and got back only to {time}: end its range there to go on")
+        });
+        let (missed, shards) = (results.unreachable.0.len(), self.store.shards());
+        let out_of_reach = (missed > 0).then(|| format!("the search could not reach {missed} of {shards} shards"));
+        let caveat = out_of_time.into_iter().chain(out_of_reach).reduce(|one, other| format!("{one}; {other}"));
         match caveat {
             Some(caveat) if results.found.is_empty() => Err(Unavailable(caveat)),
             _ => Ok(Found { traces: results.found, caveat }),
@@ -132,17 +134,18 @@ impl Api {
         Ok(([(header::CONTENT_TYPE, JSON)], send::body(client, reservation, pieces).await?).into_response())
     }
 
-    /// Calls `each` with the first spans of every trace that the query finds.
+    /// Calls `each` with the first spans of every trace that the query finds. Returns [`Found::caveat`].
     pub(super) async fn survey(
         &self,
         query: Query,
         mut each: impl FnMut(&Opened, Vec<Skimmed>) + Send,
-    ) -> Result<(), Unavailable> {
-        let mut traces = self.latest(self.find(query).await?.traces).boxed();
+    ) -> Result<Option<String>, Unavailable> {
+        let Found { traces, caveat } = self.find(query).await?;
+        let mut traces = self.latest(traces).boxed();
         while let Some(opened) = traces.try_next().await? {
             each(&opened, skim(&opened).await?);
         }
-        Ok(())
+        Ok(caveat)
     }
 
     /// The services that the fleet has registered, and those of recent traces.

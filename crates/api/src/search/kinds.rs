@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::shard::{self, Question};
 use super::tally::{Tallies, Tally};
 use super::timeline::Timeline;
-use super::{Bounds, READS_AT_ONCE, Terms, Unreachable, limit};
+use super::{Bounds, READING_TIME, READS_AT_ONCE, Terms, Unreachable, limit};
 use crate::Api;
 use crate::error::Failure;
 use crate::json::time_ns;
@@ -22,8 +22,10 @@ use crate::reader::{Reader, Wanted};
 pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
     let (bounds, terms, limit) = (Bounds::take(&mut params)?, Terms::take(&mut params)?, limit(&mut params)?);
     params.finish()?;
+    let admission = api.scheduler.admit().await?;
     let shards = api.store.shards();
-    let ask = |shard| shard::ask::<Tallies>(&*api.store, shard, Question::Tally(bounds.clone(), terms.clone()));
+    let question = || Question::Tally(bounds.clone(), terms.clone());
+    let ask = |shard| shard::ask::<Tallies>(&*api.store, shard, question(), admission.deadline - READING_TIME);
     let (mut all, mut unreachable) = (Tallies::default(), Unreachable::default());
     for (shard, answer) in (0..).zip(join_all((0..shards).map(ask)).await) {
         match answer {
@@ -45,7 +47,8 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
     largest.sort_unstable_by_key(|(kind, tally)| (Reverse(tally.count), *kind));
     largest.truncate(limit);
     let reader = api.reader();
-    let described = stream::iter(largest).map(|(kind, tally)| describe(&reader, &timeline, kind, tally));
+    let described =
+        stream::iter(largest).map(|(kind, tally)| api.scheduler.read(describe(&reader, &timeline, kind, tally)));
     let mut kinds = Vec::new();
     for (tally, described) in described.buffered(READS_AT_ONCE).collect::<Vec<_>>().await {
         match described {
@@ -58,7 +61,8 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
     Ok(Json(json!({
         "kinds": kinds, "total": totals.iter().sum::<u64>(),
         "timeline": {"start": time_ns(timeline.start_unix_ns()), "step_ns": timeline.step_ns, "counts": totals},
-        "unconfirmed": all.unconfirmed, "truncated": all.truncated, "unreachable_shards": unreachable.to_json(),
+        "unconfirmed": all.unconfirmed, "truncated": all.searched_back_to_unix_ns.is_some(),
+        "searched_back_to": all.searched_back_to_unix_ns.map(time_ns), "unreachable_shards": unreachable.to_json(),
     })))
 }
 

@@ -6,6 +6,7 @@
 mod index;
 mod kinds;
 mod query;
+mod scheduler;
 mod segment;
 mod shard;
 mod tally;
@@ -23,19 +24,23 @@ use futures::stream::{self, StreamExt};
 pub(crate) use index::Index;
 pub(crate) use kinds::kinds;
 pub(crate) use query::{Bounds, Terms};
+pub(crate) use scheduler::{Scheduler, on_search_threads};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shard::{Candidate, Candidates, Key, Question, Seek};
+use tokio::time::timeout_at;
 
 use crate::error::Failure;
 use crate::head::Summary;
+use crate::json::time_ns;
 use crate::params::Params;
 use crate::reader::{Opened, Reader, ahead};
 use crate::{Api, Revision, Unavailable};
 
 const DEFAULT_LIMIT: usize = 50;
 pub(crate) const MAX_LIMIT: usize = 1000;
-const TIME_LIMIT: Duration = Duration::from_secs(3);
+/// The end of a search's time is kept for reading traces, so that one silent shard does not cost the others' results.
+const READING_TIME: Duration = Duration::from_millis(500);
 const CANDIDATES_PER_SHARD: [usize; 2] = [512, 16_384];
 const LOOKUPS_AT_ONCE: usize = 1024;
 const READS_AT_ONCE: usize = 64;
@@ -82,6 +87,8 @@ impl Unreachable {
 pub(crate) struct Results<T> {
     pub found: Vec<T>,
     pub next: Option<Page>,
+    /// Set if time ran out: traces from before this time may be missing.
+    pub searched_back_to_unix_ns: Option<u64>,
     pub unreachable: Unreachable,
 }
 
@@ -97,7 +104,10 @@ pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<V
     params.finish()?;
     let results = api.search(&bounds, &terms, page, limit, Summary::of).await?;
     let next = results.next.as_ref().map(Page::token);
-    Ok(Json(json!({"traces": results.found, "next": next, "unreachable_shards": results.unreachable.to_json()})))
+    Ok(Json(json!({
+        "traces": results.found, "next": next, "searched_back_to": results.searched_back_to_unix_ns.map(time_ns),
+        "unreachable_shards": results.unreachable.to_json(),
+    })))
 }
 
 impl Api {
@@ -110,12 +120,21 @@ impl Api {
         limit: usize,
         keep: fn(&Opened) -> T,
     ) -> Result<Results<T>, Unavailable> {
-        let (deadline, reader, shards) = (Instant::now() + TIME_LIMIT, self.reader(), self.store.shards());
+        let admission = self.scheduler.admit().await?;
+        let (deadline, reader, shards) = (admission.deadline, self.reader(), self.store.shards());
+        let (first_below, mut is_first_round) = (page.below, true);
         let (mut found, mut unreachable) = (Vec::new(), Unreachable::default());
         let mut seek = Seek { bounds: bounds.clone(), hashes: terms.hashes(), below: None, through: None, limit: 0 };
         let more = 'rounds: loop {
             seek.limit = (seek.limit * 8).clamp(CANDIDATES_PER_SHARD[0], CANDIDATES_PER_SHARD[1]);
-            let (candidates, floor) = self.candidates(&seek, &mut page, &mut unreachable).await;
+            let (candidates, floor, silent) =
+                self.candidates(&seek, &mut page, &mut unreachable, deadline - READING_TIME).await;
+            // A later round has little time, so its silent shards are asked again on the next page.
+            if std::mem::take(&mut is_first_round) {
+                unreachable.0.extend(silent.into_iter().map(|shard| (shard, shard::silent())));
+            } else if !silent.is_empty() {
+                break true;
+            }
             let mut rest = &candidates[..];
             while !rest.is_empty() {
                 // Most candidates are true, or else most are false and there is no reason to hold back.
@@ -124,52 +143,61 @@ impl Api {
                     rest.split_at((limit - found.len() + 4 * missed).min(LOOKUPS_AT_ONCE).min(rest.len()));
                 let traces: Vec<_> = batch.iter().map(|candidate| candidate.key.trace).collect();
                 let confirm = |(candidate, revisions): (Candidate, Result<Vec<Revision>, Unavailable>)| {
-                    let (reader, terms) = (reader.clone(), terms.clone());
+                    let (reader, terms, scheduler) = (reader.clone(), terms.clone(), self.scheduler.clone());
                     let through = page.through[&candidate.key.trace.shard(shards)];
                     ahead(async move {
-                        let opened = confirm(&reader, &terms, candidate, revisions?, through).await?;
+                        let opened = scheduler.read(confirm(&reader, &terms, candidate, revisions?, through)).await?;
                         Ok(opened.as_ref().map(keep))
                     })
                 };
-                let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
-                let mut outcomes = stream::iter(lookups).map(confirm).buffered(READS_AT_ONCE).boxed();
+                let lookups = stream::once(reader.revisions(&traces))
+                    .flat_map(|revisions| stream::iter(batch.iter().copied().zip(revisions)));
+                let mut outcomes = lookups.map(confirm).buffered(READS_AT_ONCE).boxed();
                 for (place, candidate) in batch.iter().enumerate() {
-                    let Some(outcome) = outcomes.next().await else { break };
+                    // A page's first candidate is always waited for, or one huge trace could stop the paging for ever.
+                    let outcome = if page.below == first_below {
+                        Ok(outcomes.next().await)
+                    } else {
+                        timeout_at(deadline.into(), outcomes.next()).await
+                    };
+                    let Ok(Some(outcome)) = outcome else { break 'rounds true };
+                    page.below = Some(candidate.key);
                     match outcome {
                         Ok(kept) => found.extend(kept),
                         Err(error) => drop(unreachable.0.insert(candidate.key.trace.shard(shards), error)),
                     }
                     if found.len() == limit || Instant::now() > deadline {
-                        drop(outcomes);
-                        page.below = Some(candidate.key);
                         break 'rounds place + 1 < rest.len() || floor.is_some();
                     }
                 }
                 rest = after;
             }
             page.below = floor;
-            if floor.is_none() || Instant::now() > deadline {
+            if floor.is_none() || Instant::now() + READING_TIME > deadline {
                 break floor.is_some();
             }
         };
         let unreachable = if found.is_empty() { unreachable.unless_all(shards)? } else { unreachable };
-        Ok(Results { found, next: more.then_some(page), unreachable })
+        let searched_back_to_unix_ns = page.below.filter(|_| more && found.len() < limit).map(|below| below.unix_ns);
+        Ok(Results { found, next: more.then_some(page), searched_back_to_unix_ns, unreachable })
     }
 
     /// Every reachable shard's candidates below the page's key, greatest first, as far down as all shards have looked.
+    /// Last come the shards that had not answered by the deadline.
     async fn candidates(
         &self,
         seek: &Seek,
         page: &mut Page,
         unreachable: &mut Unreachable,
-    ) -> (Vec<Candidate>, Option<Key>) {
+        deadline: Instant,
+    ) -> (Vec<Candidate>, Option<Key>, Vec<u32>) {
         let shards: Vec<u32> = (0..self.store.shards()).filter(|shard| !unreachable.0.contains_key(shard)).collect();
         let ask = |&shard: &u32| {
             let seek = Seek { below: page.below, through: page.through.get(&shard).copied(), ..seek.clone() };
-            shard::ask::<Candidates>(&*self.store, shard, Question::Seek(seek))
+            shard::ask::<Candidates>(&*self.store, shard, Question::Seek(seek), deadline)
         };
         let answers = join_all(shards.iter().map(ask)).await;
-        let (mut candidates, mut floor) = (Vec::new(), None);
+        let (mut candidates, mut floor, mut silent) = (Vec::new(), None, Vec::new());
         for (shard, answer) in shards.into_iter().zip(answers) {
             match answer {
                 Ok(answer) => {
@@ -177,6 +205,7 @@ impl Api {
                     floor = floor.max(answer.floor);
                     candidates.extend(answer.found);
                 }
+                Err(error) if error == shard::silent() => silent.push(shard),
                 Err(error) => drop(unreachable.0.insert(shard, error)),
             }
         }
@@ -184,7 +213,7 @@ impl Api {
         candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
         // Of a trace's revisions only the latest can be a result.
         candidates.dedup_by_key(|candidate| candidate.key);
-        (candidates, floor)
+        (candidates, floor, silent)
     }
 }
 

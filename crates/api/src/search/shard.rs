@@ -13,15 +13,14 @@ use serde::{Deserialize, Serialize};
 
 use super::index::{Index, View};
 use super::query::{Bounds, Hashes, Terms, all_of};
+use super::scheduler::{Allowance, Scheduler};
 use super::segment::{Row, Segment};
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// How long a question waits for an index that is being rebuilt.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
-/// How long a scan goes on before it answers with what it has.
-pub(super) const SCAN_LIMIT: Duration = Duration::from_millis(1500);
 
 /// A trace's place in the results, which come greatest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,26 +74,42 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unavailable> {
     message.ok_or_else(|| Unavailable("another store node speaks a different version of search".into()))
 }
 
+/// The error of a shard that had not answered by the deadline.
+pub(super) fn silent() -> Unavailable {
+    Unavailable("it did not answer in time".into())
+}
+
 pub(super) async fn ask<T: DeserializeOwned>(
     store: &dyn Store,
     shard: u32,
     question: Question,
+    deadline: Instant,
 ) -> Result<T, Unavailable> {
-    decode(&store.ask(shard, encode(&question)).await?)
+    let time_left = deadline.saturating_duration_since(Instant::now());
+    let answer = tokio::time::timeout(time_left, store.ask(shard, encode(&(time_left, question)))).await;
+    decode(&answer.map_err(|_| silent())??)
 }
 
 /// A segment that could not be scanned.
 pub(super) struct Unreadable(pub Arc<Segment>, pub io::Error);
 
 impl Index {
-    pub async fn answer(&self, shard: u32, question: &[u8], reader: Reader) -> Result<Bytes, Unavailable> {
-        match decode(question)? {
-            Question::Seek(seek) => Ok(encode(&self.scan(shard, move |view| view.seek(&seek)).await?)),
+    pub async fn answer(
+        &self,
+        shard: u32,
+        question: &[u8],
+        reader: Reader,
+        scheduler: &Arc<Scheduler>,
+    ) -> Result<Bytes, Unavailable> {
+        let (time_left, question) = decode(question)?;
+        let allowance = Allowance::new(scheduler, time_left);
+        match question {
+            Question::Seek(seek) => Ok(encode(&self.scan(shard, move |view| view.seek(&seek, &allowance)).await?)),
             Question::Tally(bounds, terms) => {
                 let census = self
                     .scan(shard, {
                         let terms = terms.clone();
-                        move |view| view.census(&bounds, &terms)
+                        move |view| view.census(&bounds, &terms, &allowance)
                     })
                     .await?;
                 Ok(encode(&census.confirm(&reader, &terms).await?))
@@ -168,8 +183,7 @@ impl View {
         self.segments.iter().filter(move |segment| overlaps(segment))
     }
 
-    fn seek(&self, seek: &Seek) -> Result<Candidates, Unreadable> {
-        let deadline = Instant::now() + SCAN_LIMIT;
+    fn seek(&self, seek: &Seek, allowance: &Allowance) -> Result<Candidates, Unreadable> {
         let mut best = Best { seek, heap: BinaryHeap::new(), dropped: None };
         self.draft.scan(&seek.hashes, |row, met| best.offer(row, met));
 
@@ -180,13 +194,16 @@ impl View {
         let (mut buffers, mut unscanned) = (Default::default(), None);
         for segment in segments {
             let newest = *segment.table.times.end();
+            // Until the scan has passed the ceiling it has nothing to show, and so it may use all the time.
+            let stop = if newest.saturating_add(1) < ceiling { allowance.scan_until } else { allowance.deadline };
             if best.dropped.is_some_and(|dropped| newest < dropped.unix_ns) {
                 break;
-            } else if newest.saturating_add(1) < ceiling && Instant::now() > deadline {
-                unscanned = Some(Key { unix_ns: newest + 1, trace: TraceId::default() });
+            } else if Instant::now() > stop {
+                let reached = Key { unix_ns: newest.saturating_add(1), trace: TraceId::default() };
+                unscanned = Some(seek.below.map_or(reached, |below| below.min(reached)));
                 break;
             }
-            let scanned = segment.scan(&seek.hashes, &mut buffers, |row, met| best.offer(row, met));
+            let scanned = allowance.scan(|| segment.scan(&seek.hashes, &mut buffers, |row, met| best.offer(row, met)));
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
         // Revisions of one trace share a key, and a key's latest revisions are the ones kept. Only one that was

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::index::View;
 use super::query::all_of;
+use super::scheduler::Allowance;
 use super::segment::Row;
-use super::shard::{Candidate, SCAN_LIMIT, Unreadable};
+use super::shard::{Candidate, Unreadable};
 use super::timeline::{Buckets, Timeline, covering};
 use super::{Bounds, Terms, open};
 use crate::reader::Reader;
@@ -83,7 +84,8 @@ pub(super) struct Tallies {
     pub range_unix_ns: Option<RangeInclusive<u64>>,
     /// Of the traces counted, those that passed the index's filters and were not read to make sure.
     pub unconfirmed: u64,
-    pub truncated: bool,
+    /// Set if time ran out: traces from before this time may be uncounted.
+    pub searched_back_to_unix_ns: Option<u64>,
 }
 
 impl Tallies {
@@ -102,7 +104,7 @@ impl Tallies {
     pub fn absorb(&mut self, other: Self) {
         self.range_unix_ns = self.range_unix_ns.take().into_iter().chain(other.range_unix_ns).reduce(covering);
         self.unconfirmed += other.unconfirmed;
-        self.truncated |= other.truncated;
+        self.searched_back_to_unix_ns = self.searched_back_to_unix_ns.max(other.searched_back_to_unix_ns);
         for (kind, tally) in other.kinds {
             self.kinds.entry(kind).and_modify(|sum| sum.absorb(&tally)).or_insert(tally);
         }
@@ -115,12 +117,12 @@ pub(super) struct Census {
     timeline: Timeline,
     /// The rows whose filters may meet the terms, and which are not counted yet.
     held: Vec<Row>,
-    deadline: Instant,
+    allowance: Allowance,
 }
 
 impl View {
-    pub(super) fn census(&self, bounds: &Bounds, terms: &Terms) -> Result<Census, Unreadable> {
-        let (deadline, needed, echoes) = (Instant::now() + SCAN_LIMIT, terms.hashes(), terms.echoes());
+    pub(super) fn census(&self, bounds: &Bounds, terms: &Terms, allowance: &Allowance) -> Result<Census, Unreadable> {
+        let (needed, echoes) = (terms.hashes(), terms.echoes());
         let hashes = [&needed[..], &echoes].concat();
         let sure = (needed.is_empty() || !echoes.is_empty()).then_some(all_of(hashes.len()));
         let needed = all_of(needed.len());
@@ -153,15 +155,15 @@ impl View {
             }
         };
         self.draft.scan(&hashes, &mut count);
-        let (mut buffers, mut truncated) = (Default::default(), false);
-        for segment in self.overlapping(bounds).rev() {
-            truncated = Instant::now() > deadline;
-            if truncated {
-                break;
-            }
-            segment.scan(&hashes, &mut buffers, &mut count).map_err(|error| Unreadable(segment.clone(), error))?;
+        let (mut buffers, mut segments) = (Default::default(), self.overlapping(bounds).rev());
+        while Instant::now() < allowance.scan_until
+            && let Some(segment) = segments.next()
+        {
+            let scanned = allowance.scan(|| segment.scan(&hashes, &mut buffers, &mut count));
+            scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
-        Ok(Census { tallies: Tallies { truncated, ..tallies }, timeline, held, deadline })
+        tallies.searched_back_to_unix_ns = segments.map(|segment| segment.table.times.end().saturating_add(1)).max();
+        Ok(Census { tallies, timeline, held, allowance: allowance.clone() })
     }
 }
 
@@ -175,17 +177,20 @@ impl Census {
         self.held.sort_unstable_by_key(|row| (sizes[&row.outline.kind].ilog2(), row.position));
         let mut read = 0;
         for batch in self.held[..self.held.len().min(MAX_CONFIRMED)].chunks(BATCH) {
-            if read > 0 && Instant::now() > self.deadline {
+            if read > 0 && Instant::now() > self.allowance.scan_until {
                 break;
             }
             let traces: Vec<_> = batch.iter().map(|row| row.trace).collect();
-            let check = async |(row, revisions): (Row, Result<Vec<Revision>, Unavailable>)| {
+            let check = async |row: Row, revisions: Result<Vec<Revision>, Unavailable>| {
                 let Some(opened) = open(reader, row.candidate(), revisions?).await? else { return Ok(None) };
                 Ok::<_, Unavailable>(terms.are_met_by(&opened).await?.then_some(row))
             };
             let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
-            let checked: Vec<Option<Row>> =
-                stream::iter(lookups).map(check).buffer_unordered(READS_AT_ONCE).boxed().try_collect().await?;
+            let checks =
+                stream::iter(lookups).map(|(row, revisions)| self.allowance.scheduler.read(check(row, revisions)));
+            let checked = checks.buffer_unordered(READS_AT_ONCE).boxed().try_collect::<Vec<Option<Row>>>();
+            let Ok(checked) = tokio::time::timeout_at(self.allowance.reply_at().into(), checked).await else { break };
+            let checked = checked?;
             checked.iter().flatten().for_each(|row| self.tallies.add(row, &self.timeline));
             read += batch.len();
         }

@@ -8,4 +8,5 @@ mod memory;
 mod output;
 mod read;
 mod search;
+mod search_limits;
 mod support;

@@ -22,6 +22,12 @@ pub struct State {
     pub lost: BTreeSet<u64>,
     /// The position of a pack whose reads take a while.
     pub slow: u64,
+    /// The positions of packs whose reads never end.
+    pub stuck: BTreeSet<u64>,
+    /// The reads that have begun of such packs.
+    pub stuck_reads: usize,
+    /// The shards that never answer a question.
+    pub silent: BTreeSet<u32>,
     pub lacks_quorum: bool,
     pub is_follower: bool,
     pub forwarded: [u64; SHARDS as usize],
@@ -137,6 +143,10 @@ impl Store for Memory {
 
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
         tokio::task::yield_now().await;
+        if self.state().stuck.contains(&position) {
+            self.state().stuck_reads += 1;
+            return std::future::pending().await;
+        }
         if self.state().slow == position {
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }
@@ -164,6 +174,9 @@ impl Store for Memory {
     }
 
     async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
+        if self.state().silent.contains(&shard) {
+            return std::future::pending().await;
+        }
         let api = self.reach(shard)?.api.clone().unwrap();
         api.answer(shard, question).await
     }

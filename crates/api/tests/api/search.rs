@@ -13,7 +13,7 @@ use crate::memory::SHARDS;
 use crate::output::rich_span;
 use crate::support::*;
 
-fn ids(page: &Value) -> Vec<u64> {
+pub fn ids(page: &Value) -> Vec<u64> {
     items(&page["traces"]).map(|trace| u64::from_str_radix(trace["trace_id"].as_str().unwrap(), 16).unwrap()).collect()
 }
 
@@ -29,7 +29,7 @@ pub async fn all_pages(node: &Node, query: &str) -> Vec<u64> {
 }
 
 /// A trace with `terms` attributes of its own. Many of them fill segments quickly.
-fn tagged(trace: u64, terms: u64) -> Seal {
+pub fn tagged(trace: u64, terms: u64) -> Seal {
     let attributes = (0..terms).map(|term| text("id", &format!("{trace}-{term}"))).collect();
     let (host, service) = (format!("host-{}", trace % 7 + 1), format!("service-{}", trace % 5));
     seal(trace, 0, vec![group(&host, &service, [Span { attributes, ..span(1, 0, &format!("op-{}", trace % 3)) }])])

@@ -36,7 +36,8 @@ impl Node {
     }
 
     pub async fn over(store: Arc<Memory>, dir: Arc<TempDir>, config: Config) -> Self {
-        let (api, stop) = (Api::new(store.clone(), config, dir.path()).unwrap(), CancellationToken::new());
+        let api = Api::new(store.clone(), config, dir.path(), tokio::runtime::Handle::current()).unwrap();
+        let stop = CancellationToken::new();
         store.state().api = Some(api.clone());
         let url = serve(api.router()).await;
         tokio::spawn(api.run(stop.clone()));

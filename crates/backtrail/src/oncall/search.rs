@@ -152,7 +152,7 @@ struct Found {
     timeline: Timeline,
     total: u64,
     unconfirmed: u64,
-    truncated: bool,
+    searched_back_to: Option<String>,
     unreachable_shards: Vec<Unreachable>,
 }
 
@@ -193,8 +193,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if found.unconfirmed > 0 {
         eprintln!("warning: {} traces were counted by the index alone, and a few may not match", found.unconfirmed);
     }
-    if found.truncated {
-        eprintln!("warning: time ran out, and the oldest traces are not counted");
+    if let Some(time) = &found.searched_back_to {
+        eprintln!("warning: time ran out, and traces from before {} may be missing", harmless(time));
     }
     for Unreachable { shard, error } in &found.unreachable_shards {
         eprintln!("warning: the traces of shard {shard} are missing from this answer: {}", harmless(error));

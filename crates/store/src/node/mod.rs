@@ -130,7 +130,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
 
     let layout = context.view.wait_for_layout().await;
     tracing::info!(address = context.address, shards = layout.shards(), "the store node is starting");
-    let api = Api::new(context.clone(), config.api, &config.data_dir.join("search"))?;
+    let searchers = readers::Readers::for_searches()?;
+    let api = Api::new(context.clone(), config.api, &config.data_dir.join("search"), searchers.handle().clone())?;
     api.export_metrics(&node.metrics);
     let http = {
         let _on_their_threads = readers.enter();

@@ -1,0 +1,68 @@
+//! Searches end on time, say how far they got, and leave room for reads.
+
+use futures::future::join_all;
+use serde_json::json;
+
+use crate::search::{all_pages, ids, tagged};
+use crate::support::*;
+
+/// Stores each trace in a pack of its own, and returns their positions.
+fn put_singly(node: &Node, traces: u64) -> Vec<u64> {
+    (1..=traces).map(|trace| node.put(&[tagged(trace, 1)])).collect()
+}
+
+#[tokio::test]
+async fn a_search_that_runs_out_of_time_says_how_far_back_it_got() {
+    let node = Node::start().await;
+    let positions = put_singly(&node, 9);
+    node.store.state().stuck.insert(positions[4]);
+    let (page, jaeger, summaries, nothing) = tokio::join!(
+        node.ok("/api/v1/traces"),
+        node.ok("/jaeger/api/traces?service=gateway"),
+        node.ok("/jaeger/api/v3/trace-summaries"),
+        node.ok("/api/v1/traces?limit=2"),
+    );
+    let reached = "2027-01-15T08:00:00.006000Z";
+    assert_eq!((ids(&page), &page["searched_back_to"]), (vec![9, 8, 7, 6], &json!(reached)));
+    let warning = format!("the search ran out of time and got back only to {reached}: end its range there to go on");
+    assert_eq!(jaeger["data"][0]["spans"][0]["warnings"], json!([warning]));
+    assert_eq!(summaries["warnings"], json!([warning]));
+    assert!(nothing["searched_back_to"].is_null(), "a full page did not run out of time");
+
+    node.store.state().stuck.clear();
+    let rest = node.ok(&format!("/api/v1/traces?page={}", page["next"].as_str().unwrap())).await;
+    assert_eq!((ids(&rest), &rest["searched_back_to"]), (vec![5, 4, 3, 2, 1], &json!(null)));
+}
+
+#[tokio::test]
+async fn a_silent_shard_does_not_cost_the_results_of_the_others() {
+    let node = Node::start().await;
+    put_singly(&node, 30);
+    node.store.state().silent.insert(1);
+    let (page, kinds) = tokio::join!(node.ok("/api/v1/traces"), node.ok("/api/v1/kinds"));
+    let named = json!([{"shard": 1, "error": "it did not answer in time"}]);
+    assert_eq!((&page["unreachable_shards"], &kinds["unreachable_shards"]), (&named, &named));
+    assert!(!ids(&page).is_empty() && kinds["total"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn a_crowd_of_searches_is_bounded_and_reads_go_on() {
+    let node = Node::start().await;
+    let positions = put_singly(&node, 60);
+    assert_eq!(all_pages(&node, "").await.len(), 60);
+    node.store.state().stuck.extend(&positions[1..]);
+
+    // The searches that are admitted never end. They keep their places until their clients leave.
+    let mut crowd = futures::stream::FuturesUnordered::from_iter((0..40).map(|_| node.get("/api/v1/traces")));
+    for _ in 0..32 {
+        let (status, body) = futures::StreamExt::next(&mut crowd).await.unwrap();
+        assert_eq!((status, &body["error"]), (503, &json!("this node is busy with 8 other searches: try again")));
+    }
+    assert!(node.store.state().stuck_reads <= 32);
+    let reads = ["/api/v1/traces/1", "/jaeger/api/traces/1", "/jaeger/api/v3/traces/1"];
+    join_all(reads.map(|path| node.ok(path))).await;
+
+    node.store.state().stuck.clear();
+    drop(crowd);
+    until(async || node.get("/api/v1/traces").await.0 == 200).await;
+}
