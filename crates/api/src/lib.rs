@@ -112,7 +112,8 @@ impl Api {
     /// Indexes, forwards and samples the ledger until `shutdown`.
     pub async fn run(self, shutdown: CancellationToken) {
         let forwarding = OptionFuture::from(self.forwarder.clone().map(|forwarder| forwarder.run(&self)));
-        let work = async { tokio::join!(self.index.follow(), forwarding, fleet::sample_ledger(&self)) };
+        let indexing = self.scheduler.run(search::Indexer::run(self.for_searches()));
+        let work = async { tokio::join!(self.index.follow(), indexing, forwarding, fleet::sample_ledger(&self)) };
         shutdown.run_until_cancelled(work).await;
     }
 

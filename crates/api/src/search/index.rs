@@ -9,17 +9,18 @@ use std::time::Duration;
 use std::{fs, io};
 
 use backtrail_node::throttled;
-use backtrail_pack::{Directory, Entry, Note, Part};
+use backtrail_pack::{Directory, Entry, Note, Outline, Part};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 
+use super::run::{self, Run};
 use super::segment::{Draft, EXTENSION, Row, Segment};
 use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
 use crate::{Commit, Revision, Store, Stored, Unavailable};
 
 const SEGMENT_BYTES: usize = 4 << 20;
-const COMMITS_AT_ONCE: usize = 64;
+pub(super) const COMMITS_AT_ONCE: usize = 64;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
 impl From<io::Error> for Unavailable {
@@ -39,6 +40,8 @@ pub(super) struct View {
     /// In order of position.
     pub segments: Vec<Arc<Segment>>,
     pub draft: Arc<Draft>,
+    /// The term index, which covers some of the segments.
+    pub runs: Vec<Arc<Run>>,
     /// Rows below this position have expired.
     pub oldest_position: u64,
 }
@@ -50,6 +53,7 @@ struct ShardIndex {
     segments: Option<BTreeMap<u64, Arc<Segment>>>,
     /// What follows the last segment.
     draft: Arc<Draft>,
+    runs: Vec<Arc<Run>>,
 }
 
 impl Index {
@@ -61,9 +65,14 @@ impl Index {
         self.shards.lock().expect("no holder panics")
     }
 
+    pub(super) fn dir_of(&self, shard: u32) -> PathBuf {
+        self.dir.join(shard.to_string())
+    }
+
     fn shard(&self, shard: u32) -> Arc<tokio::sync::Mutex<ShardIndex>> {
-        let dir = self.dir.join(shard.to_string());
-        let new = || Arc::new(ShardIndex { shard, dir, segments: None, draft: Arc::default() }.into());
+        let dir = self.dir_of(shard);
+        let new =
+            || Arc::new(ShardIndex { shard, dir, segments: None, draft: Arc::default(), runs: Vec::new() }.into());
         self.shards().entry(shard).or_insert_with(new).clone()
     }
 
@@ -84,6 +93,10 @@ impl Index {
         if let Some(segments) = &mut self.shard(shard).lock().await.segments {
             segments.retain(|_, kept| !Arc::ptr_eq(kept, segment));
         }
+    }
+
+    pub(super) async fn set_runs(&self, shard: u32, runs: Vec<Arc<Run>>) {
+        self.shard(shard).lock().await.runs = runs;
     }
 
     pub async fn follow(&self) {
@@ -111,13 +124,15 @@ impl ShardIndex {
             Some(segments) => segments,
             None => {
                 let dir = self.dir.clone();
-                let segments = blocking(move || load(&dir)).await?;
+                let segments;
+                (segments, self.runs) = blocking(move || io::Result::Ok((load(&dir)?, load_runs(&dir)?))).await?;
                 self.draft = Draft::after(segments.values().last().map_or(0, |last| last.table.through)).into();
                 segments
             }
         };
         let result = self.extend(store, &mut segments, oldest_position).await;
-        let view = View { segments: segments.values().cloned().collect(), draft: self.draft.clone(), oldest_position };
+        let (draft, runs) = (self.draft.clone(), self.runs.clone());
+        let view = View { segments: segments.values().cloned().collect(), draft, runs, oldest_position };
         self.segments = Some(segments);
         result.map(|()| view)
     }
@@ -151,14 +166,31 @@ impl ShardIndex {
     }
 }
 
-/// The segments in a folder. Files that are damaged, or in another format, or overlap an earlier one are removed.
-fn load(dir: &Path) -> io::Result<BTreeMap<u64, Arc<Segment>>> {
+/// The folder's files of one kind, in order of name.
+fn files(dir: &Path, wanted: &str) -> io::Result<Vec<PathBuf>> {
     fs::create_dir_all(dir)?;
     let mut paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == wanted));
     paths.sort();
+    Ok(paths)
+}
+
+/// The runs in a folder. Files that are damaged or in another format are removed.
+fn load_runs(dir: &Path) -> io::Result<Vec<Arc<Run>>> {
+    let mut runs = Vec::new();
+    for path in files(dir, run::EXTENSION)? {
+        match Run::open(path.clone()) {
+            Ok(run) => runs.push(run.into()),
+            Err(_) => fs::remove_file(path)?,
+        }
+    }
+    Ok(runs)
+}
+
+/// The segments in a folder. Files that are damaged, or in another format, or overlap an earlier one are removed.
+fn load(dir: &Path) -> io::Result<BTreeMap<u64, Arc<Segment>>> {
     let (mut segments, mut covered) = (BTreeMap::new(), 0);
-    for path in paths {
+    for path in files(dir, EXTENSION)? {
         match Segment::open(path.clone()) {
             Ok(segment) if segment.table.after >= covered => {
                 covered = segment.table.through;
@@ -205,9 +237,8 @@ async fn add(store: &dyn Store, shard: u32, commit: &Commit, draft: &mut Arc<Dra
     let seals = commit.seals()?;
     let mut rows = Vec::with_capacity(seals.len());
     for (entry, revision) in &seals {
-        let note = Note::parse(entry.location.note.of(&commit.head)?)?;
-        let outline = note.outline.ok_or_else(|| Unavailable("a seal has no outline".into()))?;
-        rows.push((Row { trace: entry.trace, position: commit.position, revision: *revision, outline }, note.filter));
+        let (outline, filter) = commit.note(entry)?;
+        rows.push((Row { trace: entry.trace, position: commit.position, revision: *revision, outline }, filter));
     }
     let has_more = |entry: &Entry| entry.part != Part::Seal { base: 0, chunks: 0 };
     let compound: Vec<(Entry, u32)> = seals.iter().copied().filter(|(entry, _)| has_more(entry)).collect();
@@ -246,6 +277,12 @@ async fn earlier_filters(
 }
 
 impl Commit {
+    /// The outline and filter of one of its seals.
+    pub(super) fn note(&self, seal: &Entry) -> Result<(Outline, &[u8]), Unavailable> {
+        let Note { outline, filter } = Note::parse(seal.location.note.of(&self.head)?)?;
+        Ok((outline.ok_or_else(|| Unavailable("a seal has no outline".into()))?, filter))
+    }
+
     /// The seals that became revisions here, each with its revision's number.
     pub(crate) fn seals(&self) -> Result<Vec<(Entry, u32)>, Unavailable> {
         let directory = Directory::parse(&self.head)?;

@@ -2,13 +2,19 @@
 //!
 //! Each shard's index names candidates, newest first. The node that was asked merges them and reads each one to
 //! confirm it, so a filter's false positive costs a read and is never a result.
+//!
+//! A shard's index has two levels. [`segment`]s hold a row and filters for each trace. The term index, made of [`run`]s,
+//! says which segments are worth scanning.
 
 mod index;
+mod indexer;
 mod kinds;
 mod query;
+mod run;
 mod scheduler;
 mod segment;
 mod shard;
+mod skip;
 mod tally;
 mod timeline;
 
@@ -22,6 +28,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 pub(crate) use index::Index;
+pub(crate) use indexer::Indexer;
 pub(crate) use kinds::kinds;
 pub(crate) use query::{Bounds, Terms};
 pub(crate) use scheduler::{Scheduler, on_search_threads};

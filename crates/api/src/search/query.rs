@@ -7,6 +7,7 @@ use backtrail_pack::term::{self, Term};
 use backtrail_pack::{Outline, Verdict};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Unavailable;
 use crate::error::Failure;
@@ -48,6 +49,14 @@ impl Bounds {
         })
     }
 
+    /// Conditions that the [`outline_hashes`] of every admitted outline meet.
+    pub(super) fn hashes(&self) -> Hashes {
+        let shortest = self.duration_ns.start().checked_ilog2().map(Facet::Lasting);
+        let facets =
+            [self.kind.map(Facet::Kind), shortest, self.class.map(Facet::Class), self.verdict.map(Facet::Verdict)];
+        facets.into_iter().flatten().map(|facet| vec![facet.hash()]).collect()
+    }
+
     #[inline]
     pub fn admit(&self, outline: &Outline) -> bool {
         outline.start_unix_ns <= *self.active_unix_ns.end()
@@ -57,6 +66,35 @@ impl Bounds {
             && self.verdict.is_none_or(|verdict| verdict == outline.verdict)
             && self.kind.is_none_or(|kind| kind == outline.kind)
     }
+}
+
+/// What the term index holds of an outline.
+#[derive(Clone, Copy)]
+enum Facet {
+    Kind(u64),
+    Class(Class),
+    Verdict(Verdict),
+    /// The duration is at least two to this power, in nanoseconds.
+    Lasting(u32),
+}
+
+impl Facet {
+    /// Part of the term index's format. The seeds differ from those of [`Term::hash`].
+    fn hash(self) -> u64 {
+        let (seed, value) = match self {
+            Self::Kind(kind) => (1000, kind),
+            Self::Class(class) => (1001, class as u64),
+            Self::Verdict(verdict) => (1002, verdict as u64),
+            Self::Lasting(power) => (1003, power.into()),
+        };
+        xxh3_64_with_seed(&value.to_le_bytes(), seed)
+    }
+}
+
+pub(super) fn outline_hashes(outline: &Outline) -> impl Iterator<Item = u64> {
+    let lasting = (0..u64::BITS - outline.duration_ns.leading_zeros()).map(Facet::Lasting);
+    let facets = [Facet::Kind(outline.kind), Facet::Class(outline.class), Facet::Verdict(outline.verdict)];
+    facets.into_iter().chain(lasting).map(Facet::hash)
 }
 
 /// The conditions that need a revision's spans.

@@ -27,9 +27,12 @@ use super::timeline::covering;
 
 const MAGIC: [u8; 4] = *b"BTS\x04";
 const PREFIX_LEN: u64 = 8;
-const CHECKSUM_LEN: usize = 8;
+pub(super) const CHECKSUM_LEN: usize = 8;
 const ROW_LEN: usize = 64;
 pub(super) const EXTENSION: &str = "segment";
+
+/// The commits that a segment covers: those after the first position, up to the second.
+pub(super) type Commits = (u64, u64);
 
 /// One revision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,7 +176,7 @@ impl Filters {
     }
 }
 
-fn append_part(out: &mut Vec<u8>, pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+pub(super) fn append_part(out: &mut Vec<u8>, pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) {
     let start = out.len();
     pieces.into_iter().for_each(|piece| out.extend_from_slice(piece.as_ref()));
     out.extend_from_slice(&xxh3_64(&out[start..]).to_le_bytes());
@@ -213,6 +216,10 @@ impl Segment {
         Ok(Self { path, table, rows_offset: offset })
     }
 
+    pub fn commits(&self) -> Commits {
+        (self.table.after, self.table.through)
+    }
+
     /// As [`Draft::scan`]. `buffers` is scratch space.
     pub fn scan(&self, hashes: &Hashes, buffers: &mut [Vec<u8>; 3], each: impl FnMut(Row, u32)) -> io::Result<()> {
         let [rows, owners, column] = buffers;
@@ -239,7 +246,12 @@ impl Segment {
 }
 
 /// Reads and checks the part at `offset`, and moves `offset` past it.
-fn read_part<'a>(file: &File, offset: &mut u64, len: usize, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+pub(super) fn read_part<'a>(
+    file: &File,
+    offset: &mut u64,
+    len: usize,
+    buffer: &'a mut Vec<u8>,
+) -> io::Result<&'a [u8]> {
     if buffer.len() < len + CHECKSUM_LEN {
         buffer.resize(len + CHECKSUM_LEN, 0);
     }

@@ -15,6 +15,7 @@ use super::index::{Index, View};
 use super::query::{Bounds, Hashes, Terms, all_of};
 use super::scheduler::{Allowance, Scheduler};
 use super::segment::{Row, Segment};
+use super::skip::Skipper;
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
@@ -192,6 +193,8 @@ impl View {
         segments.retain(|segment| *segment.table.times.start() <= ceiling);
         segments.sort_unstable_by_key(|segment| Reverse(*segment.table.times.end()));
         let (mut buffers, mut unscanned) = (Default::default(), None);
+        let conditions = [seek.hashes.clone(), seek.bounds.hashes()].concat();
+        let mut skipper = Skipper::new(&self.runs, &conditions, allowance);
         for segment in segments {
             let newest = *segment.table.times.end();
             // Until the scan has passed the ceiling it has nothing to show, and so it may use all the time.
@@ -202,6 +205,8 @@ impl View {
                 let reached = Key { unix_ns: newest.saturating_add(1), trace: TraceId::default() };
                 unscanned = Some(seek.below.map_or(reached, |below| below.min(reached)));
                 break;
+            } else if skipper.skips(segment) {
+                continue;
             }
             let scanned = allowance.scan(|| segment.scan(&seek.hashes, &mut buffers, |row, met| best.offer(row, met)));
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;

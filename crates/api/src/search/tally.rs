@@ -13,6 +13,7 @@ use super::query::all_of;
 use super::scheduler::Allowance;
 use super::segment::Row;
 use super::shard::{Candidate, Unreadable};
+use super::skip::Skipper;
 use super::timeline::{Buckets, Timeline, covering};
 use super::{Bounds, Terms, open};
 use crate::reader::Reader;
@@ -125,6 +126,9 @@ impl View {
         let (needed, echoes) = (terms.hashes(), terms.echoes());
         let hashes = [&needed[..], &echoes].concat();
         let sure = (needed.is_empty() || !echoes.is_empty()).then_some(all_of(hashes.len()));
+        // A revision's segment is listed under the terms of the earlier ones too, so skipping never hides that a counted
+        // revision was replaced. That is not so of outlines, and the bounds therefore skip nothing.
+        let mut skipper = Skipper::new(&self.runs, &needed, allowance);
         let needed = all_of(needed.len());
         let times = self.overlapping(bounds).map(|segment| segment.table.times.clone()).chain(self.draft.times());
         let within_bounds =
@@ -159,6 +163,9 @@ impl View {
         while Instant::now() < allowance.scan_until
             && let Some(segment) = segments.next()
         {
+            if skipper.skips(segment) {
+                continue;
+            }
             let scanned = allowance.scan(|| segment.scan(&hashes, &mut buffers, &mut count));
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }

@@ -10,3 +10,4 @@ mod read;
 mod search;
 mod search_limits;
 mod support;
+mod term_index;

@@ -28,10 +28,13 @@ pub struct State {
     pub stuck_reads: usize,
     /// The shards that never answer a question.
     pub silent: BTreeSet<u32>,
+    /// How far the clock is past the time of the first commit.
+    pub elapsed_us: u64,
     pub lacks_quorum: bool,
     pub is_follower: bool,
     pub forwarded: [u64; SHARDS as usize],
     pub commits_read: usize,
+    pub replicas_listed: usize,
     pub bytes_read: usize,
     position: u64,
     oldest_position: u64,
@@ -104,7 +107,7 @@ impl State {
 #[async_trait]
 impl Store for Memory {
     fn now_unix_us(&self) -> u64 {
-        std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+        1_800_000_000_000_000 + self.state().elapsed_us
     }
 
     fn shards(&self) -> u32 {
@@ -157,7 +160,8 @@ impl Store for Memory {
     }
 
     fn replicas(&self) -> Vec<Replica> {
-        let state = self.state();
+        let mut state = self.state();
+        state.replicas_listed += 1;
         let (leads, oldest_position) = (!state.is_follower, state.oldest_position);
         (0..)
             .zip(state.forwarded)

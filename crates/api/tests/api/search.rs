@@ -173,12 +173,18 @@ async fn kinds_count_traces_and_lead_to_them() {
     assert_eq!(all_pages(&node, &format!("kind={}", kinds["kinds"][1]["kind"].as_str().unwrap())).await, [30, 20, 10]);
 }
 
-fn segments(node: &Node) -> Vec<PathBuf> {
+/// The index's files that have this extension.
+pub fn files(node: &Node, extension: &str) -> Vec<PathBuf> {
     let shards = std::fs::read_dir(node.dir.path()).unwrap();
     let mut paths: Vec<_> =
         shards.flat_map(|shard| shard.unwrap().path().read_dir().unwrap()).map(|f| f.unwrap().path()).collect();
+    paths.retain(|path| path.extension().unwrap() == extension);
     paths.sort();
     paths
+}
+
+fn segments(node: &Node) -> Vec<PathBuf> {
+    files(node, "segment")
 }
 
 #[tokio::test]

@@ -1,0 +1,196 @@
+//! Building the term index: a [`Run`] for each segment, and merges that keep the runs few.
+//!
+//! A filter cannot give back its terms, so the indexer reads each trace again. It is one task on the searches' threads,
+//! and so takes at most one core, at the node's lowest priority.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backtrail_model::TraceId;
+use backtrail_node::throttled;
+use backtrail_pack::term::{self, Term};
+use backtrail_pack::{Content, Part};
+use foldhash::{HashMap, HashSet};
+
+use super::index::{COMMITS_AT_ONCE, View};
+use super::query::outline_hashes;
+use super::run::Run;
+use super::segment::Commits;
+use crate::reader::{blocking, offload};
+use crate::{Api, Commit, Revision, Stored, Unavailable};
+
+/// A segment is indexed once its last commit is this old, so that a storm is stored first and indexed afterwards.
+/// Until then it is scanned, and is likely to be in the page cache.
+const DELAY_US: u64 = 120_000_000;
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A segment that could not be indexed waits this long, so that it does not hold up the later ones.
+const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+const RUNS_PER_MERGE: usize = 8;
+/// A merge's result is at least this many times its largest input, so that a posting is rewritten only a few times. The
+/// shard is at least this many times the result, which bounds the expired postings that a run keeps on the disk.
+const GROWTH: usize = 4;
+
+pub(crate) struct Indexer {
+    api: Api,
+    /// When each shard's segments last failed.
+    failures: HashMap<(u32, Commits), Instant>,
+}
+
+impl Indexer {
+    pub async fn run(api: Api) {
+        let mut indexer = Self { api, failures: HashMap::default() };
+        loop {
+            indexer.failures.retain(|_, failed| failed.elapsed() < RETRY_INTERVAL);
+            let mut is_busy = false;
+            for shard in indexer.api.store.replicas().iter().map(|replica| replica.shard) {
+                match indexer.step(shard).await {
+                    Ok(has_worked) => is_busy |= has_worked,
+                    Err(error) => throttled!(warn, shard, %error, "the term index is behind"),
+                }
+            }
+            if !is_busy {
+                tokio::time::sleep(IDLE_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Writes one run, if the shard needs any. True if it did.
+    async fn step(&mut self, shard: u32) -> Result<bool, Unavailable> {
+        let index = self.api.index.clone();
+        let View { segments, mut runs, .. } = index.view(shard).await?;
+        let mut unindexed: HashSet<Commits> = segments.iter().map(|segment| segment.commits()).collect();
+        retire_useless(&mut runs, &mut unindexed);
+        index.set_runs(shard, runs.clone()).await;
+
+        let has_failed = |commits: Commits| self.failures.contains_key(&(shard, commits));
+        let sizes: Vec<usize> = runs.iter().map(|run| run.segments().len()).collect();
+        let merge = next_merge(&sizes, segments.len()).map(|places| runs[places].to_vec());
+        let mut waiting = segments.iter().map(|segment| segment.commits());
+        let next = waiting.find(|commits| unindexed.contains(commits) && !has_failed(*commits));
+        let dir = index.dir_of(shard);
+        let (first, written) = match (merge.filter(|inputs| !has_failed(inputs[0].segments()[0])), next) {
+            (Some(inputs), _) => {
+                (inputs[0].segments()[0], blocking(move || Run::merge(&dir, &inputs)).await.map_err(Unavailable::from))
+            }
+            (None, Some(commits)) if self.is_due(shard, commits).await? => {
+                let written = async {
+                    let hashes = self.terms(shard, commits).await?;
+                    Ok(blocking(move || Run::of_segment(&dir, commits, hashes)).await?)
+                };
+                (commits, written.await)
+            }
+            _ => return Ok(false),
+        };
+        // The next step retires a merge's inputs, as it would after a restart.
+        runs.push(written.inspect_err(|_| _ = self.failures.insert((shard, first), Instant::now()))?.into());
+        index.set_runs(shard, runs).await;
+        Ok(true)
+    }
+
+    async fn is_due(&self, shard: u32, (_, through): Commits) -> Result<bool, Unavailable> {
+        let last = self.api.store.commits(shard, through - 1, 1).await?.pop();
+        Ok(last.is_some_and(|last| last.committed_unix_us.saturating_add(DELAY_US) <= self.api.store.now_unix_us()))
+    }
+
+    /// The hashes of the terms and outlines of a segment's rows.
+    async fn terms(&self, shard: u32, (mut after, through): Commits) -> Result<HashSet<u64>, Unavailable> {
+        let (reader, mut hashes, mut read) = (self.api.reader(), HashSet::default(), HashSet::default());
+        while after < through {
+            let commits = self.api.store.commits(shard, after, COMMITS_AT_ONCE).await?;
+            after =
+                commits.last().ok_or_else(|| Unavailable("the replica is behind its search index".into()))?.position;
+            for commit in commits.iter().filter(|commit| commit.position <= through) {
+                for (trace, entry) in self.entries(shard, commit, &mut hashes).await? {
+                    if read.insert((entry.position, entry.location.note)) {
+                        let content = reader.content(trace, entry).await?;
+                        hashes = offload(content.size(), move || with_terms_of(&content, hashes)).await;
+                    }
+                }
+            }
+        }
+        Ok(hashes)
+    }
+
+    /// The entries of the revisions that a commit made. As with a row's filters, these include the entries of the
+    /// trace's earlier revisions. Adds the hashes of the revisions' outlines.
+    async fn entries(
+        &self,
+        shard: u32,
+        commit: &Commit,
+        hashes: &mut HashSet<u64>,
+    ) -> Result<Vec<(TraceId, Stored)>, Unavailable> {
+        let (mut entries, mut traces, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
+        for (entry, number) in commit.seals()? {
+            hashes.extend(outline_hashes(&commit.note(&entry)?.0));
+            entries.push((entry.trace, Stored { position: commit.position, location: entry.location }));
+            if entry.part != (Part::Seal { base: 0, chunks: 0 }) {
+                traces.push(entry.trace);
+                numbers.push(number as usize);
+            }
+        }
+        if !traces.is_empty() {
+            let histories = self.api.store.current_revisions(shard, &traces).await?;
+            for ((trace, number), revisions) in traces.into_iter().zip(numbers).zip(histories) {
+                // A current replica lacks a revision only if it has expired.
+                let revisions = revisions.get(..number).unwrap_or_default();
+                entries.extend(Revision::entries_before_last(revisions).map(|entry| (trace, entry)));
+            }
+        }
+        Ok(entries)
+    }
+}
+
+fn with_terms_of(content: &Content, mut hashes: HashSet<u64>) -> HashSet<u64> {
+    let mut add = |term: Term<'_>| _ = hashes.insert(term.hash());
+    content.spans.iter().for_each(|group| term::of_group(group, &mut add));
+    content.evidence.iter().for_each(|seal| term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut add));
+    hashes
+}
+
+/// Drops the runs that are damaged, and those whose segments are all gone or in larger runs. Takes the others' segments
+/// out of `unindexed`, and leaves those runs in order of position.
+fn retire_useless(runs: &mut Vec<Arc<Run>>, unindexed: &mut HashSet<Commits>) {
+    runs.sort_by_key(|run| Reverse(run.segments().len()));
+    for run in runs.iter().filter(|run| !run.is_retired()) {
+        if run.segments().iter().filter(|&segment| unindexed.remove(segment)).count() == 0 {
+            run.retire();
+        }
+    }
+    runs.retain(|run| !run.is_retired());
+    runs.sort_by_key(|run| run.segments()[0]);
+}
+
+/// The places of the neighbouring runs to merge next, given the segments in each run and in the shard.
+fn next_merge(sizes: &[usize], segments: usize) -> Option<Range<usize>> {
+    let worthwhile = sizes.windows(RUNS_PER_MERGE).enumerate().filter_map(|(first, sizes)| {
+        let merged: usize = sizes.iter().sum();
+        (sizes.iter().all(|size| size * GROWTH <= merged) && merged * GROWTH <= segments).then_some((merged, first))
+    });
+    worthwhile.min().map(|(_, first)| first..first + RUNS_PER_MERGE)
+}
+
+#[test]
+fn a_shard_of_any_size_keeps_few_runs_and_rewrites_each_posting_a_few_times() {
+    for retained in [100, 3000, 72_000] {
+        let (mut sizes, mut indexed, mut rewritten, mut most_runs) = (Vec::new(), 0, 0, 0);
+        for _ in 0..2 * retained {
+            sizes.push(1);
+            indexed += 1;
+            while let Some(places) = next_merge(&sizes, indexed.min(retained)) {
+                let merged: usize = sizes[places.clone()].iter().sum();
+                sizes.splice(places, [merged]);
+                rewritten += merged;
+            }
+            if indexed - sizes[0] >= retained {
+                indexed -= sizes.remove(0);
+            }
+            most_runs = most_runs.max(sizes.len());
+        }
+        assert!(
+            most_runs <= 64 && rewritten <= 6 * 2 * retained,
+            "{retained}: {most_runs} runs, {rewritten} rewritten"
+        );
+    }
+}

@@ -1,0 +1,107 @@
+//! The term index lets a search skip segments, and never changes its answer.
+
+use std::fs;
+
+use backtrail_api::Config;
+use backtrail_model::{GapReason, Seal, TraceId};
+use opentelemetry_proto::tonic::trace::v1::Span;
+
+use crate::memory::SHARDS;
+use crate::search::{all_pages, files, tagged};
+use crate::support::*;
+
+const HOUR_US: u64 = 3_600_000_000;
+
+/// Trace IDs of one shard.
+fn traces() -> impl Iterator<Item = u64> {
+    (1..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0)
+}
+
+/// Fills a segment. Each revision repeats its trace's filter, so that takes few spans.
+fn fill_segment(node: &Node, trace: u64) -> u64 {
+    node.put(&[tagged(trace, 10_000)]);
+    node.put(&(1..200).map(|base| seal(trace, base, Vec::new())).collect::<Vec<_>>())
+}
+
+/// Lets the delay pass, and waits for a run for each of so many segments. Shards this small are not merged.
+async fn index(node: &Node, segments: usize) {
+    node.store.state().elapsed_us = HOUR_US;
+    until(async || files(node, "run").len() == segments).await;
+    // The last run is in use once the indexer has looked for more work.
+    let read = node.store.state().replicas_listed;
+    until(async || node.store.state().replicas_listed > read + 4 * SHARDS as usize).await;
+}
+
+/// The traces found, and the segments that were scanned. A scan makes a missing segment again, which gives it away.
+async fn scanned(node: &Node, query: &str, away: &[usize]) -> (Vec<u64>, usize) {
+    let all = files(node, "segment");
+    let saved: Vec<_> = away.iter().map(|&place| (&all[place], fs::read(&all[place]).unwrap())).collect();
+    saved.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    let found = all_pages(node, query).await;
+    let remade = saved.iter().filter(|(path, _)| path.exists()).count();
+    saved.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    (found, remade)
+}
+
+#[tokio::test]
+async fn a_search_scans_only_the_segments_that_hold_its_terms() {
+    let (mut node, traces) = (Node::start().await, traces().take(5).collect::<Vec<_>>());
+    let mut rare = Seal { gaps: vec![gap("gone", GapReason::Crashed, 0)], ..tagged(traces[4], 1) };
+    rare.headline.duration_ns = 9_000_000_000;
+    node.put(&[rare]);
+    let positions: Vec<u64> = traces[..4].iter().map(|&trace| fill_segment(&node, trace)).collect();
+    let wanted = format!("attribute=id={}-77", traces[0]);
+    until(async || files(&node, "segment").len() == 3).await;
+    assert_eq!(scanned(&node, &wanted, &[1, 2]).await, (vec![traces[0]], 2));
+    assert!(files(&node, "run").is_empty(), "new segments are left for later");
+
+    index(&node, 3).await;
+    node = node.restart(Config::default()).await;
+    assert_eq!(all_pages(&node, "").await.len(), 5);
+    assert_eq!(scanned(&node, &wanted, &[1, 2]).await, (vec![traces[0]], 0));
+    for query in ["host=gone", "verdict=partial", "min_duration=9s", "service=gateway&min_duration=1s&class=error"] {
+        assert_eq!(scanned(&node, query, &[1, 2]).await, (vec![traces[4]], 0), "{query}");
+    }
+    assert_eq!(node.ok(&format!("/api/v1/kinds?{wanted}")).await["total"], 1);
+
+    let damaged = files(&node, "run");
+    for path in &damaged {
+        fs::write(path, vec![0; fs::metadata(path).unwrap().len() as usize]).unwrap();
+    }
+    assert_eq!(all_pages(&node, &wanted).await, [traces[0]]);
+    until(async || damaged.iter().all(|path| !path.exists())).await;
+    index(&node, 3).await;
+    assert_eq!(scanned(&node, &wanted, &[1, 2]).await, (vec![traces[0]], 0));
+
+    node.store.expire_through(positions[1]);
+    until(async || files(&node, "run").len() == 1).await;
+}
+
+#[tokio::test]
+async fn a_revision_is_indexed_under_the_terms_of_its_chunks_and_earlier_revisions() {
+    let (node, traces) = (Node::start().await, traces().take(4).collect::<Vec<_>>());
+    let part = |value: &str| group("h", "s", [Span { attributes: vec![text("part", value)], ..span(1, 0, value) }]);
+    let first = Seal { gaps: vec![gap("slowpoke", GapReason::Running, 0)], ..seal(traces[0], 0, vec![part("seal")]) };
+    let chunk = node.put_chunked(first, [part("chunk")])[0];
+    fill_segment(&node, traces[1]);
+    node.put(&[seal(traces[0], 1, vec![part("late")])]);
+    traces[2..].iter().for_each(|&trace| _ = fill_segment(&node, trace));
+    node.put(&[seal(traces[3], 200, Vec::new())]);
+    let check = async |node: &Node| {
+        let all_parts = "attribute=part=chunk&attribute=part=seal&attribute=part=late";
+        assert_eq!(all_pages(node, all_parts).await, [traces[0]]);
+        for (query, count) in [(all_parts, 1), ("service=s", 1), ("host=slowpoke", 0), ("verdict=partial", 0)] {
+            assert_eq!(node.ok(&format!("/api/v1/kinds?{query}")).await["total"], count, "{query}");
+        }
+    };
+
+    // The two segments that need a lost pack stay unindexed, and do not hold up the third.
+    node.store.state().lost.insert(chunk);
+    index(&node, 1).await;
+    node.store.state().lost.clear();
+    check(&node).await;
+
+    let node = node.restart(Config::default()).await;
+    index(&node, 3).await;
+    check(&node).await;
+}
