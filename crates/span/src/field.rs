@@ -174,7 +174,19 @@ fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
         _ => return None,
     };
     *bytes = rest;
-    Some((tag, if tag::has_length(tag) { take_sized(bytes)? } else { take_number(tag, bytes)? }))
+    Some((tag, take_content(tag, bytes)?))
+}
+
+/// The content of a span's first name field.
+#[inline(always)]
+pub fn find_name(mut span: &[u8]) -> Option<&[u8]> {
+    std::iter::from_fn(|| take_field(&mut span)).find_map(|(tag, content)| (tag == tag::NAME).then_some(content))
+}
+
+/// Takes what follows a field's tag, and returns it without any length.
+#[inline(always)]
+pub fn take_content<'a>(tag: u8, bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    if tag::has_length(tag) { take_sized(bytes) } else { take_number(tag, bytes) }
 }
 
 /// Takes the content of a field that has no length.
@@ -187,4 +199,23 @@ pub fn take_number<'a>(tag: u8, bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
         _ => return None,
     };
     bytes.split_off(..len)
+}
+
+/// Compares text as short as keys are by its two ends, which is quicker than calling `memcmp`.
+#[inline(always)]
+pub fn same(one: &[u8], other: &[u8]) -> bool {
+    #[inline(always)]
+    fn ends<const N: usize>(one: &[u8], other: &[u8]) -> bool {
+        (one.first_chunk::<N>() == other.first_chunk()) & (one.last_chunk::<N>() == other.last_chunk())
+    }
+    one.len() == other.len()
+        && match one.len() {
+            0 => true,
+            1 => one[0] == other[0],
+            len @ 2..4 => (one[0] == other[0]) & (one[len / 2] == other[len / 2]) & (one[len - 1] == other[len - 1]),
+            4..8 => ends::<4>(one, other),
+            8..=16 => ends::<8>(one, other),
+            17..=32 => ends::<16>(one, other),
+            _ => one == other,
+        }
 }

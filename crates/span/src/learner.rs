@@ -6,19 +6,21 @@ use std::sync::Arc;
 use backtrail_model::record::Malformed;
 use foldhash::fast::FixedState;
 
-use crate::field::{Scanned, hash};
+use crate::field::{Scanned, find_name, hash, same};
+use crate::pattern::Choices;
 use crate::shape::Shape;
 use crate::template::Template;
 
 /// A shape or template is made for the span that is the third to need it.
 const SIGHTINGS_NEEDED: u16 = 3;
 const SIGHTING_SLOTS: usize = 1 << 13;
+const GUESS_SLOTS: usize = 1 << 9;
 /// Shapes are swept after this many spans.
 const SWEEP_SPANS: u32 = 1 << 16;
 /// A shape is learnt afresh after this many spans, so that a spell of odd ones does not mark it for ever.
 const SHAPE_LIFE_SPANS: u32 = 1 << 20;
 
-type Map<V> = HashMap<u64, V, FixedState>;
+pub(crate) type Map<V> = HashMap<u64, V, FixedState>;
 
 #[derive(Debug)]
 struct Held {
@@ -33,6 +35,8 @@ pub struct Learner {
     table: Table,
     shapes: Map<Shape>,
     shape_bytes: usize,
+    /// By a hash of a name: the keys of the last two shapes that had it.
+    guesses: Box<[[u64; 2]; GUESS_SLOTS]>,
     sightings: Sightings,
     spans: u32,
 }
@@ -41,8 +45,6 @@ pub struct Learner {
 struct Table {
     held: Vec<Option<Held>>,
     by_id: Map<u16>,
-    /// By [`Shape::choice`]. It is only a cache: each span is compared with the template that it finds here.
-    by_choice: Map<u16>,
     bytes: usize,
     budget: usize,
     now: u64,
@@ -66,11 +68,12 @@ impl Sightings {
 impl Learner {
     /// Its templates take at most `budget_bytes` of memory, and what it knows of shapes as much again.
     pub fn new(budget_bytes: usize) -> Self {
-        let (by_id, by_choice, changed) = Default::default();
+        let (by_id, changed) = Default::default();
         Self {
-            table: Table { held: vec![None], by_id, by_choice, bytes: 0, budget: budget_bytes, now: 0, changed },
+            table: Table { held: vec![None], by_id, bytes: 0, budget: budget_bytes, now: 0, changed },
             shapes: Map::default(),
             shape_bytes: 0,
+            guesses: Box::new([[0; 2]; _]),
             sightings: Sightings(Box::new([0; _])),
             spans: 0,
         }
@@ -88,30 +91,40 @@ impl Learner {
     /// Appends the values of an OTLP `Span`, and returns the number of their template. For a span that fits no
     /// template it appends nothing.
     pub fn encode(&mut self, span: &[u8], values: &mut Vec<u8>) -> Option<u16> {
-        let mut scanned = Scanned::default();
-        scanned.scan(span)?;
         self.spans = self.spans.wrapping_add(1);
         if self.spans.is_multiple_of(SWEEP_SPANS) {
             self.sweep_shapes();
         }
-        let named = hash(scanned.layout, scanned.name);
-        let shape = match self.shapes.get_mut(&named) {
-            Some(shape) => shape,
-            None => {
-                let key = self.find_shape(named, &scanned)?;
-                self.shapes.get_mut(&key)?
+        let (slot, before) = (hash(0, find_name(span).unwrap_or_default()) as usize % GUESS_SLOTS, values.len());
+        for key in self.guesses[slot] {
+            let number = self.shapes.get_mut(&key).and_then(|shape| self.table.encode_quickly(shape, span, values));
+            if number.is_some() {
+                return number;
             }
-        };
-        if !shape.take(&scanned.fields) {
-            return None;
+            values.truncate(before);
         }
-        let known = self.table.encode(shape.choice(&scanned.fields), &scanned, values);
+        self.encode_slowly(span, slot, values)
+    }
+
+    #[inline(never)]
+    fn encode_slowly(&mut self, span: &[u8], guess_slot: usize, values: &mut Vec<u8>) -> Option<u16> {
+        let mut scanned = Scanned::default();
+        scanned.scan(span)?;
+        let named = hash(scanned.layout, scanned.name);
+        let key = self.find_shape(named, &scanned)?;
+        // A shape without a name is never guessed, or it would take the spans from which a named one is learnt.
+        let guesses = &mut self.guesses[guess_slot];
+        if key == named && !guesses.contains(&key) {
+            *guesses = [key, guesses[0]];
+        }
+        let shape = self.shapes.get_mut(&key).filter(|shape| shape.suits(&scanned.fields))?;
+        shape.count_span();
+        let known = self.table.encode(shape.templates.get(&shape.choice(&scanned.fields)).copied(), &scanned, values);
         known.or_else(|| learn(shape, &scanned, &mut self.table, &mut self.sightings, values))
     }
 
-    /// The key of the shape for a span whose name has none yet. Spans whose names do not recur share the shape of
+    /// The key of the shape for a span, which is made if it recurs. Spans whose names do not recur share the shape of
     /// their layout, and named shapes leave a quarter of the budget for those.
-    #[inline(never)]
     fn find_shape(&mut self, named: u64, span: &Scanned<'_>) -> Option<u64> {
         let (budget, nameless) = (self.table.budget, hash(!span.layout, &[]));
         for (key, budget) in [(named, budget / 4 * 3), (nameless, budget)] {
@@ -122,7 +135,7 @@ impl Learner {
                 && self.shape_bytes + Shape::weight_of(&span.fields) <= budget
             {
                 let shape = Shape::new(hash(key, &self.spans.to_le_bytes()), &span.fields);
-                self.shape_bytes += shape.weight();
+                self.shape_bytes += shape.weight;
                 self.shapes.insert(key, shape);
                 return Some(key);
             }
@@ -135,7 +148,7 @@ impl Learner {
         let is_crowded = self.shape_bytes > self.table.budget / 2;
         self.shapes
             .retain(|_, shape| (std::mem::take(&mut shape.is_used) || !is_crowded) && shape.spans < SHAPE_LIFE_SPANS);
-        self.shape_bytes = self.shapes.values().map(Shape::weight).sum();
+        self.shape_bytes = self.shapes.values().map(|shape| shape.weight).sum();
     }
 
     /// Sets the time, in any unit, at which the templates of the next spans count as used.
@@ -145,11 +158,18 @@ impl Learner {
 
     /// Frees the numbers and the room of the templates that were last used before `time`.
     pub fn retire(&mut self, time: u64) {
+        let changed = self.table.changed.len();
         for number in (0..=u16::MAX).take(self.table.held.len()) {
             if self.table.held[usize::from(number)].as_ref().is_some_and(|held| held.used_at < time) {
                 self.table.set(number, None);
                 self.table.changed.push(number);
             }
+        }
+        if self.table.changed.len() > changed {
+            let held = &self.table.held;
+            self.shapes
+                .values_mut()
+                .for_each(|shape| shape.forget_templates(|number| held[usize::from(number)].is_some()));
         }
     }
 
@@ -161,6 +181,7 @@ impl Learner {
     /// Gives a number the template that an earlier learner had for it, or none. It counts as used now.
     pub fn restore(&mut self, number: u16, template: Option<&[u8]>) -> Result<(), Malformed> {
         let template = template.map(Template::parse).transpose()?;
+        self.shapes.values_mut().for_each(|shape| shape.forget_templates(|other| other != number));
         (number != 0).then(|| self.table.set(number, template)).ok_or(Malformed)
     }
 }
@@ -175,45 +196,54 @@ fn learn(
     values: &mut Vec<u8>,
 ) -> Option<u16> {
     shape.widen(&span.fields);
-    let choice = shape.choice(&span.fields);
-    match sightings.note(!choice) {
+    match sightings.note(shape.choice(&span.fields)) {
         1 => shape.note_novelty(&span.fields, |value| sightings.note(value) == 1),
-        SIGHTINGS_NEEDED if table.add(choice, shape, span, false) => return table.encode(choice, span, values),
+        SIGHTINGS_NEEDED if let Some(number) = table.add(shape, span, false) => {
+            return table.encode(Some(number), span, values);
+        }
         _ => {}
     }
-    let general = shape.general_choice();
-    table.encode(general, span, values).or_else(|| {
-        // The habits must have held for a few spans, or each change to them would leave a template behind.
-        let is_settled = sightings.note(general) == SIGHTINGS_NEEDED;
-        (is_settled && table.add(general, shape, span, true)).then(|| table.encode(general, span, values))?
-    })
+    // The habits must have held for a few spans, or each change to them would leave a template behind.
+    if shape.general.is_none() && sightings.note(!shape.seed) == SIGHTINGS_NEEDED {
+        table.add(shape, span, true);
+    }
+    table.encode(shape.general, span, values)
 }
 
 impl Table {
+    /// The pattern has checked all that the shape's templates have in common, so only the choices are left to compare.
     #[inline(always)]
-    fn encode(&mut self, choice: u64, span: &Scanned<'_>, values: &mut Vec<u8>) -> Option<u16> {
-        let number = *self.by_choice.get(&choice)?;
+    fn encode_quickly(&mut self, shape: &mut Shape, span: &[u8], values: &mut Vec<u8>) -> Option<u16> {
+        let mut choices = Choices::new();
+        shape.pattern.as_ref()?.encode(span, &mut choices, values)?;
+        let number = *shape.templates.get(&choices.iter().fold(shape.seed, |seed, choice| hash(seed, choice)))?;
         let held = self.held[usize::from(number)].as_mut()?;
-        held.template.encode(span, values).then(|| {
-            held.used_at = self.now;
-            number
-        })
+        for (&place, choice) in shape.choosers.iter().zip(&choices) {
+            same(held.template.constant(place.into())?, choice).then_some(())?;
+        }
+        held.used_at = self.now;
+        shape.count_span();
+        Some(number)
     }
 
-    /// Gives the choice the template that the shape's habits make of this span. False if there is no room for it.
-    fn add(&mut self, choice: u64, shape: &Shape, span: &Scanned<'_>, is_general: bool) -> bool {
+    fn encode(&mut self, number: Option<u16>, span: &Scanned<'_>, values: &mut Vec<u8>) -> Option<u16> {
+        let held = self.held[usize::from(number?)].as_mut()?;
+        held.template.encode(span, values).then(|| held.used_at = self.now).and(number)
+    }
+
+    /// Gives the shape the template that its habits make of this span, if there is room for it.
+    fn add(&mut self, shape: &mut Shape, span: &Scanned<'_>, is_general: bool) -> Option<u16> {
         let mut bytes = Vec::new();
         for (field, kept) in span.fields.iter().zip(shape.kept(&span.fields, is_general)) {
             Template::write_slot(field, kept, &mut bytes);
         }
-        let known = self.by_id.get(&Template::id_of(&bytes)).copied();
-        let Some(number) = known.or_else(|| self.insert(&bytes, is_general)) else { return false };
-        // Each change to a shape's habits leaves choices behind.
-        if self.by_choice.len() > 256 + 4 * self.by_id.len() {
-            self.by_choice.clear();
-        }
-        self.by_choice.insert(choice, number);
-        true
+        let number = match self.by_id.get(&Template::id_of(&bytes)) {
+            Some(&number) if self.held[usize::from(number)].as_ref()?.template.as_bytes() == bytes => number,
+            Some(_) => return None,
+            None => self.insert(&bytes, is_general)?,
+        };
+        shape.adopt(&span.fields, is_general, number);
+        Some(number)
     }
 
     /// A quarter of the budget is kept for general templates, each of which serves many more spans.

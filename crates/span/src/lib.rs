@@ -20,6 +20,7 @@
 
 mod field;
 mod learner;
+mod pattern;
 mod shape;
 mod template;
 mod text;

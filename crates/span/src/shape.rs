@@ -5,6 +5,8 @@
 //! of templates, whatever its spans hold.
 
 use crate::field::{Field, Role, hash, tag};
+use crate::learner::Map;
+use crate::pattern::Pattern;
 use crate::text;
 
 /// Shorter content costs little in the values, and is not worth a template for each value that it takes.
@@ -18,7 +20,7 @@ const MOST_NOVELTIES: u32 = 256;
 const SPANS_A_NOVELTY: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Keep {
+pub enum Keep {
     /// It has had only one value.
     Constant,
     /// It takes a few values, such as a service's statements. Each gets a template.
@@ -42,10 +44,16 @@ struct Habit {
 pub struct Shape {
     habits: Box<[Habit]>,
     /// The places of the fields that choose between its templates.
-    choosers: Vec<u8>,
+    pub choosers: Vec<u8>,
+    /// The templates that the present habits have made, by [`Shape::choice`], and the general one.
+    pub templates: Map<u16>,
+    pub general: Option<u16>,
+    /// It agrees with the present habits. Only a shape that has a template needs one.
+    pub pattern: Option<Pattern>,
     /// Differs between shapes, and changes with the habits.
-    seed: u64,
+    pub seed: u64,
     novelties: u32,
+    pub weight: usize,
     /// The number of spans that it has had.
     pub spans: u32,
     /// It has had a span since the learner last looked.
@@ -54,7 +62,7 @@ pub struct Shape {
 
 /// A length a little below `len`, of which there are few: a multiple of 32 with at most three significant bits.
 #[inline(always)]
-fn start_len(len: usize) -> usize {
+pub fn start_len(len: usize) -> usize {
     let step = (1 << (len | 1).ilog2() >> 2).max(32);
     (len & !(step - 1)).min(LONGEST_KEPT)
 }
@@ -65,7 +73,7 @@ impl Habit {
     fn kept(&self, content: &[u8], is_general: bool) -> Option<usize> {
         match self.keep {
             Keep::Constant => None,
-            Keep::Whole if !is_general && content.len() <= LONGEST_KEPT => None,
+            Keep::Whole if !is_general => None,
             Keep::Start if !is_general => Some(start_len(content.len())),
             _ => Some(self.common.len()),
         }
@@ -88,9 +96,20 @@ impl Habit {
                 && !text::write_id(field.content, &mut Vec::new());
             self.keep = if may_recur { Keep::Whole } else { Keep::Common };
         }
+        if self.keep == Keep::Whole && field.content.len() > LONGEST_KEPT {
+            self.demote(field);
+        }
         let len = self.common.iter().zip(field.content).take_while(|(one, other)| one == other).count();
         self.common.truncate(if can_split(field) && len >= SHORTEST_COMMON { len } else { 0 });
         before != (self.keep, self.common.len())
+    }
+
+    fn demote(&mut self, field: &Field<'_>) {
+        self.keep = match self.keep {
+            Keep::Constant => Keep::Constant,
+            Keep::Whole if can_split(field) => Keep::Start,
+            _ => Keep::Common,
+        };
     }
 }
 
@@ -106,24 +125,38 @@ impl Shape {
             Habit { keep: Keep::Constant, common, novelties: 0 }
         };
         let habits = fields.iter().map(habit).collect();
-        Self { habits, choosers: Vec::new(), seed, novelties: 0, spans: 0, is_used: true }
+        let (choosers, templates) = Default::default();
+        Self {
+            habits,
+            choosers,
+            templates,
+            general: None,
+            pattern: None,
+            seed,
+            novelties: 0,
+            weight: Self::weight_of(fields),
+            spans: 0,
+            is_used: true,
+        }
     }
 
-    /// At least the memory that a shape made from these fields ever takes.
+    /// At least the memory that a shape made from these fields takes, with its pattern.
     pub fn weight_of(fields: &[Field<'_>]) -> usize {
-        128 + fields.iter().map(|field| size_of::<Habit>() + 1 + field.content.len().min(LONGEST_KEPT)).sum::<usize>()
+        256 + fields
+            .iter()
+            .map(|field| 80 + 2 * (field.key.len() + field.content.len().min(LONGEST_KEPT)))
+            .sum::<usize>()
     }
 
-    pub fn weight(&self) -> usize {
-        128 + self.habits.iter().map(|habit| size_of::<Habit>() + 1 + habit.common.capacity()).sum::<usize>()
+    /// False if the span has another number of fields, which takes a collision of hashes.
+    pub fn suits(&self, fields: &[Field<'_>]) -> bool {
+        fields.len() == self.habits.len()
     }
 
-    /// Counts a span. False if it has another number of fields, which takes a collision of hashes.
     #[inline(always)]
-    pub fn take(&mut self, fields: &[Field<'_>]) -> bool {
+    pub fn count_span(&mut self) {
         (self.spans, self.is_used) = (self.spans.wrapping_add(1), true);
         self.novelties = self.novelties.saturating_sub(self.spans.is_multiple_of(SPANS_A_NOVELTY).into());
-        fields.len() == self.habits.len()
     }
 
     /// A hash that is equal for two spans of this shape if they are due the same template.
@@ -133,9 +166,24 @@ impl Shape {
         choices.fold(self.seed, |seed, place| hash(seed, self.habits[place].choice(fields[place].content)))
     }
 
-    /// Stands for the general template as [`Shape::choice`] does for the others.
-    pub fn general_choice(&self) -> u64 {
-        self.seed
+    /// Notes the template that [`Shape::kept`] made of a span.
+    pub fn adopt(&mut self, fields: &[Field<'_>], is_general: bool, number: u16) {
+        if is_general {
+            self.general = Some(number);
+            return;
+        }
+        self.templates.insert(self.choice(fields), number);
+        if self.pattern.is_none() {
+            let habits = fields.iter().zip(&self.habits);
+            self.pattern = Pattern::new(habits.map(|(field, habit)| (field, habit.keep, &habit.common[..])));
+        }
+    }
+
+    /// Forgets the templates whose numbers are vacant.
+    pub fn forget_templates(&mut self, is_held: impl Fn(u16) -> bool) {
+        self.templates.retain(|_, number| is_held(*number));
+        self.templates.shrink_to_fit();
+        self.general.take_if(|number| !is_held(*number));
     }
 
     /// For each field, as [`Habit::kept`]. The span must have been passed to [`Shape::widen`].
@@ -162,12 +210,9 @@ impl Shape {
         }
         let most = self.habits.iter().map(|habit| habit.novelties).max().unwrap_or(0);
         for (habit, field) in self.habits.iter_mut().zip(fields) {
-            habit.keep = match habit.keep {
-                keep if std::mem::take(&mut habit.novelties) < most.div_ceil(2) => keep,
-                Keep::Constant => Keep::Constant,
-                Keep::Whole if can_split(field) => Keep::Start,
-                _ => Keep::Common,
-            };
+            if std::mem::take(&mut habit.novelties) >= most.div_ceil(2) {
+                habit.demote(field);
+            }
         }
         self.novelties = 0;
         self.habits_changed();
@@ -176,6 +221,7 @@ impl Shape {
     fn habits_changed(&mut self) {
         let chooses = |&place: &u8| matches!(self.habits[usize::from(place)].keep, Keep::Whole | Keep::Start);
         self.choosers = (0..self.habits.len() as u8).filter(chooses).collect();
+        (self.templates, self.general, self.pattern) = Default::default();
         self.seed = hash(self.seed, b"changed");
     }
 }

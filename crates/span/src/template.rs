@@ -6,7 +6,7 @@ use backtrail_model::proto::{self, Fields, SpanHead, Value, read_varint, varint_
 use backtrail_model::record::Malformed;
 
 use crate::FIXED_LEN;
-use crate::field::{Field, MOST_FIELDS, Role, Scanned, head_place, tag, take_number, take_sized};
+use crate::field::{Field, MOST_FIELDS, Role, Scanned, head_place, same, tag, take_number, take_sized};
 use crate::text::{self, Text};
 
 /// The fields, keys and recurring text of many spans. Equal templates have equal bytes on every host.
@@ -80,12 +80,18 @@ impl Template {
         &self.bytes[range.start.into()..range.end.into()]
     }
 
+    /// The part of the field at this place that is in the template.
+    #[inline(always)]
+    pub(crate) fn constant(&self, place: usize) -> Option<&[u8]> {
+        Some(self.part(&self.slots.get(place)?.constant))
+    }
+
     /// Appends the span's values if it fits, and otherwise nothing.
     #[inline]
     pub(crate) fn encode(&self, span: &Scanned<'_>, values: &mut Vec<u8>) -> bool {
         let (before, [id, parent, start, end]) = (values.len(), span.head);
         values.extend_from_slice([id, parent, start].map(u64::to_le_bytes).as_flattened());
-        write_varint(values, zigzag(end.wrapping_sub(start)));
+        write_time(end, start, values);
         let mut pairs = self.slots.iter().zip(&span.fields);
         let fits = self.slots.len() == span.fields.len()
             && pairs.all(|(slot, field)| self.encode_field(slot, field, start, values));
@@ -105,13 +111,9 @@ impl Template {
             return same(constant, field.content);
         }
         let Some((first, rest)) = field.content.split_at_checked(constant.len()) else { return false };
-        match (slot.role, tag::has_length(slot.tag), rest.first_chunk()) {
-            (Role::Attribute, true, _) => text::write_packed(rest, values),
-            (_, true, _) => text::write_raw(rest, values),
-            (Role::EventTime, _, Some(&time)) => {
-                write_varint(values, zigzag(u64::from_le_bytes(time).wrapping_sub(start)));
-            }
-            _ => rest.iter().for_each(|&byte| values.push(byte)),
+        match rest.first_chunk() {
+            Some(&time) if slot.role == Role::EventTime => write_time(u64::from_le_bytes(time), start, values),
+            _ => write_rest(slot.role, slot.tag, rest, values),
         }
         same(constant, first)
     }
@@ -264,30 +266,23 @@ fn sized_len(len: usize) -> usize {
     varint_len(len as u64) + len
 }
 
+/// Appends the part of a field's content that is not in its template.
 #[inline(always)]
-fn zigzag(difference: u64) -> u64 {
-    difference << 1 ^ (difference as i64 >> 63) as u64
+pub(crate) fn write_rest(role: Role, tag: u8, rest: &[u8], values: &mut Vec<u8>) {
+    match (role, tag::has_length(tag)) {
+        (Role::Attribute, true) => text::write_packed(rest, values),
+        (_, true) => text::write_raw(rest, values),
+        (_, false) => rest.iter().for_each(|&byte| values.push(byte)),
+    }
+}
+
+#[inline(always)]
+pub(crate) fn write_time(time: u64, start: u64, values: &mut Vec<u8>) {
+    let difference = time.wrapping_sub(start);
+    write_varint(values, difference << 1 ^ (difference as i64 >> 63) as u64);
 }
 
 #[inline(always)]
 fn unzigzag(zigzag: u64) -> u64 {
     zigzag >> 1 ^ (zigzag & 1).wrapping_neg()
-}
-
-/// Compares text as short as keys are by its two ends, which is quicker than calling `memcmp`.
-#[inline(always)]
-fn same(one: &[u8], other: &[u8]) -> bool {
-    #[inline(always)]
-    fn ends<const N: usize>(one: &[u8], other: &[u8]) -> bool {
-        (one.first_chunk::<N>() == other.first_chunk()) & (one.last_chunk::<N>() == other.last_chunk())
-    }
-    one.len() == other.len()
-        && match one.len() {
-            0 => true,
-            len @ 1..4 => (one[0] == other[0]) & (one[len / 2] == other[len / 2]) & (one[len - 1] == other[len - 1]),
-            4..8 => ends::<4>(one, other),
-            8..=16 => ends::<8>(one, other),
-            17..=32 => ends::<16>(one, other),
-            _ => one == other,
-        }
 }
