@@ -7,6 +7,7 @@
 //!         8 trace ID: 16 bytes                24 visit: u64
 //! Begin   start_unix_ns: u64, parent span: u64, start_boot_ms: u32, trail length: u8, trail, operation
 //! Span    an OTLP `Span` message without its `trace_id` field
+//! Templated  template: u16, values: a Span as the agent keeps it, which an application never writes
 //! Call    span: u64, number: u32, dialled length: u8, dialled, service
 //! Reply   number: u32, response trail
 //! End     the number of Span, Call and Reply records that the visit wrote or dropped: u32
@@ -32,6 +33,12 @@ pub mod kind {
     pub const CALL: u8 = 3;
     pub const REPLY: u8 = 4;
     pub const END: u8 = 5;
+    pub const TEMPLATED: u8 = 6;
+
+    #[inline]
+    pub fn is_span(kind: u8) -> bool {
+        matches!(kind, SPAN | TEMPLATED)
+    }
 }
 
 /// The bits of the `flags` byte.
@@ -91,6 +98,11 @@ pub enum Body<'a> {
         operation: &'a [u8],
     },
     Span(&'a [u8]),
+    /// A span as the values of one of its agent's templates; see `backtrail_span`. It has a Span's source and flags.
+    Templated {
+        template: u16,
+        values: &'a [u8],
+    },
     /// `span` is the parent in the outbound `traceparent`, and `number` is unique within the visit. `dialled` is a
     /// host name or address, and `service` the `service.name` of every possible receiver; either may be empty.
     Call {
@@ -107,6 +119,14 @@ pub enum Body<'a> {
     End {
         records: u32,
     },
+}
+
+impl Body<'_> {
+    /// Its header's `source` means something.
+    #[inline]
+    pub fn has_source(&self) -> bool {
+        matches!(self, Self::Begin { .. } | Self::Span(_) | Self::Templated { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,6 +156,7 @@ impl<'a> Record<'a> {
         let rest = &mut bytes.get(HEADER_LEN..len)?;
         let body = match kind {
             kind::SPAN => Body::Span(rest),
+            kind::TEMPLATED => Body::Templated { template: u16::from_le_bytes(take(rest)?), values: rest },
             _ if visit == LOOSE_VISIT => return None,
             kind::BEGIN => Body::Begin {
                 start_unix_ns: u64::from_le_bytes(take(rest)?),
@@ -176,6 +197,7 @@ impl<'a> Record<'a> {
                 );
             }
             Body::Span(span) => write(kind::SPAN, &[span]),
+            Body::Templated { template, values } => write(kind::TEMPLATED, &[&template.to_le_bytes(), values]),
             Body::Call { span, number, dialled, service } => {
                 let (span, number, dialled) = (span.to_le_bytes(), number.to_le_bytes(), short(dialled));
                 write(kind::CALL, &[&span, &number, &[dialled.len() as u8], dialled, service]);
@@ -210,12 +232,13 @@ pub fn records(mut bytes: &[u8]) -> impl Iterator<Item = Result<(Record<'_>, &[u
 }
 
 #[inline]
-fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+pub fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     bytes.split_off(..N)?.try_into().ok()
 }
 
+/// Takes a one-byte length and that many bytes.
 #[inline]
-fn take_short<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub fn take_short<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let [len] = take(bytes)?;
     bytes.split_off(..usize::from(len))
 }
@@ -230,6 +253,7 @@ mod tests {
         for body in [
             Body::Begin { start_unix_ns: 1, parent_span: 2, start_boot_ms: 7, trail: b"trail", operation: b"GET /" },
             Body::Span(b"bytes"),
+            Body::Templated { template: 300, values: b"values" },
             Body::Call { span: 4, number: 5, dialled: b"host-1", service: b"rates" },
             Body::Reply { number: 5, trail: b"1" },
             Body::End { records: 6 },

@@ -215,7 +215,7 @@ impl Table {
     #[inline(always)]
     fn encode_quickly(&mut self, shape: &mut Shape, span: &[u8], values: &mut Vec<u8>) -> Option<u16> {
         let mut choices = Choices::new();
-        shape.pattern.as_ref()?.encode(span, &mut choices, values)?;
+        shape.pattern.as_ref()?.encode(shape, span, &mut choices, values)?;
         let number = *shape.templates.get(&choices.iter().fold(shape.seed, |seed, choice| hash(seed, choice)))?;
         let held = self.held[usize::from(number)].as_mut()?;
         for (&place, choice) in shape.choosers.iter().zip(&choices) {

@@ -27,6 +27,7 @@ mod text;
 
 pub use learner::Learner;
 pub use template::Template;
+pub use text::hex_digits;
 
 /// Values begin with the span's ID, its parent's and its start, of eight bytes each. One that the span lacks is zero.
 pub const FIXED_LEN: usize = 24;

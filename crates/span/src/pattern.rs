@@ -8,7 +8,7 @@ use backtrail_model::proto::{Value, write_field, write_varint};
 
 use crate::FIXED_LEN;
 use crate::field::{Field, Role, head_place, same, tag, take_content, take_sized};
-use crate::shape::{Keep, start_len};
+use crate::shape::{Keep, Shape};
 use crate::template::{write_rest, write_time};
 
 /// A shape with more fields that choose its template has no pattern.
@@ -66,7 +66,7 @@ impl Pattern {
                 (times, pattern.times_known) = (times + 1, pattern.steps.len());
             }
             in_event ^= matches!(role, Role::EventStart | Role::EventEnd);
-            choosers += usize::from(matches!(keep, Keep::Whole | Keep::Start));
+            choosers += usize::from(keep.chooses());
             if role == Role::EventTime && times < 2 || role == Role::Attribute && tag >= 0x80 {
                 return None;
             }
@@ -78,7 +78,13 @@ impl Pattern {
 
     /// Appends the span's values if it matches. Otherwise it may append anything.
     #[inline(always)]
-    pub fn encode<'a>(&self, mut span: &'a [u8], choices: &mut Choices<'a>, values: &mut Vec<u8>) -> Option<()> {
+    pub fn encode<'a>(
+        &self,
+        shape: &Shape,
+        mut span: &'a [u8],
+        choices: &mut Choices<'a>,
+        values: &mut Vec<u8>,
+    ) -> Option<()> {
         let (start, mut head, mut bytes, mut after_event) = (values.len(), [0; 4], &self.bytes[..], &span[..0]);
         values.extend_from_slice(&[0; FIXED_LEN]);
         for (place, step) in self.steps.iter().enumerate() {
@@ -124,7 +130,9 @@ impl Pattern {
                     choices.try_push(content).ok()?;
                     continue;
                 }
-                Keep::Start => choices.try_push(rest.split_off(..start_len(content.len()))?).ok()?,
+                Keep::Start | Keep::Family => {
+                    choices.try_push(rest.split_off(..shape.choice_of(choices.len(), content).len())?).ok()?
+                }
                 Keep::Common => expect(&mut rest, bytes.split_off(..step.common_len.into())?)?,
             }
             write_rest(step.role, step.tag, rest, values);

@@ -14,6 +14,9 @@ const SHORTEST_RECURRING: usize = 12;
 /// A shorter common start is more likely chance than structure.
 const SHORTEST_COMMON: usize = 4;
 const LONGEST_KEPT: usize = 8 << 10;
+const FAMILY_LEN: usize = 32;
+/// The families of one shape take at most this many bytes.
+const FAMILY_BYTES: usize = 8 << 10;
 /// A shape that has asked for this many new templates gives up on the fields that vary most.
 const MOST_NOVELTIES: u32 = 256;
 /// One novelty is forgiven after this many spans, so that slow change is followed for ever.
@@ -27,8 +30,18 @@ pub enum Keep {
     Whole,
     /// Its values differ near their end, as stack traces that end in a message do. Each [`start_len`] gets a template.
     Start,
+    /// Its values fall into a few families, as statements with their arguments written in do. Values that agree in
+    /// their first [`FAMILY_LEN`] bytes are one family, and what all of those began with gets a template.
+    Family,
     /// Only what all its values began with, such as a URL's path up to an ID.
     Common,
+}
+
+impl Keep {
+    /// The field's value decides which template a span gets.
+    pub fn chooses(self) -> bool {
+        !matches!(self, Self::Constant | Self::Common)
+    }
 }
 
 #[derive(Debug)]
@@ -36,6 +49,8 @@ struct Habit {
     keep: Keep,
     /// What all the values so far began with.
     common: Vec<u8>,
+    /// For [`Keep::Family`]: the same for each family, by a hash of its first bytes.
+    families: Map<Vec<u8>>,
     /// The values that were new since the last demotion.
     novelties: u32,
 }
@@ -53,6 +68,7 @@ pub struct Shape {
     /// Differs between shapes, and changes with the habits.
     pub seed: u64,
     novelties: u32,
+    family_room: usize,
     pub weight: usize,
     /// The number of spans that it has had.
     pub spans: u32,
@@ -62,9 +78,17 @@ pub struct Shape {
 
 /// A length a little below `len`, of which there are few: a multiple of 32 with at most three significant bits.
 #[inline(always)]
-pub fn start_len(len: usize) -> usize {
+fn start_len(len: usize) -> usize {
     let step = (1 << (len | 1).ilog2() >> 2).max(32);
     (len & !(step - 1)).min(LONGEST_KEPT)
+}
+
+fn family_of(content: &[u8]) -> u64 {
+    hash(0, &content[..content.len().min(FAMILY_LEN)])
+}
+
+fn common_len(one: &[u8], other: &[u8]) -> usize {
+    one.iter().zip(other).take_while(|(one, other)| one == other).count()
 }
 
 impl Habit {
@@ -75,6 +99,7 @@ impl Habit {
             Keep::Constant => None,
             Keep::Whole if !is_general => None,
             Keep::Start if !is_general => Some(start_len(content.len())),
+            Keep::Family if !is_general => Some(self.families.get(&family_of(content)).map_or(0, Vec::len)),
             _ => Some(self.common.len()),
         }
     }
@@ -85,7 +110,7 @@ impl Habit {
     }
 
     /// Makes the habit true of one more value. Returns whether it changed.
-    fn widen(&mut self, field: &Field<'_>) -> bool {
+    fn widen(&mut self, field: &Field<'_>, family_room: &mut usize) -> bool {
         if field.role == Role::EventTime || self.keep == Keep::Constant && self.common == field.content {
             return false;
         }
@@ -99,17 +124,34 @@ impl Habit {
         if self.keep == Keep::Whole && field.content.len() > LONGEST_KEPT {
             self.demote(field);
         }
-        let len = self.common.iter().zip(field.content).take_while(|(one, other)| one == other).count();
+        if self.keep == Keep::Family {
+            self.widen_family(field, family_room);
+        }
+        let len = common_len(&self.common, field.content);
         self.common.truncate(if can_split(field) && len >= SHORTEST_COMMON { len } else { 0 });
         before != (self.keep, self.common.len())
+    }
+
+    /// A pattern looks a family up for each span, so this changes no habit unless the families outgrow their room.
+    fn widen_family(&mut self, field: &Field<'_>, room: &mut usize) {
+        let family = family_of(field.content);
+        if let Some(common) = self.families.get_mut(&family) {
+            return common.truncate(common_len(common, field.content));
+        }
+        let common = &field.content[..field.content.len().min(FAMILY_BYTES / 4)];
+        let Some(left) = room.checked_sub(64 + common.len()) else { return self.demote(field) };
+        *room = left;
+        self.families.insert(family, common.to_vec());
     }
 
     fn demote(&mut self, field: &Field<'_>) {
         self.keep = match self.keep {
             Keep::Constant => Keep::Constant,
             Keep::Whole if can_split(field) => Keep::Start,
+            Keep::Start => Keep::Family,
             _ => Keep::Common,
         };
+        self.families = Map::default();
     }
 }
 
@@ -122,7 +164,7 @@ impl Shape {
     pub fn new(seed: u64, fields: &[Field<'_>]) -> Self {
         let habit = |field: &Field<'_>| {
             let common = field.content[..field.content.len().min(LONGEST_KEPT)].to_vec();
-            Habit { keep: Keep::Constant, common, novelties: 0 }
+            Habit { keep: Keep::Constant, common, families: Map::default(), novelties: 0 }
         };
         let habits = fields.iter().map(habit).collect();
         let (choosers, templates) = Default::default();
@@ -134,17 +176,18 @@ impl Shape {
             pattern: None,
             seed,
             novelties: 0,
+            family_room: FAMILY_BYTES,
             weight: Self::weight_of(fields),
             spans: 0,
             is_used: true,
         }
     }
 
-    /// At least the memory that a shape made from these fields takes, with its pattern.
+    /// The memory that a shape made from these fields takes, with its pattern but without any families.
     pub fn weight_of(fields: &[Field<'_>]) -> usize {
         256 + fields
             .iter()
-            .map(|field| 80 + 2 * (field.key.len() + field.content.len().min(LONGEST_KEPT)))
+            .map(|field| 128 + 2 * (field.key.len() + field.content.len().min(LONGEST_KEPT)))
             .sum::<usize>()
     }
 
@@ -164,6 +207,12 @@ impl Shape {
     pub fn choice(&self, fields: &[Field<'_>]) -> u64 {
         let choices = self.choosers.iter().map(|&place| usize::from(place));
         choices.fold(self.seed, |seed, place| hash(seed, self.habits[place].choice(fields[place].content)))
+    }
+
+    /// The part of a choosing field that belongs in its template. `chooser` is a place in [`Shape::choosers`].
+    #[inline(always)]
+    pub fn choice_of<'a>(&self, chooser: usize, content: &'a [u8]) -> &'a [u8] {
+        self.habits[usize::from(self.choosers[chooser])].choice(content)
     }
 
     /// Notes the template that [`Shape::kept`] made of a span.
@@ -192,7 +241,12 @@ impl Shape {
     }
 
     pub fn widen(&mut self, fields: &[Field<'_>]) {
-        if self.habits.iter_mut().zip(fields).fold(false, |changed, (habit, field)| habit.widen(field) | changed) {
+        if self
+            .habits
+            .iter_mut()
+            .zip(fields)
+            .fold(false, |changed, (habit, field)| habit.widen(field, &mut self.family_room) | changed)
+        {
             self.habits_changed();
         }
     }
@@ -219,7 +273,7 @@ impl Shape {
     }
 
     fn habits_changed(&mut self) {
-        let chooses = |&place: &u8| matches!(self.habits[usize::from(place)].keep, Keep::Whole | Keep::Start);
+        let chooses = |&place: &u8| self.habits[usize::from(place)].keep.chooses();
         self.choosers = (0..self.habits.len() as u8).filter(chooses).collect();
         (self.templates, self.general, self.pattern) = Default::default();
         self.seed = hash(self.seed, b"changed");

@@ -45,15 +45,15 @@ impl<'a> Text<'a> {
             Self::Raw(bytes) => out.extend_from_slice(bytes),
             Self::Hex { digits, packed } => {
                 let (blocks, tail) = packed.split_at(digits / BLOCK * 8);
-                blocks.as_chunks().0.iter().for_each(|&block| out.extend_from_slice(&unpack(block)));
+                blocks.as_chunks().0.iter().for_each(|&block| out.extend_from_slice(&hex_digits(block)));
                 if !tail.is_empty() {
                     let mut last = [0; 8];
                     last[8 - tail.len()..].copy_from_slice(tail);
-                    out.extend_from_slice(&unpack(last)[BLOCK - digits % BLOCK..]);
+                    out.extend_from_slice(&hex_digits(last)[BLOCK - digits % BLOCK..]);
                 }
             }
             Self::Uuid(packed) => {
-                let digits = bytemuck::cast::<_, [[u8; 8]; 2]>(*packed).map(unpack);
+                let digits = bytemuck::cast::<_, [[u8; 8]; 2]>(*packed).map(hex_digits);
                 let mut uuid = [b'-'; UUID_LEN];
                 for (group, dashes) in UUID_GROUPS.into_iter().zip(0..) {
                     uuid[group.clone()]
@@ -130,8 +130,9 @@ fn pack(digits: &[u8; BLOCK]) -> Option<[u8; 8]> {
     strays.simd_eq(u8x16::ZERO).all().then_some(packed)
 }
 
+/// Two lower-case digits for each byte.
 #[inline(always)]
-fn unpack(packed: [u8; 8]) -> [u8; BLOCK] {
+pub fn hex_digits(packed: [u8; 8]) -> [u8; BLOCK] {
     let pairs = u16x8::from_u8x16_low(bytemuck::cast([packed, [0; 8]]));
     let nibbles: u8x16 = bytemuck::cast((pairs >> 4 | pairs << 8) & u16x8::splat(0x0f0f));
     let is_number = nibbles.min(u8x16::splat(9)).simd_eq(nibbles);

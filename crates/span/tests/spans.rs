@@ -196,6 +196,16 @@ fn a_stack_trace_that_ends_in_an_id_is_mostly_in_its_template() {
 }
 
 #[test]
+fn statements_with_their_arguments_written_in_keep_only_those() {
+    let size = settled_size(&mut Learner::new(BUDGET), |random| {
+        let columns = format!("parcels_{}.weight, ", random.random_range(0..4)).repeat(20);
+        let condition = if random.random() { "?".into() } else { letters(random, 60) };
+        span(random, "SELECT", vec![text("db.query.text", format!("SELECT {columns} WHERE id = {condition}"))])
+    });
+    assert!(size < 24 + 3 + 40, "{size}");
+}
+
+#[test]
 fn spans_that_never_repeat_cost_bounded_memory_and_no_more_than_otlp() {
     let (random, mut learner) = (&mut SmallRng::seed_from_u64(3), Learner::new(64 << 10));
     for round in 0..30_000 {

@@ -5,6 +5,7 @@ use backtrail_model::{Cause, RefusalReason, TraceId};
 use backtrail_otlp::LeftOut;
 use backtrail_ring::Fired;
 
+use super::templates::append_templated;
 use super::{Agent, Batch, Feed, Now};
 use crate::pool::log::Surroundings;
 
@@ -71,10 +72,13 @@ impl Agent {
     ) -> (LeftOut, bool) {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
         let (mut run, mut malformed, mut flagged) = (Run::default(), false, Vec::new());
-        let mut left_out = LeftOut::default();
+        let (mut left_out, mut templated) = (LeftOut::default(), Vec::with_capacity(1 << 10));
+        self.templates.set_time(now_ms);
         self.warm_watches(bytes);
         for parsed in records(bytes) {
-            let Ok((record @ Record { header, body }, bytes)) = parsed else {
+            // A template's number means something only in the pool.
+            let parsed = parsed.ok().filter(|(record, _)| !matches!(record.body, Body::Templated { .. }));
+            let Some((record @ Record { header, body }, mut bytes)) = parsed else {
                 malformed = true;
                 break;
             };
@@ -93,6 +97,10 @@ impl Agent {
                         let held = self.sources.get(source).expect("the source was just translated");
                         let fired = self.judge.span(&Header { source, ..header }, span, &held.source, now_ms);
                         flagged.extend(fired.map(|fired| (header.trace, fired)));
+                    }
+                    templated.clear();
+                    if append_templated(&mut self.templates, header, span, &mut templated).is_some() {
+                        bytes = &templated;
                     }
                 }
                 (Body::End { .. }, _) => self.visits.end(&header, now_ms),

@@ -15,6 +15,7 @@ mod roll_call;
 mod saved;
 mod sources;
 mod stream;
+mod templates;
 #[cfg(test)]
 mod tests;
 mod triggers;
@@ -24,6 +25,7 @@ mod watch;
 use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, TraceId};
 use backtrail_ring::Fired;
 use backtrail_rules::{Judge, Rules};
+use backtrail_span::Learner;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 pub use links::SILENT_AFTER_MS;
 use links::{Links, Owed};
@@ -118,6 +120,7 @@ pub struct Agent {
     totals: Totals,
     changes: Changes,
     sources: Sources,
+    templates: Learner,
     visits: Visits,
     pins: Pins,
     links: Links,
@@ -158,8 +161,9 @@ impl Agent {
             replaced,
             totals: Totals::default(),
             changes: Changes::default(),
-            // With the totals, the two budgets leave a fifth of the journal for changes between snapshots.
+            // With the totals, the three budgets leave a tenth of the journal for changes between snapshots.
             sources: Sources::new(key, journal / 5),
+            templates: Learner::new(journal / 10),
             pins: Pins::new(key, journal / 5 * 3, pool.log.most_carried()),
             visits: Visits::new(key, (pool.memory.len() / 2048).max(1024)),
             links: Links::new(&settings.coordinators, now.ms),
@@ -282,5 +286,6 @@ impl Agent {
         self.expire_watches();
         self.retry_late_work();
         self.expire_sources();
+        self.retire_templates();
     }
 }

@@ -67,11 +67,19 @@ enum Entry<'a> {
         hash: u64,
     },
     Refusal(RefusedTriggers),
+    /// The number's template, or that it has been retired.
+    Template {
+        number: u16,
+        #[serde(borrow)]
+        bytes: Option<&'a serde_bytes::Bytes>,
+    },
 }
 
 impl Agent {
     /// Makes everything that was passed in so far survive a kill.
     pub fn commit(&mut self) {
+        let templates = self.templates.take_changed();
+        self.changes.any |= !templates.is_empty();
         if !std::mem::take(&mut self.changes.any) && self.pins.unsaved.is_empty() && self.sources.unsaved.is_empty() {
             return;
         }
@@ -80,6 +88,7 @@ impl Agent {
         let totals = Entry::Totals { transaction, totals: Cow::Borrowed(&self.totals) };
         self.sources.unsaved.iter().for_each(|&number| append(&self.source_entry(number), &mut out));
         self.sources.unsaved.clear();
+        templates.into_iter().for_each(|number| append(&self.template_entry(number), &mut out));
         for hash in self.pins.unsaved.drain(..) {
             match self.pins.all.get_mut(&hash) {
                 Some(pin) if pin.unsaved => {
@@ -97,6 +106,7 @@ impl Agent {
         } else {
             out.clear();
             self.sources.numbers().for_each(|number| append(&self.source_entry(number), &mut out));
+            self.templates.numbers().for_each(|number| append(&self.template_entry(number), &mut out));
             self.pins.all.values().for_each(|pin| append(&pin_entry(pin), &mut out));
             append(&totals, &mut out);
             // Refusals have no budget of their own, so the newest take the room that is left.
@@ -119,9 +129,14 @@ impl Agent {
         })
     }
 
+    fn template_entry(&self, number: u16) -> Entry<'_> {
+        Entry::Template { number, bytes: self.templates.get(number).map(|template| template.as_bytes().into()) }
+    }
+
     pub(super) fn recover(&mut self) -> Result<(), Unusable> {
         let (key, now) = (self.settings.key, self.now);
         let (mut pins, mut committed) = (new_map(key), 0);
+        self.templates.set_time(now.ms);
         let mut rest = self.pool.journal.recover(&self.pool.memory)?;
         while !rest.is_empty() {
             let entry;
@@ -136,6 +151,9 @@ impl Agent {
                     pins.insert(key.hash(trace), (trace, asked, pending.into_owned()));
                 }
                 Entry::PinGone { hash } => drop(pins.remove(&hash)),
+                Entry::Template { number, bytes } => {
+                    self.templates.restore(number, bytes.map(AsRef::as_ref)).map_err(|_| Unusable::Corrupt)?;
+                }
                 Entry::Refusal(refused) => self.reports.push_refusal(refused),
             }
         }
@@ -153,7 +171,7 @@ impl Agent {
                 kind::END => visits.end(header, came_ms),
                 _ => {}
             }
-            !matches!(kind, kind::BEGIN | kind::SPAN) || sources.reach(header.source, now.ms)
+            !matches!(kind, kind::BEGIN | kind::SPAN | kind::TEMPLATED) || sources.reach(header.source, now.ms)
         })?;
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);

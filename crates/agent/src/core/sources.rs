@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use backtrail_model::proto::{Fields, Value, write_field};
-use backtrail_model::record::Body;
 use backtrail_model::{ClusterKey, Source, Text};
 
 use super::{Agent, Feed, Map, new_map};
@@ -281,7 +280,7 @@ impl Agent {
         for pin in self.pins.all.values() {
             for extent in pin.parts.iter().filter_map(|part| part.extent) {
                 for (record, _) in self.pool.log.read(&self.pool.memory, extent, pin.trace) {
-                    if matches!(record.body, Body::Begin { .. } | Body::Span(_)) {
+                    if record.body.has_source() {
                         pinned[record.header.source as usize] = true;
                     }
                 }

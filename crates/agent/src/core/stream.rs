@@ -1,11 +1,11 @@
 //! Answering a coordinator: subscriptions, and pieces within their allowance.
 
-use backtrail_model::record::Body;
 use backtrail_model::{Source, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
 use super::links::{Link, Owed};
 use super::pin::{Offered, Subscription};
+use super::templates::append_outbound;
 use super::watch::Ending;
 use super::{Agent, sources};
 
@@ -120,18 +120,14 @@ impl Agent {
                         continue;
                     }
                     let number = record.header.source;
-                    let source = matches!(record.body, Body::Begin { .. } | Body::Span(_))
-                        .then(|| self.sources.named(number, came_ms));
-                    if let Some(None) = source {
-                        // A record is evicted with its source.
+                    let source = record.body.has_source().then(|| self.sources.named(number, came_ms));
+                    let before = records.len();
+                    // A record is evicted with its source.
+                    if matches!(source, Some(None))
+                        || append_outbound(&mut self.templates, redactor, (record, bytes), &mut records).is_none()
+                    {
                         (pin.evicted, subscription.offset) = (true, offset);
                         continue;
-                    }
-                    let before = records.len();
-                    if redactor.is_empty() {
-                        records.extend_from_slice(bytes)
-                    } else {
-                        redactor.records(bytes, &mut records)
                     }
                     if records.len() > MAX_PIECE_BYTES && before > 0 {
                         records.truncate(before);

@@ -4,6 +4,7 @@ use backtrail_model::record::{Body, Header, Record, flag};
 use backtrail_model::{Cause, Class, ClusterKey, TraceId};
 use smallvec::SmallVec;
 
+use super::templates::span_of;
 use super::{Agent, Map, new_map};
 use crate::pool::Pool;
 use crate::pool::log::LONGEST_OPEN_MS;
@@ -216,7 +217,7 @@ impl Agent {
     /// A visit that has begun its response, like an event stream, is open on purpose.
     fn is_responding(&mut self, trace: TraceId, visit: u64) -> bool {
         let begins_response = |record: Record<'_>, _| {
-            matches!(record.body, Body::Span(span) if backtrail_rules::begins_response(span)).then_some(())
+            span_of(&self.templates, record.body).filter(|span| backtrail_rules::begins_response(span)).map(drop)
         };
         find_in_visit(&mut self.pool, self.settings.key.hash(trace), trace, visit, begins_response).is_some()
     }

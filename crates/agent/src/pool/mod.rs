@@ -1,10 +1,10 @@
 //! The pool: what an agent keeps across its own restarts, in memory of a fixed size.
 //!
 //! ```text
-//! header | control words | journal, two halves | evicted | stored | called | dictionaries | hot slots | cold ring
+//! header | control words | journal, two halves | evicted | stored | called | hot slots | cold ring
 //! ```
 //!
-//! Records go into the [`log`]. Pins, triggers, counts and sources go into the [`journal`], whose commit is the one
+//! Records go into the [`log`]. Pins, triggers, counts, sources and templates go into the [`journal`], whose commit is the one
 //! store that makes a transaction, records included, survive. The three sets of [`hashes`] need no transaction.
 
 pub mod chains;
@@ -19,7 +19,7 @@ mod sieve;
 use backtrail_model::{Epoch, Fingerprint};
 use hashes::Hashes;
 use journal::Journal;
-use log::{Log, Packer};
+use log::Log;
 pub use memory::Memory;
 use sieve::Sieve;
 
@@ -27,7 +27,7 @@ use sieve::Sieve;
 pub const MIN_POOL_BYTES: usize = 128 << 10;
 
 /// "BTPOOL" and the format's version.
-const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL07");
+const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL08");
 const MAGIC_AT: usize = 0;
 const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;
@@ -35,7 +35,6 @@ const EPOCH_AT: usize = 24;
 const CREATED_AT: usize = 32;
 const CHECKSUM_AT: usize = 40;
 const JOURNAL_CONTROL_AT: usize = 64;
-const PACKER_CONTROL_AT: usize = 72;
 const LOG_CONTROL_AT: usize = 128;
 const HASHES_CONTROL_AT: usize = 256;
 const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
@@ -123,10 +122,9 @@ impl Pool {
         let journal = Journal::new(JOURNAL_CONTROL_AT, take(2 * (size / 12).min(16 << 20)));
         let [evicted, stored, called] = [(0, size / 32), (1, size / 128), (2, watch_bytes(size))]
             .map(|(place, len)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(len)));
-        let packer = Packer::new(PACKER_CONTROL_AT, take(Packer::region_len(size)));
         let hot = take((size / 16).min(2 << 20));
         let cold_at = end.next_multiple_of(64);
-        let log = Log::new(LOG_CONTROL_AT, packer, hot, Region { at: cold_at, len: (size - cold_at) / 8 * 8 });
+        let log = Log::new(LOG_CONTROL_AT, hot, Region { at: cold_at, len: (size - cold_at) / 8 * 8 });
         let (epoch, created_ms) = (Epoch(memory.load(EPOCH_AT)), memory.load(CREATED_AT));
         Self { memory, epoch, created_ms, journal, log, evicted, stored, called, sieve: Sieve::default() }
     }

@@ -11,11 +11,9 @@ pub const LAST_WORD: usize = 5;
 /// Six words before each block's bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Head {
-    /// Cold only: the length after compression, and before.
+    /// Cold only: the length after folding, and before.
     pub stored_len: u32,
     pub raw_len: u32,
-    /// Cold only: the slot of the dictionary that it was compressed with.
-    pub dictionary: u8,
     /// The bytes that hold records, if `transaction` committed.
     pub valid_len: u32,
     /// The bytes that hold records if it did not.
@@ -28,7 +26,7 @@ pub struct Head {
 
 impl Head {
     pub fn to_bytes(self) -> [u8; HEADER_LEN] {
-        let lengths = u64::from(self.stored_len) | u64::from(self.raw_len) << 32 | u64::from(self.dictionary) << 56;
+        let lengths = u64::from(self.stored_len) | u64::from(self.raw_len) << 32;
         let words =
             [lengths, self.valid_len.into(), self.safe_len.into(), self.transaction, self.first_ms, self.last_ms];
         words.map(u64::to_ne_bytes).as_flattened().try_into().expect("six words make a header")
@@ -37,8 +35,7 @@ impl Head {
     pub fn from_words(word: impl Fn(usize) -> u64) -> Self {
         Self {
             stored_len: word(0) as u32,
-            raw_len: (word(0) >> 32) as u32 & 0xff_ffff,
-            dictionary: (word(0) >> 56) as u8,
+            raw_len: (word(0) >> 32) as u32,
             valid_len: word(VALID_WORD) as u32,
             safe_len: word(SAFE_WORD) as u32,
             transaction: word(TRANSACTION_WORD),
@@ -53,7 +50,7 @@ impl Head {
     }
 }
 
-/// Slots of one size, used in turn, for the newest blocks. They are not compressed.
+/// Slots of one size, used in turn, for the newest blocks. They are not folded.
 #[derive(Clone, Copy, Debug)]
 pub struct Hot {
     at: usize,
@@ -77,7 +74,7 @@ impl Hot {
     }
 }
 
-/// A ring of compressed blocks. Positions count bytes from the pool's birth, and a block may wrap around.
+/// A ring of folded blocks. Positions count bytes from the pool's birth, and a block may wrap around.
 #[derive(Clone, Copy, Debug)]
 pub struct Cold(pub Region);
 

@@ -117,7 +117,7 @@ impl Log {
     }
 
     /// A block of the kept records alone, and each kept extent's range in it.
-    fn sift(&mut self, memory: &mut Memory, number: u32, leaving: &[Leaving]) -> (Head, Vec<u8>, Vec<Range<usize>>) {
+    fn sift(&mut self, memory: &Memory, number: u32, leaving: &[Leaving]) -> (Head, Vec<u8>, Vec<Range<usize>>) {
         let mut head = self.block(number).head;
         let mut carried = std::mem::take(&mut self.carried);
         carried.clear();
@@ -143,8 +143,7 @@ impl Log {
             }
         }
         let mut packed = Vec::new();
-        self.packer.pack(&carried, &mut packed);
-        head.dictionary = self.packer.save(memory);
+        segments::pack(&mut self.folder, &carried, &mut packed);
         (head.stored_len, head.raw_len, head.valid_len) =
             (packed.len() as u32, carried.len() as u32, carried.len() as u32);
         self.carried = carried;

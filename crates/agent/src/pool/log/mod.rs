@@ -1,9 +1,9 @@
-//! The log of records: blocks that start in a hot slot, are compressed into the cold ring when the slot is needed
+//! The log of records: blocks that start in a hot slot, are folded into the cold ring when the slot is needed
 //! again, and are evicted from its far end. Pinned records that reach that end are carried back to its start.
 
 mod block;
 mod evict;
-mod packer;
+mod fold;
 mod read;
 mod recover;
 mod segments;
@@ -15,7 +15,7 @@ use backtrail_model::fetch::fetch;
 use backtrail_model::record::{self, kind};
 use block::{Bounds, Cold, HEADER_LEN, Head, Hot, LAST_WORD, SAFE_WORD, TRANSACTION_WORD, VALID_WORD};
 pub use evict::Keeper;
-pub use packer::Packer;
+use fold::Folder;
 use read::Cache;
 
 use super::hashes::Hashes;
@@ -77,7 +77,7 @@ pub struct Log {
     transaction: u64,
     index: Index,
     noted: Box<[u64; evict::NOTED]>,
-    packer: Packer,
+    folder: Folder,
     cache: Cache,
     packed: Vec<u8>,
     carried: Vec<u8>,
@@ -91,7 +91,7 @@ pub struct Surroundings<'a, K> {
 }
 
 impl Log {
-    pub fn new(control: usize, packer: Packer, hot: Region, cold: Region) -> Self {
+    pub fn new(control: usize, hot: Region, cold: Region) -> Self {
         Self {
             control,
             hot: Hot::new(hot),
@@ -110,7 +110,7 @@ impl Log {
             transaction: 1,
             index: Index::default(),
             noted: Box::new([0; evict::NOTED]),
-            packer,
+            folder: Folder::default(),
             cache: Cache::default(),
             packed: Vec::new(),
             carried: Vec::new(),
@@ -163,7 +163,7 @@ impl Log {
         source: u32,
         now_ms: u64,
     ) -> Option<u64> {
-        let (source, structural) = (&source.to_le_bytes()[..3], record[3] != kind::SPAN);
+        let (source, structural) = (&source.to_le_bytes()[..3], !kind::is_span(record[3]));
         let fits = |block: &Block| {
             block.head.valid_len as usize + record.len() <= self.hot.room()
                 && now_ms < block.head.first_ms + LONGEST_OPEN_MS
@@ -197,14 +197,12 @@ impl Log {
     fn open_block<K: Keeper>(&mut self, around: &mut Surroundings<'_, K>, now_ms: u64) {
         self.close_block(around.memory);
         if self.is_flooded(now_ms) {
-            // One slot is used again and again, so that records are written and compressed within the cache.
+            // One slot is used again and again, so that records are written and folded within the cache.
             (0..self.hot_blocks.len()).for_each(|_| self.cool_oldest(around));
             self.bounds.hot_end += self.hot.slots - 1;
             self.bounds.hot_first = self.bounds.hot_end;
         } else if self.hot_blocks.len() as u64 == self.hot.slots {
-            // Several blocks share the cost of fetching the dictionary.
-            self.packer.warm();
-            (0..self.hot.slots / 4).for_each(|_| self.cool_oldest(around));
+            self.cool_oldest(around);
         }
         let (slot, head) = (self.hot.place(self.bounds.hot_end), self.new_head(now_ms));
         around.memory.write(slot, &head.to_bytes());
@@ -270,30 +268,26 @@ impl Log {
             self.cool_oldest(around);
         }
         let mut packed = Vec::new();
-        self.packer.pack(&[&record[..4], source, &record[7..]].concat(), &mut packed);
-        let (len, dictionary) = (record.len() as u32, self.packer.save(around.memory));
-        let head =
-            Head { stored_len: packed.len() as u32, raw_len: len, dictionary, valid_len: len, ..self.new_head(now_ms) };
+        segments::pack(&mut self.folder, &[&record[..4], source, &record[7..]].concat(), &mut packed);
+        let len = record.len() as u32;
+        let head = Head { stored_len: packed.len() as u32, raw_len: len, valid_len: len, ..self.new_head(now_ms) };
         self.make_room(around, head.cold_len());
         let number = self.next_block();
-        let extent = self.index.push(hash, number, 0..record.len(), record[3] != kind::SPAN);
+        let extent = self.index.push(hash, number, 0..record.len(), !kind::is_span(record[3]));
         self.blocks.push_back(Block { head, place: Place::Gone, extents: extent..extent + 1 });
         self.write_cold(around.memory, number, head, &packed);
         self.bounds.store(around.memory, self.control);
         extent
     }
 
-    /// Compresses the oldest hot block into the cold ring.
+    /// Folds the oldest hot block into the cold ring.
     fn cool_oldest<K: Keeper>(&mut self, around: &mut Surroundings<'_, K>) {
-        let cold_blocks = self.blocks.iter().filter(|block| matches!(block.place, Place::Cold(_)));
-        self.packer.renew_if_stale(around.memory, cold_blocks.map(|block| block.head.dictionary));
         let number = self.hot_blocks.pop_front().expect("the caller saw a hot block");
         let Block { mut head, extents, .. } = self.block(number).clone();
         let raw = around.memory.read(self.hot.place(self.bounds.hot_first) + HEADER_LEN, head.valid_len as usize);
         let mut packed = std::mem::take(&mut self.packed);
-        self.packer.pack(raw, &mut packed);
+        segments::pack(&mut self.folder, raw, &mut packed);
         (head.stored_len, head.raw_len) = (packed.len() as u32, head.valid_len);
-        head.dictionary = self.packer.save(around.memory);
         self.make_room(around, Block { head, place: Place::Gone, extents }.weight());
         self.write_cold(around.memory, number, head, &packed);
         self.bounds.hot_first += 1;
@@ -322,4 +316,11 @@ impl Log {
     fn longest_ordinary(&self) -> usize {
         self.hot.room() + segments::OVERHEAD + HEADER_LEN + 8
     }
+}
+
+/// Brings memory into the cache, in a loop so short that its misses overlap. Stepping through cold records would take
+/// them one at a time.
+#[inline]
+fn warm(bytes: &[u8]) {
+    bytes.iter().step_by(64).for_each(|&byte| _ = std::hint::black_box(byte));
 }

@@ -4,20 +4,18 @@ use std::ops::Range;
 
 use backtrail_model::record::{Record, records};
 use backtrail_model::{Fingerprint, TraceId};
-use backtrail_wire::squeeze;
 
 use super::block::{Cold, HEADER_LEN, Head};
-use super::packer::Dictionaries;
 use super::{Block, Log, Place, segments};
 use crate::pool::Memory;
 use crate::pool::chains::fingerprint;
 use crate::pool::index::Extent;
 
-/// Neighbouring pieces share segments, so a turn keeps about this much of what it has decompressed. More would be
+/// Neighbouring pieces share segments, so a turn keeps about this much of what it has unfolded. More would be
 /// written to memory that is not in the processor's cache.
 const CACHED_BYTES: usize = 32 << 10;
 
-/// Decompressed runs of segments, end to end.
+/// Unfolded runs of segments, end to end.
 #[derive(Debug, Default)]
 pub struct Cache {
     bytes: Vec<u8>,
@@ -37,7 +35,6 @@ impl Cold {
     pub(super) fn unpack(
         self,
         memory: &Memory,
-        dictionaries: Dictionaries,
         position: u64,
         head: Head,
         wanted: Range<usize>,
@@ -45,7 +42,7 @@ impl Cold {
     ) -> Option<Range<usize>> {
         let mut joined = Vec::new();
         let packed = self.read(memory, position + HEADER_LEN as u64, head.stored_len as usize, &mut joined);
-        segments::unpack(packed, dictionaries.get(memory, head.dictionary)?, head.raw_len as usize, wanted, raw)
+        segments::unpack(packed, head.raw_len as usize, wanted, raw)
     }
 }
 
@@ -119,7 +116,7 @@ impl Log {
         let extent = self.index.get(extent);
         let number = self.first_block.wrapping_add(extent.blocks_after(self.first_block) as u32);
         let bytes = self.raw(memory, number, extent.range(self.block(number).head.valid_len as usize));
-        squeeze::warm(bytes);
+        super::warm(bytes);
         records(bytes).flatten()
     }
 
@@ -131,10 +128,10 @@ impl Log {
             _ if wanted.is_empty() => &[],
             Place::Hot(slot) => memory.read(slot + HEADER_LEN + wanted.start, wanted.len()),
             Place::Cold(position) => {
-                let (cold, dictionaries) = (self.cold, self.packer.dictionaries());
+                let cold = self.cold;
                 // Blocks from before a restart were checked then, and later ones were written by this process.
                 self.cache.get(position, wanted.clone(), |raw| {
-                    cold.unpack(memory, dictionaries, position, head, wanted, raw).expect("the block is sound")
+                    cold.unpack(memory, position, head, wanted, raw).expect("the block is sound")
                 })
             }
         }

@@ -63,7 +63,6 @@ impl Log {
             within(bounds.cold_first, bounds.cold_end, self.capacity() as u64) && bounds.cold_first.is_multiple_of(8),
         )?;
         (self.bounds, self.transaction) = (bounds, committed + 1);
-        self.packer.recover(memory)?;
         let (mut position, mut blocks) = (bounds.cold_first, Vec::new());
         while position < bounds.cold_end {
             let head = settle(memory, committed, |word| self.cold.place(position + 8 * word as u64));
@@ -72,10 +71,10 @@ impl Log {
             blocks.push((head, position));
             position += head.cold_len() as u64;
         }
-        let (cold, dictionaries, shared) = (self.cold, self.packer.dictionaries(), &*memory);
+        let (cold, shared) = (self.cold, &*memory);
         let read = |&(head, position): &(Head, u64), raw: &mut Vec<u8>| {
             raw.clear();
-            cold.unpack(shared, dictionaries, position, head, 0..head.raw_len as usize, raw)?;
+            cold.unpack(shared, position, head, 0..head.raw_len as usize, raw)?;
             outline(raw.get(..head.valid_len as usize)?, key)
         };
         in_order(&blocks, read, |&(head, position), outline| {
@@ -106,7 +105,7 @@ impl Log {
         let mut at = 0;
         for &Outline { header, kind, len, hash } in outline {
             sound(at < self.hot.room() && head.first_ms < u64::MAX / 2 && each(&header, kind, head.first_ms))?;
-            self.index.note(hash, number, at..at + len as usize, kind != kind::SPAN);
+            self.index.note(hash, number, at..at + len as usize, !kind::is_span(kind));
             at += len as usize;
         }
         self.blocks.push_back(Block { head, place: Place::Gone, extents: first..self.index.end() });

@@ -1,13 +1,15 @@
-//! A cold block's bytes: segments of whole records, each squeezed by itself, so that reading one trace does not
-//! decompress the whole block.
+//! A cold block's bytes: segments of whole records, each [folded](super::fold) by itself, so that reading one trace
+//! does not unfold the whole block.
 //!
 //! ```text
-//! count: u8    for each segment, its end before squeezing: u32 and its end after: u32    the segments
+//! count: u8    for each segment, its end before folding: u32 and its end after: u32    the segments    shared bytes
 //! ```
+//!
+//! A block that folding would not shorten has a count of zero, and then its records as they are.
 
 use std::ops::Range;
 
-use backtrail_wire::squeeze::{self, Encoder};
+use super::fold::{Folder, unfold};
 
 /// A segment ends with the record that brings it to this length.
 const SEGMENT_BYTES: usize = 4 << 10;
@@ -15,11 +17,19 @@ const MOST_SEGMENTS: usize = (64 << 10) / SEGMENT_BYTES;
 const ENTRY_LEN: usize = 8;
 
 /// The most that a block grows by.
-pub const OVERHEAD: usize = 1 + MOST_SEGMENTS * (ENTRY_LEN + squeeze::OVERHEAD);
+pub const OVERHEAD: usize = 1;
 
 /// Replaces `packed`.
-pub fn pack(encoder: &mut Encoder, raw: &[u8], packed: &mut Vec<u8>) {
-    squeeze::warm(raw);
+pub fn pack(folder: &mut Folder, raw: &[u8], packed: &mut Vec<u8>) {
+    if fold_block(folder, raw, packed).is_none() || packed.len() > raw.len() {
+        packed.clear();
+        packed.push(0);
+        packed.extend_from_slice(raw);
+    }
+}
+
+fn fold_block(folder: &mut Folder, raw: &[u8], packed: &mut Vec<u8>) -> Option<()> {
+    super::warm(raw);
     let (mut ends, mut count, mut at) = ([raw.len(); MOST_SEGMENTS], 1, 0);
     let mut least_end = SEGMENT_BYTES;
     while let Some(&[a, b, c]) = raw.get(at..).and_then(<[u8]>::first_chunk) {
@@ -32,32 +42,34 @@ pub fn pack(encoder: &mut Encoder, raw: &[u8], packed: &mut Vec<u8>) {
     packed.clear();
     packed.push(count as u8);
     packed.resize(1 + count * ENTRY_LEN, 0);
-    encoder.begin_group();
+    folder.shared.clear();
     let mut start = 0;
     for (place, &end) in ends[..count].iter().enumerate() {
-        encoder.append(&raw[std::mem::replace(&mut start, end)..end], packed);
+        folder.fold(&raw[std::mem::replace(&mut start, end)..end], packed)?;
         let entry = [end, packed.len()].map(|end| (end as u32).to_le_bytes());
         packed[1 + place * ENTRY_LEN..][..ENTRY_LEN].copy_from_slice(entry.as_flattened());
     }
+    packed.extend_from_slice(&folder.shared);
+    Some(())
 }
 
 /// Appends the segments that `wanted` lies in, of a block of `len` bytes, and returns their range in it. `None` if
 /// the block is corrupt.
-pub fn unpack(
-    packed: &[u8],
-    dictionary: &[u8],
-    len: usize,
-    wanted: Range<usize>,
-    raw: &mut Vec<u8>,
-) -> Option<Range<usize>> {
+pub fn unpack(packed: &[u8], len: usize, wanted: Range<usize>, raw: &mut Vec<u8>) -> Option<Range<usize>> {
     let (&count, rest) = packed.split_first()?;
     let entries = rest.as_chunks::<ENTRY_LEN>().0.get(..count.into())?;
+    let ends = |&[a, b, c, d, e, f, g, h]: &[u8; ENTRY_LEN]| {
+        [[a, b, c, d], [e, f, g, h]].map(|end| u32::from_le_bytes(end) as usize)
+    };
+    let Some([_, shared_start]) = entries.last().map(ends) else {
+        raw.extend_from_slice(rest.get(wanted.clone())?);
+        return Some(wanted);
+    };
     let (mut first, mut start, mut packed_start) = (0, 0, 1 + entries.len() * ENTRY_LEN);
-    for &[a, b, c, d, e, f, g, h] in entries {
-        let [end, packed_end] = [[a, b, c, d], [e, f, g, h]].map(|end| u32::from_le_bytes(end) as usize);
+    for [end, packed_end] in entries.iter().map(ends) {
         let segment_len = end.checked_sub(start).filter(|_| end <= len)?;
         if end > wanted.start {
-            squeeze::decode(packed.get(packed_start..packed_end)?, dictionary, segment_len, raw)?;
+            unfold(packed.get(packed_start..packed_end)?, packed.get(shared_start..)?, segment_len, raw)?;
         } else {
             first = end;
         }
@@ -72,28 +84,68 @@ pub fn unpack(
 #[cfg(test)]
 mod tests {
     use backtrail_model::record::{Body, Header, Record};
-    use rand::rngs::SmallRng;
-    use rand::{Rng, SeedableRng};
+    use rand::prelude::*;
 
     use super::*;
 
+    /// Records of every kind, whose fields are often, but not always, what folding expects.
+    fn block(random: &mut SmallRng) -> Vec<u8> {
+        let (mut raw, letters) = (Vec::new(), random.random_range(1..=255));
+        for _ in 0..random.random_range(1..120) {
+            let (trace, visit) = (random.random_range(1..4).into(), random.random_range(1..4));
+            let header =
+                Header { trace, visit, source: random.random_range(0..2) << 16, flags: random.random_range(0..3) };
+            let [id, parent] = [(); 2].map(|()| random.random_range(0..4_u64));
+            let (start, number) =
+                (random.random::<u64>() >> random.random_range(0..64), random.random::<u32>() >> (id * 9));
+            let len = if random.random_bool(0.2) { random.random_range(0..700) } else { random.random_range(0..3) };
+            let text: Vec<u8> = (0..len).map(|_| random.random_range(0..=letters)).collect();
+            let trail = format!("1{id:016x}1.crumbs");
+            let trail = &trail.as_bytes()[..random.random_range(15..=trail.len())];
+            let values = [&id.to_be_bytes(), &parent.to_be_bytes(), &start.to_le_bytes(), &text[..]].concat();
+            let body = match random.random_range(0..7) {
+                0 => Body::Begin {
+                    start_unix_ns: start,
+                    parent_span: parent,
+                    start_boot_ms: number,
+                    trail,
+                    operation: &text,
+                },
+                1 => Body::Call { span: id, number, dialled: trail, service: &text },
+                2 => Body::Reply { number, trail: &text },
+                3 => Body::End { records: number },
+                4 => Body::Span(&text),
+                5 => Body::Templated { template: number as u16, values: &text },
+                _ => Body::Templated { template: number as u16, values: &values },
+            };
+            Record { header, body }.append_to(&mut raw);
+        }
+        raw
+    }
+
     #[test]
     fn any_range_comes_back_for_the_cost_of_its_own_segments() {
-        let (mut encoder, mut random) = (Encoder::new(4_096), SmallRng::seed_from_u64(1));
-        for _ in 0..200 {
-            let (mut raw, mut packed) = (Vec::new(), Vec::new());
-            for _ in 0..random.random_range(1..60) {
-                let header = Header { trace: random.random_range(0..4).into(), visit: 1, source: 0, flags: 0 };
-                let span: Vec<u8> = (0..random.random_range(0..1_000)).map(|_| random.random()).collect();
-                Record { header, body: Body::Span(&span) }.append_to(&mut raw);
-            }
-            pack(&mut encoder, &raw, &mut packed);
-            assert!(packed.len() <= raw.len() + OVERHEAD);
+        let (mut folder, random, mut packed) = (Folder::default(), &mut SmallRng::seed_from_u64(1), Vec::new());
+        for _ in 0..1_000 {
+            let raw = block(random);
+            pack(&mut folder, &raw, &mut packed);
+            assert!(packed.len() <= raw.len() + OVERHEAD && (packed[0] > 0 || raw.len() < 4_000));
             let start = random.random_range(0..raw.len());
             let (wanted, mut out) = (start..random.random_range(start..raw.len()) + 1, vec![7]);
-            let got = unpack(&packed, encoder.dictionary(), raw.len(), wanted.clone(), &mut out).unwrap();
+            let got = unpack(&packed, raw.len(), wanted.clone(), &mut out).unwrap();
             assert!(got.start <= wanted.start && wanted.end <= got.end && out[1..] == raw[got.clone()]);
-            assert!(got.len() < wanted.len() + 2 * (SEGMENT_BYTES + 1_100));
+            assert!(got.len() < wanted.len() + 2 * (SEGMENT_BYTES + 800));
+        }
+    }
+
+    #[test]
+    fn a_damaged_block_is_refused_or_has_its_length() {
+        let (mut folder, random, mut packed) = (Folder::default(), &mut SmallRng::seed_from_u64(2), Vec::new());
+        for _ in 0..2_000 {
+            let (raw, mut out) = (block(random), Vec::new());
+            pack(&mut folder, &raw, &mut packed);
+            *packed.choose_mut(random).unwrap() = random.random();
+            assert!(unpack(&packed, raw.len(), 0..raw.len(), &mut out).is_none() || out.len() == raw.len());
         }
     }
 }

@@ -1,0 +1,66 @@
+//! Spans in the pool are templates' values: making them on the way in, and redacting them on the way out.
+//!
+//! A template is saved in the same transaction as the first record that names it. It is retired only once the log has
+//! evicted every block that was open at its last use, so a record never outlives its template.
+
+use std::borrow::Cow;
+
+use backtrail_model::record::{Body, HEADER_LEN, Header, Record, kind};
+use backtrail_rules::Redactor;
+use backtrail_span::Learner;
+
+use super::Agent;
+
+/// Appends the span's record as values, if a template fits it, and returns the template's number.
+#[inline]
+pub fn append_templated(templates: &mut Learner, header: Header, span: &[u8], out: &mut Vec<u8>) -> Option<u16> {
+    let start = out.len();
+    out.extend_from_slice(&[0; HEADER_LEN + 2]);
+    let number = templates.encode(span, out);
+    let len = out.len() - start;
+    let Some(number) = number.filter(|_| len <= HEADER_LEN + span.len()) else {
+        out.truncate(start);
+        return None;
+    };
+    out[start..][..HEADER_LEN].copy_from_slice(&header.to_bytes(kind::TEMPLATED, len));
+    out[start + HEADER_LEN..][..2].copy_from_slice(&number.to_le_bytes());
+    Some(number)
+}
+
+/// The OTLP of a span's record. `None` for any other record, and for values that a damaged pool has spoilt.
+pub fn span_of<'a>(templates: &Learner, body: Body<'a>) -> Option<Cow<'a, [u8]>> {
+    match body {
+        Body::Span(span) => Some(span.into()),
+        Body::Templated { template, values } => {
+            let mut span = Vec::new();
+            templates.get(template)?.decode(values, &mut span).ok()?;
+            Some(span.into())
+        }
+        _ => None,
+    }
+}
+
+/// Appends a record of the pool as it may leave the host. `None` if it cannot be read.
+pub fn append_outbound(
+    templates: &mut Learner,
+    redactor: &Redactor,
+    (record, bytes): (Record<'_>, &[u8]),
+    out: &mut Vec<u8>,
+) -> Option<()> {
+    if !matches!(record.body, Body::Templated { .. }) {
+        redactor.records(bytes, out);
+        return Some(());
+    }
+    let mut plain = Vec::new();
+    Record { body: Body::Span(&span_of(templates, record.body)?), ..record }.append_to(&mut plain);
+    redactor.records(&plain, out);
+    Some(())
+}
+
+impl Agent {
+    pub(super) fn retire_templates(&mut self) {
+        if let Some(oldest_ms) = self.pool.log.oldest_ms() {
+            self.templates.retire(oldest_ms);
+        }
+    }
+}

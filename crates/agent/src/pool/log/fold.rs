@@ -1,0 +1,302 @@
+//! Records with what their neighbours repeat left out, which is how they lie in a cold block.
+//!
+//! A span's values are already as small as they get. What is left to save is the 32-byte header, which is a third of a
+//! record, and the IDs and times that a visit's records share. Only long bodies, which have free text, go through LZ4.
+//!
+//! ```text
+//! segment  length of the records: u32    records    the long bodies end to end, as one LZ4 block
+//! record   op: u8    [place of its trace and visit: u16]    [source: u24]    [flags: u8]    body
+//! op       the kind in the low three bits, and the bits in `op`
+//! Begin    time    parent    start_boot_ms    trail after its length    place of the operation: u16
+//! Call     [span]    number: varint    dialled after its length    place of the service: u16
+//! Reply    number: varint    trail after its length
+//! End      records: varint
+//! span     template: varint    [ID]    [parent]    time    the other values as a tail
+//! other    the body as a tail
+//! tail     varint length, and that many bytes unless they are a long body
+//! time     i32 nanoseconds after the last time, or i32::MIN and the u64
+//! ```
+//!
+//! A *place* is an offset in the block's shared bytes, which hold each trace and visit, and each name, once.
+
+use backtrail_model::proto::{read_varint, write_varint};
+use backtrail_model::record::{HEADER_LEN, kind, take, take_short};
+use backtrail_span::FIXED_LEN;
+
+/// A tail of this length is a long body.
+const LONG_LEN: usize = 192;
+/// A header's trace and visit.
+const IDENTITY_LEN: usize = 24;
+const SLOTS: usize = 512;
+/// A trail begins with its version and the hex digits of the span that made the call, which is usually the parent.
+const TRAIL_PARENT: std::ops::Range<usize> = 1..17;
+
+mod op {
+    pub const KIND: u8 = 7;
+    /// Each of these three differs from the last record's. Sources and flags are remembered for each kind.
+    pub const IDENTITY: u8 = 8;
+    pub const SOURCE: u8 = 16;
+    pub const FLAGS: u8 = 32;
+    /// A span's ID, or a Call's span, is the visit's ID. For a Begin: its trail names its parent.
+    pub const OWN: u8 = 64;
+    /// A span's parent is the visit's ID.
+    pub const CHILD: u8 = 128;
+    /// No record is both, so this says that the body is only a tail.
+    pub const OTHER: u8 = OWN | CHILD;
+}
+
+/// What both sides remember of a segment so far.
+#[derive(Default)]
+struct Recent {
+    identity: [u8; IDENTITY_LEN],
+    /// By kind: the header's source and flags.
+    marks: [[u8; 4]; 8],
+    time: u64,
+}
+
+impl Recent {
+    /// The visit's ID as a span's is written, which is big-endian.
+    #[inline(always)]
+    fn visit_id(&self) -> [u8; 8] {
+        u64::from_le_bytes(*self.identity.last_chunk().expect("it ends with the visit")).to_be_bytes()
+    }
+
+    #[inline(always)]
+    fn write_time(&mut self, time: [u8; 8], out: &mut Vec<u8>) {
+        let last = std::mem::replace(&mut self.time, u64::from_le_bytes(time));
+        let offset = i32::try_from(self.time.wrapping_sub(last) as i64).unwrap_or(i32::MIN);
+        out.extend_from_slice(&offset.to_le_bytes());
+        if offset == i32::MIN {
+            out.extend_from_slice(&time);
+        }
+    }
+
+    #[inline(always)]
+    fn read_time(&mut self, bytes: &mut &[u8]) -> Option<[u8; 8]> {
+        self.time = match i32::from_le_bytes(take(bytes)?) {
+            i32::MIN => u64::from_le_bytes(take(bytes)?),
+            offset => self.time.wrapping_add_signed(offset.into()),
+        };
+        Some(self.time.to_le_bytes())
+    }
+}
+
+/// Folds the segments of one block after another.
+#[derive(Debug)]
+pub struct Folder {
+    pub shared: Vec<u8>,
+    /// By a hash of some bytes, where they may be in `shared`.
+    places: Box<[u16; SLOTS]>,
+    long_bodies: Vec<u8>,
+}
+
+impl Default for Folder {
+    fn default() -> Self {
+        Self { shared: Vec::new(), places: Box::new([0; _]), long_bodies: Vec::new() }
+    }
+}
+
+impl Folder {
+    /// Appends a segment of whole, well-formed records. `None` if the block's shared bytes have outgrown their places.
+    pub fn fold(&mut self, mut records: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        let (start, mut recent) = (out.len(), Recent::default());
+        out.extend_from_slice(&[0; 4]);
+        self.long_bodies.clear();
+        while let Some(&[a, b, c, kind, d, e, f, flags, ref identity @ ..]) = records.first_chunk::<HEADER_LEN>() {
+            let body = records.split_off(..u32::from_le_bytes([a, b, c, 0]) as usize)?.get(HEADER_LEN..)?;
+            let (op_at, mut op) = (out.len(), kind);
+            out.push(0);
+            if *identity != recent.identity {
+                (op, recent.identity) = (op | op::IDENTITY, *identity);
+                let hash = u64::from_le_bytes(*identity[8..].first_chunk()?) ^ u64::from_be_bytes(recent.visit_id());
+                self.share(hash, None, identity, out)?;
+            }
+            let [last_source @ .., last_flags] =
+                std::mem::replace(recent.marks.get_mut(usize::from(kind))?, [d, e, f, flags]);
+            if last_source != [d, e, f] {
+                op |= op::SOURCE;
+                out.extend_from_slice(&[d, e, f]);
+            }
+            if last_flags != flags {
+                op |= op::FLAGS;
+                out.push(flags);
+            }
+            out[op_at] = op
+                | self.fold_body(kind, body, &mut recent, out).unwrap_or_else(|| {
+                    self.write_tail(body, out);
+                    op::OTHER
+                });
+        }
+        let len = out.len() - start - 4;
+        out[start..][..4].copy_from_slice(&(len as u32).to_le_bytes());
+        if !self.long_bodies.is_empty() {
+            let at = out.len();
+            out.resize(at + lz4_flex::block::get_maximum_output_size(self.long_bodies.len()), 0);
+            let len = lz4_flex::block::compress_into(&self.long_bodies, &mut out[at..]).ok()?;
+            out.truncate(at + len);
+            self.long_bodies.clear();
+            self.long_bodies.shrink_to(64 << 10);
+        }
+        Some(())
+    }
+
+    /// Returns the bits for the op, or writes nothing for a body that has no form of its own.
+    #[inline(always)]
+    fn fold_body(&mut self, kind: u8, mut body: &[u8], recent: &mut Recent, out: &mut Vec<u8>) -> Option<u8> {
+        let (rest, visit) = (&mut body, recent.visit_id());
+        let has_room_for = |name: &[u8]| name.len() <= 255 && self.shared.len() < usize::from(u16::MAX);
+        match kind {
+            kind::TEMPLATED => {
+                let (template, id, parent, start) = (take(rest)?, take(rest)?, take(rest)?, take(rest)?);
+                write_varint(out, u16::from_le_bytes(template).into());
+                let bits = if id == visit { op::OWN } else { u8::from(parent == visit) * op::CHILD };
+                for (id, _) in [(id, op::OWN), (parent, op::CHILD)].iter().filter(|&&(_, bit)| bit != bits) {
+                    out.extend_from_slice(id);
+                }
+                recent.write_time(start, out);
+                self.write_tail(rest, out);
+                Some(bits)
+            }
+            kind::BEGIN => {
+                let (start, parent, boot, trail) = (take(rest)?, take(rest)?, take::<4>(rest)?, take_short(rest)?);
+                has_room_for(rest).then_some(())?;
+                recent.write_time(start, out);
+                out.extend_from_slice(&parent);
+                out.extend_from_slice(&boot);
+                let names_parent = trail.get(TRAIL_PARENT) == Some(&hex(parent));
+                out.push(trail.len() as u8);
+                if names_parent {
+                    out.push(trail[0]);
+                }
+                out.extend_from_slice(&trail[if names_parent { TRAIL_PARENT.end } else { 0 }..]);
+                self.share_name(rest, out);
+                Some(u8::from(names_parent) * op::OWN)
+            }
+            kind::CALL => {
+                let (span, number, dialled) = (take(rest)?, take(rest)?, take_short(rest)?);
+                has_room_for(rest).then_some(())?;
+                let is_own = u64::from_le_bytes(span).to_be_bytes() == visit;
+                if !is_own {
+                    out.extend_from_slice(&span);
+                }
+                write_varint(out, u32::from_le_bytes(number).into());
+                out.push(dialled.len() as u8);
+                out.extend_from_slice(dialled);
+                self.share_name(rest, out);
+                Some(u8::from(is_own) * op::OWN)
+            }
+            kind::REPLY | kind::END if kind == kind::REPLY || rest.len() == 4 => {
+                write_varint(out, u32::from_le_bytes(take(rest)?).into());
+                if kind == kind::REPLY {
+                    self.write_tail(rest, out);
+                }
+                Some(0)
+            }
+            _ => None,
+        }
+    }
+
+    #[inline(always)]
+    fn write_tail(&mut self, tail: &[u8], out: &mut Vec<u8>) {
+        write_varint(out, tail.len() as u64);
+        if tail.len() < LONG_LEN { out } else { &mut self.long_bodies }.extend_from_slice(tail);
+    }
+
+    #[inline(always)]
+    fn share_name(&mut self, name: &[u8], out: &mut Vec<u8>) {
+        let hash = xxhash_rust::xxh3::xxh3_64(name);
+        self.share(hash, Some(name.len() as u8), name, out).expect("the caller saw room for it");
+    }
+
+    /// Writes the place of some bytes, which follow their `len` if they have one, and adds them if they are new.
+    #[inline(always)]
+    fn share(&mut self, hash: u64, len: Option<u8>, bytes: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        let place = &mut self.places[(hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize % SLOTS];
+        let held = self.shared.get(usize::from(*place)..).and_then(|held| held.strip_prefix(len.as_slice()));
+        if !held.is_some_and(|held| held.starts_with(bytes)) {
+            *place = self.shared.len().try_into().ok()?;
+            self.shared.extend(len);
+            self.shared.extend_from_slice(bytes);
+        }
+        out.extend_from_slice(&place.to_le_bytes());
+        Some(())
+    }
+}
+
+/// Appends the `len` bytes of records that a segment holds. `None` if it is corrupt.
+pub fn unfold(mut segment: &[u8], shared: &[u8], len: usize, out: &mut Vec<u8>) -> Option<()> {
+    let records_len = u32::from_le_bytes(take(&mut segment)?) as usize;
+    let (bytes, mut recent, end) = (&mut segment.split_off(..records_len)?, Recent::default(), out.len() + len);
+    let long_bodies = if segment.is_empty() { Vec::new() } else { lz4_flex::block::decompress(segment, len).ok()? };
+    let mut long_bodies = &long_bodies[..];
+    let take_shared = |bytes: &mut &[u8]| shared.get(usize::from(u16::from_le_bytes(take(bytes)?))..);
+    let take_number = |bytes: &mut &[u8]| u32::try_from(read_varint(bytes)?).ok().map(u32::to_le_bytes);
+    let mut copy_tail = |bytes: &mut &[u8], out: &mut Vec<u8>| {
+        let len = usize::try_from(read_varint(bytes)?).ok()?;
+        out.extend_from_slice(if len < LONG_LEN { bytes.split_off(..len) } else { long_bodies.split_off(..len) }?);
+        Some(())
+    };
+    out.reserve(len);
+    while let Some([op]) = take(bytes).filter(|_| out.len() < end) {
+        let (start, kind, bits) = (out.len(), op & op::KIND, op & op::OTHER);
+        if op & op::IDENTITY != 0 {
+            recent.identity = *take_shared(bytes)?.first_chunk()?;
+        }
+        let (visit, marks) = (recent.visit_id(), &mut recent.marks[usize::from(kind)]);
+        if op & op::SOURCE != 0 {
+            marks[..3].copy_from_slice(&take::<3>(bytes)?);
+        }
+        if op & op::FLAGS != 0 {
+            [marks[3]] = take(bytes)?;
+        }
+        out.extend_from_slice([[0, 0, 0, kind], *marks].as_flattened());
+        out.extend_from_slice(&recent.identity);
+        match kind {
+            _ if bits == op::OTHER => copy_tail(bytes, out)?,
+            kind::TEMPLATED => {
+                out.extend_from_slice(&take_number(bytes)?[..2]);
+                let mut take_id = |bit| if bits == bit { Some(visit) } else { take(bytes) };
+                let fixed: [_; FIXED_LEN / 8] = [take_id(op::OWN)?, take_id(op::CHILD)?, recent.read_time(bytes)?];
+                out.extend_from_slice(fixed.as_flattened());
+                copy_tail(bytes, out)?;
+            }
+            kind::BEGIN => {
+                let (time, parent, boot_and_len) = (recent.read_time(bytes)?, take(bytes)?, take::<5>(bytes)?);
+                let mut trail_len = usize::from(boot_and_len[4]);
+                out.extend_from_slice([time, parent].as_flattened());
+                out.extend_from_slice(&boot_and_len);
+                if bits == op::OWN {
+                    out.extend(take::<1>(bytes)?);
+                    out.extend_from_slice(&hex(parent));
+                    trail_len = trail_len.checked_sub(TRAIL_PARENT.end)?;
+                }
+                out.extend_from_slice(bytes.split_off(..trail_len)?);
+                out.extend_from_slice(take_short(&mut take_shared(bytes)?)?);
+            }
+            kind::CALL => {
+                let span = if bits == op::OWN { u64::from_be_bytes(visit).to_le_bytes() } else { take(bytes)? };
+                out.extend_from_slice(&span);
+                out.extend_from_slice(&take_number(bytes)?);
+                let dialled = take_short(bytes)?;
+                out.push(dialled.len() as u8);
+                out.extend_from_slice(dialled);
+                out.extend_from_slice(take_short(&mut take_shared(bytes)?)?);
+            }
+            _ => {
+                out.extend_from_slice(&take_number(bytes)?);
+                if kind == kind::REPLY {
+                    copy_tail(bytes, out)?;
+                }
+            }
+        }
+        let len = (out.len() - start) as u32;
+        out[start..][..3].copy_from_slice(&len.to_le_bytes()[..3]);
+    }
+    (out.len() == end).then_some(())
+}
+
+/// The digits of a little-endian number.
+#[inline(always)]
+fn hex(number: [u8; 8]) -> [u8; 16] {
+    backtrail_span::hex_digits(u64::from_le_bytes(number).to_be_bytes())
+}
