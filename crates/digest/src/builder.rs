@@ -53,7 +53,7 @@ impl Builder {
                 self.digest.calls.push(Call { key: call_key(header.visit, number), span, callee });
                 self.callers.push(span);
             }
-            Body::Call { .. } => {}
+            Body::Call { .. } | Body::Templated { .. } => {}
             Body::Reply { number, trail: [] } => self.bare_replies.push(call_key(header.visit, number)),
             Body::Reply { number, .. } => self.digest.replies.push(call_key(header.visit, number)),
             Body::End { .. } => self.ends += 1,

@@ -46,6 +46,8 @@ pub struct Subscription {
     pub caught_up: u64,
     /// Record bytes sent, after redaction.
     pub sent: u64,
+    /// The bytes that those records take in the pool, where spans are shorter.
+    pub read: u64,
     /// No piece with records is begun once `sent` has reached this.
     pub allowed: u64,
     pub crumbs_sent: u16,
@@ -58,6 +60,12 @@ pub struct Subscription {
 }
 
 impl Subscription {
+    /// About how many record bytes are still to be sent of a piece that takes `pool_bytes`.
+    pub fn left(&self, pool_bytes: u64) -> u64 {
+        let growth = self.sent.max(1) as f64 / self.read.max(1) as f64;
+        (pool_bytes.saturating_sub(self.read) as f64 * growth) as u64
+    }
+
     /// Takes a place in its link's queue, unless it has one or has used up its allowance.
     pub fn enqueue(&mut self) -> bool {
         self.sent < self.allowed && !std::mem::replace(&mut self.queued, true)
@@ -85,7 +93,7 @@ pub struct Pin {
     pub hint: u32,
     /// Grows with each record. Zero while there is none.
     pub version: u64,
-    /// About the piece's length.
+    /// About the piece's length in the pool.
     pub bytes: u64,
     /// The sum of its parts' weights.
     pub carried: usize,

@@ -101,7 +101,7 @@ impl Agent {
         let Some(pin) = self.pins.get_mut(hash) else { return 0 };
         let Some(place) = pin.subscription(link) else { return 0 };
         let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
-        let left = pin.bytes.saturating_sub(subscription.sent);
+        let left = subscription.left(pin.bytes);
         let may_send = is_turn || subscription.owed && !link.is_congested && left <= MAX_PIECE_BYTES as u64;
         let has_records = may_send && std::mem::take(&mut subscription.queued) && subscription.caught_up != pin.version;
         if !std::mem::take(&mut subscription.owed) && !has_records {
@@ -133,7 +133,7 @@ impl Agent {
                         records.truncate(before);
                         break 'parts;
                     }
-                    subscription.offset = offset;
+                    (subscription.offset, subscription.read) = (offset, subscription.read + bytes.len() as u64);
                     if pin.unread {
                         age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
                     }
@@ -176,7 +176,7 @@ impl Agent {
             ticket: subscription.ticket,
             asks: subscription.asks,
             records,
-            left: if more { pin.bytes.saturating_sub(subscription.sent).max(1) } else { 0 },
+            left: if more { subscription.left(pin.bytes).max(1) } else { 0 },
             crumbs: if more { pin.crumbs[crumbs_sent.into()..].to_vec() } else { Vec::new() },
             began_at_ms,
             evicted: pin.evicted,

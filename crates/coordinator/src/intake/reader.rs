@@ -50,7 +50,7 @@ impl<'a> PieceReader<'a> {
                     self.arrival.longest_loose_ms = self.arrival.longest_loose_ms.max(lasted_ms);
                 }
             }
-            Body::Span(_) => {}
+            Body::Span(_) | Body::Templated { .. } => {}
             Body::Call { span, number, dialled, service } => {
                 let place = self.call(visit, number);
                 self.targets.push((place, dialled, service));

@@ -106,7 +106,7 @@ impl World<'_> {
 fn describe(piece: &Piece, machine: &Machine) -> String {
     let letter = |body| match body {
         Body::Begin { .. } => 'B',
-        Body::Span(_) => 's',
+        Body::Span(_) | Body::Templated { .. } => 's',
         Body::Call { .. } => 'c',
         Body::Reply { .. } => 'r',
         Body::End { .. } => 'E',

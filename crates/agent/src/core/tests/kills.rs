@@ -66,7 +66,7 @@ fn check(rig: &mut Rig, done: &[Step]) {
     }
 }
 
-fn copy_of(bytes: &[u8]) -> Memory {
+pub fn copy_of(bytes: &[u8]) -> Memory {
     let mut memory = Memory::anonymous(bytes.len()).unwrap();
     memory.write(0, bytes);
     memory

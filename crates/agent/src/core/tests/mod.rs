@@ -6,6 +6,7 @@ mod offers;
 mod pods;
 mod room;
 mod streams;
+mod templates;
 mod tier;
 mod visits;
 

@@ -150,7 +150,7 @@ fn pins_of_one_class_that_overflow_do_not_cost_the_pool_its_newest_records() {
 }
 
 #[test]
-fn a_carried_block_can_still_be_read_after_the_traffic_and_its_dictionaries_have_changed_many_times() {
+fn a_carried_block_can_still_be_read_after_the_traffic_and_its_templates_have_changed_many_times() {
     let mut rig = Rig::new(1 << 20);
     let worded = |trace: u64, era: u64| {
         let phrase = |word: u64| {
