@@ -1,5 +1,7 @@
 # Late work must not queue ahead of new traces
 
+*The window for late work and the lists of returning hosts were replaced in 0.4.0 by one log of roll calls, in [the proof](the-proof.md), and one queue, in [delay before refusing](delay-before-refusing.md).*
+
 **Problem.** One run of `host-cut-off`, with 100 hosts on 8 cores, saw 8 pins missing for up to 2.9 s around the moment
 that the host came back. It did not recur in ten runs of 7bea921, so the cause below is the likeliest and is not proven.
 

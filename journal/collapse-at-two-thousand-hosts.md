@@ -1,5 +1,7 @@
 # Why the storm collapsed at 2,000 hosts, and what stops it
 
+*The shedding and credit described here were replaced in 0.4.0 by [delay before refusing](delay-before-refusing.md).*
+
 **Problem.** Every scenario passed at 100 to 200 hosts. The first storm on 2,000 hosts and real machines stored 18% of its
 traces complete in time, and most cores were idle. No one part was too slow. Each of several reactions to slowness, right
 for one slow host, made everything slower when the slowness was general.
@@ -11,7 +13,7 @@ All runs: 75,000 traces/s, TLS, 8-core virtual machines whose network is tunnell
 | before 7c99849 | 6, 9 | none | 18% complete in 10 s unthinned, 23% thinned |
 | b736f0f | 6, 6 | none | 40%; stable for 8 s, then throughput fell to a tenth |
 | 77ff276 | 7, 12 | none | 2,336,997 of 2,337,000; p99 1.2 s |
-| eef03be | 7, 12 | four, as in performance.md | 18% refused, 6% late, and a coordinator sealed nothing partial for 40 s |
+| eef03be | 7, 12 | [four](fleet-runs.md#full-size-with-four-faults) | 18% refused, 6% late, and a coordinator sealed nothing partial for 40 s |
 | 293626d | 7, 12 | the same | 0.2% refused, 0.7% late, no wrong answer |
 | 0994683 | 10, 12 | the same, with the store node destroyed | 14% seen late |
 | d7b0b1c | 10, 12 | the same | 1 of 51,202 late |

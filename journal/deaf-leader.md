@@ -1,5 +1,7 @@
 # A leader that can send but not hear
 
+*This rule was replaced in 0.4.0 by the [takeover from any slow node](a-slow-store-node.md).*
+
 **Problem.** The history check's `cuts` profile found `revision=latest` reads that got a 503 after 2.5 s (50 and 11 of about
 7,300 traces, on seeds 20 and 30), and one trace stored after 10.06 s. Each came just after a store node went deaf.
 
@@ -47,5 +49,3 @@ Seed 20 of `cuts` was late again at bf78801, once, on an overloaded machine: 44 
 relay's log showed most of them *during* the cut, 20 to 30 a second to the silent node. A dial belonged to the call that began it. When that call timed out, the next
 in line dialled afresh with the few milliseconds that it had left, so a slow handshake could fail again and again. A dial now belongs to its link (460a237). A run opens about 950 connections
 in place of 1,330. The late run did not recur in four runs before the change or two after, so this is the likeliest cause and not a proven one.
-
-This rule has since been replaced by the [takeover from any slow node](a-slow-store-node.md).

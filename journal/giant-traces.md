@@ -1,5 +1,7 @@
 # A giant trace is held back by its own allowance
 
+*Link credit and allowances were replaced in 0.4.0 by one budget of bytes: see [delay before refusing](delay-before-refusing.md).*
+
 **Problem.** `giant` failed two ways: ordinary traces' p99 rose from 384 to 1,853 ms, and a coordinator grew by 547 MiB, although
 one trace was meant to hold 24 MiB at most.
 

@@ -26,7 +26,7 @@ slower pair fell behind. The losses that I had seen were [the coordinators' own]
 
 ## At full size
 
-Three runs had 2,000 hosts with nothing thinned; docs/performance.md has their figures. They found two more things.
+Three runs had 2,000 hosts with nothing thinned ([fleet runs](fleet-runs.md#full-size)). They found two more things.
 
 - When the machines were a quarter slower, requests ran for seconds, walks stayed open, and admission took their number for a queue. It refused 14%
   while answers took only 130 to 200 ms. Open walks now count only while answers take over 260 ms. That was not run again at full size.

@@ -1,5 +1,7 @@
 # A coordinator that is behind passes work on
 
+*Passing work on was replaced in 0.4.0 by [weights that the store sets](weighing-coordinators.md).*
+
 **Problem.** In a storm on eight coordinators, 2.2% of the traces were refused while seven of them had a third of their time to spare. The
 eighth had idle cores too. Its machine could send the store only about 50 MB/s, enough for 7,000 of its 9,400 traces/s. Hashing gave it a full share
 all the same. Among many machines one is usually slow, and it refused errors that the others could have stored.

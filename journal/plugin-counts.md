@@ -1,5 +1,7 @@
 # Exact counts from an SDK that only exports finished spans
 
+*In 0.4.0 [spools](plugin-spools.md) replaced OTLP as the way that these records travel.*
+
 A trace is complete only if each visit has its Begin, its End, and as many records as End says. The Rust SDK writes
 those to a ring as they happen. A stock OpenTelemetry SDK gives a plug-in much less: spans leave only when they end,
 through a queue that drops silently, and an exporter may send a batch twice.

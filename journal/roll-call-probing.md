@@ -1,5 +1,7 @@
 # Answering a storm of roll calls
 
+*The sieve is still in use. Roll calls that watch only some fingerprints were replaced in 0.4.0 by [the proof](the-proof.md), where a hit pins and every miss is watched.*
+
 ## The problem
 
 When every trace has an open edge, each host is asked about 75,000 fingerprints a second, and holds few of them. The

@@ -1,5 +1,7 @@
 # Sealing on time without blaming a live host
 
+*These rules for the seal were replaced in 0.4.0 by one deadline and the obligations of [the proof](the-proof.md).*
+
 **Problem.** Three findings had one root: the seal took 300 ms of silence for evidence once a trace was 7 s old.
 
 - On 2,000 hosts, a request that kept calling new hosts was never between asks. It was sealed after 10 s, and whichever host was

@@ -1,5 +1,7 @@
 # Shedding when the busiest links queue
 
+*These shedding rules were replaced in 0.4.0 by [delay before refusing](delay-before-refusing.md).*
+
 **Problem.** On 2,000 hosts, `overload-small-tier` had 29 late pins and stored 89% of its best. It refused errors beside slow traces, and its ledger was 26
 short of the store. The two coordinators used half of their cores, and their median answer took 80 to 520 ms. One's rate swung between 14,000 and 92,000
 traces/s, in a cycle of four or five seconds. With coordinators held to one core, the scenario had no late pin at 100 to 2,000 hosts, so CPU was not the cause.

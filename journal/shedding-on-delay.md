@@ -1,5 +1,7 @@
 # Shedding on delay, and only on our own
 
+*This admission rule was replaced in 0.4.0 by [delay before refusing](delay-before-refusing.md).*
+
 **Problem.** Admission counted traces in hand, and began to shed at 2.5 s of backlog or 30,000 traces. That kept memory
 bounded, and broke promise 2. With two coordinators held to one core and the load doubled to 12,000 traces/s, shedding began 5.5 s
 late. Stored traces fell to 5,105/s against a best of 7,345, the p99 wait was 11.9 s, 1,414 pins were late, and 908 errors were

@@ -1,5 +1,7 @@
 # Ten thousand hosts at five times the traffic (simulated)
 
+*Narrowing a roll call to a service, the remedy below, was removed in 0.4.0 by [the proof](the-proof.md), which asks every host.*
+
 **Question.** What does each node send and receive at five times Larkspur's size, and where does the fleet-wide roll
 call stop being affordable?
 
@@ -37,6 +39,13 @@ a service can say so. Five rounds a second are 100,000 of a coordinator's frames
 first row. Skipping hosts that a round does not concern would remove them, but would trust a registration that may be
 stale, so it was not done. Fewer, larger coordinators divide that cost.
 
-**At 3dafa32** the storm rows were run again, and [the manual](../docs/performance.md#ten-thousand-hosts-simulated) has them. Frames fell by a quarter.
+**At 3dafa32** the storm rows were run again. Frames fell by a quarter.
 Mixed traffic rose from 23 to 71 MB/s a coordinator: a tenth of its traces now go to the fleet. I take those to be the slow walks that c20e8ad sends there
 to keep the pin promise, and did not confirm it. That path takes at most 1.2 million fingerprints a round.
+
+| Calls | A host: messages/s, kB/s | A coordinator: messages/s, MB/s |
+| --- | --- | --- |
+| `direct` | 2,100, 60 | 530,000, 15 |
+| `mesh`: proxied, and naming their service | 2,900, 74 | 720,000, 18 |
+| `mixed` | 5,000, 285 | 1,260,000, 71 |
+| `blind-mesh`: proxied, and naming nothing | 2,800, 1,940 | 700,000, 485 |

@@ -41,7 +41,7 @@ new would make revision 4,000 read 4,000 blocks. Revision *n* now stores the fac
 
 ## What I got wrong
 
-The oracle was written without sight of the kernel, and its first 1,000 seeds on it failed 776 times. The [model check](model-checking-the-proof.md) found three more faults after those were mended. The kernel's structure held: no fix
+The oracle was written without sight of the kernel, and its first 1,000 seeds on it failed 776 times. The [model check](checking-the-proof.md) found three more faults after those were mended. The kernel's structure held: no fix
 added an exception to "complete means no open obligation". But these were real:
 
 | Mistake | Effect |

@@ -1,5 +1,7 @@
 # Walk alone, roll call on open edges, or roll call always
 
+*The choice of policy stands. Narrowing a roll call to a service was removed in 0.4.0 by [the proof](the-proof.md), which asks every host.*
+
 **Problem.** Breadcrumbs name only the hosts that replied. A roll call finds the rest, at a cost of hosts times
 triggers. All three policies were built into the coordinator and run in the simulator. Commit 0b99cc6 removed the two
 that lost; its parent runs them with `--strategy`. Every figure here is simulated, from one seed.

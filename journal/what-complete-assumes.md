@@ -1,5 +1,7 @@
 # What `complete` may assume
 
+*These assumptions, and roll calls narrowed to a service, were replaced in 0.4.0 by [the proof](the-proof.md), which asks every host.*
+
 Most of the proof is mechanical. These are the places where two wishes conflicted, and which way each went. They were
 settled by argument and then checked in the simulator, not by benchmark.
 
