@@ -174,7 +174,7 @@ fn main() {
                 _ => others += 1,
             }
         }
-        assert_eq!((spans, others, evicted), (spans_of(visit_of(trace)), 4, false));
+        assert_eq!((spans, others, evicted), (spans_of(visit_of(trace)), 0, false));
         counts[0].fetch_add(1, Relaxed);
         counts[1].fetch_add(bytes / u64::from(spans), Relaxed);
     });

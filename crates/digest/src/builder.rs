@@ -109,14 +109,7 @@ impl Builder {
         let is_answer = |key: &u32| !self.digest.calls.iter().any(|call| call.key == *key && is_refused(call));
         self.digest.replies.extend(self.bare_replies.drain(..).filter(is_answer));
 
-        nodes.sort_unstable_by(|a, b| a.key().cmp(&b.key()));
-        nodes.dedup_by(|repeat, kept| {
-            let is_same = repeat.key() == kept.key();
-            if is_same {
-                kept.absorb(std::mem::take(repeat));
-            }
-            is_same
-        });
+        self.digest.tidy();
         self.digest.reduce(width);
     }
 }

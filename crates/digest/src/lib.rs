@@ -8,12 +8,14 @@
 mod builder;
 mod cause;
 mod headline;
+mod merger;
 mod node;
 mod reduce;
 mod wire;
 
 use backtrail_model::Text;
 pub use builder::Builder;
+pub use merger::Merger;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
@@ -49,12 +51,8 @@ struct Call {
 impl Digest {
     /// Adds what another digest of the same trace knows.
     pub fn merge(&mut self, other: Self) {
-        for node in other.nodes {
-            match self.nodes.binary_search_by(|known| known.key().cmp(&node.key())) {
-                Ok(place) => self.nodes[place].absorb(node),
-                Err(place) => self.nodes.insert(place, node),
-            }
-        }
+        self.nodes.extend(other.nodes);
+        self.tidy();
         self.calls.extend(other.calls);
         self.replies.extend(other.replies);
         if self.is_full() {
@@ -67,6 +65,18 @@ impl Digest {
         let mut compacted = self.clone();
         compacted.reduce(NARROW);
         compacted
+    }
+
+    /// Sorts the nodes, and joins those of one span.
+    fn tidy(&mut self) {
+        self.nodes.sort_unstable_by(|a, b| a.parent.cmp(&b.parent).then_with(|| a.key().cmp(&b.key())));
+        self.nodes.dedup_by(|repeat, kept| {
+            let is_same = repeat.id == kept.id && repeat.key() == kept.key();
+            if is_same {
+                kept.absorb(std::mem::take(repeat));
+            }
+            is_same
+        });
     }
 
     fn is_full(&self) -> bool {

@@ -10,7 +10,7 @@ use backtrail_model::plain::append;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 pub const HEADER_LEN: usize = 9;
 /// The most bytes in a payload, before or after compression. It leaves room for the largest record.
 pub const MAX_PAYLOAD: usize = 32 << 20;
@@ -34,16 +34,45 @@ pub struct Codec {
     scratch: Vec<u8>,
 }
 
+/// Messages on their way into frames.
+pub(crate) struct Batch<'a> {
+    codec: &'a mut Codec,
+    out: &'a mut Vec<u8>,
+    /// Applies to the whole of the next frame.
+    pub compress: bool,
+}
+
+impl Batch<'_> {
+    pub(crate) fn push(&mut self, message: &impl Serialize) {
+        append(message, &mut self.codec.scratch);
+        if self.codec.scratch.len() >= TARGET_PAYLOAD {
+            self.flush();
+        }
+    }
+
+    /// Ends the frame, if it has a message.
+    pub(crate) fn flush(&mut self) {
+        if !self.codec.scratch.is_empty() {
+            self.codec.finish_frame(self.compress, self.out);
+        }
+    }
+}
+
 impl Codec {
     /// Appends the messages to `out`, as one frame or several.
     pub fn encode<T: Serialize>(&mut self, messages: &[T], compress: bool, out: &mut Vec<u8>) {
+        self.batch(out, |batch| {
+            batch.compress = compress;
+            messages.iter().for_each(|message| batch.push(message));
+        });
+    }
+
+    /// The same for the messages that `fill` pushes.
+    pub(crate) fn batch(&mut self, out: &mut Vec<u8>, fill: impl FnOnce(&mut Batch<'_>)) {
         self.scratch.clear();
-        for (place, message) in messages.iter().enumerate() {
-            append(message, &mut self.scratch);
-            if self.scratch.len() >= TARGET_PAYLOAD || place + 1 == messages.len() {
-                self.finish_frame(compress, out);
-            }
-        }
+        let mut batch = Batch { codec: self, out, compress: false };
+        fill(&mut batch);
+        batch.flush();
     }
 
     fn finish_frame(&mut self, compress: bool, out: &mut Vec<u8>) {

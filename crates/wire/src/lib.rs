@@ -1,5 +1,6 @@
 //! The messages between Backtrail's nodes, and their framing. Nothing here does I/O.
 
+pub mod facts;
 pub mod frame;
 pub mod link;
 pub mod squeeze;

@@ -132,14 +132,13 @@ pub enum OfferReason {
 /// Every `Ask` is answered by a piece, even an empty one. After that the agent sends new records as they arrive, within
 /// the subscription's allowance, taking turns between traces, higher classes first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(bound(serialize = "Records: serde_bytes::Serialize", deserialize = "Records: serde_bytes::Deserialize<'de>"))]
-pub struct Piece<Records = Vec<u8>> {
+pub struct Piece {
     pub ticket: Ticket,
     /// The number of `Ask`s for this ticket that the agent has had on this link.
     pub asks: u32,
-    /// Whole records.
+    /// Whole records. They cross the network as a [`crate::uplink::Parcel`].
     #[serde(with = "serde_bytes")]
-    pub records: Records,
+    pub records: Vec<u8>,
     /// About how many record bytes are still to be sent. It is zero exactly when there are none.
     pub left: u64,
     /// Where some are left: the hosts that they name, so that the walk never waits for bytes. Each is sent once.
@@ -150,13 +149,6 @@ pub struct Piece<Records = Vec<u8>> {
     pub evicted: bool,
     /// The host knows that the store has a revision of the trace.
     pub is_stored: bool,
-}
-
-impl<Records> Piece<Records> {
-    pub(crate) fn with_records<Other>(self, records: Other) -> Piece<Other> {
-        let Self { ticket, asks, records: _, left, crumbs, began_at_ms, evicted, is_stored } = self;
-        Piece { ticket, asks, records, left, crumbs, began_at_ms, evicted, is_stored }
-    }
 }
 
 /// Batches of [`backtrail_model::Fingerprint`]s, indexed by `Class as usize`. The host pins each trace that it holds.

@@ -12,7 +12,7 @@ use backtrail_model::tier::Identity;
 use backtrail_model::{Fingerprint, Ticket, TraceId, Trigger};
 use backtrail_wire::frame::{Codec, HEADER_LEN};
 use backtrail_wire::link::{OfferReason, Outcome, RollCall, ToAgent, ToCoordinator};
-use backtrail_wire::uplink::{Received, Receiver};
+use backtrail_wire::uplink::{Parcel, Received, Receiver};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -113,7 +113,7 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 pub enum Seen<'a> {
-    /// A trace's whole stream, and whether any of it was evicted.
+    /// A trace's Span records, and whether any of it was evicted.
     Trace(TraceId, &'a [u8], bool),
     Goodbye,
 }
@@ -135,7 +135,7 @@ pub fn coordinator(flush: Duration, called: u64, seen: impl FnMut(Seen<'_>) + Se
 fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnMut(Seen<'_>)) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
     let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
-    let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>)>::new();
+    let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>, u64)>::new();
     let mut receiver = Receiver::default();
     let mut greeting = Vec::new();
     socket.read_exact(&mut [0; HEADER_LEN + 1])?;
@@ -160,13 +160,11 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
             return Ok(());
         }
         input.extend_from_slice(&chunk[..len]);
-        let mut received = Received::default();
-        let used = receiver.decode(&mut codec, &input, &mut received);
-        received.into_messages().for_each(|message| match message {
-            ToCoordinator::Offer(offer) => match offer.reason {
+        let used = receiver.decode(&mut codec, &input, |received| match received {
+            Received::Message(ToCoordinator::Offer(offer)) => match offer.reason {
                 OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => {
                     tickets += 1;
-                    collections.insert(Ticket(tickets), (offer.trace, trigger, Vec::new()));
+                    collections.insert(Ticket(tickets), (offer.trace, trigger, Vec::new(), 0));
                     replies.push(ToAgent::Ask {
                         trace: offer.trace,
                         ticket: Ticket(tickets),
@@ -178,19 +176,19 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
                     replies.push(ToAgent::Release { trace: offer.trace, ticket: None, outcome: Outcome::Closed });
                 }
             },
-            ToCoordinator::Piece(piece) => {
-                let Some((trace, trigger, stream)) = collections.get_mut(&piece.ticket) else { return };
-                stream.extend(piece.records);
+            Received::Piece(Parcel { label: piece, spans, .. }) => {
+                let Some((trace, trigger, stream, taken)) = collections.get_mut(&piece.ticket) else { return };
+                stream.extend(spans);
+                *taken += u64::from(piece.record_bytes);
                 if piece.left == 0 {
                     seen(Seen::Trace(*trace, stream, piece.evicted));
-                    let outcome =
-                        Outcome::Stored { class: trigger.class, by: Some(trigger.id), taken: stream.len() as u64 };
+                    let outcome = Outcome::Stored { class: trigger.class, by: Some(trigger.id), taken: *taken };
                     replies.push(ToAgent::Release { trace: *trace, ticket: Some(piece.ticket), outcome });
                     collections.remove(&piece.ticket);
                 }
             }
-            ToCoordinator::Ping => replies.push(ToAgent::Pong),
-            ToCoordinator::Goodbye { .. } => seen(Seen::Goodbye),
+            Received::Message(ToCoordinator::Ping) => replies.push(ToAgent::Pong),
+            Received::Message(ToCoordinator::Goodbye { .. }) => seen(Seen::Goodbye),
             _ => {}
         });
         input.drain(..used.unwrap());

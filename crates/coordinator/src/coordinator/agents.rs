@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::store::HostReport;
-use backtrail_wire::uplink::Received;
 
 use super::Coordinator;
 use crate::fleet::Departure;
@@ -29,10 +28,7 @@ impl Coordinator {
         intake: &mut Intake,
         messages: Vec<ToCoordinator>,
     ) -> Result<(), IntakeError> {
-        let (mut received, mut inbound) = (Received::default(), Inbound::default());
-        messages.into_iter().for_each(|message| received.push(message));
-        intake.digest(link, &mut received, &mut inbound)?;
-        self.handle_inbound(now, inbound);
+        self.handle_inbound(now, intake.pass(link, messages)?);
         Ok(())
     }
 

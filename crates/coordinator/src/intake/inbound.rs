@@ -5,17 +5,19 @@
 
 use std::ops::Range;
 
-use backtrail_digest::Digest;
 use backtrail_model::fetch::fetch;
-use backtrail_model::{Crumb, SpanGroup, Ticket, TraceId};
-use backtrail_proof::{Call, Mark, Visit, VisitId};
+use backtrail_model::{SpanGroup, TraceId};
 use backtrail_wire::link::{Offer, ToCoordinator};
+use backtrail_wire::uplink::Label;
 
 use crate::ids::{LinkId, PARTS};
 
 /// Waiting for more than this would save nothing.
 const MOST_READS: usize = 128;
 const MOST_ITEMS_IN_A_SHARE: usize = 128;
+const USUAL_ITEMS: usize = 16;
+/// Of a piece's facts and digest.
+const USUAL_ITEM_BYTES: usize = 256;
 
 #[derive(Debug, Default)]
 pub(crate) struct Inbound {
@@ -47,19 +49,16 @@ pub(crate) struct Read {
 pub(crate) struct Share {
     /// Each with the place of its read.
     pub items: Vec<(u32, Item)>,
-    pub facts: Contents,
+    pub contents: Contents,
 }
 
 impl Share {
-    /// Makes room at once for a usual batch, or for its share of a read of so many messages.
-    pub(crate) fn open(&mut self, messages: usize) -> &mut Self {
-        if self.items.len() == self.items.capacity() {
-            let pieces = 32 + messages / PARTS;
-            self.items.reserve(pieces);
-            self.facts.visits.reserve(pieces);
-            self.facts.spans.reserve(pieces);
-            self.facts.calls.reserve(2 * pieces);
-            self.facts.crumbs.reserve(8 * pieces);
+    /// Makes room at once for a usual batch.
+    pub(crate) fn open(&mut self) -> &mut Self {
+        if self.items.capacity() == 0 {
+            self.items.reserve(USUAL_ITEMS);
+            self.contents.spans.reserve(USUAL_ITEMS);
+            self.contents.bytes.reserve(USUAL_ITEMS * USUAL_ITEM_BYTES);
         }
         self
     }
@@ -67,10 +66,8 @@ impl Share {
     /// Another core has written it.
     pub(crate) fn fetch(&self) {
         fetch(&self.items[..]);
-        fetch(&self.facts.visits[..]);
-        fetch(&self.facts.calls[..]);
-        fetch(&self.facts.crumbs[..]);
-        fetch(&self.facts.spans[..]);
+        fetch(&self.contents.bytes[..]);
+        fetch(&self.contents.spans[..]);
     }
 }
 
@@ -84,33 +81,28 @@ pub(crate) enum Item {
 /// What the pieces of one [`Share`] held, end to end.
 #[derive(Debug, Default)]
 pub(crate) struct Contents {
-    pub visits: Vec<Visit>,
-    pub calls: Vec<Call>,
-    pub marks: Vec<Mark>,
-    pub crumbs: Vec<Crumb>,
-    /// Each is taken by the collection that keeps it.
-    pub spans: Vec<Option<(VisitId, SpanGroup)>>,
+    /// Facts and digests, as their agents wrote them.
+    pub bytes: Vec<u8>,
+    /// Each has its visit's ID, and is taken by the collection that keeps it.
+    pub spans: Vec<Option<(u64, SpanGroup)>>,
+}
+
+impl Contents {
+    pub(crate) fn add_bytes(&mut self, bytes: &[u8]) -> Places {
+        let mut places = Places::after(&self.bytes);
+        self.bytes.extend_from_slice(bytes);
+        places.end_with(&self.bytes);
+        places
+    }
 }
 
 /// One piece, with its places in the [`Contents`].
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Arrival {
-    /// These six are as in its [`backtrail_wire::link::Piece`].
-    pub ticket: Ticket,
-    pub asks: u32,
-    pub left: u64,
-    pub began_at_ms: Option<u64>,
-    pub evicted: bool,
-    pub is_stored: bool,
-    pub record_bytes: u32,
-    pub visits: Places,
-    pub calls: Places,
-    pub marks: Places,
-    pub crumbs: Places,
+    pub label: Label,
+    pub facts: Places,
+    pub digest: Places,
     pub spans: Places,
-    pub digest: Digest,
-    /// Zero if it has no loose span.
-    pub longest_loose_ms: u64,
 }
 
 /// A range in half the bytes.

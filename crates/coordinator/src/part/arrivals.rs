@@ -15,9 +15,9 @@ use crate::trace::{Collection, Effect, Phase};
 const LATE_WORK: (Class, u32) = (Class::Slow, 0);
 
 impl Turn<'_> {
-    pub(super) fn handle_share(&mut self, Share { mut items, mut facts }: Share, senders: &Senders) {
+    pub(super) fn handle_share(&mut self, Share { mut items, mut contents }: Share, senders: &Senders) {
         let ticket = |(_, item): &(u32, Item)| match item {
-            Item::Piece(piece) => Some(piece.ticket),
+            Item::Piece(piece) => Some(piece.label.ticket),
             _ => None,
         };
         let fetch = |collection: &Collection, &(read, _): &(u32, Item)| {
@@ -32,17 +32,17 @@ impl Turn<'_> {
                 // may have been counted, and that vouched for this piece.
                 Item::Piece(piece) if is_replaced => {
                     turn.table
-                        .touch(piece.ticket)
+                        .touch(piece.label.ticket)
                         .into_iter()
                         .for_each(|found| found.hit(host, epoch_tag, &mut turn.shared));
                 }
                 _ if is_replaced => {}
                 Item::Piece(piece) => {
-                    let ticket = piece.ticket;
+                    let ticket = piece.label.ticket;
                     if turn
                         .table
                         .get(ticket)
-                        .is_some_and(|found| found.add_piece(host, piece, &mut facts, &mut turn.shared))
+                        .is_some_and(|found| found.add_piece(host, piece, &mut contents, &mut turn.shared))
                     {
                         turn.table.touch(ticket);
                     }

@@ -7,35 +7,30 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, bail};
+use anyhow::Context as _;
 use backtrail_node::prometheus::IntCounter;
 use backtrail_node::{Metrics, Peer, Stream};
 use backtrail_wire::frame::Codec;
-use backtrail_wire::link::{HEARTBEAT_MS, ToAgent, ToCoordinator};
-use backtrail_wire::uplink::{Received, Receiver};
+use backtrail_wire::link::{HEARTBEAT_MS, ToAgent};
 use tokio::io::AsyncWrite;
 use tokio_util::io::poll_read_buf;
 
 use super::driver::{Event, Inbox};
 use crate::ids::LinkId;
-use crate::intake::{Inbound, Intake};
+use crate::intake::{Inbound, KEEP_BYTES, LinkIntake, Policy, Sorter};
 
 /// An agent that lets this much pile up is hung up on.
 const MOST_UNSENT: usize = 16 << 20;
 const READ_BYTES: usize = 64 << 10;
 /// A link lets the thread's other links go first after this much.
 const MOST_READ_AT_ONCE: usize = 256 << 10;
-/// A buffer that has grown past this is let go once it is empty.
-const KEEP_BYTES: usize = 4 << 20;
 
 /// One set of buffers for each thread stays in cache; one for each of 2,000 links would not.
 #[derive(Default)]
 struct Scratch {
     codec: Codec,
     bytes: Vec<u8>,
-    received: Received,
-    /// What the thread's links have read, and the core has yet to be given.
-    inbound: Inbound,
+    sorter: Sorter,
 }
 
 thread_local! {
@@ -44,7 +39,7 @@ thread_local! {
 
 /// Gives the core what this thread's links have read.
 pub(super) fn hand_over(inbox: &Inbox) {
-    SCRATCH.with_borrow_mut(|scratch| push(&mut scratch.inbound, inbox));
+    SCRATCH.with_borrow_mut(|scratch| push(&mut scratch.sorter.inbound, inbox));
 }
 
 fn push(inbound: &mut Inbound, inbox: &Inbox) {
@@ -78,8 +73,7 @@ pub(super) struct Link {
     stream: Stream,
     peer: Peer,
     traffic: Traffic,
-    receiver: Receiver,
-    intake: Intake,
+    intake: LinkIntake,
     /// The start of a frame.
     partial: Vec<u8>,
     unsent: Vec<u8>,
@@ -95,24 +89,10 @@ pub(super) struct Link {
 
 impl Link {
     pub(super) fn new(id: LinkId, stream: Stream, peer: Peer, traffic: Traffic) -> Self {
-        let (receiver, intake, partial, unsent) = Default::default();
+        let (intake, partial, unsent) = Default::default();
         let waker = Waker::noop().clone();
         let (is_flushed, owes_pong, ponged_at, end) = (true, false, Instant::now(), None);
-        Self {
-            id,
-            stream,
-            peer,
-            traffic,
-            receiver,
-            intake,
-            partial,
-            unsent,
-            is_flushed,
-            owes_pong,
-            ponged_at,
-            end,
-            waker,
-        }
+        Self { id, stream, peer, traffic, intake, partial, unsent, is_flushed, owes_pong, ponged_at, end, waker }
     }
 
     /// Reads, and finishes the writes that had to wait, until the link ends.
@@ -205,30 +185,13 @@ impl Link {
 
     /// Hands the whole frames to the core, and leaves the rest. Returns whether a ping is to be answered here: if a
     /// busy core looked dead, its load would fall on the others and on itself twice.
-    fn pass_on(
-        &mut self,
-        Scratch { codec, bytes, received, inbound }: &mut Scratch,
-        inbox: &Inbox,
-    ) -> anyhow::Result<bool> {
-        received.clear(KEEP_BYTES);
-        let used = self.receiver.decode(codec, bytes, received)?;
+    fn pass_on(&mut self, Scratch { codec, bytes, sorter }: &mut Scratch, inbox: &Inbox) -> anyhow::Result<bool> {
+        let policy = Policy { may_be_named: |name: &str| self.peer.may_be_named(name), answers_ping: self.owes_pong };
+        let (used, is_pinged) = self.intake.take((self.id, policy), (codec, bytes), sorter)?;
         bytes.drain(..used);
-        received.messages.iter().try_for_each(|(message, _)| self.check_name(message))?;
-        let ping = received.messages.iter().position(|(message, _)| matches!(message, ToCoordinator::Ping));
-        let ping = ping.filter(|_| self.owes_pong).map(|place| received.messages.remove(place));
-        self.intake.digest(self.id, received, inbound)?;
-        if inbound.is_full() {
-            push(inbound, inbox);
+        if sorter.inbound.is_full() {
+            push(&mut sorter.inbound, inbox);
         }
-        Ok(ping.is_some())
-    }
-
-    fn check_name(&self, message: &ToCoordinator) -> anyhow::Result<()> {
-        if let ToCoordinator::Hello(hello) = message
-            && !self.peer.may_be_named(&hello.info.name)
-        {
-            bail!("its certificate is not for the name {:?}", hello.info.name);
-        }
-        Ok(())
+        Ok(is_pinged)
     }
 }

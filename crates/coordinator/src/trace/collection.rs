@@ -1,9 +1,10 @@
 //! One trace being collected: what arrives for it. [`super::decide`] chooses what happens next.
 
-use backtrail_digest::Digest;
+use backtrail_digest::Merger;
 use backtrail_model::fetch::{fetch, fetch_end};
 use backtrail_model::{Attempt, Cause, Class, Crumb, Epoch, HostId, TraceId, Trigger};
-use backtrail_proof::{Call, Facts, Visit, VisitId};
+use backtrail_proof::{Facts, VisitId};
+use backtrail_wire::facts;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
@@ -61,7 +62,7 @@ pub(crate) struct Collection {
     pub(super) changed_at: Time,
     /// When records last came, and from which host.
     pub(super) last_records: Option<(Time, HostIndex)>,
-    pub(super) digest: Digest,
+    pub(super) digest: Merger,
     pub spool: Spool,
     /// Sorted visits whose spans need not be kept again.
     pub(super) whole: Vec<VisitId>,
@@ -114,7 +115,7 @@ impl Collection {
             weight: 0,
             changed_at: place.since,
             last_records: None,
-            digest: Digest::default(),
+            digest: Merger::default(),
             spool: Spool::default(),
             whole: Vec::new(),
             base: None,
@@ -281,7 +282,7 @@ impl Collection {
     pub(crate) fn add_piece(
         &mut self,
         index: HostIndex,
-        piece: Arrival,
+        Arrival { label: mut piece, facts, digest, spans }: Arrival,
         contents: &mut Contents,
         shared: &mut Shared,
     ) -> bool {
@@ -297,6 +298,11 @@ impl Collection {
         if stream.is_claim_unmet(&piece) {
             self.changed_at = *now;
         }
+        let (first_visit, first_call) = (self.facts.visits.len(), self.facts.calls.len());
+        let pool = Crumb { host: host.id, epoch_tag };
+        let crumbs = facts::read(&contents.bytes[facts.range()], pool, host.generation, &mut self.facts);
+        // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
+        piece.evicted |= crumbs.is_err();
         stream.count_piece(&piece, epoch_tag);
         self.asks_open = self.asks_open + stream.asks_open() - before;
         self.is_known_stored |= piece.is_stored;
@@ -314,26 +320,23 @@ impl Collection {
             self.renew_last_call(shared.common());
             self.last_records = Some((*now, index));
         }
-        let visits = &contents.visits[piece.visits.range()];
+        let visits = &self.facts.visits[first_visit..];
         self.awaited.take_if(|(id, _)| {
             visits.iter().any(|visit| visit.id == *id && (visit.end.is_some() || visit.has_crashed))
         });
-        self.facts.visits.extend(visits.iter().map(|visit| Visit { stream: host.generation, epoch_tag, ..*visit }));
-        self.facts.marks.extend_from_slice(&contents.marks[piece.marks.range()]);
-        self.digest.merge(piece.digest);
-        for (visit, group) in contents.spans[piece.spans.range()].iter_mut().filter_map(Option::take) {
+        self.digest.add(&contents.bytes[digest.range()]);
+        for (id, group) in contents.spans[spans.range()].iter_mut().filter_map(Option::take) {
+            let visit = VisitId { host: host.id, id };
             if let Some(group) = Base::unstored(self.base.as_deref(), &self.whole, visit, group) {
                 self.spool.push(visit, group, shared);
             }
         }
-        self.follow(&contents.crumbs[piece.crumbs.range()], shared);
-        for call in &mut contents.calls[piece.calls.range()] {
-            let unanswered = call.sent.as_ref().filter(|_| call.reply.is_none_or(|reply| reply.replier.is_none()));
-            if let Some(host) = unanswered.and_then(|sent| fleet.dialled_by(sent)) {
-                self.visit(host, shared);
-            }
-            self.facts.calls.push(Call { sent: call.sent.take(), ..*call });
-        }
+        // Asking a host may tidy the facts, so the new calls are read first.
+        let unanswered =
+            self.facts.calls[first_call..].iter().filter(|call| call.reply.is_none_or(|it| it.replier.is_none()));
+        let dialled: Vec<HostIndex> = unanswered.filter_map(|call| fleet.dialled_by(call.sent.as_ref()?)).collect();
+        self.follow(&crumbs.unwrap_or_default(), shared);
+        dialled.into_iter().for_each(|host| self.visit(host, shared));
         self.is_over_limit = self.bytes() > MAX_TRACE_BYTES || self.facts.len() > MAX_FACTS;
         if self.spool.buffered >= CHUNK_BYTES {
             self.spill(shared);

@@ -134,6 +134,8 @@ impl Collection {
         // Each passage between clocks errs early, which must not take a revision back before its base.
         let as_of_unix_us =
             common.store_clock.remote_us(as_of, now).max(self.base.as_ref().map_or(0, |base| base.as_of_unix_us));
+        let digest = self.digest.merged();
+        let (headline, digest) = (digest.finish(&gaps, &self.triggers.notes), digest.compacted());
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),
@@ -147,7 +149,7 @@ impl Collection {
             changed_at: self.changed_at,
             leads: self.open_leads(&verdict.open),
             search: verdict.search,
-            digest: self.digest.compacted(),
+            digest,
         };
         let counts =
             (self.facts.spans().max(self.base.as_ref().map_or(0, |base| base.spans)), self.facts.hosts().len());
@@ -158,11 +160,7 @@ impl Collection {
             class: self.triggers.class,
             chunks: self.spool.chunks,
             spans: self.spool.lend(),
-            headline: Headline {
-                spans: counts.0,
-                hosts: counts.1 as u32,
-                ..self.digest.finish(&gaps, &self.triggers.notes)
-            },
+            headline: Headline { spans: counts.0, hosts: counts.1 as u32, ..headline },
             gaps,
             triggers: self.triggers.notes.clone(),
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),

@@ -1,23 +1,24 @@
 //! What a revision keeps of its proof, so that any coordinator can make the next one.
 //!
-//! A skeleton is a version byte and then postcard: a [`Head`], and the facts that the revisions up to
+//! A skeleton is a version byte, a [`Head`] as postcard, and the [`facts`] that the revisions up to
 //! [`Prior::parent`] lack.
 
 use backtrail_digest::Digest;
 use backtrail_model::proto::{self, Fields, Value};
 use backtrail_model::record::kind;
-use backtrail_model::{Class, Epoch, Gap, HostId, SpanGroup, Trigger, TriggerId, plain};
+use backtrail_model::{Class, Crumb, Epoch, Gap, HostId, SpanGroup, Trigger, TriggerId, plain};
 use backtrail_proof::{Facts, Lead, Search, Since, VisitId};
+use backtrail_wire::facts;
 use backtrail_wire::store::Prior;
+use backtrail_wire::uplink::mark_hash;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::Shared;
 use super::collection::Collection;
-use crate::intake::mark_hash;
 use crate::time::{Time, millis};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// Half of what the store takes in one seal. Larger facts are left out, and later revisions say so in a gap.
 const MOST_BYTES: usize = 64 << 20;
 
@@ -48,10 +49,10 @@ pub(super) struct Head {
 
 impl Head {
     pub(super) fn encode(&self, facts: &Facts) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(512 + 48 * facts.len());
+        let mut bytes = Vec::with_capacity(768 + 24 * facts.len());
         plain::append(&(VERSION, self), &mut bytes);
         let head_len = bytes.len();
-        plain::append(facts, &mut bytes);
+        facts::write(facts, Default::default(), &mut bytes);
         if bytes.len() > MOST_BYTES {
             bytes.truncate(head_len);
         }
@@ -60,7 +61,8 @@ impl Head {
 
     fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {
         let (head, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
-        Some((head, postcard::from_bytes(rest).ok()))
+        let (nobody, mut stored) = (Crumb { host: HostId(0), epoch_tag: 0 }, Facts::default());
+        Some((head, facts::read(rest, nobody, 0, &mut stored).ok().map(|_| stored)))
     }
 }
 
@@ -196,7 +198,7 @@ impl Collection {
             until: moved(search.until),
             ..search
         });
-        self.digest.merge(head.digest);
+        self.digest.merged().merge(head.digest);
         head.leads
     }
 }

@@ -3,13 +3,13 @@
 use backtrail_model::fetch::fetch_end;
 use backtrail_model::{Crumb, HostId};
 use backtrail_proof::Lead;
+use backtrail_wire::uplink::Label;
 use foldhash::HashMap;
 
 use super::USUAL;
 use super::few::Few;
 use crate::fleet::Host;
 use crate::ids::HostIndex;
-use crate::intake::Arrival;
 
 /// One host of the walk, and its stream of records.
 #[derive(Debug)]
@@ -105,12 +105,12 @@ impl Stream {
     }
 
     /// Whether the stream's first piece has nothing, though the host said that it held something.
-    pub(crate) fn is_claim_unmet(&self, piece: &Arrival) -> bool {
+    pub(crate) fn is_claim_unmet(&self, piece: &Label) -> bool {
         let is_empty = piece.record_bytes == 0 && piece.left == 0 && !piece.evicted;
         is_empty && self.answered == 0 && self.lead.unread().is_some()
     }
 
-    pub(crate) fn count_piece(&mut self, piece: &Arrival, epoch_tag: u32) {
+    pub(crate) fn count_piece(&mut self, piece: &Label, epoch_tag: u32) {
         (self.answered, self.left) = (piece.asks, piece.left);
         self.received += u64::from(piece.record_bytes);
         match piece.left {

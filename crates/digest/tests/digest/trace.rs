@@ -212,12 +212,13 @@ pub fn merged(visits: &[Visit], seed: u64) -> Digest {
         }
     }
     pieces.shuffle(random);
-    let (mut digest, stored_after) = (Digest::default(), random.random_range(0..pieces.len()));
+    let (mut merger, stored_after) = (backtrail_digest::Merger::default(), random.random_range(0..pieces.len()));
     for (place, piece) in pieces.iter().enumerate() {
-        digest.merge(postcard::from_bytes(piece).unwrap());
+        merger.add(piece);
         if seed != 0 && place == stored_after {
-            digest = postcard::from_bytes(&postcard::to_stdvec(&digest.compacted()).unwrap()).unwrap();
+            let stored = postcard::to_stdvec(&std::mem::take(&mut merger).merged().compacted()).unwrap();
+            merger.merged().merge(postcard::from_bytes(&stored).unwrap());
         }
     }
-    digest
+    merger.merged().clone()
 }

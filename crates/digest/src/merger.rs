@@ -1,0 +1,47 @@
+//! Merges a trace's digests as late as possible.
+//!
+//! Pieces arrive far apart, so whatever a trace holds has left the cache each time. Appending a digest's 70 bytes touches
+//! one cache line, where placing its nodes among the others would touch dozens.
+
+use crate::{Digest, WIDE};
+
+/// So many bytes hold about as many nodes as a digest may have.
+const MOST_UNREAD: usize = 8 << 10;
+/// The digests of a usual trace fit in this.
+const USUAL_BYTES: usize = 1536;
+
+#[derive(Debug, Default)]
+pub struct Merger {
+    merged: Digest,
+    /// Digests as postcard, end to end.
+    unread: Vec<u8>,
+}
+
+impl Merger {
+    /// Adds a piece's digest, as postcard. If it is malformed, only the headline suffers.
+    pub fn add(&mut self, digest: &[u8]) {
+        self.unread.reserve(USUAL_BYTES.saturating_sub(self.unread.len()));
+        self.unread.extend_from_slice(digest);
+        if self.unread.len() > MOST_UNREAD {
+            self.merged();
+        }
+    }
+
+    /// All that has been added.
+    pub fn merged(&mut self) -> &mut Digest {
+        let (Digest { nodes, calls, replies }, mut rest) = (&mut self.merged, &self.unread[..]);
+        nodes.reserve(rest.len() / 32);
+        while let Ok((digest, after)) = postcard::take_from_bytes::<Digest>(rest) {
+            nodes.extend(digest.nodes);
+            calls.extend(digest.calls);
+            replies.extend(digest.replies);
+            rest = after;
+        }
+        self.unread = Vec::new();
+        self.merged.tidy();
+        if self.merged.is_full() {
+            self.merged.reduce(WIDE);
+        }
+        &mut self.merged
+    }
+}

@@ -1,0 +1,259 @@
+//! The compact form of a trace's [`Facts`], on a link and in a stored revision.
+//!
+//! Facts mostly repeat each other: a visit names its caller's span twice, and the caller names it again. So each pool is
+//! written once and then referred to by its place, and a call whose callee is listed is three bytes.
+//!
+//! ```text
+//! facts  pools, visits, calls and marks, each after its count
+//! pool   a crumb: 9 bytes. They are numbered from 1, and 0 is the writer's own.
+//! visit  flags, pool, ID, records, spans    [end]    [parent span  [call's span] [call's number]  [caller's pool]]
+//! call   flags, visit's place or [host, ID]    callee's place, or number [span] [replier's pool]    [target]
+//! ```
+//!
+//! Each part is postcard. A part in brackets is there if a flag says so.
+
+use backtrail_model::plain::append;
+use backtrail_model::{Crumb, HostId};
+use backtrail_proof::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Visit, VisitId};
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
+
+mod visit_flag {
+    pub const BEGAN: u16 = 1;
+    /// Its end counts exactly the records that have arrived.
+    pub const ENDED_WHOLE: u16 = 2;
+    pub const HAS_CALL: u16 = 4;
+    pub const HAS_CALLER: u16 = 8;
+    pub const CALL_IS_NOT_PARENT: u16 = 16;
+    pub const ENDED_OTHERWISE: u16 = 32;
+    pub const CRASHED: u16 = 64;
+}
+
+mod call_flag {
+    pub const SENT: u16 = 1;
+    pub const REPLIED: u16 = 2;
+    pub const HAS_TRAIL: u16 = 4;
+    pub const HAS_REPLIER: u16 = 8;
+    pub const DIRECT: u16 = 16;
+    /// A listed visit has the call's span and number, and is in the replier's pool.
+    pub const HAS_CALLEE: u16 = 32;
+    pub const HAS_TARGET: u16 = 64;
+    pub const MESSAGE: u16 = 128;
+    pub const VISIT_UNLISTED: u16 = 256;
+}
+
+pub type Crumbs = SmallVec<[Crumb; 32]>;
+
+/// The bytes are not facts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Malformed;
+
+fn flags<const N: usize>(bits: [(u16, bool); N]) -> u16 {
+    bits.into_iter().map(|(bit, is_set)| if is_set { bit } else { 0 }).sum()
+}
+
+fn pool_of(visit: &Visit) -> Crumb {
+    Crumb { host: visit.id.host, epoch_tag: visit.epoch_tag }
+}
+
+/// Appends [tidy](Facts::tidy) facts, and any further `crumbs`. A visit or mark of host zero is the writer's own.
+pub fn write(facts: &Facts, mut crumbs: Crumbs, out: &mut Vec<u8>) {
+    const OWN: Crumb = Crumb { host: HostId(0), epoch_tag: 0 };
+    crumbs.push(OWN);
+    crumbs.extend(facts.visits.iter().map(pool_of));
+    crumbs.extend(facts.visits.iter().filter_map(|visit| visit.begin?.caller));
+    crumbs.extend(facts.calls.iter().filter_map(|call| call.reply?.replier));
+    crumbs.sort_unstable();
+    crumbs.dedup();
+    let place = |crumb: Crumb| crumbs.partition_point(|&listed| listed < crumb);
+    append(&(crumbs.len() - 1), out);
+    for crumb in &crumbs[1..] {
+        out.extend_from_slice(&(u128::from(crumb.host.0) << 24 | u128::from(crumb.epoch_tag)).to_le_bytes()[..9]);
+    }
+
+    append(&facts.visits.len(), out);
+    facts.visits.iter().for_each(|visit| write_visit(visit, place, out));
+
+    let called = facts.visits.iter().zip(0..);
+    let mut callees: SmallVec<[(CallId, Crumb, u32); 16]> =
+        called.filter_map(|(visit, place)| Some((visit.begin?.call?, pool_of(visit), place))).collect();
+    callees.sort_unstable();
+    append(&facts.calls.len(), out);
+    for call in &facts.calls {
+        let callee = call.sent.as_ref().zip(call.reply.and_then(|reply| reply.replier)).and_then(|(sent, replier)| {
+            let wanted = (CallId { span: sent.span, number: call.number }, replier);
+            Some(callees[callees.binary_search_by_key(&wanted, |&(call, pool, _)| (call, pool)).ok()?].2)
+        });
+        let visit = facts.visits.binary_search_by_key(&call.visit, |visit| visit.id).ok();
+        write_call(call, visit, callee, place, out);
+    }
+    append(&facts.marks, out);
+}
+
+fn write_visit(visit: &Visit, place: impl Fn(Crumb) -> usize, out: &mut Vec<u8>) {
+    use visit_flag::*;
+    let (call, caller) = visit.begin.map_or((None, None), |begin| (begin.call, begin.caller));
+    let other_end = visit.end.filter(|&end| end != visit.records);
+    let other_span = call.map(|call| call.span).filter(|&span| visit.begin.is_some_and(|it| it.parent_span != span));
+    let flags = flags([
+        (BEGAN, visit.begin.is_some()),
+        (ENDED_WHOLE, visit.end == Some(visit.records)),
+        (HAS_CALL, call.is_some()),
+        (HAS_CALLER, caller.is_some()),
+        (CALL_IS_NOT_PARENT, other_span.is_some()),
+        (ENDED_OTHERWISE, other_end.is_some()),
+        (CRASHED, visit.has_crashed),
+    ]);
+    append(&(flags, place(pool_of(visit)), visit.id.id.to_le_bytes(), visit.records, visit.spans), out);
+    other_end.inspect(|end| append(end, out));
+    visit.begin.inspect(|begin| out.extend_from_slice(&begin.parent_span.to_le_bytes()));
+    other_span.inspect(|span| out.extend_from_slice(&span.to_le_bytes()));
+    call.inspect(|call| append(&call.number, out));
+    caller.inspect(|&caller| append(&place(caller), out));
+}
+
+fn write_call(
+    call: &Call,
+    visit: Option<usize>,
+    callee: Option<u32>,
+    place: impl Fn(Crumb) -> usize,
+    out: &mut Vec<u8>,
+) {
+    use call_flag::*;
+    let (sent, reply) = (call.sent.as_ref(), call.reply);
+    let (target, replier) = (sent.and_then(|sent| sent.target.as_ref()), reply.and_then(|reply| reply.replier));
+    let flags = flags([
+        (SENT, sent.is_some()),
+        (REPLIED, reply.is_some()),
+        (HAS_TRAIL, reply.is_some_and(|reply| reply.has_trail)),
+        (HAS_REPLIER, replier.is_some()),
+        (DIRECT, reply.is_some_and(|reply| reply.is_direct)),
+        (HAS_CALLEE, callee.is_some()),
+        (HAS_TARGET, target.is_some()),
+        (MESSAGE, sent.is_some_and(|sent| sent.is_message)),
+        (VISIT_UNLISTED, visit.is_none()),
+    ]);
+    match visit {
+        Some(visit) => append(&(flags, visit), out),
+        None => append(&(flags, call.visit), out),
+    }
+    append(&callee.unwrap_or(call.number), out);
+    if callee.is_none() {
+        sent.inspect(|sent| out.extend_from_slice(&sent.span.to_le_bytes()));
+        replier.inspect(|&replier| append(&place(replier), out));
+    }
+    target.inspect(|target| append(target, out));
+}
+
+/// Adds the facts that `own` wrote on `stream`, and returns all the crumbs that they name. An error adds nothing.
+pub fn read(bytes: &[u8], own: Crumb, stream: u32, facts: &mut Facts) -> Result<Crumbs, Malformed> {
+    let before = (facts.visits.len(), facts.calls.len(), facts.marks.len());
+    let mut reader = Reader { rest: bytes, own, pools: Crumbs::new() };
+    if reader.facts(stream, facts).is_some() {
+        return Ok(reader.pools);
+    }
+    facts.visits.truncate(before.0);
+    facts.calls.truncate(before.1);
+    facts.marks.truncate(before.2);
+    Err(Malformed)
+}
+
+struct Reader<'a> {
+    rest: &'a [u8],
+    own: Crumb,
+    pools: Crumbs,
+}
+
+impl Reader<'_> {
+    #[inline(always)]
+    fn take<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let (value, rest) = postcard::take_from_bytes(self.rest).ok()?;
+        self.rest = rest;
+        Some(value)
+    }
+
+    /// The outer `None` is an error.
+    #[inline(always)]
+    fn optional<T>(&mut self, is_there: bool, take: impl FnOnce(&mut Self) -> Option<T>) -> Option<Option<T>> {
+        if is_there { take(self).map(Some) } else { Some(None) }
+    }
+
+    #[inline(always)]
+    fn id(&mut self) -> Option<u64> {
+        Some(u64::from_le_bytes(*self.rest.split_off(..8)?.first_chunk()?))
+    }
+
+    #[inline(always)]
+    fn pool(&mut self) -> Option<Crumb> {
+        self.take::<usize>()?.checked_sub(1).map_or(Some(self.own), |place| self.pools.get(place).copied())
+    }
+
+    fn placed(&self, visit: VisitId) -> VisitId {
+        if visit.host == HostId(0) { VisitId { host: self.own.host, ..visit } } else { visit }
+    }
+
+    fn facts(&mut self, stream: u32, facts: &mut Facts) -> Option<()> {
+        let len = self.take::<usize>()?.checked_mul(9)?;
+        self.pools.extend(self.rest.split_off(..len)?.as_chunks().0.iter().map(|&[a, b, c, d, e, f, g, h, i]| Crumb {
+            host: HostId(u64::from_le_bytes([d, e, f, g, h, i, 0, 0])),
+            epoch_tag: u32::from_le_bytes([a, b, c, 0]),
+        }));
+        let first = facts.visits.len();
+        for _ in 0..self.take::<usize>()? {
+            facts.visits.push(Visit { stream, ..self.visit()? });
+        }
+        for _ in 0..self.take::<usize>()? {
+            facts.calls.push(self.call(&facts.visits[first..])?);
+        }
+        for _ in 0..self.take::<usize>()? {
+            let mark: Mark = self.take()?;
+            facts.marks.push(Mark { visit: self.placed(mark.visit), layer: FRESH, ..mark });
+        }
+        self.rest.is_empty().then_some(())
+    }
+
+    fn visit(&mut self) -> Option<Visit> {
+        use visit_flag::*;
+        let (flags, pool) = (self.take::<u16>()?, self.pool()?);
+        let has = |flag: u16| flags & flag != 0;
+        let (id, records, spans) = (VisitId { host: pool.host, id: self.id()? }, self.take()?, self.take()?);
+        let end = self.optional(has(ENDED_OTHERWISE), Self::take)?.or(has(ENDED_WHOLE).then_some(records));
+        let begin = self.optional(has(BEGAN), |reader| {
+            let parent_span = reader.id()?;
+            let span = reader.optional(has(CALL_IS_NOT_PARENT), Self::id)?.unwrap_or(parent_span);
+            let call = reader.optional(has(HAS_CALL), Self::take)?.map(|number| CallId { span, number });
+            Some(Begin { parent_span, call, caller: reader.optional(has(HAS_CALLER), Self::pool)? })
+        })?;
+        Some(Visit {
+            epoch_tag: pool.epoch_tag,
+            begin,
+            end,
+            has_crashed: has(CRASHED),
+            records,
+            spans,
+            ..Visit::new(id)
+        })
+    }
+
+    fn call(&mut self, visits: &[Visit]) -> Option<Call> {
+        use call_flag::*;
+        let flags: u16 = self.take()?;
+        let has = |flag: u16| flags & flag != 0;
+        let visit = if has(VISIT_UNLISTED) { self.take()? } else { visits.get(self.take::<usize>()?)?.id };
+        let (number, span, replier) = if has(HAS_CALLEE) {
+            let callee = visits.get(self.take::<usize>()?)?;
+            let call = callee.begin?.call?;
+            (call.number, Some(call.span), Some(pool_of(callee)))
+        } else {
+            (self.take()?, self.optional(has(SENT), Self::id)?, self.optional(has(HAS_REPLIER), Self::pool)?)
+        };
+        let target = self.optional(has(HAS_TARGET), Self::take)?;
+        Some(Call {
+            visit: self.placed(visit),
+            number,
+            layer: FRESH,
+            sent: span.map(|span| Sent { span, is_message: has(MESSAGE), target }),
+            reply: has(REPLIED).then(|| Reply { has_trail: has(HAS_TRAIL), replier, is_direct: has(DIRECT) }),
+        })
+    }
+}

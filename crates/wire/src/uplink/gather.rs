@@ -1,0 +1,103 @@
+//! Gathers the facts of one piece from its records, on its agent.
+
+use backtrail_model::proto::SpanHead;
+use backtrail_model::record::{self, Body, LOOSE_VISIT, Record, flag};
+use backtrail_model::trail::{self, Trail};
+use backtrail_model::{HostId, Text};
+use backtrail_proof::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Target, Visit, VisitId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::facts::{self, Crumbs};
+
+const MAX_NAME_BYTES: usize = 256;
+
+/// What tells a record from another of its visit, given its kind and its bytes after the header.
+pub fn mark_hash(kind: u8, body: &[u8]) -> u64 {
+    xxh3_64_with_seed(body, kind.into())
+}
+
+/// Keep one for each thread: it reuses its buffers.
+#[derive(Debug, Default)]
+pub(super) struct Gatherer {
+    facts: Facts,
+    pub crumbs: Crumbs,
+    longest_loose_ms: u64,
+}
+
+impl Gatherer {
+    /// `body` is the record's bytes after its header.
+    pub(super) fn add(&mut self, record: &Record<'_>, kind: u8, body: &[u8]) {
+        let (flags, visit) = (record.header.flags, VisitId { host: HostId(0), id: record.header.visit });
+        let is_loose = visit.id == LOOSE_VISIT;
+        let is_marked = is_loose || flags & flag::REPEATABLE != 0;
+        let (mut head, call) = (SpanHead::default(), Call { visit, number: 0, layer: FRESH, sent: None, reply: None });
+        match record.body {
+            Body::Begin { parent_span, trail, .. } => {
+                let trail = Trail::parse(trail);
+                let call = trail.map(|trail| CallId { span: trail.span, number: trail.number });
+                let caller = trail.and_then(|trail| trail.crumbs.nearest());
+                self.crumbs.extend(trail.into_iter().flat_map(|trail| trail.crumbs.iter()));
+                return self.visit(visit).begin = Some(Begin { parent_span, call, caller });
+            }
+            Body::End { .. } if flags & flag::CRASHED != 0 => return self.visit(visit).has_crashed = true,
+            Body::End { records } => return self.visit(visit).end = Some(records),
+            Body::Span(span) if is_marked => {
+                head = SpanHead::scan(span);
+                if is_loose && head.start_unix_ns > 0 {
+                    let lasted_ms = 1 + head.duration_ns().unwrap_or(0) / 1_000_000;
+                    self.longest_loose_ms = self.longest_loose_ms.max(lasted_ms);
+                }
+            }
+            Body::Span(_) | Body::Templated { .. } => {}
+            Body::Call { span, number, dialled, service } => {
+                let target = Some(Box::new(Target { dialled: name(dialled), service: name(service) }));
+                let sent = Some(Sent { span, is_message: flags & flag::MESSAGE != 0, target });
+                self.facts.calls.push(Call { number, sent, ..call });
+            }
+            Body::Reply { number, trail } => {
+                let crumbs = trail::Crumbs::of_reply(trail);
+                let has_trail = trail.len() > trail::CRUMB_LEN && trail[0] == trail::VERSION;
+                let reply = Some(Reply { has_trail, replier: crumbs.nearest(), is_direct: flags & flag::DIRECT != 0 });
+                self.crumbs.extend(crumbs.iter());
+                self.facts.calls.push(Call { number, reply, ..call });
+            }
+        }
+        if is_marked {
+            let hash = mark_hash(kind, body);
+            self.facts.marks.push(Mark { visit, hash, span: head.id, parent_span: head.parent, layer: FRESH });
+        }
+        if !is_loose {
+            let visit = self.visit(visit);
+            visit.records += u32::from(!is_marked);
+            visit.spans += u32::from(!is_marked && kind == record::kind::SPAN);
+        }
+    }
+
+    /// A visit whose records are not in a row is joined when the facts are tidied.
+    fn visit(&mut self, id: VisitId) -> &mut Visit {
+        if self.facts.visits.last().is_none_or(|last| last.id != id) {
+            self.facts.visits.push(Visit::new(id));
+        }
+        self.facts.visits.last_mut().expect("it has one")
+    }
+
+    /// Appends the piece's facts, and returns how long its longest loose span took, or zero.
+    pub(super) fn finish(&mut self, out: &mut Vec<u8>) -> u64 {
+        self.facts.tidy();
+        for Call { sent, reply, .. } in &mut self.facts.calls {
+            // A direct reply's crumb names the callee, and so its other names are not worth keeping.
+            let is_named = reply.is_some_and(|reply| reply.is_direct && reply.replier.is_some());
+            sent.iter_mut().filter(|_| is_named).for_each(|sent| sent.target = None);
+        }
+        facts::write(&self.facts, std::mem::take(&mut self.crumbs), out);
+        self.facts.visits.clear();
+        self.facts.calls.clear();
+        self.facts.marks.clear();
+        std::mem::take(&mut self.longest_loose_ms)
+    }
+}
+
+/// A client's bytes as a name of bounded length.
+fn name(bytes: &[u8]) -> Text {
+    Text::from(String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_NAME_BYTES)]))
+}
