@@ -9,7 +9,19 @@ import requests
 import sqlalchemy
 
 ENGINE = sqlalchemy.create_engine(f"sqlite:///{os.environ['SHOP_DATABASE']}")
-COLUMNS = "id customer status weight_grams origin destination carrier currency amount_cents created_at updated_at".split()
+COLUMNS = [
+    "id",
+    "customer",
+    "status",
+    "weight_grams",
+    "origin",
+    "destination",
+    "carrier",
+    "currency",
+    "amount_cents",
+    "created_at",
+    "updated_at",
+]
 with ENGINE.begin() as setup:
     for name in ("orders", "parcels", "invoices"):
         setup.exec_driver_sql(f"CREATE TABLE IF NOT EXISTS {name} ({', '.join(COLUMNS)})")
