@@ -129,6 +129,8 @@ pub struct Vitals {
     pub hosts: u32,
     /// How long a trace that it took now would need to be stored, by the delays that it has lately seen.
     pub delay_ms: u32,
+    /// The traces that it has lately been finishing.
+    pub traces_per_s: u32,
     /// The newest table that it has, from which a new leader carries on.
     pub tier: Arc<Tier>,
 }

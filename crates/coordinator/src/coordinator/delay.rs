@@ -2,16 +2,18 @@
 
 use crate::admission::Load;
 use crate::stats::Stats;
-use crate::time::{DELIVERY, SILENCE, Time};
+use crate::time::{DELIVERY, SILENCE, Time, millis};
 
 /// The round trips in a typical walk: the depth of a request that touches a dozen hosts.
 const WALK_ROUND_TRIPS: Time = 4;
+/// The rate is averaged over about this long: two of the longest waits for a pack, since traces end a pack at a time.
+const AVERAGED_OVER: f64 = millis(500) as f64;
 
 #[derive(Debug, Default)]
 pub(super) struct Delay {
     round_trip: Sample,
     commit: Sample,
-    /// Traces that have ended: in all, and in each microsecond over about the last second.
+    /// Traces that have ended: in all, and lately in each microsecond.
     ended: u64,
     rate: f64,
     backlog: u64,
@@ -37,9 +39,14 @@ impl Delay {
         self.round_trip.note(load.round_trip, now);
         self.commit.note(load.commit, now);
         let ended = stats.revisions() + stats.refused.iter().sum::<u64>();
-        let kept = (-((now - self.noted_at) as f64) / 1e6).exp();
-        self.rate = self.rate * kept + ended.saturating_sub(self.ended) as f64 / 1e6;
+        let elapsed = (now - self.noted_at).max(1) as f64;
+        let kept = (-elapsed / AVERAGED_OVER).exp();
+        self.rate = self.rate * kept + (1.0 - kept) * ended.saturating_sub(self.ended) as f64 / elapsed;
         (self.ended, self.backlog, self.noted_at) = (ended, stats.backlog, now);
+    }
+
+    pub(super) fn traces_per_s(&self) -> u32 {
+        (self.rate * 1e6) as u32
     }
 
     pub(super) fn expected(&self) -> Time {

@@ -8,6 +8,7 @@ use backtrail_model::{Epoch, HostId, Refusal, Threshold, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Sync, Vitals};
 
+use super::delay::Delay;
 use crate::fleet::Fleet;
 use crate::time::{Time, millis};
 use crate::trace::Common;
@@ -64,10 +65,10 @@ impl Report {
         !self.is_in_flight && self.statuses.is_empty() && self.manual_outcomes.is_empty() && self.departed.is_empty()
     }
 
-    pub(crate) fn tick(
+    pub(super) fn tick(
         &mut self,
         common: &Common,
-        delay: Time,
+        delay: &Delay,
         tier: &Arc<Tier>,
         thresholds: impl FnOnce() -> Vec<Threshold>,
     ) -> Option<StoreRequest> {
@@ -108,7 +109,8 @@ impl Report {
             identity,
             sealer: common.settings.sealer,
             hosts: hosts as u32,
-            delay_ms: (delay / 1000) as u32,
+            delay_ms: (delay.expected() / 1000) as u32,
+            traces_per_s: delay.traces_per_s(),
             tier: tier.clone(),
         };
         Some(StoreRequest::Sync(Box::new(Sync {

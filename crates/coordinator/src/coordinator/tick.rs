@@ -38,9 +38,8 @@ impl Coordinator {
             self.swept_at = now;
             self.sweep_hosts();
         }
-        let sync = self
-            .report
-            .tick(&self.common, self.delay.expected(), &self.tier, || self.merger.thresholds(now as u64 / 1000));
+        let sync =
+            self.report.tick(&self.common, &self.delay, &self.tier, || self.merger.thresholds(now as u64 / 1000));
         self.to_store.extend(sync);
         let is_hurried = self.is_hurried();
         self.links.flush(&mut self.common.fleet, is_hurried, now);

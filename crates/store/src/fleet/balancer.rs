@@ -1,7 +1,9 @@
 //! Gives each coordinator a weight, by how its delay compares with its peers'.
 //!
 //! Only differences count: a slow store or a storm that delays every coordinator moves nothing. Weight goes quickly and
-//! comes back slowly, so a coordinator that is still slow is found out while it owns few traces.
+//! comes back slowly, so a coordinator that is still slow is found out while it owns few traces. Delay says when to cut,
+//! and throughput says how far: a delay outlasts its cause, so cutting by delay alone would empty a coordinator that is
+//! only a little short, and overload its peers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +23,8 @@ const SLACK_MS: f64 = 500.0;
 const SLOWER: f64 = 1.5;
 /// The reports of one moment reach the leader up to a round apart, so one slow round proves nothing.
 const SLOW_ROUNDS: u32 = 2;
+/// A slow coordinator keeps this share of the traces that it is finishing, and works off its queue with the rest.
+const KEPT: f64 = 0.8;
 /// The step in which weight comes back, and the least that is worth having. A coordinator that is still slow delays
 /// a twentieth of its share before it loses that again.
 const STEP: u8 = FULL_WEIGHT / 20;
@@ -52,13 +56,21 @@ struct Member {
     capacity: u8,
     hosts: u32,
     reported_delay_ms: u64,
+    traces_per_s: u32,
     /// How late its last sync was.
     late_ms: u64,
     heard_ms: u64,
     slow_rounds: u32,
-    /// The earliest times for the next cut, and the next step up.
-    cut_ms: u64,
+    /// The earliest time for the next step up.
     step_ms: u64,
+}
+
+/// What a coordinator's peers are compared with.
+#[derive(Clone, Copy)]
+struct Load {
+    delay_ms: u64,
+    traces_per_s: u32,
+    capacity: u8,
 }
 
 impl Member {
@@ -70,17 +82,16 @@ impl Member {
         self.reported_delay_ms + self.late_ms.max(self.lateness_ms(clock_ms))
     }
 
-    fn review(&mut self, peers_delay_ms: Option<u64>, clock_ms: u64) {
+    fn review(&mut self, peers: &[Load], clock_ms: u64) {
         let own_ms = self.delay_ms(clock_ms);
-        let peers_ms = peers_delay_ms.unwrap_or(own_ms);
+        let peers_ms = median_delay_ms(peers).unwrap_or(own_ms);
         let ratio = (own_ms as f64 + SLACK_MS) / (peers_ms as f64 + SLACK_MS);
         self.slow_rounds = if ratio > SLOWER { self.slow_rounds.saturating_add(1) } else { 0 };
-        if self.slow_rounds >= SLOW_ROUNDS && clock_ms >= self.cut_ms {
-            let cut = (f64::from(self.capacity) / ratio) as u8;
-            self.capacity = if cut < STEP { 0 } else { cut };
-            // A cut shows only once the queues have turned over. Cutting on meanwhile would empty a coordinator
-            // that is merely the most overloaded.
-            (self.cut_ms, self.step_ms) = (clock_ms + peers_ms, clock_ms + REST_MS);
+        if self.slow_rounds >= SLOW_ROUNDS {
+            let traces_per_s = if self.lateness_ms(clock_ms) == 0 { self.traces_per_s } else { 0 };
+            let earned = KEPT * f64::from(traces_per_s) * capacity_per_trace(peers);
+            let cut = ((f64::from(self.capacity) / ratio).max(earned) as u8).min(self.capacity);
+            (self.capacity, self.step_ms) = (if cut < STEP { 0 } else { cut }, clock_ms + REST_MS);
         } else if self.slow_rounds == 0 && clock_ms >= self.step_ms && self.lateness_ms(clock_ms) == 0 {
             self.capacity = self.capacity.saturating_add(STEP).min(FULL_WEIGHT);
             // Peers that are slower than this one need its help sooner.
@@ -103,6 +114,7 @@ impl Balancer {
         let new = Member { capacity: FULL_WEIGHT, heard_ms: clock_ms, ..Member::default() };
         let member = self.members.entry(vitals.identity.clone()).or_insert(new);
         (member.hosts, member.reported_delay_ms) = (vitals.hosts, vitals.delay_ms.into());
+        member.traces_per_s = vitals.traces_per_s;
         (member.late_ms, member.heard_ms) = (member.lateness_ms(clock_ms), clock_ms);
         let is_due = clock_ms >= self.round_ms;
         if is_due {
@@ -129,10 +141,19 @@ impl Balancer {
     fn review(&mut self) {
         let clock_ms = self.clock_ms;
         self.members.retain(|_, member| clock_ms - member.heard_ms < LISTED_MS);
-        let delays = self.members.values().map(|member| member.delay_ms(clock_ms));
-        let loads: Vec<(u64, u8)> = delays.zip(self.weights()).collect();
+        let load = |(member, weight): (&Member, u8)| {
+            // One that owns nothing is quick for no merit.
+            let Member { traces_per_s, capacity, .. } = *member;
+            (weight > 0).then_some(Load {
+                delay_ms: member.delay_ms(clock_ms),
+                traces_per_s,
+                capacity: capacity.max(1),
+            })
+        };
+        let loads: Vec<Option<Load>> = self.members.values().zip(self.weights()).map(load).collect();
         for (place, member) in self.members.values_mut().enumerate() {
-            member.review(median_delay_ms([&loads[..place], &loads[place + 1..]].concat()), clock_ms);
+            let peers: Vec<Load> = loads[..place].iter().chain(&loads[place + 1..]).flatten().copied().collect();
+            member.review(&peers, clock_ms);
         }
     }
 
@@ -157,15 +178,22 @@ impl Balancer {
     }
 }
 
-/// The delay of the median trace, given coordinators' delays and weights. One that owns nothing is quick for no merit.
-fn median_delay_ms(mut loads: Vec<(u64, u8)>) -> Option<u64> {
-    loads.sort_unstable();
-    let total: u32 = loads.iter().map(|&(_, weight)| u32::from(weight)).sum();
+/// The delay of the median trace.
+fn median_delay_ms(loads: &[Load]) -> Option<u64> {
+    let mut loads = loads.to_vec();
+    loads.sort_unstable_by_key(|load| load.delay_ms);
+    let total: u32 = loads.iter().map(|load| u32::from(load.capacity)).sum();
     let mut below = 0;
-    loads.into_iter().find_map(|(delay_ms, weight)| {
-        below += u32::from(weight);
-        (below > 0 && 2 * below >= total).then_some(delay_ms)
+    loads.into_iter().find_map(|load| {
+        below += u32::from(load.capacity);
+        (2 * below >= total).then_some(load.delay_ms)
     })
+}
+
+/// The capacity that brings a coordinator one trace a second.
+fn capacity_per_trace(loads: &[Load]) -> f64 {
+    let sum = |of: fn(&Load) -> f64| loads.iter().map(of).sum::<f64>();
+    sum(|load| load.capacity.into()) / sum(|load| load.traces_per_s.into()).max(1.0)
 }
 
 #[cfg(test)]

@@ -56,6 +56,7 @@ impl Rig {
                     identity: identity(place),
                     hosts: self.hosts[place],
                     delay_ms,
+                    traces_per_s: (stored / seconds) as u32,
                     tier: self.tier.clone(),
                 };
                 self.tier = self.balancer.weigh(&vitals, self.now_ms, 0);
@@ -78,6 +79,15 @@ fn a_slow_coordinator_delays_under_one_trace_in_a_hundred_and_gets_its_share_bac
         assert!(rig.run(2_000)[0] < 100, "weight comes back by steps");
         assert_eq!(rig.run(20_000), [100; 3]);
     }
+}
+
+#[test]
+fn a_coordinator_that_is_a_little_short_keeps_most_of_what_it_can_store() {
+    let mut rig = Rig::new(2400.0);
+    rig.rates[0] = 500.0;
+    let least = (0..300).map(|_| rig.run(TICK_MS)[0]).min().unwrap();
+    assert!((35..60).contains(&least), "{least}");
+    assert_eq!(rig.counts[1], 0.0, "none met 2 s of delay");
 }
 
 #[test]
