@@ -1,7 +1,7 @@
 //! The limit on the work in hand, in span bytes. Queueing delay drives it.
 //!
 //! Whatever is short (this machine's CPU, its link, the hosts' CPU or the store) shows as delay, so no cause needs a
-//! rule of its own. The delays are medians: one slow host or shard holds up only its own traces.
+//! rule of its own. The delays are quantiles, so one slow host or shard holds up only its own traces.
 
 use crate::time::{Time, millis};
 

@@ -23,6 +23,8 @@ pub(crate) struct Link {
     /// When each unanswered ping was sent.
     pub pings: VecDeque<Time>,
     pub heard_at: Time,
+    /// The messages that it has lately been sent, which is its share of this coordinator's work.
+    pub traffic: usize,
     /// How long the last ping took.
     pub round_trip: Time,
     /// The number and size of each round that it has been sent and has not answered.
@@ -32,7 +34,7 @@ pub(crate) struct Link {
 impl Link {
     pub(super) fn new(id: LinkId, now: Time) -> Self {
         let (outbox, pings, rounds) = Default::default();
-        Self { id, outbox, is_urgent: false, pings, heard_at: now, round_trip: 0, rounds }
+        Self { id, outbox, is_urgent: false, pings, heard_at: now, traffic: 0, round_trip: 0, rounds }
     }
 }
 

@@ -126,7 +126,7 @@ impl Links {
             messages.push(ToAgent::Ping);
             link.pings.push_back(now);
         }
-        link.is_urgent = false;
+        (link.is_urgent, link.traffic) = (false, link.traffic + messages.len());
         self.actions.push((link.id, LinkAction::Send(messages)));
     }
 

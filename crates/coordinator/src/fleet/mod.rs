@@ -142,8 +142,9 @@ impl Fleet {
         self.to_flush.iter().all(Vec::is_empty)
     }
 
-    /// Measures the hosts' round trips, counting an unanswered ping at its age. Returns the median of those that are in
-    /// use. While some host is late, the idle ones are pinged, to tell its trouble from this coordinator's.
+    /// Measures the hosts' round trips, counting an unanswered ping at its age. Returns the upper quartile by traffic,
+    /// because a full link or thread delays the busiest hosts long before the median one, and most traces cross them.
+    /// While some host is late, the idle ones are pinged, to tell its trouble from this coordinator's.
     pub(crate) fn measure(&mut self, now: Time) -> Option<Time> {
         let (mut all, mut in_use, mut is_any_late) = (Vec::new(), Vec::new(), false);
         for (host, link) in self.hosts.iter().filter_map(|host| Some((host, host.link.as_deref()?))) {
@@ -151,7 +152,7 @@ impl Fleet {
             let round_trip = link.round_trip.max(owed.unwrap_or(0));
             let is_idle = owed.is_none() && now - link.heard_at > SILENCE;
             all.push(if is_idle { 0 } else { round_trip });
-            in_use.extend((!is_idle && !self.is_silent(host, now)).then_some(round_trip));
+            in_use.extend((!is_idle && !self.is_silent(host, now)).then_some((round_trip, link.traffic)));
             is_any_late |= owed > Some(SILENCE / OUTLIER);
         }
         if is_any_late {
@@ -160,12 +161,32 @@ impl Fleet {
             idle.into_iter().for_each(|index| self.send(index, ToAgent::Ping));
         }
         self.quick_round_trip = quantile(&mut all, 4).unwrap_or(0);
-        quantile(&mut in_use, 2)
+        self.hosts.iter_mut().filter_map(|host| host.link.as_mut()).for_each(|link| link.traffic -= link.traffic / 4);
+        upper_quartile(&mut in_use)
     }
+}
+
+/// The value that a quarter of the weight is at or above. The greatest never counts by itself, unless it is alone.
+fn upper_quartile(samples: &mut [(Time, usize)]) -> Option<Time> {
+    samples.sort_unstable_by_key(|&(value, _)| std::cmp::Reverse(value));
+    let (total, mut above) = (samples.iter().map(|&(_, weight)| weight).sum::<usize>(), 0);
+    let place = samples.iter().position(|&(_, weight)| {
+        above += weight;
+        4 * above >= total
+    });
+    samples.get(place?.max(1)).or(samples.first()).map(|&(value, _)| value)
 }
 
 /// The value that one in `parts` of the samples are below.
 pub(crate) fn quantile(samples: &mut [Time], parts: usize) -> Option<Time> {
     let place = samples.len().checked_sub(1)? / parts;
     Some(*samples.select_nth_unstable(place).1)
+}
+
+#[test]
+fn a_few_busy_hosts_set_the_round_trip_but_one_alone_does_not() {
+    let with = |busy: &[(Time, usize)]| upper_quartile(&mut [busy, &[(20, 3); 100]].concat());
+    assert_eq!(with(&[(900, 40); 4]), Some(900));
+    assert_eq!(with(&[(900, 3); 20]), Some(20));
+    assert_eq!(with(&[(900, 1000)]), Some(20));
 }
