@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use backtrail_model::tier::{Tier, claim};
+use backtrail_model::tier::{FULL_WEIGHT, Tier, claim};
 use backtrail_model::{Class, HostId, TraceId};
 use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
 
@@ -122,8 +122,8 @@ impl Links {
         Some(self.started_ms + STARTING_MS).filter(|&until_ms| now_ms < until_ms)
     }
 
-    /// The best of the coordinators that are live or still connecting. A draining one comes last, after those with no
-    /// weight. Among the rest, one that is collecting `pin` or has its offer comes first: a refusal from a second
+    /// The best of the coordinators that are live or still connecting. A draining one comes last, after those that
+    /// have [lost](Self::has_lost) the trace. Among the rest, one that is collecting `pin` or has its offer comes first: a refusal from a second
     /// would end the triggers that the first is storing.
     pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
@@ -131,7 +131,7 @@ impl Links {
         let rank = |&(place, link): &(usize, &Link)| {
             let is_collecting = pin.is_some_and(|pin| pin.subscription(place).is_some());
             let is_offered = pin.and_then(|pin| pin.offered).is_some_and(|offered| usize::from(offered.link) == place);
-            (!link.draining, link.weight > 0, is_collecting, is_offered, claim(trace, link.id, link.weight))
+            (!link.draining, !self.has_lost(link, trace), is_collecting, is_offered, claim(trace, link.id, link.weight))
         };
         usable.max_by_key(rank).map(|(place, _)| place)
     }
@@ -141,9 +141,12 @@ impl Links {
         link.draining && self.iter().any(|other| other.is_live() && !other.draining)
     }
 
-    /// It has lost all its weight, and a coordinator that has some can take its traces.
-    pub fn is_benched(&self, link: &Link) -> bool {
-        link.weight == 0 && self.iter().any(|other| other.is_live() && !other.draining && other.weight > 0)
+    /// It has under half its weight, and the trace belongs to a coordinator with more. A smaller cut moves only new
+    /// traces, since a coordinator that is a little slow finishes its own sooner than another could begin them.
+    pub fn has_lost(&self, link: &Link, trace: TraceId) -> bool {
+        let claim = |link: &Link| claim(trace, link.id, link.weight);
+        let is_better = |other: &Link| other.weight > link.weight && claim(other) > claim(link);
+        link.weight < FULL_WEIGHT / 2 && self.iter().any(|other| other.is_live() && !other.draining && is_better(other))
     }
 
     pub fn live_subscriber(&self, pin: &Pin) -> Option<u16> {

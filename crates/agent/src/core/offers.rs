@@ -10,9 +10,9 @@ use super::pin::Offered;
 /// behind. A repeat only adds to its queue, and the wait for the next doubles.
 const FIRST_RETRY_MS: u64 = 2_000;
 const MOST_DOUBLINGS: u8 = 3;
-/// A coordinator with no weight gets this long to finish a trace, which is then offered to another as well. It is half
-/// of the 2 s in which a storm's traces should be stored.
-const BENCHED_MS: u64 = 1_000;
+/// A slow coordinator gets this long to finish a trace that it has lost, which is then offered to another as well. It
+/// is half of the 2 s in which a storm's traces should be stored.
+const MOVE_AFTER_MS: u64 = 1_000;
 const ORPHAN_MS: u64 = 2_000;
 const LONGEST_LATE_MS: u64 = 15_000;
 
@@ -74,8 +74,9 @@ impl Agent {
             self.links.set_offered(pin, None, now_ms);
             return Some(since_ms);
         }
-        let moves_ms = pin.offered.filter(|offered| self.links.is_benched(&self.links[usize::from(offered.link)]));
-        let moves_ms = moves_ms.map(|offered| offered.at_ms + BENCHED_MS);
+        let moves_ms =
+            pin.offered.filter(|offered| self.links.has_lost(&self.links[usize::from(offered.link)], pin.trace));
+        let moves_ms = moves_ms.map(|offered| offered.at_ms + MOVE_AFTER_MS);
         let standing = pin.offered.filter(|offered| {
             let link = &self.links[usize::from(offered.link)];
             link.is_live()
@@ -89,7 +90,8 @@ impl Agent {
             return moves_ms.or((!offered.answered).then_some(retry_ms(offered)));
         }
         let is_late = pin.pending.is_empty() && pin.asked.is_none();
-        let caller = if is_late { self.roll_caller(hash) } else { None };
+        let trace = pin.trace;
+        let caller = if is_late { self.roll_caller(hash, trace) } else { None };
         let pin = self.pins.get_mut(hash)?;
         let owner = caller.or_else(|| self.links.owner(pin.trace, Some(pin), now_ms));
         let Some(owner) = owner.filter(|&owner| self.links[owner].is_live()) else {

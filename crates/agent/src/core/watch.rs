@@ -94,9 +94,9 @@ impl Agent {
 
     /// The link to the coordinator that last called the roll for a trace, if it is fit to take an offer. It may be
     /// waiting for this host's work, and need not be the owner: weights change, and API triggers go to any coordinator.
-    pub(super) fn roll_caller(&self, hash: u64) -> Option<usize> {
+    pub(super) fn roll_caller(&self, hash: u64, trace: TraceId) -> Option<usize> {
         let newest = self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next()?;
-        let is_fit = |link: &Link| link.is_live() && !link.draining && !self.links.is_benched(link);
+        let is_fit = |link: &Link| link.is_live() && !link.draining && !self.links.has_lost(link, trace);
         self.links.iter().position(|link| (link.id.0 ^ newest) & CALLER_BITS == 0 && is_fit(link))
     }
 

@@ -57,7 +57,8 @@ impl Coordinator {
         self.commits.clear();
         self.delay.note(&load, &self.stats, *now);
         self.limit.end_period(load);
-        fleet.is_congested = self.limit.is_near_target() || (self.tier.version > 0 && self.weight < FULL_WEIGHT);
+        fleet
+            .set_congestion(self.limit.is_near_target(), if self.tier.version > 0 { self.weight } else { FULL_WEIGHT });
         rounds.trim(fleet, *now);
         self.inherited.tick(fleet, *now);
         let has_new_links = std::mem::take(&mut self.links.has_news);

@@ -9,6 +9,7 @@ mod roster;
 mod rounds;
 
 use backtrail_model::fetch::fetch_end;
+use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_model::{HostId, Text};
 use backtrail_proof::Sent;
 use backtrail_wire::link::ToAgent;
@@ -29,9 +30,10 @@ use crate::time::{SILENCE, Time};
 const PHASES: usize = 32;
 /// A host is silent only once it has taken this many times as long as the quickest quarter of the fleet.
 const OUTLIER: Time = 4;
-/// A congested coordinator waits this many times as long. It is the most that keeps one wait for a dead host within the
-/// 2.5 s in which other hosts' traces should be stored.
-const CONGESTED_PATIENCE: Time = 2;
+/// A congested coordinator waits between so many times as long. The first keeps one wait for a dead host within the 2.5 s
+/// in which other hosts' traces should be stored. The second outlasts four losses of one TCP segment, and ends before the
+/// last call.
+const CONGESTED_PATIENCE: (Time, Time) = (2, 5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Fleet {
@@ -51,9 +53,8 @@ pub(crate) struct Fleet {
     pub listening_since: Time,
     /// How long the quickest quarter of the hosts take to answer.
     quick_round_trip: Time,
-    /// This coordinator is slower than its peers, or near its limit. On a narrow link its busiest hosts then queue behind
-    /// their own bytes while the others are still quick, so comparing hosts does not show whose fault a delay is.
-    pub is_congested: bool,
+    /// The waits that a host gets beyond the usual one.
+    further_waits: Time,
     /// By phase, the hosts whose outbox may hold something.
     to_flush: [Vec<HostIndex>; PHASES],
 }
@@ -111,7 +112,16 @@ impl Fleet {
     }
 
     pub(crate) fn overdue_at(&self, owed_since: Time) -> Time {
-        self.after_waits(owed_since, if self.is_congested { CONGESTED_PATIENCE } else { 1 })
+        self.after_waits(owed_since, 1 + self.further_waits)
+    }
+
+    /// On a narrow link the busiest hosts queue behind their own bytes, and lose packets, while the others are still
+    /// quick. So a coordinator that is near its limit or slower than its peers suspects itself first. The fewer traces
+    /// it owns, the longer it can afford to wait.
+    pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8) {
+        let (least, most) = CONGESTED_PATIENCE;
+        let waits = Time::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
+        self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
     }
 
     /// When so many of the usual waits for an answer will have passed.

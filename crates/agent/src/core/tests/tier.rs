@@ -54,6 +54,23 @@ fn a_trace_leaves_a_coordinator_with_no_weight_that_has_not_finished_it_in_a_sec
 }
 
 #[test]
+fn a_deep_cut_moves_the_waiting_traces_that_changed_owner_and_a_small_one_moves_none() {
+    for (weight, moved) in [(60, 0..=0), (25, 34..=46)] {
+        let mut rig = rig();
+        rig.receive(0, table(1, [100, 0, 0]));
+        for trace in 1..=50 {
+            rig.fire(trace, Class::Error);
+            rig.ask(0, trace, Class::Error);
+        }
+        assert_eq!(rig.offered_to(), [0; 50]);
+        rig.receive(1, table(2, [weight, 100, 0]));
+        rig.wait(1_100);
+        let offered = rig.offered_to();
+        assert!(moved.contains(&offered.len()) && offered.iter().all(|&link| link == 1), "{offered:?}");
+    }
+}
+
+#[test]
 fn a_coordinator_with_no_weight_stands_in_for_a_silent_one() {
     let mut rig = rig();
     rig.receive(0, table(1, [100, 0, 0]));
@@ -68,7 +85,7 @@ fn a_coordinator_with_no_weight_stands_in_for_a_silent_one() {
 fn work_that_a_roll_call_awaits_goes_to_its_caller_whoever_owns_the_trace_now() {
     let mut rig = rig();
     rig.call_roll(2, &[1, 2]);
-    rig.receive(0, table(1, [100, 100, 1]));
+    rig.receive(0, table(1, [100, 100, 50]));
     rig.record(&[begin(1, 1, 0), end(1, 1)]);
     assert_eq!(rig.offered_to(), [2]);
     rig.receive(0, table(2, [100, 0, 0]));
