@@ -1,6 +1,6 @@
 //! A revision's fields in JSON, apart from its spans.
 
-use backtrail_model::{Basis, Cause, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote};
+use backtrail_model::{Basis, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote};
 use backtrail_pack::{Evidence, Outline, Verdict};
 use serde::Serialize;
 
@@ -128,8 +128,13 @@ struct ShownTrigger<'a> {
     host: &'a str,
     class: Class,
     time: String,
-    #[serde(flatten)]
-    cause: &'a Cause,
+    rule: &'a str,
+    service: &'a str,
+    operation: &'a str,
+    error: &'a str,
+    threshold_ns: Option<u64>,
+    related: Vec<String>,
+    related_to: Option<String>,
 }
 
 impl<'a> Head<'a> {
@@ -145,7 +150,13 @@ impl<'a> Head<'a> {
             host: &note.host,
             class: note.class,
             time: time_us(note.unix_us),
-            cause: &note.cause,
+            rule: &note.cause.rule,
+            service: &note.cause.service,
+            operation: &note.cause.operation,
+            error: &note.cause.error,
+            threshold_ns: note.cause.threshold_ns,
+            related: note.cause.related.iter().map(ToString::to_string).collect(),
+            related_to: note.cause.related_to.map(|trace| trace.to_string()),
         };
         let known = |unix_us: u64| (unix_us != 0).then(|| time_us(unix_us));
         Self {

@@ -32,6 +32,7 @@ impl Builder {
     pub fn add(&mut self, record: &Record<'_>, source: &Source, redactor: &Redactor) {
         let header = record.header;
         match record.body {
+            Body::Begin { .. } | Body::End { .. } if header.flags & flag::RECEIPT != 0 => {}
             Body::Begin { start_unix_ns, parent_span, trail, operation, .. } => {
                 self.begins += 1;
                 // An entry that a trail led to can only be a consumer.

@@ -21,6 +21,6 @@ pub use seal::{
     TriggerNote, Wait, Watch,
 };
 pub use trigger::{
-    Cause, Class, Counts, Ledger, OpenTriggers, PendingTrigger, Refusal, RefusalReason, RefusedTriggers, StoredBy,
-    Trigger, TriggerId,
+    Cause, Class, Counts, Ledger, MAX_RELATED, OpenTriggers, PendingTrigger, Refusal, RefusalReason, RefusedTriggers,
+    StoredBy, Trigger, TriggerId, related_traces,
 };

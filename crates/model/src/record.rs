@@ -25,6 +25,8 @@ use crate::{Crumb, TraceId};
 pub const HEADER_LEN: usize = 32;
 pub const MAX_LEN: usize = (1 << 24) - 1;
 pub const LOOSE_VISIT: u64 = 0;
+/// The attribute of a link to a request that was ahead in a queue. No message came from that request.
+pub const AHEAD_KEY: &str = "backtrail.ahead_in_queue";
 
 /// The `kind` byte.
 pub mod kind {
@@ -53,6 +55,10 @@ pub mod flag {
     pub const FAILED: u8 = 8;
     /// Span: the SDK has already fired the error trigger for it.
     pub const FIRED: u8 = 16;
+    /// Span: it has links.
+    pub const LINKS: u8 = 32;
+    /// Begin, End: a *receipt*. This empty visit says that a span which links to `parent_span` took a message from it.
+    pub const RECEIPT: u8 = 32;
     /// Call: a message, for which no reply is expected.
     pub const MESSAGE: u8 = 1;
     /// Reply: the caller dialled the replier itself, or the route is declared free of retries and mirrors.

@@ -39,6 +39,29 @@ pub struct Trigger {
     pub unix_us: u64,
 }
 
+impl Trigger {
+    /// The kind of every trigger for a related trace. Their class is `Slow`, and they rank below the rest of it.
+    pub const RELATED: u32 = u32::MAX;
+
+    pub fn is_related(&self) -> bool {
+        self.kind == Self::RELATED
+    }
+}
+
+/// The most traces that one trigger names, and that one host follows links to from one trace.
+pub const MAX_RELATED: usize = 32;
+
+/// The traces that a trigger for `flagged` brings: the first [`MAX_RELATED`] distinct others.
+pub fn related_traces(flagged: TraceId, named: impl IntoIterator<Item = TraceId>) -> Vec<TraceId> {
+    let mut related = Vec::new();
+    for trace in named {
+        if related.len() < MAX_RELATED && trace != flagged && !trace.is_zero() && !related.contains(&trace) {
+            related.push(trace);
+        }
+    }
+    related
+}
+
 /// The trigger that a trace's first revision counts for in the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredBy {
@@ -56,13 +79,23 @@ pub struct Cause {
     pub error: Text,
     /// For a slow trigger, the duration that the request exceeded.
     pub threshold_ns: Option<u64>,
+    /// The other traces that the trigger names, to be collected too.
+    pub related: Vec<TraceId>,
+    /// The flagged trace that named this one, or links to it.
+    pub related_to: Option<TraceId>,
 }
 
 impl Cause {
+    /// The cause for a trace that is collected because `flagged` was.
+    pub fn related_to(flagged: TraceId) -> Self {
+        Self { rule: Text::const_new("related"), related_to: Some(flagged), ..Self::default() }
+    }
+
     /// Shedding is fair between kinds, so that a rare failure survives a flood of a common one.
     pub fn kind(&self) -> u32 {
         let parts = [&self.service, &self.operation, &self.error];
-        parts.iter().fold(0, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed)) as u32
+        let hash = parts.iter().fold(0, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed)) as u32;
+        if self.related_to.is_some() { Trigger::RELATED } else { hash.min(Trigger::RELATED - 1) }
     }
 }
 

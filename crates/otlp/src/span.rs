@@ -56,6 +56,7 @@ struct Facts<'a> {
     trace: &'a [u8],
     id: &'a [u8],
     parent: &'a [u8],
+    has_links: bool,
     bad_link: bool,
     /// It serves a request or a message from another process.
     serves: bool,
@@ -180,6 +181,7 @@ impl<'a> Facts<'a> {
                 return Change::Remove;
             }
             (13, Value::Bytes(link)) => {
+                self.has_links = true;
                 self.bad_link |= Fields::new(link).any(|field| match field {
                     (1, Value::Bytes(id)) => !matches!(id.len(), 0 | 16),
                     (2, Value::Bytes(id)) => !matches!(id.len(), 0 | 8),
@@ -260,6 +262,7 @@ fn finish(facts: &Facts, start: usize, out: &mut Vec<u8>) -> Appended {
     match stamp.map_or(loose, |stamp| stamp.span_flags) {
         Some(role) => {
             let flags = role | flag::AUTOMATIC | flag::REPEATABLE | if facts.failed { flag::FAILED } else { 0 };
+            let flags = flags | if facts.has_links { flag::LINKS } else { 0 };
             let header = Header { trace, visit: stamp.map_or(LOOSE_VISIT, |stamp| stamp.visit), source: 0, flags };
             out[start..start + HEADER_LEN].copy_from_slice(&header.to_bytes(kind::SPAN, len));
             // Begin goes before the span and End after it, so the span moves behind Begin.

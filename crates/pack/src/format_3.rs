@@ -68,7 +68,7 @@ impl From<Evidence> for crate::Evidence {
             parent_span,
         };
         let trigger = |TriggerNote { host, class, unix_us, rule, service, operation, error }: TriggerNote| {
-            let cause = backtrail_model::Cause { rule, service, operation, error, threshold_ns: None };
+            let cause = backtrail_model::Cause { rule, service, operation, error, ..Default::default() };
             backtrail_model::TriggerNote { host, class, unix_us, cause }
         };
         let Headline { service, operation, start_unix_ns, duration_ns, spans, hosts } = headline;

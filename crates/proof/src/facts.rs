@@ -38,6 +38,8 @@ pub struct Begin {
     /// From the trail.
     pub call: Option<CallId>,
     pub caller: Option<Crumb>,
+    /// The visit is empty, and says only that a span which links to `parent_span` took a message from it.
+    pub is_receipt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,6 +78,10 @@ impl Visit {
 
     pub fn is_whole(&self) -> bool {
         self.begin.is_some() && self.end == Some(self.records)
+    }
+
+    pub fn is_receipt(&self) -> bool {
+        self.begin.is_some_and(|begin| begin.is_receipt)
     }
 
     fn weight(&self) -> u64 {
@@ -234,8 +240,15 @@ impl Facts {
         self.marks.iter().filter(|mark| mark.is_loose())
     }
 
+    /// Whether anything of the request itself was found, and not only receipts.
+    pub fn has_work(&self) -> bool {
+        !self.marks.is_empty() || self.visits.iter().any(|visit| !visit.is_receipt())
+    }
+
+    /// Whether the request ran on this host. A receipt cannot stand for a visit that a trail names.
     pub fn has_host(&self, host: HostId) -> bool {
-        self.visits.binary_search_by_key(&host, |visit| visit.id.host).is_ok()
+        let from_host = &self.visits[self.visits.partition_point(|visit| visit.id.host < host)..];
+        from_host.iter().take_while(|visit| visit.id.host == host).any(|visit| !visit.is_receipt())
             || self.marks.binary_search_by_key(&host, |mark| mark.visit.host).is_ok()
     }
 
@@ -261,6 +274,11 @@ impl Facts {
         let calls = calls.iter().take_while(|call| call.visit == streams[0].id);
         let others: u64 = calls.map(|call| u64::from(call.sent.is_some()) + u64::from(call.reply.is_some())).sum();
         sum.min(u64::from(records).saturating_sub(others))
+    }
+
+    /// The number of hosts on which the request ran.
+    pub fn serving_hosts(&self) -> usize {
+        self.hosts().into_iter().filter(|&host| self.has_host(host)).count()
     }
 
     /// Sorted.

@@ -8,7 +8,7 @@
 //! | --- | --- | --- |
 //! | nothing | its entry | a visit or span whose caller is not a visit of the trace |
 //! | a record of a visit | the visit's beginning, its end and as many records as the end counts | those records |
-//! | a call with no reply, or with a reply that has a trail | the receiver's visit | that visit |
+//! | a call with no reply, or with a reply that has a trail | the receiver's visit | that visit, or for a message a receipt |
 //! | a visit whose trail names a call | that call | the call, or the named host's word that it never lost one |
 //! | a crumb | a visit on its host | the same |
 //! | a host's claim to hold records | those records | a piece that leaves nothing behind, from the same pool |

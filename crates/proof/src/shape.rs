@@ -55,14 +55,35 @@ impl<'a> Shape<'a> {
         if !(bare_parents.is_empty() && shape.missing_hops.is_empty() && facts.marks.is_empty()) {
             shape.match_parents(facts, bare_parents);
         }
+        shape.match_receipts();
         shape
+    }
+
+    /// Matches messages to the consumers that link to them: by the link's trail, or else one for each link to their span.
+    /// A receipt never closes an edge, since a second consumer may have joined the trace.
+    fn match_receipts(&mut self) {
+        let begins = self.visits.iter().filter_map(|visit| visit.begin);
+        let mut receipts: Vec<Begin> = begins.filter(|begin| begin.is_receipt).collect();
+        if receipts.is_empty() {
+            return;
+        }
+        receipts.sort_by_key(|receipt| receipt.call.is_none());
+        self.edges.sort_unstable_by_key(Edge::id);
+        for Begin { parent_span, call, .. } in receipts {
+            let first = self.edges.partition_point(|edge| edge.sent.span < parent_span);
+            let mut siblings = self.edges[first..].iter_mut().take_while(|edge| edge.sent.span == parent_span);
+            let is_it = |edge: &Edge| edge.sent.is_message && call.map_or(!edge.is_matched, |id| id == edge.id());
+            if let Some(edge) = siblings.find(|edge| is_it(edge)) {
+                edge.is_matched = true;
+            }
+        }
     }
 
     /// Matches each visit to the call that its trail names. Returns the parent and host of those that have no such call.
     fn match_trails(&mut self) -> Vec<(u64, HostId)> {
         let mut bare_parents = Vec::new();
         for visit in self.visits.iter() {
-            let Some(begin) = visit.begin else { continue };
+            let Some(begin) = visit.begin.filter(|begin| !begin.is_receipt) else { continue };
             if begin.parent_span == 0 {
                 self.has_root = true;
                 continue;
@@ -91,7 +112,7 @@ impl<'a> Shape<'a> {
         // if its parent made none, since a hop may lie between.
         let mut spare_visits = HashMap::<(Option<u64>, HostId), usize>::default();
         for visit in self.visits.iter() {
-            if let Some(Begin { parent_span: parent @ 1.., call: None, .. }) = visit.begin {
+            if let Some(Begin { parent_span: parent @ 1.., call: None, is_receipt: false, .. }) = visit.begin {
                 let is_caller = self.edges.binary_search_by_key(&parent, |edge| edge.sent.span).is_ok();
                 *spare_visits.entry((is_caller.then_some(parent), visit.id.host)).or_default() += 1;
             }

@@ -2,17 +2,18 @@
 //!
 //! ```text
 //! a record header with kind 0x80, the class in `flags` and the time (Unix microseconds) in `visit`;
-//! then rule, operation and error, each after its length: u8
+//! then rule, operation and error, each after its length: u8; then the IDs of related traces
 //! ```
 
 use backtrail_model::record::{HEADER_LEN, Header};
-use backtrail_model::{Cause, Class, Source, Text, TraceId};
+use backtrail_model::{Cause, Class, MAX_RELATED, Source, Text, TraceId, related_traces};
 
 pub const KIND: u8 = 0x80;
+const ID_LEN: usize = size_of::<TraceId>();
 const MAX_TEXT: usize = 128;
-pub const MAX_LEN: usize = HEADER_LEN + 3 * (1 + MAX_TEXT);
+pub const MAX_LEN: usize = HEADER_LEN + 3 * (1 + MAX_TEXT) + MAX_RELATED * ID_LEN;
 
-/// A trigger as the application fires it. Each text is cut at 128 bytes.
+/// A trigger as the application fires it. Each text is cut at 128 bytes, and `related` at [`MAX_RELATED`].
 #[derive(Clone, Copy, Debug)]
 pub struct Firing<'a> {
     pub trace: TraceId,
@@ -21,6 +22,7 @@ pub struct Firing<'a> {
     pub rule: &'a [u8],
     pub operation: &'a [u8],
     pub error: &'a [u8],
+    pub related: &'a [TraceId],
 }
 
 impl Firing<'_> {
@@ -31,6 +33,10 @@ impl Firing<'_> {
             buffer[len] = text.len() as u8;
             buffer[len + 1..][..text.len()].copy_from_slice(text);
             len += 1 + text.len();
+        }
+        for trace in self.related.iter().take(MAX_RELATED) {
+            buffer[len..][..ID_LEN].copy_from_slice(&trace.0);
+            len += ID_LEN;
         }
         let header = Header { trace: self.trace, visit: self.unix_us, source: 0, flags: self.class as u8 };
         buffer[..HEADER_LEN].copy_from_slice(&header.to_bytes(KIND, len));
@@ -59,13 +65,10 @@ impl Fired {
             let len = *rest.split_off_first()?;
             rest.split_off(..usize::from(len)).map(Text::from_utf8_lossy)
         };
-        let cause = Cause {
-            rule: text()?,
-            operation: text()?,
-            error: text()?,
-            service: sources.first()?.service.clone(),
-            threshold_ns: None,
-        };
+        let (rule, operation, error, service) = (text()?, text()?, text()?, sources.first()?.service.clone());
+        let (named, rest) = rest.as_chunks::<ID_LEN>();
+        let related = related_traces(trace, named.iter().copied().map(TraceId));
+        let cause = Cause { rule, operation, error, service, related, ..Cause::default() };
         let class = *Class::ALL.get(usize::from(header[7]))?;
         let fired = Self { trace, class, unix_us: u64::from_le_bytes(*header.last_chunk()?), cause };
         rest.is_empty().then_some((fired, len))

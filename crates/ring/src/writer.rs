@@ -226,6 +226,7 @@ impl Writer {
                 rule,
                 operation,
                 error,
+                related: &fired.cause.related,
             });
         }
         harvest.dropped[DROPPED_RECORDS] += u64::from(harvest.corrupt);

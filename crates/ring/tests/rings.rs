@@ -25,7 +25,15 @@ fn append(writer: &Writer, lane: &Lane, number: u64, len: usize) -> bool {
 }
 
 fn fire(writer: &Writer, class: Class, number: u64) -> bool {
-    writer.fire(&Firing { trace: 1.into(), class, unix_us: number, rule: b"rule", operation: b"op", error: b"\xff" })
+    writer.fire(&Firing {
+        trace: 1.into(),
+        class,
+        unix_us: number,
+        rule: b"rule",
+        operation: b"op",
+        error: b"\xff",
+        related: &[],
+    })
 }
 
 fn ring_files(folder: &Path) -> Vec<PathBuf> {

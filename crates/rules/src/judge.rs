@@ -168,7 +168,7 @@ impl Judge {
             service: operations::name(source.service.as_bytes()),
             operation: operations::name(SpanHead::scan(span).name),
             error: failure(span, self.redactor()).unwrap_or_default(),
-            threshold_ns: None,
+            ..Cause::default()
         }
     }
 

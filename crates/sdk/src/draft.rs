@@ -182,6 +182,7 @@ impl Draft {
         let len =
             field_len(16) + field_len(8) + field_len(link.trace_state.len()) + attributes_len(link.attributes) + 5;
         if self.has_room(field::LINKS, len) {
+            self.flags |= flag::LINKS;
             self.buffer.open(field::LINKS, len);
             self.buffer.bytes_field(1, &link.trace.0);
             self.buffer.bytes_field(2, &link.span.to_be_bytes());

@@ -90,7 +90,12 @@ impl Recorder {
 
     /// Flags a trace, during a visit or after it. False if the trigger was refused, which the agent then counts.
     pub fn trigger(&self, trace: TraceId, class: Class, reason: Reason<'_>) -> bool {
-        self.0.as_ref().is_some_and(|owner| owner.shared.fire_explicit(trace, class, reason))
+        self.trigger_with_related(trace, class, reason, &[])
+    }
+
+    /// As [`Recorder::trigger`], and the first 32 traces of `related` are collected too, at the lowest priority.
+    pub fn trigger_with_related(&self, trace: TraceId, class: Class, reason: Reason<'_>, related: &[TraceId]) -> bool {
+        self.0.as_ref().is_some_and(|owner| owner.shared.fire_explicit(trace, class, reason, related))
     }
 
     /// Registers a scope for [`Span::set_scope`]. Call it at start-up: it allocates and takes a lock.
@@ -123,13 +128,18 @@ impl fmt::Debug for Recorder {
 }
 
 impl Shared {
-    pub fn fire_explicit(&self, trace: TraceId, class: Class, reason: Reason<'_>) -> bool {
-        self.fire(trace, class, "explicit", reason.operation.as_bytes(), reason.error.as_bytes())
+    pub fn fire_explicit(&self, trace: TraceId, class: Class, reason: Reason<'_>, related: &[TraceId]) -> bool {
+        let (operation, error) = (reason.operation.as_bytes(), reason.error.as_bytes());
+        self.fire_now(Firing { trace, class, unix_us: 0, rule: b"explicit", operation, error, related })
     }
 
     pub fn fire(&self, trace: TraceId, class: Class, rule: &str, operation: &[u8], error: &[u8]) -> bool {
+        self.fire_now(Firing { trace, class, unix_us: 0, rule: rule.as_bytes(), operation, error, related: &[] })
+    }
+
+    fn fire_now(&self, firing: Firing<'_>) -> bool {
         let unix_us = self.clock.watch().unix_ns() / 1000;
-        !trace.is_zero() && self.writer.fire(&Firing { trace, class, unix_us, rule: rule.as_bytes(), operation, error })
+        !firing.trace.is_zero() && self.writer.fire(&Firing { unix_us, ..firing })
     }
 }
 

@@ -25,7 +25,7 @@ pub enum Kind {
     Consumer,
 }
 
-/// A reference to another span. Links do not bring another trace into this one.
+/// A reference to another span. If this trace is flagged, the linked one is collected too, as a trace of its own.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Link<'a> {
     pub trace: TraceId,
@@ -75,7 +75,12 @@ impl Context {
 
     /// Flags this trace. False if the trigger was refused, which the agent then counts.
     pub fn trigger(&self, class: Class, reason: Reason<'_>) -> bool {
-        self.visit.as_ref().is_some_and(|visit| visit.shared.fire_explicit(visit.trace, class, reason))
+        self.trigger_with_related(class, reason, &[])
+    }
+
+    /// As [`Context::trigger`], and the first 32 traces of `related` are collected too, at the lowest priority.
+    pub fn trigger_with_related(&self, class: Class, reason: Reason<'_>, related: &[TraceId]) -> bool {
+        self.visit.as_ref().is_some_and(|visit| visit.shared.fire_explicit(visit.trace, class, reason, related))
     }
 }
 

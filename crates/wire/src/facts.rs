@@ -27,6 +27,7 @@ mod visit_flag {
     pub const CALL_IS_NOT_PARENT: u16 = 16;
     pub const ENDED_OTHERWISE: u16 = 32;
     pub const CRASHED: u16 = 64;
+    pub const RECEIPT: u16 = 128;
 }
 
 mod call_flag {
@@ -103,6 +104,7 @@ fn write_visit(visit: &Visit, place: impl Fn(Crumb) -> usize, out: &mut Vec<u8>)
         (CALL_IS_NOT_PARENT, other_span.is_some()),
         (ENDED_OTHERWISE, other_end.is_some()),
         (CRASHED, visit.has_crashed),
+        (RECEIPT, visit.is_receipt()),
     ]);
     append(&(flags, place(pool_of(visit)), visit.id.id.to_le_bytes(), visit.records, visit.spans), out);
     other_end.inspect(|end| append(end, out));
@@ -222,7 +224,8 @@ impl Reader<'_> {
             let parent_span = reader.id()?;
             let span = reader.optional(has(CALL_IS_NOT_PARENT), Self::id)?.unwrap_or(parent_span);
             let call = reader.optional(has(HAS_CALL), Self::take)?.map(|number| CallId { span, number });
-            Some(Begin { parent_span, call, caller: reader.optional(has(HAS_CALLER), Self::pool)? })
+            let caller = reader.optional(has(HAS_CALLER), Self::pool)?;
+            Some(Begin { parent_span, call, caller, is_receipt: has(RECEIPT) })
         })?;
         Some(Visit {
             epoch_tag: pool.epoch_tag,

@@ -27,6 +27,7 @@ fn any_facts(random: &mut SmallRng) -> Facts {
             parent_span: few(random),
             call: maybe(random, |random| CallId { span: few(random), number: few(random) as u32 }),
             caller: maybe(random, crumb),
+            is_receipt: random.random(),
         });
         let (end, records) = (maybe(random, |random| few(random) as u32), few(random) as u32);
         let (epoch_tag, has_crashed) = (crumb(random).epoch_tag, random.random());
@@ -72,7 +73,8 @@ fn a_closed_visit_takes_under_forty_bytes_with_its_call() {
     let (mut chain, id) = (Facts::default(), |place: u64| VisitId { host: pool(2 * place).host, id: !place });
     for place in 1..=12 {
         let (span, caller) = (!place << 8, Some(pool(2 * place - 2)));
-        let begin = Some(Begin { parent_span: span, call: Some(CallId { span, number: 1 }), caller });
+        let begin =
+            Some(Begin { parent_span: span, call: Some(CallId { span, number: 1 }), caller, is_receipt: false });
         let epoch_tag = pool(2 * place).epoch_tag;
         chain.visits.push(Visit { begin, end: Some(6), records: 6, spans: 4, epoch_tag, ..Visit::new(id(place)) });
         let sent = Some(Sent { span, is_message: false, target: None });

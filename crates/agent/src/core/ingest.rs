@@ -1,12 +1,12 @@
 //! The way of a record into the pool.
 
-use backtrail_model::record::{Body, Header, Record, records};
+use backtrail_model::record::{Body, Header, Record, flag, records};
 use backtrail_model::{Cause, RefusalReason, TraceId};
 use backtrail_otlp::LeftOut;
 use backtrail_ring::Fired;
 
 use super::templates::append_templated;
-use super::{Agent, Batch, Feed, Now};
+use super::{Agent, Batch, Feed, Now, related};
 use crate::pool::log::Surroundings;
 
 /// Neighbouring records of one trace, which share their look-ups.
@@ -48,6 +48,7 @@ impl Agent {
             }
             let error = backtrail_rules::failure_label(cause.error.as_bytes());
             self.fire(*trace, *class, *unix_us, Cause { error, ..cause.clone() });
+            self.fire_related(*trace, &cause.related);
         }
         for (counts, dropped) in self.totals.ledger.iter_mut().zip(batch.dropped_triggers) {
             // The figure is the application's, and may be nonsense.
@@ -73,6 +74,7 @@ impl Agent {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
         let (mut run, mut malformed, mut flagged) = (Run::default(), false, Vec::new());
         let (mut left_out, mut templated) = (LeftOut::default(), Vec::with_capacity(1 << 10));
+        let mut receipts = Vec::new();
         self.templates.set_time(now_ms);
         self.warm_watches(bytes);
         for parsed in records(bytes) {
@@ -93,6 +95,9 @@ impl Agent {
                 }
                 (Body::Span(span), Some(source)) => {
                     self.sources.mark_used(source, now_ms);
+                    if header.flags & flag::LINKS != 0 {
+                        related::append_receipts(header, span, self.now, &mut receipts);
+                    }
                     if self.judge.wants(header.flags) {
                         let held = self.sources.get(source).expect("the source was just translated");
                         let fired = self.judge.span(&Header { source, ..header }, span, &held.source, now_ms);
@@ -126,6 +131,9 @@ impl Agent {
         self.refuse_given_up();
         for (trace, (class, cause)) in flagged {
             self.fire(trace, class, self.now.unix_us, cause);
+        }
+        if !receipts.is_empty() {
+            self.take_records(process, numbers, &receipts);
         }
         (left_out, malformed)
     }

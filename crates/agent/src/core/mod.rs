@@ -10,6 +10,7 @@ mod links;
 mod offers;
 mod pin;
 mod pins;
+mod related;
 mod report;
 mod roll_call;
 mod saved;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Now;
+use super::related::Linked;
 use crate::pool::Pool;
 
 /// A pin lists at most this many other hosts. The coordinator finds any more in the records themselves.
@@ -104,6 +105,7 @@ pub struct Pin {
     /// No later than its earliest record was written.
     pub began_at_ms: Option<u64>,
     pub pending: Vec<Pending>,
+    pub linked: Linked,
     /// From the last `Ask`, until a release.
     pub asked: Option<Trigger>,
     pub subscriptions: SmallVec<[Subscription; 1]>,
@@ -148,6 +150,7 @@ impl Pin {
             unread: false,
             began_at_ms: None,
             pending: Vec::new(),
+            linked: Linked::default(),
             asked: None,
             subscriptions: SmallVec::new(),
             offered: None,
@@ -167,7 +170,9 @@ impl Pin {
 
     /// At least what a pending trigger adds to the entry.
     pub fn trigger_charge(cause: &Cause) -> usize {
-        48 + [&cause.rule, &cause.service, &cause.operation, &cause.error].iter().map(|text| text.len()).sum::<usize>()
+        let texts = [&cause.rule, &cause.service, &cause.operation, &cause.error];
+        let traces = cause.related.len() + usize::from(cause.related_to.is_some());
+        48 + texts.iter().map(|text| text.len()).sum::<usize>() + traces * size_of::<TraceId>()
     }
 
     pub fn due_charge(&self) -> usize {

@@ -128,6 +128,11 @@ impl Pins {
         Some(pin)
     }
 
+    /// Whether half of both budgets is free. Related traces are pinned only then, so they crowd out no flagged one.
+    pub fn has_spare_room(&self) -> bool {
+        self.charged <= self.budget / 2 && self.carried.iter().sum::<usize>() <= self.most_carried / 2
+    }
+
     /// Makes room for `charge` by giving up pins of a lower class than `class`, other than `spared`.
     pub fn make_room(&mut self, class: Class, charge: usize, spared: u64) -> bool {
         while self.charged + charge > self.budget {

@@ -134,6 +134,7 @@ impl Agent {
                         break 'parts;
                     }
                     (subscription.offset, subscription.read) = (offset, subscription.read + bytes.len() as u64);
+                    pin.linked.note(&record, &self.templates);
                     if pin.unread {
                         age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
                     }
@@ -182,6 +183,7 @@ impl Agent {
             evicted: pin.evicted,
             is_stored,
         }));
+        self.follow_links(hash);
         work
     }
 }

@@ -35,7 +35,8 @@ impl Agent {
             earlier.repeats += 1;
             return self.pins.changed(hash);
         }
-        if !self.pin(trace, hash, class, Pin::trigger_charge(&cause)) {
+        let is_crowded_out = cause.related_to.is_some() && !self.pins.has_spare_room();
+        if is_crowded_out || !self.pin(trace, hash, class, Pin::trigger_charge(&cause)) {
             return self.refuse(trace, class, RefusalReason::PinSpace, 1);
         }
         let pending = Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false };

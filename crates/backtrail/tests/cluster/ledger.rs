@@ -8,13 +8,6 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-fn recorder(up: &Up, host: &str) -> Recorder {
-    let recorder = Recorder::builder(host).data_dir(text(&up.named(host)["data_dir"])).automatic_triggers(false);
-    let recorder = recorder.build().unwrap();
-    eventually(|| holds(recorder.is_attached(), "no agent"));
-    recorder
-}
-
 /// Flags requests on host-0 whose callee on host-1 runs on until the result is dropped, so that their traces wait.
 fn flag(caller: &Recorder, callee: &Recorder, traces: Range<u128>) -> Vec<Span> {
     let request = |trace| {
@@ -27,37 +20,26 @@ fn flag(caller: &Recorder, callee: &Recorder, traces: Range<u128>) -> Vec<Span> 
     traces.map(request).collect()
 }
 
-fn api(up: &Up, path: &str) -> String {
-    format!("{}/api/v1/{path}", text(&up.named("store-0")["http"]))
-}
-
-fn ledger_when(up: &Up, is_due: impl Fn(&Value) -> bool) -> Value {
-    eventually(|| {
-        let ledger = json(&get(&api(up, "ledger"), 200)?);
-        holds(is_due(&ledger), &ledger).map(|()| ledger)
-    })
-}
-
 #[test]
 fn traces_that_are_stored_after_their_origin_reboots_count_as_stored() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let up = Up::start(dir.path(), &["--hosts", "2", "--coordinators", "1", "--stores", "1"]);
-    let (caller, callee) = (recorder(&up, "host-0"), recorder(&up, "host-1"));
+    let (caller, callee) = (up.recorder("host-0"), up.recorder("host-1"));
     let running = flag(&caller, &callee, 1..11);
-    ledger_when(&up, |ledger| ledger["error"]["fired"] == 10);
+    up.ledger_when(|ledger| ledger["error"]["fired"] == 10);
 
     let origin = up.named("host-0");
     end(origin, Signal::KILL);
     drop(caller);
     std::fs::remove_dir_all(text(&origin["data_dir"])).unwrap();
     let _rebooted = Process::restart(origin);
-    let unknown = &ledger_when(&up, |ledger| ledger["unknown"][0]["host"] == "host-0")["unknown"][0]["stretches"][0];
+    let unknown = &up.ledger_when(|ledger| ledger["unknown"][0]["host"] == "host-0")["unknown"][0]["stretches"][0];
     assert!(text(&unknown["from"])[..19] <= text(&unknown["to"])[..19], "{unknown}");
     drop(running);
 
-    (1..11).for_each(|trace| _ = eventually(|| get(&api(&up, &format!("traces/{trace:032x}")), 200)));
+    (1..11).for_each(|trace| _ = eventually(|| get(&up.api(&format!("traces/{trace:032x}")), 200)));
     let expected = json!({"fired": 10, "merged": 0, "stored": 10, "refused": 0, "pending": 0});
-    ledger_when(&up, |ledger| ledger["error"] == expected);
+    up.ledger_when(|ledger| ledger["error"] == expected);
     let status = up.ask(&["status"]).unwrap();
     assert!(status.contains(&text(&unknown["to"])[11..19]) && status.contains("UNKNOWN"), "{status}");
 }
@@ -67,28 +49,28 @@ fn triggers_refused_by_full_and_paused_coordinators_are_not_refused_once_their_t
     const TRACES: u128 = 100;
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let up = Up::start(dir.path(), &["--hosts", "2", "--stores", "1", "--coordinator-flags=--max-traces 32"]);
-    let (caller, callee) = (recorder(&up, "host-0"), recorder(&up, "host-1"));
+    let (caller, callee) = (up.recorder("host-0"), up.recorder("host-1"));
     let paused = Pid::from_raw(up.named("coordinator-0")["pid"].as_i64().unwrap() as i32).unwrap();
     kill_process(paused, Signal::STOP).unwrap();
     let running = flag(&caller, &callee, 1..TRACES + 1);
-    ledger_when(&up, |ledger| ledger["error"]["refused"] != 0);
+    up.ledger_when(|ledger| ledger["error"]["refused"] != 0);
     kill_process(paused, Signal::CONT).unwrap();
     drop(running);
 
     // The woken coordinator stores some of the traces that the other refused, and manual triggers store the rest.
     eventually(|| {
         let absent =
-            (1..=TRACES).filter_map(|trace| Some((trace, get(&api(&up, &format!("traces/{trace:032x}")), 200).err()?)));
+            (1..=TRACES).filter_map(|trace| Some((trace, get(&up.api(&format!("traces/{trace:032x}")), 200).err()?)));
         let absent: Vec<_> = absent.collect();
         for (trace, _) in absent.iter().filter(|(_, answer)| answer.contains("refused")) {
             let body = json!({"trace_id": format!("{trace:032x}")}).to_string();
-            assert_eq!(http().post(api(&up, "triggers")).body(body).send().unwrap().status(), 202);
+            assert_eq!(http().post(up.api("triggers")).body(body).send().unwrap().status(), 202);
         }
         holds(absent.is_empty(), format!("{absent:?}"))
     });
     let sum = |ledger: &Value, outcome| {
         ["error", "manual"].map(|class| ledger[class][outcome].as_u64().unwrap()).iter().sum::<u64>()
     };
-    let ledger = ledger_when(&up, |ledger| sum(ledger, "refused") + sum(ledger, "pending") == 0);
+    let ledger = up.ledger_when(|ledger| sum(ledger, "refused") + sum(ledger, "pending") == 0);
     assert_eq!((&ledger["error"]["fired"], sum(&ledger, "stored")), (&json!(TRACES), TRACES as u64), "{ledger}");
 }

@@ -5,5 +5,6 @@ mod disks;
 mod ledger;
 mod local;
 mod oncall;
+mod related;
 mod support;
 mod tier;

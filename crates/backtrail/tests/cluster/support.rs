@@ -6,6 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use backtrail_sdk::Recorder;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -131,6 +132,25 @@ impl Up {
 
     pub fn named(&self, name: &str) -> &Value {
         self.processes().find(|node| node["name"] == name).unwrap()
+    }
+
+    /// An application on this host, with automatic triggers off.
+    pub fn recorder(&self, host: &str) -> Recorder {
+        let recorder = Recorder::builder(host).data_dir(text(&self.named(host)["data_dir"])).automatic_triggers(false);
+        let recorder = recorder.build().unwrap();
+        eventually(|| holds(recorder.is_attached(), "no agent"));
+        recorder
+    }
+
+    pub fn api(&self, path: &str) -> String {
+        format!("{}/api/v1/{path}", text(&self.named("store-0")["http"]))
+    }
+
+    pub fn ledger_when(&self, is_due: impl Fn(&Value) -> bool) -> Value {
+        eventually(|| {
+            let ledger = json(&get(&self.api("ledger"), 200)?);
+            holds(is_due(&ledger), &ledger).map(|()| ledger)
+        })
     }
 
     pub fn ask(&self, arguments: &[&str]) -> Result<String, String> {

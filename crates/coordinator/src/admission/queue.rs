@@ -1,4 +1,5 @@
-//! The traces that wait their turn, in one order: by class, then in turns between kinds, then newest first.
+//! The traces that wait their turn, in one order: by class, then in turns between kinds, then newest first. Related
+//! traces come after every class.
 //!
 //! Newest first keeps fresh traces within their 10 s, and the older ones take the room that is left. Refusal follows the
 //! same order from its other end: the lowest class, a kind with at least its share of that class, then the ID's hash.
@@ -6,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use backtrail_model::{Class, Ticket, TraceId};
+use backtrail_model::{Class, Ticket, TraceId, Trigger};
 
 use crate::time::Time;
 
@@ -20,6 +21,13 @@ pub(crate) struct Place {
     pub class: Class,
     pub kind: u32,
     pub since: Time,
+}
+
+impl Place {
+    /// A greater rank has priority.
+    pub(crate) fn rank(self) -> usize {
+        if self.kind == Trigger::RELATED { 0 } else { 1 + self.class as usize }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -51,7 +59,7 @@ impl Kinds {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Queue([Kinds; Class::ALL.len()]);
+pub(crate) struct Queue([Kinds; 1 + Class::ALL.len()]);
 
 impl Queue {
     pub(crate) fn len(&self) -> usize {
@@ -59,14 +67,14 @@ impl Queue {
     }
 
     pub(crate) fn push(&mut self, place: Place, ticket: Ticket) {
-        let kinds = &mut self.0[place.class as usize];
+        let kinds = &mut self.0[place.rank()];
         let is_new = kinds.queues.entry(place.kind).or_default().insert((place.since, ticket));
         assert!(is_new, "a trace is queued once");
         kinds.len += 1;
     }
 
     pub(crate) fn remove(&mut self, place: Place, ticket: Ticket) {
-        let kinds = &mut self.0[place.class as usize];
+        let kinds = &mut self.0[place.rank()];
         let queue = kinds.queues.get_mut(&place.kind).expect("a queued trace's kind is listed");
         assert!(queue.remove(&(place.since, ticket)), "the trace was queued");
         if queue.is_empty() {
@@ -90,8 +98,8 @@ impl Queue {
         if free >= rationed {
             return Admission::Admit;
         }
-        let lowest = self.0.iter().position(|kinds| kinds.len > 0).filter(|&lowest| lowest <= place.class as usize);
-        match lowest.filter(|&lowest| lowest < place.class as usize || !self.0[lowest].has_its_share(place.kind)) {
+        let lowest = self.0.iter().position(|kinds| kinds.len > 0).filter(|&lowest| lowest <= place.rank());
+        match lowest.filter(|&lowest| lowest < place.rank() || !self.0[lowest].has_its_share(place.kind)) {
             None if usize::from(trace.shed_rank()) * rationed < free << 16 => Admission::Admit,
             None => Admission::Refuse,
             Some(_) if free > 0 => Admission::Admit,
@@ -149,6 +157,13 @@ mod tests {
         let counts = run(&[(Class::Slow, 1, 20), (Class::Error, 2, 8)]);
         assert_eq!(counts[1], (16_000, 0));
         assert!(counts[0].1 >= 36_000 - ROOM as u64);
+    }
+
+    #[test]
+    fn related_traces_are_delayed_and_refused_before_any_slow_one() {
+        let counts = run(&[(Class::Slow, Trigger::RELATED, 5), (Class::Slow, 1, 9)]);
+        assert_eq!(counts[1], (18_000, 0));
+        assert!(counts[0].1 >= 8_000 - ROOM as u64);
     }
 
     #[test]

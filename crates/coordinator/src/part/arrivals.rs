@@ -125,7 +125,7 @@ impl Turn<'_> {
                 collection.fired_at = collection.fired_at.min(fired_at);
             }
             if let Phase::Queued(former) = collection.phase
-                && former.class < class
+                && former.rank() < place.rank()
             {
                 self.budget.queue.remove(former, ticket);
                 self.budget.queue.push(place, ticket);

@@ -163,14 +163,16 @@ impl Collection {
         self.place_triggers(shared);
     }
 
-    /// A rule's trigger shows its origin's part in the request, whoever passed it on. A manual one may be for any ID.
+    /// A rule's trigger shows its origin's part in the request, whoever passed it on. A manual or related one may be
+    /// for any ID.
     pub(super) fn place_triggers(&mut self, shared: &mut Shared) {
         let fleet = &shared.common().fleet;
         while let Some((trigger, cause)) = self.triggers.unplaced.pop_if(|(trigger, _)| {
             trigger.id.host == HostId::API || fleet.find(trigger.id.host).is_some() || fleet.roster_version != 0
         }) {
             self.triggers.list(trigger, cause, fleet);
-            if let Some(origin) = fleet.find(trigger.id.host).filter(|_| trigger.class != Class::Manual) {
+            let has_served = trigger.class != Class::Manual && !trigger.is_related();
+            if let Some(origin) = fleet.find(trigger.id.host).filter(|_| has_served) {
                 // The visit may have gone into an earlier pool than the trigger did.
                 let lead = &mut self.stream(origin, shared).lead;
                 [trigger.id.epoch, Epoch::default()].into_iter().for_each(|epoch| lead.name(epoch.tag()));
@@ -226,7 +228,7 @@ impl Collection {
     pub(super) fn ask(&mut self, index: HostIndex, shared: &mut Shared) {
         let host = &shared.common().fleet[index];
         let allowance = if matches!(self.phase, Phase::Collecting | Phase::Sealing) { FIRST_ALLOWANCE } else { 0 };
-        let Some(trigger) = self.triggers.first.filter(|_| host.link.is_some()) else { return };
+        let Some(trigger) = self.triggers.for_asks().filter(|_| host.link.is_some()) else { return };
         let stream = self.stream(index, shared);
         let (is_second_stream, before) = (![0, host.generation].contains(&stream.generation), stream.asks_open());
         stream.count_ask(host, allowance);

@@ -62,7 +62,7 @@ impl Collection {
         let reasons = Reasons::new(self, &verdict, roll, common);
         let findings = reasons.findings();
         let mut gaps = reasons.gaps(&findings);
-        if self.weight == 0 && self.base.is_none() {
+        if !self.facts.has_work() && self.base.is_none() {
             if let Some(next) = self.nothing_found(&gaps, shared) {
                 return next;
             }
@@ -152,7 +152,7 @@ impl Collection {
             digest,
         };
         let counts =
-            (self.facts.spans().max(self.base.as_ref().map_or(0, |base| base.spans)), self.facts.hosts().len());
+            (self.facts.spans().max(self.base.as_ref().map_or(0, |base| base.spans)), self.facts.serving_hosts());
         let seal = Arc::new(Seal {
             trace: self.trace,
             attempt: self.attempt,

@@ -24,6 +24,13 @@ impl Triggers {
         Self { first: None, class: Class::Slow, notes: Vec::new(), unplaced: Vec::new(), manual: Vec::new() }
     }
 
+    /// The first trigger. Hosts follow no links for a related one, so it loses that kind once the trace is itself flagged.
+    pub(crate) fn for_asks(&self) -> Option<Trigger> {
+        let first = self.first?;
+        let is_own = |note: &TriggerNote| note.cause.related_to.is_none() && !note.cause.rule.is_empty();
+        Some(if first.is_related() && self.notes.iter().any(is_own) { Trigger { kind: 0, ..first } } else { first })
+    }
+
     pub(crate) fn list(&mut self, trigger: Trigger, cause: Cause, fleet: &Fleet) {
         let unlisted = if trigger.id.host == HostId::API { "api" } else { "unknown" };
         let host = fleet.get(trigger.id.host).map_or(Text::const_new(unlisted), |origin| origin.info.name.clone());

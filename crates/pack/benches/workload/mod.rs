@@ -66,7 +66,7 @@ impl Workload {
                 service,
                 operation,
                 error: "HTTP 500".into(),
-                threshold_ns: None,
+                ..Cause::default()
             },
         };
         let attempt = Attempt { sealer: self.seed, ticket: Ticket(number) };

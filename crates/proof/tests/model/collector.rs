@@ -229,7 +229,7 @@ impl Collector {
                     Caller::Stripped(from) => (span_of(from), None, None),
                     Caller::Through(from, number, hop) => (span_of(hop), call_id(from, number), Some(crumb_of(from))),
                 };
-                visit.begin = Some(Begin { parent_span, call, caller });
+                visit.begin = Some(Begin { parent_span, call, caller, is_receipt: false });
             }
             Op::Span => (visit.records, visit.spans) = (1, 1),
             Op::Send(number) | Op::Publish(number) => {

@@ -37,7 +37,8 @@ impl Gatherer {
                 let call = trail.map(|trail| CallId { span: trail.span, number: trail.number });
                 let caller = trail.and_then(|trail| trail.crumbs.nearest());
                 self.crumbs.extend(trail.into_iter().flat_map(|trail| trail.crumbs.iter()));
-                return self.visit(visit).begin = Some(Begin { parent_span, call, caller });
+                let is_receipt = flags & flag::RECEIPT != 0;
+                return self.visit(visit).begin = Some(Begin { parent_span, call, caller, is_receipt });
             }
             Body::End { .. } if flags & flag::CRASHED != 0 => return self.visit(visit).has_crashed = true,
             Body::End { records } => return self.visit(visit).end = Some(records),

@@ -4,6 +4,7 @@ mod clocks;
 mod kills;
 mod offers;
 mod pods;
+mod related;
 mod room;
 mod streams;
 mod templates;

@@ -1,0 +1,77 @@
+//! Related traces: those that a flagged trace's spans link to, or that its trigger names.
+//!
+//! Each gets an ordinary trigger from this host, which says what it relates to. A trace that has only such triggers
+//! brings no others, so collection stops after one hop.
+
+use backtrail_model::record::{Body, Header, Record, flag};
+use backtrail_model::{Cause, Class, MAX_RELATED, TraceId};
+use backtrail_span::Learner;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::templates::span_of;
+use super::{Agent, Now};
+
+/// The first [`MAX_RELATED`] other traces that a pin's spans link to.
+#[derive(Debug, Default)]
+pub struct Linked {
+    traces: Vec<TraceId>,
+    /// How many of them have had their trigger.
+    fired: u8,
+}
+
+impl Linked {
+    /// Notes the links of a record that is being sent.
+    #[inline]
+    pub fn note(&mut self, record: &Record<'_>, templates: &Learner) {
+        if record.header.flags & flag::LINKS != 0
+            && let Some(span) = span_of(templates, record.body)
+        {
+            for link in backtrail_rules::links(&span).filter(|link| link.trace != record.header.trace) {
+                if self.traces.len() < MAX_RELATED && !self.traces.contains(&link.trace) {
+                    self.traces.push(link.trace);
+                }
+            }
+        }
+    }
+}
+
+/// Appends a receipt for each message that the span took through a link: an empty visit in the sender's trace.
+///
+/// The consumer's own records belong to another trace, so without this no roll call for the sender could find them.
+#[cold]
+pub fn append_receipts(header: Header, span: &[u8], now: Now, out: &mut Vec<u8>) {
+    // A span that is exported twice makes the same visits twice.
+    let seed = xxh3_64_with_seed(span, 0);
+    for (place, link) in backtrail_rules::received_links(header.trace, span).enumerate() {
+        let visit = xxh3_64_with_seed(&place.to_le_bytes(), seed).max(1);
+        let header = Header { trace: link.trace, visit, flags: flag::RECEIPT, ..header };
+        let begin = Body::Begin {
+            start_unix_ns: now.unix_us * 1_000,
+            parent_span: link.span,
+            start_boot_ms: now.ms as u32,
+            trail: link.trail,
+            operation: b"",
+        };
+        [begin, Body::End { records: 0 }].into_iter().for_each(|body| Record { header, body }.append_to(out));
+    }
+}
+
+impl Agent {
+    /// Fires for the traces that a pin's sent spans link to. Those spans have had their turn at the coordinator, so a
+    /// trace that is refused or still waits adds no load.
+    pub(super) fn follow_links(&mut self, hash: u64) {
+        let Some(pin) = self.pins.get_mut(hash) else { return };
+        let Linked { traces, fired } = &mut pin.linked;
+        if usize::from(*fired) < traces.len() && pin.asked.is_some_and(|trigger| !trigger.is_related()) {
+            let (trace, fresh) = (pin.trace, traces[usize::from(*fired)..].to_vec());
+            *fired = traces.len() as u8;
+            self.fire_related(trace, &fresh);
+        }
+    }
+
+    pub(super) fn fire_related(&mut self, flagged: TraceId, related: &[TraceId]) {
+        for &trace in related {
+            self.fire(trace, Class::Slow, self.now.unix_us, Cause::related_to(flagged));
+        }
+    }
+}

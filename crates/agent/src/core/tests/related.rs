@@ -1,0 +1,45 @@
+//! Following links, within their bounds.
+
+use backtrail_model::MAX_RELATED;
+use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::flag;
+
+use super::*;
+
+fn linking(trace: u64, linked: impl IntoIterator<Item = u64>) -> Vec<u8> {
+    let mut span = Vec::new();
+    for other in linked {
+        let mut link = Vec::new();
+        write_field(&mut link, 1, Value::Bytes(&id(other).0));
+        write_field(&mut span, 13, Value::Bytes(&link));
+    }
+    record(trace, 1, flag::LINKS, Body::Span(&span))
+}
+
+#[test]
+fn each_linked_trace_fires_once_up_to_the_bound() {
+    let mut rig = Rig::new(4 << 20);
+    rig.record(&[linking(1, [1, 2, 2, 3])]);
+    assert_eq!(rig.counts(Class::Slow).fired, 0);
+    rig.pull(0, 1);
+    rig.pull(1, 1);
+    assert_eq!(rig.counts(Class::Slow).fired, 2);
+    rig.record(&[linking(1, 2..1000)]);
+    assert_eq!(rig.counts(Class::Slow).fired, MAX_RELATED as u64);
+}
+
+#[test]
+fn related_traces_leave_half_of_the_room_for_flagged_ones() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    for trace in 1.. {
+        rig.agent.fire_related(id(u64::MAX), &[id(trace)]);
+        rig.advance();
+        if !rig.is_pinned(trace) {
+            break;
+        }
+    }
+    assert_eq!(rig.refused(Class::Slow, RefusalReason::PinSpace), 1);
+    let related = rig.agent.status().pins;
+    (1..related).for_each(|trace| rig.fire(trace << 32, Class::Slow));
+    assert_eq!(rig.refused(Class::Slow, RefusalReason::PinSpace), 1);
+}
