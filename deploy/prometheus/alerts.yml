@@ -8,7 +8,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Traces of failed requests are being refused ({{ $labels.reason }})."}
       - alert: BacktrailSlowRefused
-        expr: sum by (reason) (increase(backtrail_agent_triggers_refused_total{class="slow"}[5m])) > 0
+        expr: sum by (reason) (increase(backtrail_agent_triggers_refused_total{class="slow", reason!="not_found"}[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Traces of slow requests are being refused ({{ $labels.reason }})."}

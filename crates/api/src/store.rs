@@ -167,8 +167,8 @@ pub trait Store: Send + Sync + 'static {
     /// Records, for every replica, that the shard's commits up to `position` have been forwarded.
     async fn set_forwarded(&self, shard: u32, position: u64) -> Result<(), Unavailable>;
 
-    /// Commits a manual trigger.
-    async fn trigger(&self, trace: TraceId) -> Result<(), Unavailable>;
+    /// Commits a manual trigger, and one for each related trace.
+    async fn trigger(&self, trace: TraceId, related: Vec<TraceId>) -> Result<(), Unavailable>;
 
     /// At most a few seconds stale.
     async fn fleet(&self) -> Result<Fleet, Unavailable>;

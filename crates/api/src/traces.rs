@@ -9,7 +9,7 @@ use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use backtrail_model::proto::SpanHead;
-use backtrail_model::{Source, Text, TraceId};
+use backtrail_model::{MAX_RELATED, Source, Text, TraceId, related_traces};
 use backtrail_rules::has_failed;
 use foldhash::HashMap;
 use serde::Deserialize;
@@ -138,12 +138,19 @@ impl Render for Rows {
 #[derive(Deserialize)]
 pub(crate) struct TriggerRequest {
     trace_id: String,
+    #[serde(default)]
+    related: Vec<String>,
 }
 
 /// The body is read as JSON whatever its content type, since `curl -d` calls it a form.
 pub(crate) async fn trigger(api: State<Api>, body: bytes::Bytes) -> Result<Response, Failure> {
     let refuse = |error: JsonRejection| Failure::bad(format!("send {{\"trace_id\": \"…\"}}: {}", error.body_text()));
-    let trace: TraceId = Json::<TriggerRequest>::from_bytes(&body).map_err(refuse)?.trace_id.parse()?;
-    api.store.trigger(trace).await?;
+    let Json(TriggerRequest { trace_id, related }) = Json::from_bytes(&body).map_err(refuse)?;
+    if related.len() > MAX_RELATED {
+        return Err(Failure::bad(format!("`related` has {} trace IDs, and the limit is {MAX_RELATED}", related.len())));
+    }
+    let trace: TraceId = trace_id.parse()?;
+    let related: Vec<TraceId> = related.iter().map(|id| id.parse()).collect::<Result<_, _>>()?;
+    api.store.trigger(trace, related_traces(trace, related)).await?;
     Ok((StatusCode::ACCEPTED, Json(json!({"trace_id": trace.to_string()}))).into_response())
 }

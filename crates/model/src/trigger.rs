@@ -86,6 +86,11 @@ pub struct Cause {
 }
 
 impl Cause {
+    /// The cause of a trigger from the query API.
+    pub fn manual() -> Self {
+        Self { rule: Text::const_new("manual"), ..Self::default() }
+    }
+
     /// The cause for a trace that is collected because `flagged` was.
     pub fn related_to(flagged: TraceId) -> Self {
         Self { rule: Text::const_new("related"), related_to: Some(flagged), ..Self::default() }

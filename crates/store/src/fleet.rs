@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use backtrail_api::FleetHost;
 use backtrail_model::{
-    Class, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RefusedTriggers, RosterEntry, Text, TraceId,
-    Trigger, TriggerId,
+    Cause, Class, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RefusedTriggers, RosterEntry, Text,
+    TraceId, Trigger, TriggerId,
 };
 use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
@@ -230,18 +230,29 @@ impl Fleet {
         self.pending.len() < MAX_PENDING
     }
 
-    /// Fires a manual trigger. `sequence` is drawn at random by the node that took the request.
-    pub fn trigger(&mut self, trace: TraceId, sequence: u64, unix_us: u64) {
+    /// Fires a manual trigger, and one for each related trace. `sequence` is drawn at random by the node that took the
+    /// request, and the related triggers take the numbers after it.
+    pub fn trigger(&mut self, trace: TraceId, related: &[TraceId], sequence: u64, unix_us: u64) {
+        let cause = Cause { related: related.into(), ..Cause::manual() };
+        self.fire(trace, Class::Manual, cause, sequence, unix_us);
+        for (place, &other) in (1..).zip(related) {
+            self.fire(other, Class::Slow, Cause::related_to(trace), sequence.wrapping_add(place), unix_us);
+        }
+    }
+
+    fn fire(&mut self, trace: TraceId, class: Class, cause: Cause, sequence: u64, unix_us: u64) {
         if !self.pending.contains_key(&sequence) && !self.settled.contains(&sequence) {
             let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence };
-            self.pending.insert(sequence, (trace, Trigger { id, class: Class::Manual, kind: 0, unix_us }));
-            self.api[Class::Manual as usize].fired += 1;
+            self.pending.insert(sequence, (trace, Trigger { id, class, kind: cause.kind(), unix_us }));
+            self.books.causes.insert(sequence, cause);
+            self.api[class as usize].fired += 1;
         }
     }
 
     fn settle(&mut self, sequence: u64, outcome: ManualOutcome) {
         let Some((trace, Trigger { class, .. })) = self.pending.remove(&sequence) else { return };
-        let counts = &mut self.api[Class::Manual as usize];
+        self.books.causes.remove(&sequence);
+        let counts = &mut self.api[class as usize];
         match outcome {
             ManualOutcome::Stored => counts.stored += 1,
             ManualOutcome::Merged => counts.merged += 1,
@@ -423,7 +434,7 @@ mod tests {
     #[test]
     fn a_manual_trigger_has_one_owner_at_a_time_and_one_outcome() {
         let (mut fleet, mut dispatcher) = (Fleet::default(), Dispatcher::default());
-        fleet.trigger(1.into(), 7, 0);
+        fleet.trigger(1.into(), &[], 7, 0);
         let mut given = |name: &str, now_ms| {
             dispatcher.answer(&fleet, &Sync { coordinator: name.into(), ..Default::default() }, now_ms).manual.len()
         };
@@ -434,7 +445,7 @@ mod tests {
         let id = fleet.pending[&7].1.id;
         let manual_outcomes = vec![(id, ManualOutcome::Stored), (id, ManualOutcome::Merged)];
         fleet.sync(&Sync { manual_outcomes, ..Default::default() }, 0);
-        fleet.trigger(1.into(), 7, 0);
+        fleet.trigger(1.into(), &[], 7, 0);
         let counts = fleet.api[Class::Manual as usize];
         assert_eq!([counts.fired, counts.stored, counts.merged], [1, 1, 0]);
     }

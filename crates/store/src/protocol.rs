@@ -85,6 +85,7 @@ pub enum Inner {
     Trigger {
         trace: TraceId,
         sequence: u64,
+        related: Vec<TraceId>,
     },
     /// For each trace, whether a manual trigger for it is pending.
     AreTriggered(Vec<TraceId>),

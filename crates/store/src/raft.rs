@@ -63,7 +63,8 @@ pub enum Note {
     Written(Vec<u32>),
     Forwarded(u64),
     FormerSync(Box<FormerSync>),
-    Trigger {
+    /// As versions before 0.4.0 wrote a trigger.
+    FormerTrigger {
         trace: TraceId,
         sequence: u64,
     },
@@ -75,6 +76,11 @@ pub enum Note {
     WrittenHead(Vec<u32>, Body),
     Sync(Box<Sync>),
     Tally(Box<Tally>),
+    Trigger {
+        trace: TraceId,
+        sequence: u64,
+        related: Vec<TraceId>,
+    },
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -183,10 +183,11 @@ pub struct Watched {
     pub watch: Watch,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manual {
     pub trace: TraceId,
     pub trigger: Trigger,
+    pub cause: Box<backtrail_model::Cause>,
     /// Since a coordinator first had it. The seal's deadline counts from then.
     pub waited_ms: u32,
 }

@@ -53,10 +53,13 @@ async fn a_trigger_is_accepted_only_once_it_is_committed() {
         node.client.post(format!("{}/api/v1/triggers", node.url)).body(body).send().await.unwrap().status()
     };
     assert_eq!(post(r#"{"trace_id": "AB"}"#).await, 202);
-    for bad in ["", "{}", r#"{"trace_id": "0"}"#, r#"{"trace_id": 5}"#] {
+    assert_eq!(post(r#"{"trace_id": "1", "related": ["2", "1", "2"]}"#).await, 202);
+    let too_many = format!(r#"{{"trace_id": "1", "related": {:?}}}"#, ["2"; 33]).leak();
+    let bad_related = r#"{"trace_id": "1", "related": ["2", "x"]}"#;
+    for bad in ["", "{}", r#"{"trace_id": "0"}"#, r#"{"trace_id": 5}"#, bad_related, too_many] {
         assert_eq!(post(bad).await, 400, "{bad}");
     }
     node.store.state().down.insert(0);
     assert_eq!(post(r#"{"trace_id": "cd"}"#).await, 503);
-    assert_eq!(node.store.state().triggered, [TraceId::from(0xab)]);
+    assert_eq!(node.store.state().triggered, [0xab, 1, 2].map(TraceId::from));
 }

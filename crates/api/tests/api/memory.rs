@@ -190,8 +190,8 @@ impl Store for Memory {
         Ok(())
     }
 
-    async fn trigger(&self, trace: TraceId) -> Result<(), Unavailable> {
-        self.reach(0)?.triggered.push(trace);
+    async fn trigger(&self, trace: TraceId, related: Vec<TraceId>) -> Result<(), Unavailable> {
+        self.reach(0)?.triggered.extend([trace].into_iter().chain(related));
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 /** @typedef {{host: string | null, reason: string, cause?: string, detail: string, parent_span_id: string | null}} Gap */
 /**
  * @typedef {{host: string, class: string, time: string, rule: string, operation: string, error: string,
- *   threshold_ns: number | null}} Trigger
+ *   threshold_ns: number | null, related: string[], related_to: string | null}} Trigger
  */
 /** @typedef {{service: string, host: string}} Source */
 /** @typedef {{shard: number, error: string}} Unreachable */

@@ -1,5 +1,6 @@
 // The cards above a waterfall: the trace's stored cause, what it lacks, and why it was kept.
 
+import { traceLink } from "./api.js";
 import { symptom } from "./causes.js";
 import { badge, button, h } from "./dom.js";
 import { clock, count, duration, number } from "./format.js";
@@ -77,6 +78,7 @@ export function findings(trace, tree, select) {
         h("span", { class: "list" }, ...named, unnamed, doubts),
       ),
     triggerCard(trace),
+    relatedCard(trace),
   );
 }
 
@@ -85,6 +87,10 @@ function triggerCard({ triggers }) {
   const [first, ...others] = triggers;
   if (!first) return null;
   const all = triggers.map((trigger) => `${clock(trigger.time)} ${trigger.class} on ${trigger.host} ${trigger.rule}`);
+  if (first.related_to && triggers.every((trigger) => trigger.related_to)) {
+    const links = [...new Set(triggers.map((trigger) => trigger.related_to ?? ""))].map(otherTrace);
+    return card("plain", "Kept because", "related to ", h("span", { class: "list" }, ...links));
+  }
   const what = first.threshold_ns ? `${first.operation} took over ${duration(first.threshold_ns)}` : first.error;
   return card(
     "plain",
@@ -94,6 +100,21 @@ function triggerCard({ triggers }) {
     first.rule && h("small", {}, `rule ${first.rule}`),
     others.length > 0 && h("small", { title: all.join("\n") }, `and ${count(others.length, "more trigger")}`),
   );
+}
+
+/**
+ * The traces that its triggers name, and those that brought it, unless the trigger's card has them.
+ * @param {Outline} trace
+ */
+function relatedCard({ triggers }) {
+  if (triggers.every((trigger) => trigger.related_to)) return null;
+  const ids = new Set(triggers.flatMap((trigger) => trigger.related_to ?? trigger.related));
+  return ids.size > 0 && card("plain", "Related requests", h("span", { class: "list" }, ...[...ids].map(otherTrace)));
+}
+
+/** @param {string} id */
+function otherTrace(id) {
+  return h("a", { href: traceLink(id), title: id }, h("code", {}, `…${id.slice(-8)}`));
 }
 
 /**

@@ -62,13 +62,13 @@ afterEach(async () => {
 
 /**
  * Sends one request's spans to an agent, each the child of the one before, and returns the trace ID. Each span has
- * `service`, `name`, and optionally `kind`, `error` and `attributes`.
+ * `service`, `name`, and optionally `kind`, `error`, `attributes` and `links`.
  */
 export async function sendChain(spans, unixMs = Date.now(), host = "host-1") {
   const traceId = randomBytes(16).toString("hex");
   const spanId = (depth) => (depth + 1).toString(16).padStart(16, "0");
   const pairs = (object) => Object.entries(object).map(([key, stringValue]) => ({ key, value: { stringValue } }));
-  const resourceSpans = spans.map(({ service, name, kind = 1, error, attributes = {} }, depth) => {
+  const resourceSpans = spans.map(({ service, name, kind = 1, error, attributes = {}, links }, depth) => {
     const span = {
       traceId,
       spanId: spanId(depth),
@@ -76,6 +76,7 @@ export async function sendChain(spans, unixMs = Date.now(), host = "host-1") {
       name,
       kind,
       attributes: pairs(attributes),
+      links,
       status: error && { code: 2, message: error },
       startTimeUnixNano: `${unixMs - 100 + depth}000000`,
       endTimeUnixNano: `${unixMs - depth}000000`,

@@ -150,6 +150,24 @@ test("a trace says why it is in doubt, until when it holds, and what counted as 
   assert.equal(await page.getByText("nothing known to be missing").count(), 0);
 });
 
+test("a failed consumer and its producer open from each other's pages, as do traces that a trigger names", async () => {
+  const producer = await sendChain([{ service: "shop", name: "order", kind: 4 }]);
+  const links = [{ traceId: producer, spanId: "0000000000000001" }];
+  const consumer = await sendChain([{ service: "mailer", name: "send", kind: 5, error: "bounced", links }]);
+  await page.goto(`${site}/trace/${consumer}`);
+  await page.getByRole("link", { name: producer }).click();
+  await shows("h1", "shop order");
+  await page.locator(".findings .panel", { hasText: "related to" }).getByRole("link").click();
+  await shows("h1", "mailer send");
+
+  const [named, flagged] = await Promise.all(["named", "flagged"].map((name) => sendChain([{ service: "job", name }])));
+  const body = JSON.stringify({ trace_id: flagged, related: [named] });
+  assert.equal((await fetch(`${site}/api/v1/triggers`, { method: "POST", body })).status, 202);
+  await page.goto(`${site}/trace/${flagged}`);
+  await page.locator(".findings .panel", { hasText: "Related requests" }).getByRole("link").click();
+  await shows("h1", "job named");
+});
+
 test("links on an old trace search around its time", async () => {
   const id = await quote("atlantis");
   await page.goto(`${site}/trace/${id}`);

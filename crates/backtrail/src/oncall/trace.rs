@@ -56,15 +56,20 @@ struct Trigger {
     rule: String,
     error: String,
     threshold_ns: Option<u64>,
+    related: Vec<String>,
+    related_to: Option<String>,
 }
 
 impl Trigger {
     fn describe(&self) -> String {
         let threshold = self.threshold_ns.map(|ns| format!("over {}", text::duration(ns))).unwrap_or_default();
+        let related_to = self.related_to.as_deref().unwrap_or_default();
         let reasons: Vec<&str> =
-            [&*self.rule, &self.error, &threshold].into_iter().filter(|it| !it.is_empty()).collect();
+            [&*self.rule, &self.error, &threshold, related_to].into_iter().filter(|it| !it.is_empty()).collect();
         let reasons = if reasons.is_empty() { String::new() } else { format!(" ({})", reasons.join(": ")) };
-        format!("{} trigger on {}{reasons}", self.class, self.host)
+        let related =
+            if self.related.is_empty() { String::new() } else { format!(", with {}", self.related.join(" ")) };
+        format!("{} trigger on {}{reasons}{related}", self.class, self.host)
     }
 }
 

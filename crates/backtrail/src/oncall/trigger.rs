@@ -14,6 +14,10 @@ pub struct Args {
     /// The trace's ID, or a whole traceparent
     id: TraceId,
 
+    /// Another trace to collect with it, at the lowest priority. Repeatable
+    #[arg(long, value_name = "ID")]
+    related: Vec<TraceId>,
+
     /// Wait until the trace is stored, and fail if it is refused
     #[arg(long)]
     wait: bool,
@@ -22,9 +26,11 @@ pub struct Args {
     client: ClientArgs,
 }
 
-pub async fn run(Args { id, wait, client: args }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { id, related, wait, client: args }: Args) -> anyhow::Result<()> {
     let client = Client::new(&args)?;
-    let mut answer = client.post("triggers", &serde_json::json!({"trace_id": id.to_string()})).await?;
+    let related: Vec<String> = related.iter().map(ToString::to_string).collect();
+    let mut answer =
+        client.post("triggers", &serde_json::json!({"trace_id": id.to_string(), "related": related})).await?;
     if wait {
         answer = fetch(&client, id, "", &[("limit", "0".into())], COLLECTION_TIME, args.json).await?;
     }

@@ -136,3 +136,19 @@ fn a_request_brings_those_that_held_it_up_and_those_that_its_trigger_names() {
     assert!(!spans.contains("links"), "a request that did not wait has no links: {spans}");
     expect_slow(&up, 3, 0);
 }
+
+#[test]
+fn a_manual_trigger_names_related_traces() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = cluster(&dir);
+    let service = up.recorder("host-0");
+    [1, 100].into_iter().for_each(|trace| drop(service.visit("quote", Inbound::root(trace.into()))));
+    up.ask(&["trigger", &id(100), "--related", &id(1), "--related", &id(2)]).unwrap();
+
+    assert_eq!(assert_related(&up, 1, 100)["complete"], true);
+    assert_eq!(stored(&up, 100)["triggers"][0]["related"], json!([id(1), id(2)]));
+    assert!(up.ask(&["trace", &id(1)]).unwrap().contains(&id(100)));
+    assert!(up.ask(&["trace", &id(100)]).unwrap().contains(&id(1)));
+    expect_slow(&up, 1, 1);
+    up.ledger_when(|ledger| ledger["manual"]["stored"] == 1);
+}

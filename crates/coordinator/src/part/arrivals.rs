@@ -1,6 +1,6 @@
 //! What hosts and the query API say of a trace: offers, pieces and triggers.
 
-use backtrail_model::{Attempt, Cause, Class, HostId, Refusal, RefusalReason, Text, Ticket, TraceId, Trigger};
+use backtrail_model::{Attempt, Cause, Class, HostId, Refusal, RefusalReason, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, ToAgent};
 use backtrail_wire::store::{Manual, ManualOutcome};
 
@@ -93,7 +93,7 @@ impl Turn<'_> {
         collection.follow(&crumbs, shared);
     }
 
-    pub(super) fn handle_manual(&mut self, Manual { trace, trigger, waited_ms }: Manual) {
+    pub(super) fn handle_manual(&mut self, Manual { trace, trigger, cause, waited_ms }: Manual) {
         let ticket = match self.find_or_admit(trace, Some(trigger), waited_ms) {
             Ok(ticket) => ticket,
             Err(Outcome::Refused { class, reason }) => {
@@ -107,8 +107,7 @@ impl Turn<'_> {
         if collection.phase == Phase::Sealing {
             return self.shared.defer(Effect::PutBack(trigger.id));
         }
-        let cause = Cause { rule: Text::const_new("manual"), ..Cause::default() };
-        collection.add_trigger(trigger, cause, &mut self.shared);
+        collection.add_trigger(trigger, *cause, &mut self.shared);
         collection.triggers.manual.push(trigger.id);
         collection.is_recheck = true;
     }

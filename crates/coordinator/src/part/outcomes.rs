@@ -115,7 +115,7 @@ impl Turn<'_> {
             return self.finish(ticket, |_, _| Outcome::Later);
         }
         if !collection.triggers.manual.is_empty() {
-            self.shared.defer(Effect::Refusal(Refusal { trace, class: Class::Manual, reason, host: HostId::API }));
+            self.shared.defer(Effect::Refusal(Refusal { trace, class, reason, host: HostId::API }));
         }
         self.note_refusal(trace, class, reason);
         self.finish(ticket, |_, _| Outcome::Refused { class, reason });

@@ -45,7 +45,8 @@ fn a_manual_trigger_that_meets_a_seal_in_flight_gets_a_revision() {
     assert_eq!(rig.collect(0, 100), [""; 0]);
     let id = TriggerId { host: HostId::API, epoch: Epoch(0), sequence: 1 };
     let trigger = Trigger { id, class: Class::Manual, kind: 0, unix_us: 1 };
-    rig.manual = Some(Manual { trace: rig::TRACE, trigger, waited_ms: 0 });
+    rig.manual =
+        Some(Manual { trace: rig::TRACE, trigger, cause: backtrail_model::Cause::manual().into(), waited_ms: 0 });
     rig.run(500);
     rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
     rig.run(1000);

@@ -218,6 +218,6 @@ impl World<'_> {
         let place = self.rng.random_range(0..self.truth.traces.len());
         let trace = &mut self.truth.traces[place];
         trace.add_trigger(Trigger { at: self.now, class: Class::Manual, origin: None, dropped: false });
-        self.store.fleet.trigger(trace.id, self.rng.random(), self.now);
+        self.store.fleet.trigger(trace.id, &[], self.rng.random(), self.now);
     }
 }

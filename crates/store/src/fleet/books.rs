@@ -11,7 +11,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_api::Stretch;
-use backtrail_model::{Class, Epoch, HostId, Ledger, OpenTriggers, PendingTrigger, RefusedTriggers, StoredBy, TraceId};
+use backtrail_model::{
+    Cause, Class, Epoch, HostId, Ledger, OpenTriggers, PendingTrigger, RefusedTriggers, StoredBy, TraceId,
+};
 use backtrail_wire::store::ManualOutcome;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,8 @@ pub struct Books {
     /// The log has reached the entries of a version that keeps books. Before that, only origins counted.
     pub(super) is_open: bool,
     pub(super) accounts: BTreeMap<Origin, Account>,
+    /// Of the API's pending triggers, by sequence number. Those from a snapshot of 0.3.0 have none.
+    pub(super) causes: BTreeMap<u64, Cause>,
     refused: RefusedTable,
     progress: Progress,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use backtrail_model::{Epoch, HostId, Text, TraceId, Trigger};
+use backtrail_model::{Cause, Epoch, HostId, Text, TraceId, Trigger};
 use backtrail_wire::store::{Manual, Sync, Synced};
 
 use super::Fleet;
@@ -62,7 +62,8 @@ impl Dispatcher {
                 owner.clone_from(&sync.coordinator);
             }
             let waited_ms = now_ms.saturating_sub(*since_ms).try_into().unwrap_or(u32::MAX);
-            (*owner == sync.coordinator).then_some(Manual { trace, trigger, waited_ms })
+            let cause = || fleet.books.causes.get(&trigger.id.sequence).cloned().unwrap_or_else(Cause::manual).into();
+            (*owner == sync.coordinator).then(|| Manual { trace, trigger, cause: cause(), waited_ms })
         };
         let version = fleet.roster_version();
         Synced {

@@ -108,12 +108,12 @@ impl Context {
             Inner::Forwarded { shard, position } => {
                 plain(self.replica(shard)?.propose(&Note::Forwarded(position)).await?)
             }
-            Inner::Trigger { trace, sequence } => {
+            Inner::Trigger { trace, sequence, related } => {
                 let replica = self.fleet_replica()?;
                 if !replica.fleet.lock().fleet.has_room_for_trigger() {
                     return Err(unavailable("too many manual triggers are pending"));
                 }
-                plain(replica.propose(&Note::Trigger { trace, sequence }).await?)
+                plain(replica.propose(&Note::Trigger { trace, sequence, related }).await?)
             }
             Inner::AreTriggered(traces) => {
                 let replica = self.fleet_replica()?;

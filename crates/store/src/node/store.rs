@@ -290,8 +290,8 @@ impl Store for Context {
         self.at_leader(shard, Inner::Forwarded { shard, position }).await
     }
 
-    async fn trigger(&self, trace: TraceId) -> Result<(), Unavailable> {
-        self.at_leader(self.layout()?.fleet_group(), Inner::Trigger { trace, sequence: rand::random() }).await
+    async fn trigger(&self, trace: TraceId, related: Vec<TraceId>) -> Result<(), Unavailable> {
+        self.at_leader(self.layout()?.fleet_group(), Inner::Trigger { trace, sequence: rand::random(), related }).await
     }
 
     async fn fleet(&self) -> Result<Fleet, Unavailable> {

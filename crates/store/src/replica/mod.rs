@@ -167,7 +167,12 @@ impl Replica {
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
             Note::FormerSync(sync) => self.fleet.lock().fleet.former_sync(*sync, command.unix_us / 1000),
             Note::Tally(tally) => self.fleet.lock().fleet.tally(*tally),
-            Note::Trigger { trace, sequence } => self.fleet.lock().fleet.trigger(trace, sequence, command.unix_us),
+            Note::FormerTrigger { trace, sequence } => {
+                self.fleet.lock().fleet.trigger(trace, &[], sequence, command.unix_us)
+            }
+            Note::Trigger { trace, sequence, related } => {
+                self.fleet.lock().fleet.trigger(trace, &related, sequence, command.unix_us)
+            }
             Note::Layout(layout) => {
                 self.context.view.offer(&layout);
                 self.fleet.lock().layout = Some(layout);
