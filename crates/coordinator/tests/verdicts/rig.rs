@@ -431,7 +431,7 @@ impl Rig {
                 StoreReply::Sync(Box::new(Synced {
                     unix_ms: self.now_ms,
                     roster,
-                    manual: self.manual.into_iter().collect(),
+                    manual: self.manual.iter().cloned().collect(),
                     tier: self.tier.clone(),
                     succession: self.succession.clone(),
                 }))
