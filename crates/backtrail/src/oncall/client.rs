@@ -44,6 +44,10 @@ fn parse_url(text: &str) -> Result<Url, &'static str> {
     url.ok_or("give a URL such as http://127.0.0.1:7431")
 }
 
+fn is_loopback(url: &Url) -> bool {
+    backtrail_node::guard::names_loopback(url.authority())
+}
+
 /// Each store node's failure, a line each. Asking again may help.
 #[derive(Debug, thiserror::Error)]
 #[error("no store node could answer:{0}")]
@@ -71,7 +75,7 @@ impl Client {
             None => {}
         }
         let token = args.credentials.as_ref().map(|dir| Token::read(&dir.join(API_TOKEN))).transpose()?;
-        let is_exposed = |url: &&Url| url.scheme() == "http" && !backtrail_node::guard::names_loopback(url.authority());
+        let is_exposed = |url: &&Url| url.scheme() == "http" && !is_loopback(url);
         if let Some(url) = urls.iter().find(is_exposed).filter(|_| token.is_some()) {
             bail!("{url} would get the token unencrypted: use https");
         }
@@ -107,6 +111,9 @@ impl Client {
                 }
                 Ok(answer) if answer.status().is_client_error() => bail!(complaint(answer).await),
                 Ok(answer) => complaint(answer).await,
+                Err(error) if error.is_connect() && url.scheme() == "https" && is_loopback(url) => {
+                    format!("{} (a node on a loopback address serves plain http)", anyhow!(error).root_cause())
+                }
                 Err(error) => anyhow!(error).root_cause().to_string(),
             };
             failures += &format!("\n  {url}: {failure}");

@@ -64,6 +64,8 @@ fn a_cluster_from_init_stores_a_trace_that_nothing_on_an_agents_host_can_read() 
     let shown = eventually(|| output(&mut command(&format!("trace {id} --url {url} --credentials oncall"))));
     assert!(shown.contains("till pay on till-7: declined"), "{shown}");
     assert!(output(&mut command(&format!("trace {id} --url {url}"))).unwrap_err().contains("needs its token"));
+    let over_https = output(&mut command(&format!("status --url https://{host}:15431 --credentials oncall")));
+    assert!(over_https.unwrap_err().contains("serves plain http"));
 
     let read = |path: &str| std::fs::read_to_string(dir.path().join(path)).unwrap();
     for file in dir.path().join("agents/till-7").read_dir().unwrap() {
