@@ -17,6 +17,7 @@ const PAST_HARSH_FAILURES: &[u64] = &[
 ];
 const HARSH_SEEDS: u64 = 100;
 const STALLING_SEEDS: u64 = 60;
+const SLOW_SEEDS: u64 = 30;
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
     run(&Scenario::of_seed(seed), bug, None)
@@ -39,22 +40,27 @@ fn every_promise_holds() {
     assert!(outcomes.iter().any(|outcome| outcome.refused > 0) && outcomes.iter().any(|outcome| outcome.complete > 0));
 }
 
-#[test]
-fn every_promise_holds_where_many_records_are_lost() {
-    (0..HARSH_SEEDS).into_par_iter().chain(PAST_HARSH_FAILURES.par_iter().copied()).for_each(|seed| {
-        if let Some(violation) = run(&Scenario::harsh(seed), None, None).violations.first() {
-            panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed} --harsh");
+fn holds(seeds: impl ParallelIterator<Item = u64>, scenario: fn(u64) -> Scenario, flag: &str) {
+    seeds.for_each(|seed| {
+        if let Some(violation) = run(&scenario(seed), None, None).violations.first() {
+            panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed} {flag}");
         }
     });
 }
 
 #[test]
+fn every_promise_holds_where_many_records_are_lost() {
+    holds((0..HARSH_SEEDS).into_par_iter().chain(PAST_HARSH_FAILURES.par_iter().copied()), Scenario::harsh, "--harsh");
+}
+
+#[test]
 fn every_promise_holds_while_links_stall() {
-    (0..STALLING_SEEDS).into_par_iter().chain([31877, 36741]).for_each(|seed| {
-        if let Some(violation) = run(&Scenario::stalling(seed), None, None).violations.first() {
-            panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed} --stalling");
-        }
-    });
+    holds((0..STALLING_SEEDS).into_par_iter().chain([31877, 36741]), Scenario::stalling, "--stalling");
+}
+
+#[test]
+fn every_promise_holds_beside_a_slow_node() {
+    holds((0..SLOW_SEEDS).into_par_iter(), Scenario::slow, "--slow");
 }
 
 #[test]

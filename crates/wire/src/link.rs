@@ -162,6 +162,8 @@ pub struct RollCall {
     pub held: [Bytes; Class::ALL.len()],
     /// Where the host stands in the sender's log once it has answered.
     pub cursor: Option<Cursor>,
+    /// The round is repeated as its watch ends, in case the host had no room to keep it. It is not watched again.
+    pub is_last_look: bool,
 }
 
 impl RollCall {

@@ -5,7 +5,7 @@ use backtrail_wire::link::{HOLD_MS, Losses, RollAnswer, RollCall, ToCoordinator}
 use bytes::Bytes;
 
 use super::Agent;
-use super::triggers::LATER_RETRY_MS;
+use super::triggers::{LATER_RETRY_MS, UNFLAGGED_RETRIES};
 use super::watch::Ending;
 
 /// Enough for a tier of 40 coordinators that has been restarted twice.
@@ -17,12 +17,14 @@ impl Agent {
         let (mut hits, mut before) = (Vec::new(), 0);
         for (class, batch) in Class::ALL.into_iter().zip(&call.asked).filter(|(_, batch)| !batch.is_empty()) {
             for (place, called) in self.pool.sift(batch) {
-                if self.has_news(link, called) {
+                if self.has_news(link, called) && (!call.is_last_look || self.came_within_horizon(called)) {
                     hits.push(before + place);
-                    self.pin_hit(called, class);
+                    self.pin_hit(called, class, call.is_last_look);
                 }
             }
-            self.watch(link, batch);
+            if !call.is_last_look {
+                self.watch(link, batch);
+            }
             before += (batch.len() / Fingerprint::BYTES) as u32;
         }
         let oldest_watch_ms = self.pool.called.forgotten_ms(&self.pool.memory);
@@ -73,14 +75,22 @@ impl Agent {
             || self.pool.evicted.matches(&self.pool.memory, called).any(is_news)
     }
 
+    /// What came before a round was dealt with then, though the host may no longer remember how.
+    fn came_within_horizon(&self, called: Fingerprint) -> bool {
+        let is_recent = |extent| self.pool.log.extent_ms(extent) + self.settings.horizon_ms > self.now.ms;
+        self.pool.log.matches(called).any(|(extent, _)| is_recent(extent))
+    }
+
     /// Pins the trace for the `Ask` that should follow. If none does, the pin is offered as late work.
-    fn pin_hit(&mut self, called: Fingerprint, class: Class) {
+    fn pin_hit(&mut self, called: Fingerprint, class: Class, is_last_look: bool) {
         let Some((trace, hash)) = self.find(called) else { return };
         if !self.pin(trace, hash, class, 0) {
             return self.put_off(trace);
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
         (pin.held, pin.hold_ms) = (None, pin.hold_ms.max(self.now.ms + LATER_RETRY_MS));
+        // No seal can still be on its way, so one denial is final.
+        pin.denials = if is_last_look { UNFLAGGED_RETRIES } else { pin.denials };
         self.pins.raise(hash, class);
     }
 

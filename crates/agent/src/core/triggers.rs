@@ -11,7 +11,7 @@ use super::watch::Ending;
 const MOST_PENDING: usize = 8;
 /// Another coordinator may be about to seal a trace that its owner calls unflagged, or be waiting for the store. So
 /// the offer is repeated this many times, after a wait that doubles.
-const UNFLAGGED_RETRIES: u8 = 5;
+pub(super) const UNFLAGGED_RETRIES: u8 = 5;
 const UNFLAGGED_RETRY_MS: u64 = 1_000;
 pub const LATER_RETRY_MS: u64 = 2_000;
 

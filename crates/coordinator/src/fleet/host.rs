@@ -77,6 +77,8 @@ pub(crate) struct Host {
     pub(super) pool_made_at_ms: u64,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
     pub(super) rounds_unsent: BTreeSet<u64>,
+    /// When it last said that it had kept every watch for its whole horizon.
+    pub(super) watch_vouched_at: Time,
     /// Likewise for the rounds of coordinators that have died.
     pub(super) replay: Replay,
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use super::Fleet;
 use crate::ids::HostIndex;
-use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, Time, halved_to, millis, next_beat};
+use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, SILENCE, Time, halved_to, millis, next_beat};
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds.
 const INTERVALS: (Time, Time) = (millis(10), LONGEST_ROUND_INTERVAL);
@@ -63,6 +63,8 @@ pub(crate) struct Rounds {
     /// The rounds before these numbers have given up their tallies, and have settled.
     tallied_from: u64,
     unsettled_from: u64,
+    /// The watch of the rounds before this number has ended.
+    watched_from: u64,
     filling: Vec<Entrant>,
     next_at: Time,
     /// Hosts that hold a trace of a round, for the caller to take.
@@ -114,7 +116,12 @@ impl Rounds {
         }
         let has_tally = fleet.roster_version != 0 && !tickets.is_empty();
         let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
-        let call = RollCall { round: number, asked: asked.map(Bytes::from), held: held.map(Bytes::from), cursor: None };
+        let call = RollCall {
+            round: number,
+            asked: asked.map(Bytes::from),
+            held: held.map(Bytes::from),
+            ..RollCall::default()
+        };
         let round = Round { asked_at: now, call, tickets, tally, is_settled: false, watch: HORIZON };
         self.bytes += round.bytes();
         self.log.push_back(round);
@@ -157,6 +164,7 @@ impl Rounds {
             (round.tally, round.tickets) = (None, Vec::new());
             self.tallied_from += 1;
         }
+        self.end_watches(fleet, now);
         let cursors = fleet.iter().filter_map(|(_, host)| host.rounds_unsent.first().copied());
         let needed_from = cursors.min().unwrap_or(u64::MAX);
         while let Some(round) = self.log.front()
@@ -169,6 +177,21 @@ impl Rounds {
         }
         if needed_from < self.first {
             fleet.hosts.iter_mut().for_each(|host| host.rounds_unsent = host.rounds_unsent.split_off(&self.first));
+        }
+    }
+
+    /// A host's table of watches can overflow after a revision has promised a whole horizon. So when a round's watch
+    /// ends, each host that has not just vouched for its table is asked once more, and pins what has come meanwhile.
+    fn end_watches(&mut self, fleet: &mut Fleet, now: Time) {
+        let from = self.watched_from.max(self.first);
+        let has_ended = |&number: &u64| self.get(number).is_some_and(|round| now - round.asked_at > HORIZON);
+        let ended = from..from + (from..).take_while(has_ended).count() as u64;
+        self.watched_from = ended.end;
+        for index in fleet.indices().into_iter().filter(|_| !ended.is_empty()) {
+            if fleet[index].departure.is_none() && now - fleet[index].watch_vouched_at > SILENCE {
+                fleet[index].rounds_unsent.extend(ended.clone());
+                self.catch_up(fleet, index, now);
+            }
         }
     }
 
@@ -192,6 +215,7 @@ impl Rounds {
             let next = fleet[index].rounds_unsent.first().copied().unwrap_or(self.next_number());
             let mut call =
                 Box::new(RollCall { cursor: Some(Cursor { sealer: self.sealer, next }), ..round.call.clone() });
+            call.is_last_look = number < self.watched_from;
             if now - round.asked_at > millis(HOLD_MS) / 3 {
                 // They have been renewed since, if they still wait.
                 call.held = Default::default();
@@ -227,6 +251,9 @@ impl Rounds {
         let Some(link) = &mut host.link else { return };
         if link.rounds.pop_front_if(|(number, _)| *number == answer.round).is_none() {
             return;
+        }
+        if Some(millis(answer.watch_ms)) >= host.horizon {
+            host.watch_vouched_at = now;
         }
         if let Some(round) = answer.round.checked_sub(self.first).and_then(|place| self.log.get_mut(place as usize)) {
             let tickets = answer.hits.iter().filter_map(|&place| round.tickets.get(place as usize));

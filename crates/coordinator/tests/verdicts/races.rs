@@ -115,3 +115,13 @@ fn a_revision_that_only_raises_the_class_holds_as_of_the_same_time() {
     let times = Vec::from_iter(rig.revisions.iter().map(|(_, seal)| seal.as_of_unix_us));
     assert!(times.len() == 2 && times[0] > 0 && times[1] == times[0], "{times:?}");
 }
+
+#[test]
+fn a_round_is_put_to_the_hosts_once_more_as_its_watch_ends() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 59_000), ["2 spans"]);
+    let heard = rig.hosts[3].rolls_heard;
+    rig.run(70_000);
+    assert_eq!(rig.hosts[3].rolls_heard, heard + 1);
+}

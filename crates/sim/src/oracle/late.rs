@@ -6,6 +6,7 @@ use super::Check;
 use super::case::{Case, Finding};
 use crate::agenda::{SECOND, Time};
 use crate::host_name;
+use crate::scenario::HORIZON;
 use crate::truth::Visit;
 
 /// A host that reaches a healthy tier for this long has pinned the late work that it holds.
@@ -17,8 +18,10 @@ impl Case<'_> {
         let watched_until = self.revisions.iter().map(|revision| revision.watched_until).max().unwrap_or_default();
         for (place, visit) in self.trace.visits.iter().enumerate() {
             let turned_up = visit.turned_up();
-            let pinned_by =
-                self.truth.calm_stretch_end(visit.host, turned_up.max(self.revisions[0].committed), PIN_TIME);
+            // Where a table of watches overflowed, the work may be found only by the last look, as the watch ends.
+            let is_watched = !self.truth.has_watch_overflowed || visit.begun < self.revisions[0].as_of;
+            let found = if is_watched { turned_up } else { self.revision().sealed + HORIZON };
+            let pinned_by = self.truth.calm_stretch_end(visit.host, found.max(self.revisions[0].committed), PIN_TIME);
             let is_owed = turned_up + SECOND < watched_until
                 && is_up(visit.host)
                 && self.truth.was_kept(visit, now)

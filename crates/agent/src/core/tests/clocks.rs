@@ -93,3 +93,19 @@ fn a_restart_does_not_make_a_request_hang_early() {
     rig.advance();
     assert!(rig.is_pinned(2));
 }
+
+#[test]
+fn a_last_look_pins_only_what_came_after_its_round_and_starts_no_watch() {
+    let mut rig = new_pool(at(5_000, LEAD_MS));
+    let whole = |trace, now| [begun(trace, now), record(trace, 1, 0, Body::End { records: 0 })];
+    rig.record(&whole(1, rig.now));
+    rig.now = at(30_000, LEAD_MS);
+    rig.record(&whole(2, rig.now));
+    rig.now = at(6_000 + HORIZON_MS, LEAD_MS);
+    let ToAgent::RollCall(mut call) = roll_call(&[1, 2, 3], &[]) else { unreachable!() };
+    call.is_last_look = true;
+    rig.receive(0, ToAgent::RollCall(call));
+    rig.advance();
+    rig.record(&whole(3, rig.now));
+    assert_eq!([1, 2, 3].map(|trace| rig.is_pinned(trace)), [false, true, false]);
+}

@@ -105,7 +105,12 @@ fn roll_call(asked: &[u64], held: &[u64]) -> ToAgent {
         traces.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut batch));
         [batch.into(), <_>::default(), <_>::default()]
     };
-    ToAgent::RollCall(Box::new(RollCall { round: 5, asked: batches(asked), held: batches(held), cursor: None }))
+    ToAgent::RollCall(Box::new(RollCall {
+        round: 5,
+        asked: batches(asked),
+        held: batches(held),
+        ..RollCall::default()
+    }))
 }
 
 struct Rig {
