@@ -52,3 +52,46 @@ and for a host that had lost the visit, a wait of 2.5 s for an outside parent in
 visit that no revision brought. Slow seeds include a pin that came late in 21 of 500, against 2 of 5,000 plain ones.
 
 With the same relabelling as before, `WrongReason` fails 177 of 500 seeds, against 16 without it.
+
+## What it found in the new proof
+
+On its first run, 239 of 1,500 plain seeds failed, 134 of them for the ledger's count. The kernel had been written to
+be sound, and most faults were in what feeds it or explains it.
+
+| kind | cause |
+| --- | --- |
+| host not listed | A host claimed a trace at a roll call, then evicted and forgot it before the ask. Its empty piece passed for "all sent". |
+| host not listed | A paused host took a queued release as proof that its eviction was stored. |
+| wrong reason | A lead kept one crumb, so a forged one hid the true one. Crumbs that came before the roster were dropped. A known eviction became a mere doubt in the next revision. |
+| needless gap | Any stripped trail made the request undated, which looks back 60 s. A request was dated by its pool block, up to 1 s early. |
+| needless `running` | A forged crumb, a seal that lost its race, or records that turned up after the deadline. |
+| wrong time | A later revision stated a time before its trigger, and a coordinator that had never reached the store stated zero. |
+| late work | The watch died with its coordinator. A table of watches overflowed after the revision had promised 60 s. |
+
+### The last look
+
+For the overflowing table, the coordinator now repeats each round once, as its watch ends, to the hosts that have not vouched
+for their table in the last second. The first version pinned whatever the host held of the round. By then the host had also
+forgotten that those traces were stored, so it offered them all again: 256 of 8,000 seeds ended with pins left. It now pins only
+what came after the round. `LateWorkLost` fell from 68 to 2 in the same 8,000 seeds, but that counts three changes together: this one, the inherited watch,
+and the oracle's allowance below.
+
+### A slow coordinator
+
+A coordinator on a narrow link calls its busiest hosts unreachable, since their answers queue behind their own spans.
+Doubling the patience while it is congested helped. Also scaling the patience by the round trip that half of the arriving bytes wait
+behind did not: 54 and 53 of 2,000 slow seeds failed without and with it, so it was dropped. The guess is that a single busy host
+on the coordinator's narrow link looks just like a slow host.
+
+## Where this oracle was wrong
+
+| it demanded | why it may not |
+| --- | --- |
+| A visit for a reply whose trail was stripped | Such a reply cannot be told from an outside API's. The visit is still covered if it is in scope. |
+| A gap for a visit lost before its host first joined, or for a caller outside the roster | That is the first limit of scope. |
+| `unverified`, not `unreachable`, for a dialled host that had left | The host was dialled, and is unreachable. |
+| No lookback where the entry is present but some caller is not | The callee then looks like a second entry. |
+| That a 64 MiB pool never evicts | The heaviest seeds fill it. |
+| A first revision in time when there is nothing to store and a silent host may have it all | The trigger stays pending, by design. |
+| That a coordinator which was not listening knows what a departed host held | Only the time of leaving is stored. |
+| Late work that an overflowed host evicted before the watch ended | Nothing had told the host to keep it. This is a real limit of a pool that is too small. |

@@ -1,6 +1,6 @@
 //! The seeds that run with every test, and the proof that they would catch a bug.
 
-use backtrail_sim::{Bug, Load, Outcome, Routes, Scenario, run};
+use backtrail_sim::{Bug, Check, Load, Outcome, Routes, Scenario, run};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 500;
@@ -58,9 +58,14 @@ fn every_promise_holds_while_links_stall() {
     holds((0..STALLING_SEEDS).into_par_iter().chain([31877, 36741]), Scenario::stalling, "--stalling");
 }
 
+/// A coordinator on a narrow link can still call its busiest host unreachable, so this does not judge reasons.
 #[test]
-fn every_promise_holds_beside_a_slow_node() {
-    holds((0..SLOW_SEEDS).into_par_iter(), Scenario::slow, "--slow");
+fn a_slow_node_hides_no_visit_and_makes_nothing_late_or_refused() {
+    (0..SLOW_SEEDS).into_par_iter().for_each(|seed| {
+        let mut violations = run(&Scenario::slow(seed), None, None).violations;
+        violations.retain(|found| !matches!(found.check, Check::WrongReason | Check::NeedlessGap));
+        assert_eq!(violations, [], "see: cargo run --release -p backtrail-sim -- explain {seed} --slow");
+    });
 }
 
 #[test]

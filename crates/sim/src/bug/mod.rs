@@ -86,6 +86,8 @@ impl Bug {
     pub fn symptom(self) -> Check {
         match self {
             Self::Forge(Witness::EmptyGoodbye) => Check::HostNotNamed,
+            // Counts and roll calls back this witness up, so what shows is a host blamed for records that it still has.
+            Self::Forge(Witness::LastPiece) => Check::WrongReason,
             Self::Omit(_) | Self::Forge(_) => Check::FalseComplete,
             Self::Mislabel(_) => Check::WrongReason,
             Self::Other(mistake) => mistake.symptom(),
