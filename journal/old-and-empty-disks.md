@@ -75,10 +75,26 @@ nobody to hear from, so it elects itself. This is the FAQ's warning on reused ID
 A replica now saves the membership that it heard. It drops it once its log has passed it: an uncommitted membership that was
 kept for ever would have it wait for a node that never got a vote.
 
-**One case is outside any hearing:** a copy of the disk from when A was alone. I had to exclude it from the model, so I tried it on a
-whole cluster, and A answered `unknown` for acknowledged traces in two runs of three. Nothing on A names another node, but the
-others poll it. So a node that knows no other now waits 2.5 s for a call, which is one stuck poll and a beat. That passed six runs of
-six. Such a copy that is restored where no other node reaches it still leads alone.
+## A copy from when the node was alone
+
+I first had to exclude this case from the model, so I tried it on a whole cluster, and A answered `unknown` for acknowledged traces in two
+runs of three. Nothing on A's disk names another node, but the others poll it. So a node that knew no other waited 2.5 s for a call. That
+passed six runs of six, and later failed once on a loaded machine. That run left no log, but the code had two ways to fail: the call could
+come late, or A could give up its first poll of the caller after 2 s and judge without it. The second also applied to a copy that named a learner.
+
+No timeout can be right. With the same disk, the same settings and a silent network, a restored copy and a real cluster of one are in the
+same state, and the real one must lead. So something outside the disk has to change when the cluster grows. These were weighed by argument:
+
+| option | why not |
+| --- | --- |
+| Wait longer | Peers that are down or cut off outlast any wait. |
+| Recognise a copy by its inode or creation time | A block snapshot keeps both. A real cluster of one would stall after its folder is moved. |
+| Have an operator confirm each start of a lone node | A cluster of one would not come back from a reboot. |
+| **Grow only to a node that `--peers` names, and have a sole voter hear from all that it knows of** | Chosen. |
+
+It costs one restart with a new setting when a cluster of one grows, and a lone survivor has to be told again after each restart that the others are
+abandoned. Settings that are rolled back with the disk defeat it. The model now restores such copies: one voter that is copied and grows has 226,765
+states, and loses an entry only if it hears from nobody. With the new rule, the earlier one that grows to two has 205,652.
 
 ## openraft's storage suite
 

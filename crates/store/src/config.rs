@@ -28,7 +28,8 @@ pub struct Config {
     #[arg(long, env = "BACKTRAIL_DATA_DIR", value_name = "DIR")]
     pub data_dir: PathBuf,
 
-    /// Store nodes to contact first. The rest of the cluster is learned from them
+    /// Store nodes to contact first. The rest of the cluster is learned from them. A cluster of one node takes in only
+    /// a node that is named here
     #[arg(long, env = "BACKTRAIL_PEERS", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(value_parser = parse::peer_address)]
     pub peers: Vec<String>,

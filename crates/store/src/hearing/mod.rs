@@ -4,6 +4,10 @@
 //! acknowledged. Every quorum that it was part of had another voter in it. So before it takes any part in Raft it hears
 //! from every other voter, adopts their highest vote, and from then on backs no candidate whose log is behind theirs.
 //!
+//! A sole voter's quorums had no other voter, but its disk may be a copy from before the group grew. So it hears from every
+//! node that its settings or its layout name. A cluster of one takes in only a node that its settings name, so one of those
+//! knows of any growth.
+//!
 //! `model` checks the rule, and docs/store.md says how it departs from the Raft library's advice.
 
 #[cfg(test)]
@@ -40,9 +44,14 @@ pub enum Finding {
     Refound { term: u64 },
 }
 
-/// `heard` has this replica's testimony, and what others gave after it started. `abandoned` are the nodes that an
-/// operator has declared gone for good.
-pub fn judge(me: u64, heard: &BTreeMap<u64, Testimony>, abandoned: &BTreeSet<u64>) -> Finding {
+/// `heard` has this replica's testimony, and what others gave after it started. `known` are the addresses of all the nodes
+/// that it knows of. `abandoned` are the nodes that an operator has declared gone for good.
+pub fn judge(
+    me: u64,
+    heard: &BTreeMap<u64, Testimony>,
+    known: &BTreeMap<u64, String>,
+    abandoned: &BTreeSet<u64>,
+) -> Finding {
     let newest = heard.values().map(|one| &one.membership).max_by_key(|membership| *membership.log_id());
     let Some(membership) = newest.filter(|membership| membership.log_id().is_some()) else {
         return Finding::Waiting(Vec::new());
@@ -52,7 +61,11 @@ pub fn judge(me: u64, heard: &BTreeMap<u64, Testimony>, abandoned: &BTreeSet<u64
     let is_viable = membership.get_joint_config().iter().all(has_quorum);
     let is_awaited = |id: &u64| !is_viable || membership.voter_ids().any(|voter| voter == *id);
     let unheard = membership.nodes().filter(|(id, _)| is_awaited(id) && is_left(id) && !heard.contains_key(id));
-    let unheard: Vec<_> = unheard.map(|(_, node)| node.addr.clone()).collect();
+    let mut unheard: Vec<_> = unheard.map(|(_, node)| node.addr.clone()).collect();
+    if membership.voter_ids().eq([me]) {
+        let others = known.iter().filter(|(id, _)| is_left(id) && !heard.contains_key(id));
+        unheard.extend(others.map(|(_, address)| address.clone()));
+    }
     if !unheard.is_empty() {
         return Finding::Waiting(unheard);
     }
@@ -88,7 +101,8 @@ mod tests {
 
     fn a_finds(heard: &[(&str, Testimony)], abandoned: &str) -> Finding {
         let heard = heard.iter().map(|(name, testimony)| (node_id(name), testimony.clone())).collect();
-        judge(node_id("a"), &heard, &abandoned.chars().map(|name| node_id(&name.to_string())).collect())
+        let known = ["a", "b", "c"].map(|name| (node_id(name), name.into())).into();
+        judge(node_id("a"), &heard, &known, &abandoned.chars().map(|name| node_id(&name.to_string())).collect())
     }
 
     #[test]
@@ -99,6 +113,13 @@ mod tests {
             let found = a_finds(&[("a", a), ("b", b.clone()), ("c", c.clone())], "");
             assert_eq!(found, Finding::Join { vote: c.vote, floor: c.last, membership: c.membership.clone() });
         }
+    }
+
+    #[test]
+    fn a_sole_voter_waits_for_every_node_that_it_knows_of() {
+        let (a, b) = (("a", disk(1, "a", "a", 0, 3)), ("b", Testimony::default()));
+        assert_eq!(a_finds(&[a.clone(), b.clone()], ""), Finding::Waiting(vec!["c".into()]));
+        assert!(matches!(a_finds(&[a, b], "c"), Finding::Join { .. }));
     }
 
     #[test]

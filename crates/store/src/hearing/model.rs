@@ -318,9 +318,8 @@ impl State {
             Action::Restart(node) => self.restart(node, None, group.founders)?,
             Action::RestartEmpty(node) => self.restart(node, Some(Disk::default()), group.founders)?,
             Action::RestartOld(node) => {
-                // A sole voter has nobody to hear from, so a copy from such a time is outside the rule.
                 let copy = self.at(node).old_copy.clone();
-                copy.voters().filter(|(_, voters)| has_others(*voters, node))?;
+                copy.voters()?;
                 self.restart(node, Some(copy), group.founders)?;
             }
             Action::Hear { listener, from } => {

@@ -5,7 +5,9 @@ use stateright::{Checker, HasDiscoveries, Model};
 use super::model::{Budget, Group, RECOVERS, Rule, SAFE};
 use super::*;
 
-const REAL: Rule = |me, heard| judge(me, heard, &BTreeSet::new());
+/// Node 0 may found a group alone, and its settings name node 1.
+const REAL: Rule = |me, heard| judge(me, heard, &[(1, String::new())].into(), &BTreeSet::new());
+const WITHOUT_PEERS: Rule = |me, heard| judge(me, heard, &BTreeMap::new(), &BTreeSet::new());
 
 fn three_voters(rule: Rule) -> Group {
     let budget = Budget { elections: 2, restarts: 1, ..Budget::default() };
@@ -22,6 +24,10 @@ fn one_grows_to_two(rule: Rule) -> Group {
     Group { size: 2, founders: 0b01, targets: &[0b11], budget, rule }
 }
 
+fn one_is_copied_and_grows(rule: Rule) -> Group {
+    Group { budget: Budget { elections: 2, writes: 1, restarts: 1, copies: 1, changes: 1 }, ..one_grows_to_two(rule) }
+}
+
 fn two_voters_with_a_copy(rule: Rule) -> Group {
     let budget = Budget { elections: 2, writes: 1, restarts: 1, copies: 1, changes: 0 };
     Group { size: 2, founders: 0b11, targets: &[], budget, rule }
@@ -31,9 +37,11 @@ fn check(group: Group) -> impl Checker<Group> {
     group.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
 }
 
-/// The real rule's finding, with some of it replaced.
+/// The finding of a replica whose settings name no other node, with some of it replaced.
 fn spoiled(me: u64, heard: &BTreeMap<u64, Testimony>, spoil: fn(&mut Testimony, &Testimony)) -> Finding {
-    let Finding::Join { vote, floor, membership } = REAL(me, heard) else { return Finding::Waiting(Vec::new()) };
+    let Finding::Join { vote, floor, membership } = WITHOUT_PEERS(me, heard) else {
+        return Finding::Waiting(Vec::new());
+    };
     let mut found = Testimony { vote, last: floor, membership };
     spoil(&mut found, &heard[&me]);
     Finding::Join { vote: found.vote, floor: found.last, membership: found.membership }
@@ -41,7 +49,7 @@ fn spoiled(me: u64, heard: &BTreeMap<u64, Testimony>, spoil: fn(&mut Testimony, 
 
 #[test]
 fn no_committed_entry_is_lost() {
-    for group in [one_is_demoted, one_grows_to_two, two_voters_with_a_copy] {
+    for group in [one_is_demoted, one_grows_to_two, one_is_copied_and_grows, two_voters_with_a_copy] {
         let checker = check(group(REAL));
         checker.assert_no_discovery(SAFE);
         checker.assert_any_discovery(RECOVERS);
@@ -61,7 +69,9 @@ fn keeping_ones_own_vote_loses_an_entry() {
 
 #[test]
 fn hearing_from_only_a_majority_loses_an_entry() {
-    let hasty: Rule = |me, heard| judge(me, heard, &if heard.len() > 1 { [0, 1, 2].into() } else { BTreeSet::new() });
+    let hasty: Rule = |me, heard| {
+        judge(me, heard, &BTreeMap::new(), &if heard.len() > 1 { [0, 1, 2].into() } else { BTreeSet::new() })
+    };
     check(three_voters(hasty)).assert_any_discovery(SAFE);
 }
 
@@ -69,4 +79,9 @@ fn hearing_from_only_a_majority_loses_an_entry() {
 fn forgetting_the_membership_that_was_heard_loses_an_entry() {
     let forgetful: Rule = |me, heard| spoiled(me, heard, |found, _| found.membership = Membership::default());
     check(one_grows_to_two(forgetful)).assert_any_discovery(SAFE);
+}
+
+#[test]
+fn a_sole_voter_that_hears_from_nobody_loses_an_entry() {
+    check(one_is_copied_and_grows(WITHOUT_PEERS)).assert_any_discovery(SAFE);
 }

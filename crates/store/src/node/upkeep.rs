@@ -68,6 +68,11 @@ impl Context {
             if !goals.is_empty() && layout.members.contains_key(&self.address) && (0..).zip(&goals).all(reached) {
                 return;
             }
+            let is_shut_out = layout.members.len() == 1 && !layout.members.contains_key(&self.address);
+            if is_shut_out && self.started.elapsed() > RECOVERY {
+                let advice = "restart that node with this one in its --peers";
+                throttled!(warn, node = ?layout.members.keys(), "a cluster of one has not taken this node in: {advice}");
+            }
             let goal = |group| self.view.leader(group)?.fresh()?.replica(group)?.applied;
             goals = (0..=layout.fleet_group()).map(goal).collect();
             if self.started.elapsed() < Duration::from_secs(3) {
@@ -117,6 +122,12 @@ impl Context {
         let layout = self.layout()?;
         let mut members = layout.members.clone();
         for (_, status) in self.view.live() {
+            // A copy of this disk from today names no other node. Only the settings could tell it whom to hear from.
+            if layout.members.len() == 1 && !self.view.is_seed(&status.address) {
+                let advice = "restart this node with the new one in its --peers";
+                throttled!(warn, node = status.address, "a second store node is waiting to join: {advice}");
+                continue;
+            }
             members.entry(status.address.clone()).or_insert(Standing::Active);
         }
         members.retain(|address, standing| {

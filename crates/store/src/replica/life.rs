@@ -40,9 +40,6 @@ const ERASE_AFTER: Duration = Duration::from_secs(3);
 /// A slow node calls an election only when the others have had time for two of theirs: it may have the only log that can win.
 const SLOW_STANDS_AFTER: Duration = Duration::from_secs(2);
 
-/// Every node that knows of this one calls it within this time, even one that first has to give up a dead connection.
-const CALLERS_PATIENCE: Duration = Duration::from_millis(2500);
-
 /// Why a replica closes.
 enum End {
     Stop,
@@ -195,13 +192,8 @@ impl Replica {
 
     /// By the statuses asked for since `opened`.
     fn finding(&self, opened: Instant) -> Finding {
-        // A used disk that knows no other node may be a copy from before the cluster grew. The others will then call.
-        let peers = self.context.view.peers();
-        if peers.len() == 1 && self.log.vote().is_some() && self.context.started.elapsed() < CALLERS_PATIENCE {
-            return Finding::Waiting(Vec::new());
-        }
-        let mut heard = BTreeMap::new();
-        for seen in peers.iter().map(|peer| peer.seen()) {
+        let (view, mut heard) = (&self.context.view, BTreeMap::new());
+        for seen in view.peers().iter().map(|peer| peer.seen()) {
             let Some(status) = seen.fresh() else {
                 if seen.was_tried { continue } else { return Finding::Waiting(Vec::new()) }
             };
@@ -213,7 +205,10 @@ impl Replica {
             );
         }
         heard.insert(self.context.id, self.log.testimony());
-        judge(self.context.id, &heard, &self.context.abandoned.lock())
+        // The peers are listed again, to include those that the statuses above have named.
+        let known = view.peers().into_iter().map(|peer| peer.advertised());
+        let known = known.map(|address| (node_id(&address), address)).collect();
+        judge(self.context.id, &heard, &known, &self.context.abandoned.lock())
     }
 
     async fn hear(self: &Arc<Self>, opened: Instant) -> io::Result<()> {
@@ -242,7 +237,8 @@ impl Replica {
                 }
                 Finding::Waiting(nodes) => {
                     if !nodes.is_empty() {
-                        let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`";
+                        let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`, \
+                                      or take it out of --peers if it never joined";
                         throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
                     }
                     sleep(BEAT).await;

@@ -97,6 +97,11 @@ impl View {
         self.peers.lock().values().cloned().collect()
     }
 
+    /// Whether this process's settings name the node with this advertised address.
+    pub fn is_seed(&self, address: &str) -> bool {
+        self.seeds.iter().any(|seed| self.peer(seed).advertised() == address)
+    }
+
     /// The nodes that answer, each once however many addresses it is known by.
     pub fn live(&self) -> Vec<(Arc<Peer>, Arc<Status>)> {
         let live = self.peers().into_iter().filter_map(|peer| Some((peer.fresh()?, peer)));
@@ -168,8 +173,7 @@ impl View {
         let reports = live.iter().map(|(_, status)| (node_id(&status.address), &status.delays[..])).collect();
         let slow = self.judge.lock().find_slow(&reports, Instant::now());
         for peer in self.peers() {
-            // A seed may be another name for a node.
-            let id = peer.seen().status.map_or(node_id(&peer.address), |status| node_id(&status.address));
+            let id = node_id(&peer.advertised());
             peer.lagging.lock().update(slow.get(&id) == Some(&true));
             if peer.slowness.lock().update(slow.contains_key(&id)) {
                 self.found_slow.notify_waiters();

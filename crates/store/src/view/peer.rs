@@ -89,6 +89,11 @@ impl Peer {
         self.seen.lock().clone()
     }
 
+    /// The address that the node gives as its own, if it has ever answered. A seed may be another name for it.
+    pub fn advertised(&self) -> String {
+        self.seen.lock().status.as_ref().map_or(&self.address, |status| &status.address).clone()
+    }
+
     pub fn fresh(&self) -> Option<Arc<Status>> {
         self.seen.lock().fresh().cloned()
     }

@@ -154,6 +154,13 @@ impl Cluster {
         store.running = Some(Running { runtime, shutdown, task });
     }
 
+    /// Restarts a node with every planned node in its `--peers`.
+    pub async fn introduce_all_to(&mut self, node: usize) {
+        self.stop(node).await;
+        self.stores[node].config.peers = self.addresses();
+        self.run(node);
+    }
+
     /// Ends the node's tasks where they stand.
     pub async fn crash(&mut self, node: usize) {
         let running = self.stores[node].running.take().unwrap();

@@ -103,6 +103,9 @@ async fn one_node_grows_to_four_and_is_then_removed_under_load() {
     for _ in 0..3 {
         let node = cluster.add();
         cluster.run(node);
+        if node == 1 {
+            cluster.introduce_all_to(0).await;
+        }
         writer.store(5).await;
     }
     cluster.settle().await;

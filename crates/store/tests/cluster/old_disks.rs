@@ -1,8 +1,6 @@
 //! A replica never acts on a membership from the time when it was its group's only voter.
 
-use std::time::Duration;
-
-use crate::harness::{Cluster, copy};
+use crate::harness::{Cluster, copy, until};
 
 #[tokio::test]
 async fn a_copy_from_when_a_node_was_alone_does_not_found_a_second_cluster() {
@@ -16,21 +14,46 @@ async fn a_copy_from_when_a_node_was_alone_does_not_found_a_second_cluster() {
         let node = cluster.add();
         cluster.run(node);
     }
+    cluster.introduce_all_to(0).await;
     cluster.settle().await;
     writer.store(20).await;
 
-    // The node's settings and its disk name no other node. It learns of them only when they call.
-    cluster.crash(0).await;
+    // The disk names no other node, and none of them answers or calls.
+    for node in 0..3 {
+        cluster.crash(node).await;
+    }
     copy(&old, &cluster.data(0));
     cluster.run(0);
-    let (&trace, name) = writer.stored.last_key_value().unwrap();
-    loop {
-        match cluster.read(0, trace, "1").await {
-            Err((0 | 503, _)) => tokio::time::sleep(Duration::from_millis(5)).await,
-            answer => break assert_eq!(answer, Ok(vec![name.clone()])),
-        }
-    }
+    until("it serves its API", async || cluster.get(0, "/api/v1/cluster").await.0 == 200).await;
+    let (sent, (&trace, name)) = (writer.send(5), writer.stored.last_key_value().unwrap());
+    assert_eq!(cluster.read(0, trace, "1").await.map_err(|(status, _)| status), Err(503));
+    assert_eq!(cluster.metric(0, "led_groups").await, 0);
+
+    (1..3).for_each(|node| cluster.run(node));
+    let mut read = Err((503, String::new()));
+    until("it answers", async || {
+        read = cluster.read(0, trace, "1").await;
+        !matches!(read, Err((503, _)))
+    })
+    .await;
+    assert_eq!(read, Ok(vec![name.clone()]));
+    writer.collect(sent).await;
     cluster.settle().await;
-    writer.store(5).await;
     cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_one_takes_in_no_node_that_a_copy_of_its_disk_would_not_wait_for() {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    let stores = async |cluster: &Cluster| cluster.get(1, "/api/v1/cluster").await.1["stores"].as_array().map(Vec::len);
+    let node = cluster.add();
+    cluster.run(node);
+    until("the new node has reached the first", async || stores(&cluster).await.is_some()).await;
+    // The first node plans the layout eight times in this time.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(stores(&cluster).await, Some(1));
+
+    cluster.introduce_all_to(0).await;
+    cluster.settle().await;
+    assert_eq!(stores(&cluster).await, Some(2));
 }
