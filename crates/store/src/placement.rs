@@ -6,6 +6,7 @@
 //! shard still decides which seals win, and a body that no head names is never read.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use backtrail_model::Class;
 use rand::seq::IteratorRandom;
@@ -20,6 +21,12 @@ pub struct Body {
     pub shard: Group,
     pub id: LogId,
     pub unix_us: u64,
+}
+
+/// A head is committed at most this long after its body, and the body is kept for as much longer. A client whose head is
+/// refused writes the body again.
+pub fn max_body_age(retention: Duration) -> Duration {
+    Duration::from_secs(10).min(retention / 4)
 }
 
 /// Another shard for the next pack of `home`, if it should go elsewhere and can.

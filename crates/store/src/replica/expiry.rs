@@ -16,6 +16,7 @@ use super::Replica;
 use crate::agreement::{Agreement, micros};
 use crate::beat::{self, BEAT};
 use crate::blocking;
+use crate::placement::max_body_age;
 use crate::raft::{Command, LogId, Note, node_id};
 use crate::shard::Horizon;
 
@@ -29,16 +30,29 @@ const REMEMBER_EXPIRED: Duration = Duration::from_secs(3600);
 const READ_GRACE: Duration = Duration::from_secs(2);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 
+/// The time between a leader's looks for a new horizon.
+fn step(retention: Duration) -> Duration {
+    (retention / STEPS).min(LONGEST_STEP)
+}
+
+/// How long after a body has expired a head that names it may still be read. The head is younger, and its shard looks for a
+/// horizon at other times.
+fn body_grace(retention: Duration) -> Duration {
+    max_body_age(retention) + step(retention)
+}
+
 #[derive(Default)]
 pub struct Expiring(Mutex<State>);
 
 #[derive(Default)]
 struct State {
     committed: Horizon,
-    /// The positions that expired within the last `READ_GRACE`, and when.
+    /// The positions that have expired and may still be read, and when they expired.
     in_grace: VecDeque<(Instant, u64)>,
     /// No read needs a pack at this position or a lower one.
     deletable: u64,
+    /// No later position holds a body for another shard.
+    last_body: u64,
 }
 
 impl Expiring {
@@ -60,9 +74,15 @@ impl Expiring {
         }
     }
 
-    fn deletable(&self) -> u64 {
+    /// Notes that this position or an earlier one may hold a body for another shard.
+    pub fn may_hold_body(&self, position: u64) {
+        self.0.lock().last_body = position;
+    }
+
+    fn deletable(&self, now: Instant, retention: Duration) -> u64 {
         let mut state = self.0.lock();
-        while let Some((_, position)) = state.in_grace.pop_front_if(|(since, _)| since.elapsed() >= READ_GRACE) {
+        let grace = READ_GRACE + if state.deletable < state.last_body { body_grace(retention) } else { Duration::ZERO };
+        while let Some((_, position)) = state.in_grace.pop_front_if(|(since, _)| now - *since >= grace) {
             state.deletable = position;
         }
         state.deletable
@@ -91,7 +111,8 @@ impl Replica {
 
     /// The last entry of the segments that can go: a shard's expired ones, or the fleet's closed ones.
     pub(super) fn spent(&self) -> Option<LogId> {
-        self.log.last_closed(if self.index.is_some() { self.expiring.deletable() } else { u64::MAX })
+        let deletable = || self.expiring.deletable(Instant::now(), self.context.poll_clocks().agreement.retention);
+        self.log.last_closed(if self.index.is_some() { deletable() } else { u64::MAX })
     }
 
     /// Keeps a shard's expiry moving, for as long as the replica runs.
@@ -116,7 +137,7 @@ impl Replica {
     async fn propose_horizon(self: &Arc<Self>, examined: &mut Instant) -> Result<(), Unavailable> {
         let leader = self.leadership()?;
         let Agreement { unix_us, expired_before_us, retention, .. } = self.agreement()?;
-        if examined.elapsed() < (retention / STEPS).min(LONGEST_STEP) {
+        if examined.elapsed() < step(retention) {
             return Ok(());
         }
         *examined = Instant::now();
@@ -130,4 +151,16 @@ impl Replica {
         let committing = tokio::time::timeout(COMMIT_PATIENCE, self.propose_as(leader, command));
         committing.await.map_err(|_| self.problem("has no quorum"))?.map(drop)
     }
+}
+
+#[test]
+fn a_body_stays_on_disk_until_its_latest_possible_head_has_expired() {
+    let (retention, expiring, before) = (Duration::from_secs(72 * 3600), Expiring::default(), Instant::now());
+    let head_expires_after = max_body_age(retention) + LONGEST_STEP;
+    expiring.may_hold_body(5);
+    expiring.advance(Horizon { position: 7, ..Horizon::default() });
+    assert_eq!(expiring.deletable(before + head_expires_after, retention), 0);
+    assert_eq!(expiring.deletable(Instant::now() + head_expires_after + READ_GRACE, retention), 7);
+    expiring.advance(Horizon { position: 9, ..Horizon::default() });
+    assert_eq!(expiring.deletable(Instant::now() + READ_GRACE, retention), 9, "no body is left to wait for");
 }

@@ -15,15 +15,12 @@ use tokio::time::timeout;
 
 use super::Replica;
 use crate::agreement::{Agreement, micros};
-use crate::placement::Body;
+use crate::placement::{Body, max_body_age};
 use crate::raft::Note;
 use crate::shard::{Decision, decide};
 
 /// A leader whose own disk is this far behind takes no more packs for now.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
-/// A head is committed at most this long after its body, so that the two expire together. A client writes the body again
-/// after as long.
-const MAX_BODY_AGE: Duration = Duration::from_secs(10);
 const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 /// A larger pack pays for its own round of Raft.
 const GATHERED_BYTES: usize = 1 << 20;
@@ -93,7 +90,7 @@ impl Replica {
     fn note(&self, written: Vec<u32>, body: Option<Body>) -> Result<Note, Unavailable> {
         let Some(body) = body else { return Ok(Note::Written(written)) };
         let Agreement { unix_us, retention, .. } = self.agreement()?;
-        if unix_us.saturating_sub(body.unix_us) > micros(MAX_BODY_AGE.min(retention / 4)) {
+        if unix_us.saturating_sub(body.unix_us) > micros(max_body_age(retention)) {
             return Err(self.problem("refused a head whose body would expire too long before it"));
         }
         Ok(Note::WrittenHead(written, body))

@@ -161,7 +161,7 @@ impl Replica {
                 self.unsaved_bytes.fetch_add(directory.head_len() as u64, Relaxed);
                 self.heads.lock().push(heads::commit(command, position, places, &directory));
             }
-            Note::Body => {}
+            Note::Body => self.expiring.may_hold_body(position),
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
             Note::Expire(horizon) => self.expiring.advance(horizon),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
@@ -191,6 +191,8 @@ impl Replica {
             *self.fleet.lock() = state;
         }
         *self.applied_membership.lock() = last.map(|id| self.log.membership_at(id.index)).unwrap_or_default();
+        // The entries up to here are not applied again, so their notes are unknown.
+        self.expiring.may_hold_body(last.index().unwrap_or(0));
         self.log.set_committed(last);
         self.applied.send_replace(last);
         Ok(())
