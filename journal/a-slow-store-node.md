@@ -57,6 +57,13 @@ Reads have little slack. After the change under "Overload", three runs at once b
 - **Layouts mix the nodes.** Six nodes used to form two fixed sets of three, so placement would have doubled the load of one set. An existing cluster keeps its sets.
 - **Packs return over 10 s.** A node that gets no bytes looks quick, so only load can show whether it has recovered.
 
+## What review found
+
+- **A body could be deleted before its head expired.** A head may be 10 s younger, and its shard looks for a horizon up to 10 s later, but an expired pack stayed for only 2 s.
+  A replica that holds bodies now keeps expired packs for those 20 s more. Dating the head by its body would not do, because expiry goes by log position.
+- **A stuck pack could wait 30 s.** It was reported once, and the report was dropped if the node's poll was late at that moment. It is now reported until a copy is sent.
+- **The tests made the node lag only by luck.** Their detour was 200 ms, and a replication delay is long from 250 ms. They now hold its packs until the test lets go.
+
 ## Overload
 
 In `burst --hosts 10`, all three nodes' links are full. I had thought that comparing with the lower quartile would blame nobody then. But a new leader's

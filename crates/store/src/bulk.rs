@@ -129,18 +129,17 @@ impl Bulk {
         may_resend: impl Fn() -> bool,
     ) -> io::Result<Message> {
         let (was_reset, is_stuck) = (self.was_reset.notified(), Notify::new());
+        let report_stuck = || may_resend().then(|| is_stuck.notify_one()).is_some();
         self.state.lock().repay();
         let racing = async {
-            let mut copies = FuturesUnordered::from_iter([self.send(&request, 1, patience, &is_stuck)]);
+            let mut copies = FuturesUnordered::from_iter([self.send(&request, 1, patience, &report_stuck)]);
             loop {
                 tokio::select! {
                     biased;
                     Some(answer) = copies.next() => return answer,
                     () = is_stuck.notified(), if copies.len() < MOST_COPIES => {
-                        if may_resend() {
-                            self.state.lock().count_copy();
-                            copies.push(self.send(&request, copies.len() as u32 + 1, patience, &is_stuck));
-                        }
+                        self.state.lock().count_copy();
+                        copies.push(self.send(&request, copies.len() as u32 + 1, patience, &report_stuck));
                     }
                 }
             }
@@ -151,7 +150,14 @@ impl Bulk {
         }
     }
 
-    async fn send(&self, request: &Message, copy: u32, patience: Duration, is_stuck: &Notify) -> io::Result<Message> {
+    /// Calls `report_stuck` for as long as this copy is stuck, until it answers that another may be sent.
+    async fn send(
+        &self,
+        request: &Message,
+        copy: u32,
+        patience: Duration,
+        report_stuck: impl Fn() -> bool,
+    ) -> io::Result<Message> {
         let link = self.state.lock().idle.pop().unwrap_or_else(|| Link::new(&self.address, &self.dialer));
         let journey = Journey { began: Instant::now(), took: Duration::ZERO, bytes: request.bytes() };
         let (mut is_delivered, mut was_stuck) = (false, false);
@@ -162,8 +168,7 @@ impl Bulk {
                 let (state, journey) = (self.state.lock(), journey.so_far());
                 let is_affordable = state.can_afford_copy() || journey.took > FREE_COPY_AFTER;
                 if !was_stuck && is_affordable && journey.is_stuck(&state.deliveries, copy) {
-                    was_stuck = true;
-                    is_stuck.notify_one();
+                    was_stuck = report_stuck();
                 }
             }
             is_delivered = true;

@@ -20,12 +20,6 @@ fn set_clock(cluster: &Cluster, node: usize, error_s: i64) {
     cluster.stores[node].config.wall_clock.set_error(error_s);
 }
 
-/// The first shard's leader, which is the node with the most say.
-async fn leader(cluster: &Cluster) -> usize {
-    let address = cluster.get(cluster.up()[0], "/api/v1/cluster").await.1["groups"][0]["leader"].clone();
-    cluster.addresses().iter().position(|one| *one == address).unwrap()
-}
-
 /// Waits until every node names this node, and no other, as disagreeing about these subjects.
 async fn await_dissent(cluster: &Cluster, wrong: usize, subjects: &[&str]) {
     let is_right = |store: &Value| {
@@ -62,7 +56,7 @@ async fn a_clock_that_steps_days_ahead_deletes_nothing_and_is_named() {
     let mut writer = cluster.writer();
     writer.store(20).await;
     // A restart closes the node's segments, and only closed ones can be deleted.
-    let wrong = leader(&cluster).await;
+    let wrong = cluster.leader().await;
     cluster.stop(wrong).await;
     cluster.run(wrong);
     until("the node leads again", async || cluster.get(wrong, "/ready").await.0 == 200).await;
@@ -81,7 +75,7 @@ async fn a_clock_that_steps_days_ahead_deletes_nothing_and_is_named() {
 async fn a_leader_whose_clock_is_days_behind_dates_traces_rightly_even_with_a_node_down() {
     let (mut cluster, began) = (Cluster::start(3, ten_minutes).await, SystemTime::now());
     let mut writer = cluster.writer();
-    let wrong = leader(&cluster).await;
+    let wrong = cluster.leader().await;
     set_clock(&cluster, wrong, -FOUR_DAYS);
     writer.store(20).await;
     await_dissent(&cluster, wrong, &["clock"]).await;

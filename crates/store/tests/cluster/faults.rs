@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SHARDS, copy, files, spans, until};
+use crate::harness::{Cluster, SHARDS, Writer, copy, files, spans, until};
 
 fn flip(file: &Path, random: &mut StdRng) {
     let mut bytes = std::fs::read(file).unwrap();
@@ -41,30 +41,32 @@ async fn voters_without(cluster: &Cluster, dead: usize) {
 async fn packs_go_round_stuck_connections_and_every_follower_gets_them() {
     let cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
-    let leader = cluster.get(0, "/api/v1/cluster").await.1["groups"][0]["leader"].clone();
+    let log_bytes = |node| cluster.logs(node, 0).iter().flat_map(|log| log.metadata()).map(|it| it.len()).sum::<u64>();
     // The client's first two tries stick, and so do the leader's to each follower. One node is struck at a time, since a
     // leader whose packs reach neither follower would be replaced before it sent them again.
-    let mut nodes = cluster.up();
-    nodes.sort_by_key(|&node| leader != cluster.address(node));
-    let log_bytes = |node| cluster.logs(node, 0).iter().flat_map(|log| log.metadata()).map(|it| it.len()).sum::<u64>();
-    for &node in &nodes {
-        let sticky = &cluster.stores[node].sticky_connections;
-        sticky.store(2, Relaxed);
-        let seal = std::iter::repeat_with(|| writer.seal()).find(|seal| seal.trace.shard(SHARDS) == 0).unwrap();
-        let name = seal.attempt.ticket.0.to_string();
-        writer.stored.insert(seal.trace, name.clone());
-        assert_eq!(writer.commit(Seal { spans: spans(&name, 300_000), ..seal }).await, SealResult::Committed);
-        let bytes = 250_000 * writer.stored.len() as u64;
-        for node in 0..3 {
-            until("every replica has the pack", async || log_bytes(node) > bytes).await;
-        }
-        assert_eq!(sticky.load(Relaxed), 0);
+    for offset in 0..3 {
+        // An election also gets a pack through, and a round that had one proves nothing.
+        until("the sender itself goes round both stuck connections", async || {
+            let leader = cluster.leader().await;
+            let resent = async |writer: &Writer| match offset {
+                0 => writer.metric("resent_packs_total"),
+                _ => cluster.metric(leader, "resent_packs_total").await,
+            };
+            let (before, sticky) =
+                (resent(&writer).await, &cluster.stores[(leader + offset) % 3].faults.sticky_connections);
+            sticky.store(2, Relaxed);
+            let seal = std::iter::repeat_with(|| writer.seal()).find(|seal| seal.trace.shard(SHARDS) == 0).unwrap();
+            let name = seal.attempt.ticket.0.to_string();
+            writer.stored.insert(seal.trace, name.clone());
+            assert_eq!(writer.commit(Seal { spans: spans(&name, 300_000), ..seal }).await, SealResult::Committed);
+            let bytes = 290_000 * writer.stored.len() as u64;
+            for node in 0..3 {
+                until("every replica has the pack", async || log_bytes(node) > bytes).await;
+            }
+            sticky.swap(0, Relaxed) == 0 && resent(&writer).await >= before + 2
+        })
+        .await;
     }
-    let mut resent = 0;
-    for node in 0..3 {
-        resent += cluster.metric(node, "resent_packs_total").await;
-    }
-    assert!(resent >= 2, "leaders sent {resent} packs again");
     cluster.check(&cluster.up(), &writer.stored).await;
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
@@ -20,7 +19,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::relay::relay;
+use crate::relay::{Faults, relay};
 
 pub const SHARDS: u32 = 3;
 /// Only a hang reaches this.
@@ -31,10 +30,7 @@ pub struct Store {
     running: Option<Running>,
     /// While it is set, nothing passes on connections that others opened to this node.
     cut: watch::Sender<bool>,
-    /// While it is set, what others send on those connections takes `DETOUR` longer.
-    pub is_far: Arc<AtomicBool>,
-    /// Each of the next this many connections to bring it `STICKS_AFTER` more bytes then passes nothing more to it.
-    pub sticky_connections: Arc<AtomicUsize>,
+    pub faults: Arc<Faults>,
 }
 
 struct Running {
@@ -101,13 +97,7 @@ impl Cluster {
             api: Default::default(),
         };
         (self.settings)(&mut config);
-        self.stores.push(Store {
-            config,
-            running: None,
-            cut: watch::Sender::new(false),
-            is_far: Arc::default(),
-            sticky_connections: Arc::default(),
-        });
+        self.stores.push(Store { config, running: None, cut: watch::Sender::new(false), faults: Arc::default() });
         node
     }
 
@@ -141,13 +131,7 @@ impl Cluster {
             .build()
             .unwrap();
         let ([listen, advertise, _], shutdown) = (ports(&store.config), CancellationToken::new());
-        runtime.spawn(relay(
-            advertise,
-            listen,
-            store.cut.subscribe(),
-            store.sticky_connections.clone(),
-            store.is_far.clone(),
-        ));
+        runtime.spawn(relay(advertise, listen, store.cut.subscribe(), store.faults.clone()));
         let running = backtrail_store::run(store.config.clone(), shutdown.clone());
         let task =
             runtime.spawn(async move { running.await.inspect_err(|error| eprintln!("node {node} failed: {error:#}")) });
@@ -206,6 +190,18 @@ impl Cluster {
         stores.as_array().unwrap().iter().find(|store| store["address"] == self.address(node)).unwrap().clone()
     }
 
+    /// The first shard's leader.
+    pub async fn leader(&self) -> usize {
+        let mut leader = None;
+        until("the first shard has a leader", async || {
+            let address = self.get(self.up()[0], "/api/v1/cluster").await.1["groups"][0]["leader"].clone();
+            leader = self.addresses().iter().position(|one| *one == address);
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
+    }
+
     /// The binary status: two bytes for each trace.
     pub async fn status(&self, node: usize, traces: &[TraceId]) -> Vec<u8> {
         let ids: Vec<u8> = traces.iter().flat_map(|trace| trace.0).collect();
@@ -216,10 +212,7 @@ impl Cluster {
     /// Summed over its labels.
     pub async fn metric(&self, node: usize, name: &str) -> u64 {
         let text = self.http.get(self.url(node, "/metrics")).send().await.unwrap().text().await.unwrap();
-        let prefix = format!("backtrail_store_{name}");
-        let series =
-            text.lines().filter_map(|line| line.strip_prefix(&prefix)).filter(|rest| rest.starts_with([' ', '{']));
-        series.map(|rest| rest.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).reduce(|a, b| a + b).unwrap()
+        sum_of_series(&text, &format!("backtrail_store_{name}"))
     }
 
     /// The names of a trace's spans, or the status and state that came instead.
@@ -259,10 +252,11 @@ impl Cluster {
     }
 
     pub fn writer(&self) -> Writer {
-        let start =
-            || StoreClient::start(&self.addresses(), &Node::new(&NodeConfig::default(), Role::Coordinator).unwrap());
-        let ((client, replies), (rival, rival_replies)) = (start(), start());
-        Writer { client, replies, rival, rival_replies, unread: Vec::new(), next: 1, stored: BTreeMap::new() }
+        let nodes = [(); 2].map(|()| Node::new(&NodeConfig::default(), Role::Coordinator).unwrap());
+        let [(client, replies), (rival, rival_replies)] =
+            nodes.each_ref().map(|node| StoreClient::start(&self.addresses(), node));
+        let [node, _] = nodes;
+        Writer { node, client, replies, rival, rival_replies, unread: Vec::new(), next: 1, stored: BTreeMap::new() }
     }
 }
 
@@ -272,6 +266,11 @@ impl Drop for Cluster {
         let runtimes: Vec<_> = runtimes.collect();
         std::thread::spawn(|| drop(runtimes)).join().unwrap();
     }
+}
+
+fn sum_of_series(metrics: &str, name: &str) -> u64 {
+    let series = metrics.lines().filter_map(|line| line.strip_prefix(name)).filter(|rest| rest.starts_with([' ', '{']));
+    series.map(|rest| rest.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).reduce(|a, b| a + b).unwrap()
 }
 
 fn ports(config: &Config) -> [SocketAddr; 3] {
@@ -315,6 +314,7 @@ pub fn spans(name: &str, random_bytes: usize) -> Vec<SpanGroup> {
 }
 
 pub struct Writer {
+    node: Node,
     pub client: StoreClient,
     replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
     /// A second coordinator, so that rival seals race in different packs.
@@ -346,6 +346,11 @@ impl Writer {
             round: None,
             skeleton: self.next.to_le_bytes().into(),
         }
+    }
+
+    /// One of the first client's metrics.
+    pub fn metric(&self, name: &str) -> u64 {
+        sum_of_series(&self.node.metrics.render(), &format!("backtrail_coordinator_{name}"))
     }
 
     async fn batch(&mut self) -> Vec<StoreReply> {

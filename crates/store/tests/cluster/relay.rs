@@ -13,28 +13,36 @@ use tokio::time::sleep;
 const STICKS_AFTER: u64 = 100_000;
 const DETOUR: Duration = Duration::from_millis(200);
 
-pub async fn relay(
-    from: SocketAddr,
-    to: SocketAddr,
-    cut: watch::Receiver<bool>,
-    sticky: Arc<AtomicUsize>,
-    is_far: Arc<AtomicBool>,
-) {
+/// What happens to the bytes that others send on the connections that they opened to a node.
+#[derive(Default)]
+pub struct Faults {
+    /// They take `DETOUR` longer.
+    pub is_far: AtomicBool,
+    /// Packs wait until this is cleared, so the node lags by more than any load could explain.
+    pub holds_packs: AtomicBool,
+    /// Each of the next this many connections to bring `STICKS_AFTER` more bytes then passes nothing more.
+    pub sticky_connections: AtomicUsize,
+}
+
+pub fn has_pack(bytes: &[u8]) -> bool {
+    bytes.windows(3).any(|magic| magic == b"BTP")
+}
+
+pub async fn relay(from: SocketAddr, to: SocketAddr, cut: watch::Receiver<bool>, faults: Arc<Faults>) {
     let listener = tokio::net::TcpListener::bind(from).await.unwrap();
     loop {
-        let (mut near, mut cut, sticky) = (listener.accept().await.unwrap().0, cut.clone(), sticky.clone());
-        let is_far = is_far.clone();
+        let (mut near, mut cut, faults) = (listener.accept().await.unwrap().0, cut.clone(), faults.clone());
         tokio::spawn(async move {
             let mut far = tokio::net::TcpStream::connect(to).await.ok()?;
             near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
             let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
             let inward = async {
                 loop {
-                    carry((&mut from_near).take(STICKS_AFTER), &mut to_far, &is_far).await?;
+                    carry((&mut from_near).take(STICKS_AFTER), &mut to_far, &faults).await?;
                     if from_near.peek(&mut [0]).await? == 0 {
                         return std::io::Result::Ok(());
                     }
-                    if sticky.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+                    if faults.sticky_connections.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
                         std::future::pending::<()>().await;
                     }
                 }
@@ -52,10 +60,13 @@ pub async fn relay(
     }
 }
 
-async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, is_far: &AtomicBool) -> std::io::Result<()> {
+async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, faults: &Faults) -> std::io::Result<()> {
     let mut bytes = Vec::with_capacity(64 << 10);
     while from.read_buf(&mut bytes).await? > 0 {
-        if is_far.load(Relaxed) {
+        if faults.is_far.load(Relaxed) {
+            sleep(DETOUR).await;
+        }
+        while faults.holds_packs.load(Relaxed) && has_pack(&bytes) {
             sleep(DETOUR).await;
         }
         to.write_all(&bytes).await?;

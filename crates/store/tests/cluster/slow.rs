@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::harness::{Cluster, Writer, until};
+use crate::relay::has_pack;
 
 #[tokio::test]
 async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     let cluster = Cluster::start(3, |_| {}).await;
     let (mut writer, leads) = (cluster.writer(), async || cluster.describe(0).await["leads"] != 0);
     until("it leads", &leads).await;
-    cluster.stores[0].is_far.store(true, Relaxed);
+    cluster.stores[0].faults.is_far.store(true, Relaxed);
     until("it is slow, and leads nothing", async || {
         writer.store(3).await;
         cluster.describe(0).await["slow"] == true && !leads().await
@@ -23,7 +24,7 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     assert_eq!(found["traces"].as_array().map(Vec::len), Some(3), "{found}");
     assert!(cluster.metric(0, "proxied_requests_total").await > 0);
 
-    cluster.stores[0].is_far.store(false, Relaxed);
+    cluster.stores[0].faults.is_far.store(false, Relaxed);
     until("it leads again", &leads).await;
     writer.store(3).await;
     cluster.check(&cluster.up(), &writer.stored).await;
@@ -31,14 +32,16 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
 
 /// Writes rival seals until dozens have been placed apart from their heads. Only the winners among them are read.
 async fn store_apart(cluster: &Cluster, writer: &mut Writer) {
-    cluster.stores[0].is_far.store(true, Relaxed);
+    let faults = &cluster.stores[0].faults;
+    let set_slow = |is_slow| [&faults.is_far, &faults.holds_packs].map(|fault| fault.store(is_slow, Relaxed));
+    set_slow(true);
     until("packs go to the shard that the slow node is not in", async || {
         writer.store(8).await;
         let placed = futures::future::join_all((1..4).map(|node| cluster.metric(node, "placed_bytes_total"))).await;
         placed.iter().sum::<u64>() > 30_000
     })
     .await;
-    cluster.stores[0].is_far.store(false, Relaxed);
+    set_slow(false);
 }
 
 #[tokio::test]
@@ -57,8 +60,15 @@ async fn packs_that_avoid_a_slow_node_are_found_and_read_after_restarts_and_a_lo
     (0..4).for_each(|node| cluster.run(node));
     cluster.settle().await;
     cluster.check(&cluster.up(), &writer.stored).await;
-    let found = cluster.get(1, "/api/v1/traces?limit=1000").await.1;
-    assert_eq!(found["traces"].as_array().map(Vec::len), Some(writer.stored.len()), "each trace once");
+    let (mut found, mut page) = (Vec::new(), Some(String::new()));
+    while let Some(query) = page {
+        let answer = cluster.get(1, &format!("/api/v1/traces?limit=1000{query}")).await.1;
+        let traces = answer["traces"].as_array().unwrap_or_else(|| panic!("{answer}"));
+        found.extend(traces.iter().map(|trace| trace["trace_id"].as_str().unwrap().to_string()));
+        page = answer["next"].as_str().map(|next| format!("&page={next}"));
+    }
+    found.sort();
+    assert_eq!(found, writer.stored.keys().map(ToString::to_string).collect::<Vec<_>>(), "each trace once");
 
     // The slow node has every head of three shards, and none of the bodies that went to the fourth.
     for node in 1..4 {
@@ -83,10 +93,20 @@ async fn packs_that_were_placed_apart_expire_and_free_their_disk() {
     cluster.found(4).await;
     let mut writer = cluster.writer();
     store_apart(&cluster, &mut writer).await;
-    for &trace in writer.stored.keys() {
-        until("it expires", async || cluster.read(1, trace, "1").await == Err((404, "expired".into()))).await;
+    // Each read of an absent trace would wait for the writer to say whether it is collecting that trace.
+    let stored = std::mem::take(&mut writer.stored);
+    drop(writer);
+    for (trace, name) in stored {
+        until("it expires", async || match cluster.read(1, trace, "1").await {
+            Err((503, _)) => false,
+            Ok(names) if names == [name.as_str()] => false,
+            answer => {
+                assert_eq!(answer, Err((404, "expired".into())));
+                true
+            }
+        })
+        .await;
     }
-    let has_pack =
-        |file: &PathBuf| std::fs::read(file).is_ok_and(|bytes| bytes.windows(3).any(|magic| magic == b"BTP"));
-    until("no pack is left", async || !(0..4).flat_map(|shard| cluster.logs(1, shard)).any(|log| has_pack(&log))).await;
+    let is_left = |file: PathBuf| std::fs::read(file).is_ok_and(|bytes| has_pack(&bytes));
+    until("no pack is left", async || !(0..4).flat_map(|shard| cluster.logs(1, shard)).any(is_left)).await;
 }
