@@ -66,6 +66,8 @@ async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
 
     cluster.crash(3).await;
     until("the node is given up", async || cluster.describe(3).await["standing"] == "lost").await;
+    // The fleet's group is small enough to move, which it does once the leader has heard of a disk with room.
+    until("it keeps only shards", async || cluster.describe(3).await["replicas"] != 4).await;
     assert_eq!(cluster.describe(3).await["replicas"], 3, "its shards wait for room");
     store_slow_traces(&mut writer, 4, 50_000).await;
 
