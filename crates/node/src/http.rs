@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::Stream;
 use crate::security::{HANDSHAKE_TIMEOUT, accept};
@@ -25,7 +26,7 @@ use crate::security::{HANDSHAKE_TIMEOUT, accept};
 const MAX_CONNECTIONS: usize = 4096;
 /// How long a connection may take over a request's headers, or stay idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a client may read nothing of an answer before its connection is closed.
+/// How long a client may send nothing of a body, or read nothing of an answer, before its connection is closed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most that a connection buffers of an answer, and the most that waits unsent in the kernel. A small figure also
 /// shows a slow client's progress in small steps, so that it does not pass for stalled.
@@ -43,6 +44,7 @@ pub struct HttpServer {
 impl HttpServer {
     pub(crate) fn start(socket: TcpListener, tls: Option<TlsAcceptor>, app: Router, stop: CancellationToken) -> Self {
         let address = socket.local_addr().expect("a listener is bound");
+        let app = app.layer(RequestBodyTimeoutLayer::new(STALL_TIMEOUT));
         let task = tokio::spawn(async move {
             let (open, places) = (GracefulShutdown::new(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
             let next = async || (places.clone().acquire_owned().await, accept(&socket).await.0);

@@ -126,3 +126,24 @@ async fn a_client_that_stops_reading_is_disconnected() {
     tokio::time::resume();
     assert!(response.bytes().await.is_err());
 }
+
+#[tokio::test]
+async fn a_client_that_stops_in_the_middle_of_a_body_is_refused() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let app = Router::new().route("/upload", any(async |body: String| body));
+    let node = Node::new(&on_loopback(), Role::Store).unwrap();
+    let address = node.serve_http(app, CancellationToken::new()).unwrap().address;
+    let mut client = tokio::net::TcpStream::connect(address).await.unwrap();
+    let head = format!("POST /upload HTTP/1.1\r\nHost: {address}\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n");
+    client.write_all(head.as_bytes()).await.unwrap();
+    // The server's go-ahead shows that it waits for the body.
+    client.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    tokio::time::pause();
+    tokio::time::sleep(std::time::Duration::from_secs(40)).await;
+    tokio::time::resume();
+    let mut answer = String::new();
+    let closed = tokio::time::timeout(std::time::Duration::from_secs(20), client.read_to_string(&mut answer));
+    closed.await.expect("the server closes the connection").unwrap();
+    assert!(answer.starts_with("HTTP/1.1 400"), "{answer}");
+}
