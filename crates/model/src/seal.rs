@@ -94,6 +94,13 @@ pub struct Gap {
     pub parent_span: u64,
 }
 
+impl Gap {
+    /// Whether it is for a host that was silent, so that the host's return can close it or give it a better reason.
+    pub fn awaits_host(&self) -> bool {
+        self.reason == GapReason::Unreachable || self.cause == Some(Doubt::Unreachable)
+    }
+}
+
 /// A trigger as a stored trace shows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TriggerNote {
@@ -218,10 +225,16 @@ pub struct Seal {
 pub struct Watch {
     pub round: u64,
     pub until_unix_s: u64,
+    /// The revision has a gap for a silent host, and is to be judged again when that host is back.
+    pub awaits_host: bool,
 }
 
 impl Seal {
     pub fn watch(&self) -> Option<Watch> {
-        Some(Watch { round: self.round?, until_unix_s: self.watched_until_unix_us.div_ceil(1_000_000) })
+        Some(Watch {
+            round: self.round?,
+            until_unix_s: self.watched_until_unix_us.div_ceil(1_000_000),
+            awaits_host: self.gaps.iter().any(Gap::awaits_host),
+        })
     }
 }

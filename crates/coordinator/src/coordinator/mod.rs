@@ -138,6 +138,7 @@ impl Coordinator {
         let part = match reply {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
             StoreReply::Watched(watched) => {
+                self.absences.inherit(&watched);
                 let Common { settings, fleet, store_clock, now, .. } = &mut self.common;
                 return self.inherited.take(&watched, settings.cluster_key, *store_clock, fleet, *now);
             }

@@ -1,11 +1,12 @@
 //! Stored traces whose verdict may improve once some silent hosts are back.
 //!
-//! A returning host offers what it holds by itself. These revisits only turn its "no" into a better verdict, so they
-//! take the room that no other trace wants, and losing one loses no span.
+//! A returning host offers what it holds by itself. These revisits only turn its "no", or its word that it has evicted
+//! the trace, into a better verdict. So they take the room that no other trace wants, and losing one loses no span.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use backtrail_model::{HostId, TraceId};
+use backtrail_wire::store::Watched;
 
 use super::{Fleet, Host};
 use crate::time::Time;
@@ -27,6 +28,20 @@ impl Absences {
             self.waiting.entry(hosts).or_default().push(trace);
             self.len += 1;
         }
+    }
+
+    /// Takes over the lists of dead coordinators, from their seals in the order of their commits. A seal does not say here
+    /// which hosts it waits for, so its trace is due at once. If they are still silent, that revisit remembers them.
+    pub(crate) fn inherit(&mut self, seals: &[Watched]) {
+        let mut traces: BTreeSet<TraceId> = BTreeSet::new();
+        for seal in seals {
+            match seal.watch.awaits_host {
+                true => self.len + traces.len() < MOST_TRACES && traces.insert(seal.trace),
+                false => traces.remove(&seal.trace),
+            };
+        }
+        self.len += traces.len();
+        self.due.extend(traces);
     }
 
     /// Takes up to `most` traces whose hosts are all back or gone for good.

@@ -13,7 +13,7 @@ use backtrail_model::{
     Trigger, TriggerId,
 };
 use backtrail_wire::link::{
-    Cursor, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, ToAgent, ToCoordinator,
+    Cursor, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
 };
 use backtrail_wire::store::{Manual, Prior, SealResult, StoreReply, StoreRequest, Succession, Synced, Watched};
 
@@ -47,6 +47,8 @@ pub struct Host {
     pub is_rejected: bool,
     pub has_evicted: bool,
     pub rolls_heard: usize,
+    /// Those of them that were from a dead coordinator's log.
+    pub replays_heard: usize,
     pub holds_heard: usize,
     pub released: Vec<Outcome>,
     /// The record bytes that it was last allowed in all.
@@ -75,6 +77,7 @@ pub struct Rig {
     pub roster: Vec<RosterEntry>,
     pub roster_version: u64,
     pub is_store_down: bool,
+    pub prior_reads: usize,
     /// While there is a list, seals wait in it.
     pub held_seals: Option<Vec<StoreRequest>>,
     /// Pending until it has an outcome.
@@ -103,6 +106,7 @@ impl Rig {
             roster,
             roster_version: 1,
             is_store_down: false,
+            prior_reads: 0,
             held_seals: None,
             manual: None,
             tier: Arc::default(),
@@ -355,6 +359,7 @@ impl Rig {
                 let mut asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch));
                 let ours = asked.position(|one| one == ClusterKey::default().fingerprint(TRACE));
                 host.rolls_heard += usize::from(ours.is_some());
+                host.replays_heard += usize::from(ours.is_some() && call.round >= RollCall::INHERITED);
                 let mut held = call.held.iter().flat_map(|batch| Fingerprint::read_all(batch));
                 host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(TRACE)));
                 let is_hit = match host.stream {
@@ -415,6 +420,7 @@ impl Rig {
                 StoreReply::Chunk { attempt: chunk.attempt, index: chunk.index, result: Ok(()) }
             }
             StoreRequest::Prior { ticket, .. } => {
+                self.prior_reads += 1;
                 let revision = self.revisions.len() as u32;
                 let skeleton = |number: u32| self.revisions[number as usize - 1].1.skeleton.clone().into();
                 let prior = self.revisions.last().cloned().map(|(at, Seal { triggers, gaps, headline, .. })| {

@@ -10,7 +10,6 @@ fn orphaned() -> Rig {
     rig.pair(Via::Queue);
     rig.kill(2);
     assert_eq!(rig.collect(0, 2500), ["2 spans, host-2 unverified"]);
-    rig.hosts.iter_mut().for_each(|host| host.rolls_heard = 0);
     rig.replace_coordinator();
     rig.succession = Some(Succession { id: 1, live: Vec::new() });
     rig
@@ -18,7 +17,7 @@ fn orphaned() -> Rig {
 
 fn heard(rig: &mut Rig) -> Vec<usize> {
     rig.run(1000);
-    rig.hosts.iter().map(|host| host.rolls_heard).collect()
+    rig.hosts.iter().map(|host| host.replays_heard).collect()
 }
 
 #[test]
@@ -51,4 +50,42 @@ fn a_replay_that_was_lost_with_its_link_is_made_again() {
     rig.hosts[2].is_paused = false;
     rig.describe(2, |_| {});
     assert_eq!(heard(&mut rig), [0, 0, 1, 0]);
+}
+
+#[test]
+fn the_heir_clears_the_doubt_of_a_host_that_comes_back_with_nothing() {
+    for away_ms in [0, 100_000] {
+        let mut rig = orphaned();
+        rig.run(away_ms);
+        assert_eq!(rig.verdicts().len(), 1);
+        rig.start(2);
+        rig.run(3000);
+        assert_eq!(rig.verdicts()[1..], ["2 spans"], "after {away_ms} ms");
+    }
+}
+
+#[test]
+fn the_heir_names_a_host_that_comes_back_having_evicted_its_visit() {
+    let mut rig = orphaned();
+    rig.run(3000);
+    rig.evict(2);
+    rig.start(2);
+    rig.run(3000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans, host-2 evicted"]);
+}
+
+#[test]
+fn the_heir_does_not_ask_about_a_trace_whose_doubt_the_dead_had_cleared() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Queue);
+    rig.kill(2);
+    rig.collect(0, 2500);
+    rig.start(2);
+    rig.run(3000);
+    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified", "2 spans"]);
+    rig.replace_coordinator();
+    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    let reads = rig.prior_reads;
+    rig.run(3000);
+    assert_eq!(rig.prior_reads, reads);
 }
