@@ -27,7 +27,8 @@ pub struct Link {
     pub id: HostId,
     pub name: Text,
     pub way: Way,
-    pub opened_ms: u64,
+    /// Until then a relayed link that works is not replaced by a direct one.
+    pub kept_until_ms: u64,
     /// The coordinator has accepted this agent.
     pub is_welcome: bool,
     /// When the coordinator last showed that it hears this agent, and when it was asked to show it again.
@@ -48,7 +49,7 @@ impl Link {
             id: identity.id(),
             name: identity.name,
             way,
-            opened_ms: now_ms,
+            kept_until_ms: now_ms,
             is_welcome: false,
             ponged_ms: now_ms,
             pinged_ms: None,

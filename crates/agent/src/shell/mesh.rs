@@ -3,6 +3,8 @@
 //! The agent dials its first addresses and those in the tier's table. Several may lead to one coordinator, which says
 //! who it is before the link begins. A listed coordinator that has no link, or a stalled one, is also dialled through
 //! another coordinator. A new connection replaces an open one only once it is known to work.
+//!
+//! A host on a relay falls silent whenever the relay does, so it stays there no longer than it must.
 
 use std::io;
 use std::sync::Arc;
@@ -47,12 +49,14 @@ struct Address {
     backoff: Backoff,
     /// The wait before the next attempt.
     delay: Duration,
+    /// The last attempt there did not open a connection.
+    has_failed: bool,
 }
 
 impl Address {
     fn new(text: Text, is_seed: bool, leads_to: Option<HostId>) -> Self {
         let backoff = Backoff::new(REDIAL.0, REDIAL.1);
-        Self { text, is_seed, leads_to, attempt: None, backoff, delay: Duration::ZERO }
+        Self { text, is_seed, leads_to, attempt: None, backoff, delay: Duration::ZERO, has_failed: false }
     }
 }
 
@@ -84,7 +88,7 @@ fn find(links: &[Link], id: HostId) -> Option<&Link> {
 fn is_wanted(link: Option<&Link>, is_direct: bool, now_ms: u64) -> bool {
     link.is_none_or(|link| match (is_direct, &link.way) {
         (true, Way::Direct(_)) => false,
-        (true, Way::Relayed { .. }) => link.is_stalled(now_ms) || now_ms >= link.opened_ms + UNHURRIED_MS,
+        (true, Way::Relayed { .. }) => link.is_stalled(now_ms) || now_ms >= link.kept_until_ms,
         (false, _) => link.is_stalled(now_ms),
     })
 }
@@ -168,6 +172,7 @@ impl Mesh {
         let Poll::Ready(result) = attempt.poll_unpin(context) else { return };
         let way = way();
         (address.attempt, address.delay) = (None, address.backoff.next_delay());
+        address.has_failed = result.is_err();
         // The next attempt has yet to be started.
         context.waker().wake_by_ref();
         match result {
@@ -212,21 +217,115 @@ impl Mesh {
         };
         if let Some((greeted, (way, _))) = result.ok().zip(member.attempt.take()) {
             self.take(greeted, way, now_ms);
+            // The direct way may be due.
+            context.waker().wake_by_ref();
         }
     }
 
     fn take(&mut self, greeted: Greeted, way: Way, now_ms: u64) {
-        let link = Link::new(greeted, way, now_ms);
+        let mut link = Link::new(greeted, way, now_ms);
         if is_wanted(find(&self.links, link.id), matches!(link.way, Way::Direct(_)), now_ms) {
             match &link.way {
                 Way::Direct(address) => tracing::debug!(coordinator = %link.name, %address, "connected"),
                 Way::Relayed { via, .. } => {
-                    throttled!(warn, coordinator = %link.name, %via, "connected through a relay")
+                    throttled!(warn, coordinator = %link.name, %via, "connected through a relay");
+                    link.kept_until_ms = now_ms + self.redial(link.id);
                 }
             }
             self.hang_up(link.id);
             self.events.push((link.id, Event::Up));
             self.links.push(link);
         }
+    }
+
+    /// A relay has reached the coordinator. If the direct way could not be opened, the coordinator has most likely just
+    /// started, so it is dialled again at once. A way that opened and then broke or stalled may do so again, and has to
+    /// wait. Returns for how long.
+    fn redial(&mut self, id: HostId) -> u64 {
+        let mut wait_ms = UNHURRIED_MS;
+        for address in self.addresses.iter_mut().filter(|address| address.has_failed && address.leads_to == Some(id)) {
+            (address.attempt, address.delay, wait_ms) = (None, Duration::ZERO, 0);
+        }
+        wait_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use backtrail_model::tier::{FULL_WEIGHT, Identity};
+    use backtrail_node::{Listener, Role, Stream};
+    use backtrail_wire::link::Opening;
+
+    use super::*;
+
+    /// A mesh with one coordinator, whose door the test works. The mesh's clock stands still.
+    struct Rig {
+        mesh: Mesh,
+        door: Listener,
+        identity: Identity,
+        /// The coordinator's ends of the links, which must stay open.
+        ends: Vec<Stream>,
+    }
+
+    impl Rig {
+        fn new() -> Self {
+            let security = Security::default();
+            let door = security.listen(([127, 0, 0, 1], 0).into(), &[Role::Agent]).unwrap();
+            let identity = Identity { name: "coordinator".into(), address: door.address().to_string().into() };
+            let mut mesh = Mesh::new(&[], &security);
+            mesh.set_tier(&Arc::new(Tier { version: 1, members: vec![(identity.clone(), FULL_WEIGHT)] }));
+            Self { mesh, door, identity, ends: Vec::new() }
+        }
+
+        async fn greet(door: &Listener, identity: Option<&Identity>) -> Option<Stream> {
+            let (mut stream, _) = door.accept().await.handshake().await.unwrap();
+            let _: Opening = stream.receive_one().await.unwrap();
+            stream.send_one(identity?).await.unwrap();
+            Some(stream)
+        }
+
+        /// Opens or turns away the mesh's next direct connection, and runs the mesh until it has noticed.
+        async fn answer(&mut self, opens: bool) {
+            self.mesh.events.clear();
+            let mut codec = Codec::default();
+            let noticed = poll_fn(|context| {
+                self.mesh.poll(context, &mut codec, 0);
+                if self.mesh.events.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+            });
+            let both = futures::future::join(Self::greet(&self.door, opens.then_some(&self.identity)), noticed);
+            let (end, ()) = tokio::time::timeout(Duration::from_secs(30), both).await.expect("the mesh dials");
+            self.ends.extend(end);
+        }
+
+        /// Gives the mesh a link as if a relay had opened it.
+        async fn relay(&mut self) {
+            let dialled = dial(&Security::default(), Way::Direct(self.identity.address.clone()), Duration::ZERO);
+            let (end, greeted) = futures::future::join(Self::greet(&self.door, Some(&self.identity)), dialled).await;
+            self.ends.extend(end);
+            self.mesh.take(greeted.unwrap(), Way::Relayed { to: self.identity.id(), via: "another".into() }, 0);
+            assert_eq!(self.mesh.relayed(), 1);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_relay_that_finds_a_restarted_coordinator_first_is_left_at_once() {
+        let mut rig = Rig::new();
+        rig.answer(false).await;
+        rig.relay().await;
+        rig.answer(true).await;
+        assert_eq!((rig.mesh.links.len(), rig.mesh.relayed()), (1, 0));
+    }
+
+    #[tokio::test]
+    async fn a_direct_way_that_opened_and_broke_waits_before_it_replaces_a_relay() {
+        let mut rig = Rig::new();
+        rig.answer(false).await;
+        rig.answer(true).await;
+        rig.mesh.hang_up(rig.identity.id());
+        rig.relay().await;
+        let is_due = |now_ms| is_wanted(rig.mesh.links.first(), true, now_ms);
+        assert_eq!([UNHURRIED_MS - 1, UNHURRIED_MS].map(is_due), [false, true]);
     }
 }
