@@ -112,7 +112,8 @@ impl Agent {
             pending.offered = true;
         }
         match (pin.pending.is_empty(), pin.asked) {
-            (true, Some(trigger)) => offer(OfferReason::Orphaned { trigger }, since_ms),
+            // The next coordinator gets what is left of the vanished one's time, and does not begin its waits again.
+            (true, Some(trigger)) => offer(OfferReason::Orphaned { trigger }, pin.asked_ms),
             // Each late offer starts a revision of its own, with its whole time for the walk.
             (true, None) => offer(OfferReason::Late, now_ms),
             (false, _) => {}

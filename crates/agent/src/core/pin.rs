@@ -108,6 +108,8 @@ pub struct Pin {
     pub linked: Linked,
     /// From the last `Ask`, until a release.
     pub asked: Option<Trigger>,
+    /// When the first of those asks came, or else when the pin was restored.
+    pub asked_ms: u64,
     pub subscriptions: SmallVec<[Subscription; 1]>,
     pub offered: Option<Offered>,
     /// The link whose roll call holds it for a trace that waits its turn, and until when.
@@ -152,6 +154,7 @@ impl Pin {
             pending: Vec::new(),
             linked: Linked::default(),
             asked: None,
+            asked_ms: now_ms,
             subscriptions: SmallVec::new(),
             offered: None,
             held: None,

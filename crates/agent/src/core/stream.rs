@@ -43,6 +43,7 @@ impl Agent {
         subscription.owed = true;
         // An upgrade must not wait for its turn in the lower class.
         subscription.queued &= trigger.class <= pin.class;
+        pin.asked_ms = if pin.asked.is_some() { pin.asked_ms } else { self.now.ms };
         (pin.asked, pin.ending, pin.held) = (Some(trigger), false, None);
         if let Some(offered) = pin.offered.filter(|offered| usize::from(offered.link) == link) {
             self.links.set_offered(pin, Some(Offered { answered: true, ..offered }), now_ms);

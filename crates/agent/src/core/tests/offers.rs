@@ -129,6 +129,18 @@ fn a_pin_whose_subscriber_vanished_is_offered_after_two_seconds_even_across_a_re
 }
 
 #[test]
+fn an_orphan_has_waited_since_its_first_ask() {
+    let ([first, ..], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
+    rig.ask(first, 1, Class::Slow);
+    rig.wait(500);
+    rig.ask(first, 1, Class::Slow);
+    rig.agent.link_down(rig.now, first);
+    rig.wait(2_050);
+    let [(_, offer)] = rig.offers().try_into().unwrap();
+    assert!((2_500..=2_550).contains(&offer.waited_ms), "{offer:?}");
+}
+
+#[test]
 fn a_higher_trigger_outlives_the_outcome_of_a_lower_one() {
     let refusal = Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload };
     for outcome in [refusal, Outcome::Stored { class: Class::Slow, by: None, taken: 132 }] {
