@@ -49,7 +49,7 @@ pub(crate) struct Fleet {
     has_changed: bool,
     /// Zero until the store's roster has been read. Before that no roll call proves anything.
     pub roster_version: u64,
-    /// Silence counts only from then, since before that this coordinator was stalled or had just started.
+    /// Silence counts only from then, since before that this coordinator was stalled, cut off or just started.
     pub listening_since: Time,
     /// How long the quickest quarter of the hosts take to answer.
     quick_round_trip: Time,
@@ -126,7 +126,11 @@ impl Fleet {
 
     /// When so many of the usual waits for an answer will have passed.
     pub(crate) fn after_waits(&self, since: Time, waits: Time) -> Time {
-        since.max(self.listening_since) + waits * SILENCE.max(OUTLIER * self.quick_round_trip)
+        since.max(self.listening_since) + waits * self.usual_wait()
+    }
+
+    fn usual_wait(&self) -> Time {
+        SILENCE.max(OUTLIER * self.quick_round_trip)
     }
 
     pub(crate) fn is_silent(&self, host: &Host, now: Time) -> bool {
@@ -170,7 +174,12 @@ impl Fleet {
             let idle: Vec<_> = idle.map(|(index, _)| index).collect();
             idle.into_iter().for_each(|index| self.send(index, ToAgent::Ping));
         }
+        let former_wait = self.usual_wait();
         self.quick_round_trip = quantile(&mut all, 4).unwrap_or(0);
+        // A cut on this side has just healed. The first hosts to answer must not make the others overdue for its length.
+        if 2 * self.usual_wait() <= former_wait {
+            self.listening_since = self.listening_since.max(now);
+        }
         self.hosts.iter_mut().filter_map(|host| host.link.as_mut()).for_each(|link| link.traffic -= link.traffic / 4);
         upper_quartile(&mut in_use)
     }

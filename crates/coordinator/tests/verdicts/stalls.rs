@@ -195,3 +195,15 @@ fn a_coordinator_that_wakes_late_still_seals_in_time() {
     rig.run(1500);
     assert_eq!(rig.verdicts(), ["1 spans, ? unanswered, host-5 unverified"]);
 }
+
+#[test]
+fn a_cut_of_the_coordinator_is_not_blamed_on_the_hosts_that_are_last_to_be_heard_after_it() {
+    for (cut_ms, via) in [(4000, Via::Proxy), (4000, Via::Direct), (9000, Via::Proxy), (9000, Via::Direct)] {
+        let mut rig = Rig::new(8);
+        rig.pair(via);
+        for (place, host) in rig.hosts.iter_mut().enumerate() {
+            host.stalled_until_ms = rig.now_ms + cut_ms + if place % 2 == 1 { 800 } else { 0 };
+        }
+        assert_eq!(rig.collect(0, cut_ms + 2000), ["2 spans"], "after a cut of {cut_ms} ms");
+    }
+}
