@@ -83,6 +83,8 @@ pub(crate) struct Collection {
     pub(super) closing: Option<Time>,
     /// Records that were due have taken it past its deadline, so no roll call has followed them.
     pub(super) has_overrun: bool,
+    /// No host that answered has any of it, and it stays open for those that are silent.
+    pub(super) is_stranded: bool,
     /// When its pins must next be made or renewed, if it is still waiting then.
     pub(super) hold_at: Time,
     /// No verdict can change what is done before this visit ends or this time comes.
@@ -128,6 +130,7 @@ impl Collection {
             round_before: None,
             closing: None,
             has_overrun: false,
+            is_stranded: false,
             hold_at: fired_at,
             awaited: None,
             sealed: Sealed::default(),

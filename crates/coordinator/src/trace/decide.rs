@@ -75,7 +75,10 @@ impl Collection {
 
     fn collect(&mut self, shared: &mut Shared) -> Next {
         let (common, now) = (shared.common(), shared.now);
-        // A trace that was delayed or taken over still gets the time for its walk.
+        // A trace that was delayed or taken over still gets the time for its walk, and so does one that turns up late.
+        if self.is_stranded && self.walk.iter().any(|stream| stream.lead.unread().is_some() || stream.received > 0) {
+            (self.is_stranded, self.started_at, self.closing) = (false, now, None);
+        }
         let last_call = (self.fired_at + LAST_CALL).max(self.started_at + WALK_LIMIT);
         let has_roster = common.fleet.roster_version != 0;
         if now >= last_call && self.closing.is_none() && has_roster {

@@ -26,7 +26,7 @@ pub(crate) struct Sealed {
 
 /// Whether the gap can close with no new record.
 pub(super) fn may_close(gap: &Gap) -> bool {
-    matches!(gap.reason, GapReason::Unreachable | GapReason::Running) || gap.cause == Some(Doubt::Unreachable)
+    gap.awaits_host() || gap.reason == GapReason::Running
 }
 
 /// Whether a verdict on the same spans is worth a revision: a gap that was open is settled, or a loss has come to light.
@@ -112,8 +112,8 @@ impl Collection {
             return None;
         }
         // A silent host may have it all, so the trigger stays pending for as long as that host would keep it.
-        let may_turn_up = gaps.iter().any(may_close) && shared.now < self.fired_at + HORIZON;
-        Some(if may_turn_up { Next::Wait(shared.now + SILENCE) } else { Next::Refuse(RefusalReason::NotFound) })
+        self.is_stranded = gaps.iter().any(may_close) && shared.now < self.fired_at + HORIZON;
+        Some(if self.is_stranded { Next::Wait(shared.now + SILENCE) } else { Next::Refuse(RefusalReason::NotFound) })
     }
 
     fn limits_reached(&self) -> impl Iterator<Item = Gap> + use<> {

@@ -207,3 +207,22 @@ fn a_cut_of_the_coordinator_is_not_blamed_on_the_hosts_that_are_last_to_be_heard
         assert_eq!(rig.collect(0, cut_ms + 2000), ["2 spans"], "after a cut of {cut_ms} ms");
     }
 }
+
+#[test]
+fn a_trace_that_only_silent_hosts_had_gets_its_walk_when_they_are_back() {
+    for away_ms in (3000..30_000).step_by(1700) {
+        let mut rig = Rig::new(8);
+        rig.pair(Via::Direct);
+        (0..2).for_each(|host| rig.kill(host));
+        rig.fire(5, Class::Manual);
+        rig.run(away_ms);
+        for host in 0..2 {
+            rig.hosts[host].delay_ms = 50;
+            rig.start(host);
+        }
+        rig.run(200);
+        rig.offer(0, OfferReason::Late);
+        rig.run(3000);
+        assert_eq!(rig.verdicts(), ["2 spans"], "after {away_ms} ms");
+    }
+}
