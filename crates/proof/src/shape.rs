@@ -147,3 +147,37 @@ impl<'a> Shape<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::facts::{FRESH, VisitId};
+
+    const CONSUMER: HostId = HostId(2);
+
+    /// Span 7 sends messages 1 and 2, and request 3. Each receipt is a span, and the call that its trail names.
+    fn matched(receipts: &[(u64, Option<u32>)]) -> Vec<u32> {
+        let visit = VisitId { host: HostId(1), id: 1 };
+        let sent = |number| Some(Sent { span: 7, is_message: number < 3, target: None });
+        let calls = (1..=3).map(|number| Call { visit, number, layer: FRESH, sent: sent(number), reply: None });
+        let receipt = |(id, &(span, number)): (u64, &(u64, Option<u32>))| {
+            let call = number.map(|number| CallId { span, number });
+            let begin = Some(Begin { parent_span: span, call, caller: None, is_receipt: true });
+            Visit { begin, end: Some(0), ..Visit::new(VisitId { host: CONSUMER, id }) }
+        };
+        let visits = (1..).zip(receipts).map(receipt).collect();
+        let facts = Facts { visits, calls: calls.collect(), marks: Vec::new() };
+        let shape = Shape::of(&facts);
+        assert!(!facts.has_host(CONSUMER) && !shape.has_root && shape.orphans.is_empty());
+        assert!(shape.outside_parents.is_empty() && shape.edges.iter().all(|edge| !edge.is_closed));
+        shape.edges.iter().filter(|edge| edge.is_matched).map(|edge| edge.call.number).collect()
+    }
+
+    #[test]
+    fn a_receipt_answers_for_one_message_and_for_nothing_else() {
+        assert_eq!(matched(&[(7, Some(2)), (7, Some(2))]), [2], "a second delivery");
+        assert_eq!(matched(&[(7, None), (7, Some(1))]), [1, 2]);
+        assert_eq!(matched(&[(7, None); 3]), [1, 2]);
+        assert_eq!(matched(&[(7, Some(3)), (8, None)]), [0; 0]);
+    }
+}
