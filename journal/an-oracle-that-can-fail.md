@@ -60,6 +60,7 @@ be sound, and most faults were in what feeds it or explains it.
 
 | kind | cause |
 | --- | --- |
+| false `complete` | A coordinator woke from a pause with an old roll call, built on another's later revision, and cleared a silent host by that old answer. It took 18,000 fresh seeds, and the model check had passed. |
 | host not listed | A host claimed a trace at a roll call, then evicted and forgot it before the ask. Its empty piece passed for "all sent". |
 | host not listed | A paused host took a queued release as proof that its eviction was stored. |
 | wrong reason | A lead kept one crumb, so a forged one hid the true one. Crumbs that came before the roster were dropped. A known eviction became a mere doubt in the next revision. |

@@ -44,8 +44,12 @@ impl Search {
         self
     }
 
-    /// Takes the answers of the hosts that were silent before.
+    /// Takes the answers of the hosts that were silent before. A roll call from before `until` vouches for too little: a
+    /// coordinator that was paused may hold one, and build on another's later revision.
     pub(crate) fn clear_silent(&mut self, roll: &RollCall) {
+        if roll.asked_at() < self.until {
+            return;
+        }
         self.doubts.retain_mut(|(host, doubt)| {
             let Some(answer) = roll.answer(*host).filter(|_| *doubt == Doubt::Unreachable) else { return true };
             let no_counts = answer.has_stock_sdk.then_some(Doubt::NoCounts);
@@ -74,5 +78,17 @@ impl Search {
             false => self.doubts.extend(stock.into_iter().map(|host| (host, Doubt::NoCounts))),
         }
         self.until = roll.asked_at();
+    }
+}
+
+#[test]
+fn only_an_answer_that_covers_the_whole_search_clears_a_silent_host() {
+    for (asked_at, is_cleared) in [(4, false), (5, true)] {
+        let doubts = vec![(HostId(1), Doubt::Unreachable)];
+        let mut search = Search { until: 5, doubts, ..Search::new(Since::at(0)) };
+        let mut roll = RollCall::new(asked_at, [HostId(1)]);
+        roll.hear(HostId(1), crate::Answer::default());
+        search.clear_silent(&roll);
+        assert_eq!(search.doubts.is_empty(), is_cleared);
     }
 }
