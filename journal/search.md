@@ -34,7 +34,7 @@ A columnar file such as Parquet was not measured. It would have each replica dec
 and its filters cover a row group, so that a hit means scanning the group. Only the 56-byte rows of times and classes would suit it.
 
 The price of our choice is that a search for a rare value is linear in the traces of its time range, and that only exact
-values match.
+values match. [A second level](skipping-segments.md) later removed the first of these.
 
 ## False candidates
 

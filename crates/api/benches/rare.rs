@@ -233,4 +233,6 @@ async fn drive(options: Options) {
     if options.crowd > 0 {
         client.crowd(options.crowd).await;
     }
+    // The next run needs the node's ports.
+    Arc::into_inner(cluster).unwrap().children[0].kill().await.unwrap();
 }

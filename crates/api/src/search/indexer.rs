@@ -31,6 +31,8 @@ const RUNS_PER_MERGE: usize = 8;
 /// A merge's result is at least this many times its largest input, so that a posting is rewritten only a few times. The
 /// shard is at least this many times the result, which bounds the expired postings that a run keeps on the disk.
 const GROWTH: usize = 4;
+/// The most segments in a run, which is then about 9 GB. A node indexes no new segment while it merges.
+const MAX_RUN_SEGMENTS: usize = 4096;
 
 pub(crate) struct Indexer {
     api: Api,
@@ -164,9 +166,10 @@ fn retire_useless(runs: &mut Vec<Arc<Run>>, unindexed: &mut HashSet<Commits>) {
 
 /// The places of the neighbouring runs to merge next, given the segments in each run and in the shard.
 fn next_merge(sizes: &[usize], segments: usize) -> Option<Range<usize>> {
+    let largest = MAX_RUN_SEGMENTS.min(segments / GROWTH);
     let worthwhile = sizes.windows(RUNS_PER_MERGE).enumerate().filter_map(|(first, sizes)| {
         let merged: usize = sizes.iter().sum();
-        (sizes.iter().all(|size| size * GROWTH <= merged) && merged * GROWTH <= segments).then_some((merged, first))
+        (sizes.iter().all(|size| size * GROWTH <= merged) && merged <= largest).then_some((merged, first))
     });
     worthwhile.min().map(|(_, first)| first..first + RUNS_PER_MERGE)
 }

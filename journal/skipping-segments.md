@@ -1,0 +1,107 @@
+# Skipping segments, and keeping searches out of the way of reads
+
+## The problem
+
+Three days of a normal peak are 400 million to 4 billion traces. [Search](search.md) read a row and a filter block of every
+trace in its range, about 100 bytes each, so a rare value would take minutes. Searches also shared 64 disk threads with reads by
+ID. Twelve shards make twelve scans, so six searches filled those threads, and a read queued behind scans of 1.5 s each.
+
+`cargo bench -p backtrail-api --bench rare` shows both. It has one store node with twelve shards, and one-span traces with ten
+unique values each. Every answer is checked. *Before* is the commit that added the benchmark, whose search is 0.3.0's with a
+longer row. The 0.3.0 program itself was not run, since the benchmark's client speaks the new protocol.
+
+**All figures are single runs on a shared machine of 32 cores, whose load average was between 60 and 520.** Bytes are the most
+reliable, then CPU time, and wall time least. *Cold* drops the node's files from the guest's page cache, but not its inodes, and
+not whatever the virtual disk's host caches.
+
+## Reads come first
+
+5 million traces, and 128 clients that each search again as soon as they are answered, for 12 s:
+
+| | read by ID, p50 and p99 | slowest search | searches that were whole in one request |
+| --- | --- | --- | --- |
+| before | 880 and 2,026 ms (14 reads) | 5.7 s | 273 of 612 |
+| limits alone | 1.9 and 74 ms (685 reads) | 3.3 s | 16 of 1,454 |
+| limits and the term index | 4.1 and 25 ms (706 reads) | 1.4 s | 696 of 1,523 |
+
+With no searches the p99 was 3 to 9 ms. At 20 million it was 1,267 ms before, and 51 and 42 ms after.
+
+The limits are in `search/scheduler.rs`. Searches have their own threads, below the readers' priority. A node admits eight, and
+refuses one that has queued for a second, which is what happened to most of those that were not whole. Scans take turns a segment at a
+time, so a short search does not wait for a long one. The time left travels with each question to a shard.
+
+The price shows in the second row: on a machine with no idle core, low priority and four scans at a time finished far fewer
+linear searches. The limits are only tolerable together with the index.
+
+A page's first candidate is waited for past the deadline, as long as the store's own timeouts allow. Otherwise a trace that takes over 3 s
+to read would end every page in the same place.
+
+## The term index
+
+The first idea was to OR a segment's filters into one. That cannot work: each filter's bits are salted by its trace's ID, which
+[was needed](search.md#false-candidates), and a filter does not give back its terms. So any second level has to read the spans
+again, or have the hashes sent along, at 8 bytes a term on every link and disk. It reads them again, two minutes late, on one
+low-priority task.
+
+Two shapes were compared on paper, and only the second was built:
+
+- **A Bloom filter for each segment**, transposed as the traces' filters are. At the rate that our filters have, 0.03%, 4 billion
+  traces in 850,000 segments give 250 false segments for each search. It is still linear, and filters must have equal sizes.
+- **Sorted postings** of (38 bits of hash, segment), merged eight runs at a time. A posting takes 3 bytes whatever the run's
+  size, because a longer run has closer hashes and needs as many more bits for the segment. A lookup is two reads for each run.
+
+Postings name segments and not traces, so a term that every trace has costs one posting a segment. A run lists its segments
+exactly, and a segment in no run is scanned. Damage, a lost pack, an upgrade and a lagging indexer are thus one case, which costs only time.
+
+| traces | | cold, p50 and slowest | CPU, cold | from the disk, cold | warm, p50 | CPU, warm |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 million | before | 171 and 547 ms | 310 ms | 226 MB | 74 ms | 223 ms |
+| | after | 60 and 146 ms | 74 ms | 7.6 MB | 36 ms | 72 ms |
+| 5 million | before | 840 and 1,150 ms | about 1 s | 694 MB | 35 ms | 660 ms |
+| | after | 65 and 137 ms | 49 ms | 7.7 MB | 27 ms | 35 ms |
+| 20 million | before | 3,719 and 6,592 ms | about 6 s | 2,828 MB | 367 ms | about 3 s |
+| | after | 73 and 123 ms | 58 ms | 8.8 MB | 35 ms | 38 ms |
+
+Ten times the traces cost 1.2 times the time and bytes. A second run at 20 million gave 48 and 142 ms cold. *Warm* is only the searches that
+follow the cold ones, and after the change they still read 5 to 8 MB from the disk, since each wants other pages. The 588 segments of 20 million
+traces were in 84 runs, and the 144 of 5 million in 144: a shard merges nothing until it has 32 segments.
+
+**50 million was not measured**, for lack of its 22 GB of disk. It would have 122 segments a shard, in at most 40 runs each. That is under
+1,000 reads of 0.13 ms more than above, so about 0.2 s even if they were made one at a time.
+
+### What it costs
+
+| | CPU to index a trace, each replica | disk, each replica |
+| --- | --- | --- |
+| one span, ten unique values | 5 to 6 µs | 30 bytes, beside 410 |
+| the pack benchmark's 40 spans | about 115 µs (14.3 s for 26 segments of 4,700) | about 490 bytes, beside 6,500 |
+
+I had guessed 40 to 60 µs for the larger trace. It has not been profiled. At 115 µs a node indexes 8,700 traces a second, so twelve nodes keep
+up with 35,000 a second and three with 8,700. Beyond that the index falls behind, and the newest segments are scanned. Walking a
+template's constant terms once, and not for each span, is the obvious next step.
+
+## Four billion traces, worked out and not measured
+
+For traces of the larger kind, in twelve shards of 71,000 segments:
+
+| | | from |
+| --- | --- | --- |
+| Runs | at most 59 a shard; a posting is merged 4.8 times | the merge rule, simulated over two retention periods |
+| Lookups for one term | 1,400 reads, or 0.2 s one at a time | two for each run, at the 0.13 ms that opening a cold segment took here |
+| Segments scanned in vain | 2.4, of 0.5 MB each | 650 billion postings over 2^38 |
+| The last two minutes | 1.9 million traces at 15,000 a second, 0.1 to 0.2 s | the linear search of 2 million above |
+| **A rare value** | **about 0.5 s** | the sum |
+| Memory | 30 MB a replica, and about 1 MB for each search of it | 400 bytes for a segment's table and path |
+| Open files | none while idle; 4 for scans and 9 for a merge | files are opened for each use |
+| Restart | 9 s until a replica can be searched, and more with cold inodes | each segment's table is read; replicas load side by side |
+| Disk | 160 GB a replica, and 9 GB a node during a merge | 490 bytes a trace |
+
+After a storm the unindexed part is larger: 30 s of it is 2.3 million traces more.
+
+## What is still linear
+
+- Conditions that are each in most segments, and seldom in one trace.
+- Counting kinds, unless a term is rare. Its class, verdict, kind and duration skip nothing, because a later revision with another
+  outline must be seen to replace the earlier one.
+- A search reads segments in order of their latest trace, so one host whose clock is days ahead puts every segment first. For a
+  common term the scan then ends at its deadline without getting any further back.
