@@ -1,6 +1,6 @@
 //! The seeds that run with every test, and the proof that they would catch a bug.
 
-use backtrail_sim::{Bug, Check, Load, Outcome, Routes, Scenario, run};
+use backtrail_sim::{Bug, Check, Load, Outcome, Routes, Scenario, Violation, run};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 500;
@@ -23,17 +23,22 @@ fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
     run(&Scenario::of_seed(seed), bug, None)
 }
 
+/// Fails with all of `failures`. A panic on one of rayon's threads would be printed for whichever test started that thread.
+fn assert_none(failures: impl ParallelIterator<Item = String>) {
+    let failures: Vec<String> = failures.collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The first of a seed's violations, with the command that explains it.
+fn failure(violations: &[Violation], seed: u64, flag: &str) -> Option<String> {
+    Some(format!("{}\nsee: cargo run --release -p backtrail-sim -- explain {seed} {flag}", violations.first()?))
+}
+
 #[test]
 fn every_promise_holds() {
-    let check = |seed| {
-        let outcome = outcome(seed, None);
-        if let Some(violation) = outcome.violations.first() {
-            panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed}");
-        }
-        outcome
-    };
-    let outcomes: Vec<Outcome> =
-        (0..SEEDS).into_par_iter().chain(PAST_FAILURES.par_iter().copied()).map(check).collect();
+    let seeds: Vec<u64> = (0..SEEDS).chain(PAST_FAILURES.iter().copied()).collect();
+    let outcomes: Vec<Outcome> = seeds.par_iter().map(|&seed| outcome(seed, None)).collect();
+    assert_none(outcomes.par_iter().zip(seeds).filter_map(|(outcome, seed)| failure(&outcome.violations, seed, "")));
     for reason in 0..outcomes[0].gaps.len() {
         assert!(outcomes.iter().any(|outcome| outcome.gaps[reason] > 0), "no seed made gap reason {reason}");
     }
@@ -41,11 +46,7 @@ fn every_promise_holds() {
 }
 
 fn holds(seeds: impl ParallelIterator<Item = u64>, scenario: fn(u64) -> Scenario, flag: &str) {
-    seeds.for_each(|seed| {
-        if let Some(violation) = run(&scenario(seed), None, None).violations.first() {
-            panic!("{violation}\nsee: cargo run --release -p backtrail-sim -- explain {seed} {flag}");
-        }
-    });
+    assert_none(seeds.filter_map(|seed| failure(&run(&scenario(seed), None, None).violations, seed, flag)));
 }
 
 #[test]
@@ -61,27 +62,29 @@ fn every_promise_holds_while_links_stall() {
 /// A coordinator on a narrow link can still call its busiest host unreachable, so this does not judge reasons.
 #[test]
 fn a_slow_node_hides_no_visit_and_makes_nothing_late_or_refused() {
-    (0..SLOW_SEEDS).into_par_iter().for_each(|seed| {
+    assert_none((0..SLOW_SEEDS).into_par_iter().filter_map(|seed| {
         let mut violations = run(&Scenario::slow(seed), None, None).violations;
         violations.retain(|found| !matches!(found.check, Check::WrongReason | Check::NeedlessGap));
-        assert_eq!(violations, [], "see: cargo run --release -p backtrail-sim -- explain {seed} --slow");
-    });
+        failure(&violations, seed, "--slow")
+    }));
 }
 
 #[test]
 fn a_seed_always_plays_the_same() {
-    (0..40).into_par_iter().for_each(|seed| assert_eq!(outcome(seed, None), outcome(seed, None), "seed {seed}"));
+    let differing = (0..40).into_par_iter().filter(|&seed| outcome(seed, None) != outcome(seed, None));
+    assert_none(differing.map(|seed| format!("seed {seed} played in two ways")));
 }
 
 #[test]
 fn every_planted_bug_is_caught() {
-    Bug::all().into_par_iter().for_each(|bug| {
+    assert_none(Bug::all().into_par_iter().filter_map(|bug| {
         let fails = |scenario: &Scenario, planted| {
             run(scenario, planted, None).violations.iter().any(|found| found.check == bug.symptom())
         };
         let mut scenarios = (0..SEEDS).flat_map(|seed| [Scenario::of_seed(seed), Scenario::harsh(seed)]);
-        assert!(scenarios.any(|one| fails(&one, Some(bug)) && !fails(&one, None)), "{} went unnoticed", bug.name());
-    });
+        let is_caught = scenarios.any(|one| fails(&one, Some(bug)) && !fails(&one, None));
+        (!is_caught).then(|| format!("{} went unnoticed", bug.name()))
+    }));
 }
 
 #[test]
