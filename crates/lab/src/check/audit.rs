@@ -195,9 +195,9 @@ impl Audit {
             let (fate, mut passing) = self.fate(key, case, first);
             let mut lasting = Vec::new();
             if fate == Fate::Stored {
-                lasting.extend(std::iter::once(first).chain(&latest).flat_map(|revision| case.judge(revision)));
-                lasting.extend(latest.iter().flat_map(|latest| case.judge_growth(first, latest)));
-                passing.extend(case.judge_latest(latest.as_ref().unwrap_or(first)));
+                let (now, once_settled) = case.judge_stored(first, latest.as_ref());
+                lasting.extend(now);
+                passing.extend(once_settled);
                 passing.extend(elsewhere.iter().find_map(|others| self.differs(key, first, &others[place])));
             }
             lasting.extend(reads.iter().filter(|read| read.key == key).find_map(|read| self.misread(read, first)));

@@ -136,6 +136,24 @@ impl<'a> Case<'a> {
         self.explained(revision, findings)
     }
 
+    /// What is wrong with a trace's first revision and its `later` one: for good, and unless a further read mends it.
+    pub fn judge_stored(&self, first: &Revision<'_>, later: Option<&Revision<'_>>) -> (Vec<Finding>, Vec<Finding>) {
+        let mut lasting = self.judge(first);
+        let passing = match later {
+            None => self.judge_latest(first),
+            // A store that cannot answer has given no revision, so it has no spans or verdict to judge.
+            Some(later) if later.head.state == "unavailable" => {
+                let detail = format!("the latest revision of {} ({:?})", self.request.trace, later.head.reason);
+                vec![finding(Promise::Durable, "unavailable", detail)]
+            }
+            Some(later) => {
+                lasting.extend(self.judge(later).into_iter().chain(self.judge_growth(first, later)));
+                self.judge_latest(later)
+            }
+        };
+        (lasting, passing)
+    }
+
     /// What the latest revision must show once the cluster has settled.
     pub fn judge_latest(&self, revision: &Revision<'_>) -> Vec<Finding> {
         let is_owed = |&place: &usize| {
@@ -175,7 +193,7 @@ impl<'a> Case<'a> {
     }
 
     /// A later revision holds all that the first has.
-    pub fn judge_growth(&self, first: &Revision<'_>, latest: &Revision<'_>) -> Vec<Finding> {
+    fn judge_growth(&self, first: &Revision<'_>, latest: &Revision<'_>) -> Vec<Finding> {
         let shrunk = self.places().find(|&place| latest.tally.visits[place].spans < first.tally.visits[place].spans);
         let shrunk =
             shrunk.map(|place| finding(Promise::Durable, "later revision lost spans", self.describe(latest, place)));

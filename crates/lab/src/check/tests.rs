@@ -127,14 +127,23 @@ impl World {
 
     /// The kinds of what is wrong with the revision, and with it as the last one.
     fn judged(&self) -> [Vec<&'static str>; 2] {
+        self.judged_with(None)
+    }
+
+    /// The same where a read of the latest revision gave no trace, but this `state`.
+    fn judged_with(&self, state: Option<&str>) -> [Vec<&'static str>; 2] {
         let mut tally = Tally::new(&self.request, &self.cast);
         self.stored.iter().for_each(|&span| tally.add_protobuf(&self.encode(span)));
         let head = Head { revision: 1, complete: self.gaps.is_empty(), gaps: self.gaps.clone(), ..Head::default() };
         let triggers =
             [TriggerFact { key: Key::default(), host: 0, class: Class::Error, at_us: u64::from(FIRED_MS) * 1000 }];
         let case = Case::new(&self.request, &self.cast, &self.circumstances, &self.facts, &triggers);
-        let revision = Revision { head, tally };
-        [case.judge(&revision), case.judge_latest(&revision)].map(|found| found.iter().map(|f| f.kind).collect())
+        let later = state.map(|state| Revision {
+            head: Head { state: state.into(), ..Head::default() },
+            tally: Tally::new(&self.request, &self.cast),
+        });
+        let (lasting, passing) = case.judge_stored(&Revision { head, tally }, later.as_ref());
+        [lasting, passing].map(|found| found.iter().map(|f| f.kind).collect())
     }
 
     #[track_caller]
@@ -146,6 +155,12 @@ impl World {
 #[test]
 fn a_whole_trace_passes_in_any_order() {
     assert_eq!(World::new().edit(|world| world.stored.reverse()).judged(), [[""; 0]; 2]);
+}
+
+#[test]
+fn a_latest_revision_that_is_unavailable_is_read_again_and_one_that_is_unknown_is_lost() {
+    assert_eq!(World::new().judged_with(Some("unavailable")), [vec![], vec!["unavailable"]]);
+    assert!(World::new().judged_with(Some("unknown"))[0].contains(&"later revision lost spans"));
 }
 
 #[test]
