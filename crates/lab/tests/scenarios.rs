@@ -1,12 +1,13 @@
 //! A short version of every scenario, on real processes. They are untimed, so they judge answers and not speed.
 
 mod common;
+mod verdicts;
 
 use std::process::Stdio;
 use std::sync::Mutex;
 
 use backtrail_lab::scenario;
-use common::{Running, lab, turn};
+use common::{Running, lab};
 
 /// A run mostly waits, so several fit on two cores.
 const AT_ONCE: usize = 6;
@@ -57,7 +58,6 @@ fn run_short(name: &str) -> Result<(), String> {
 
 #[test]
 fn every_scenario_keeps_the_promises() {
-    let _turn = turn();
     let waiting = Mutex::new(scenario::all().map(|scenario| scenario.name));
     let next = || waiting.lock().unwrap().next();
     let failures: Vec<String> = std::thread::scope(|scope| {
@@ -70,7 +70,7 @@ fn every_scenario_keeps_the_promises() {
 
 #[test]
 fn an_interrupted_run_leaves_no_process_and_no_file() {
-    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let dir = tempfile::tempdir().unwrap();
     let mut command = lab("run host-killed --hosts 4 --rps 10 --seconds 600");
     let mut running = Running(command.arg("--dir").arg(dir.path()).stderr(Stdio::null()).spawn().unwrap());
     let manifest: serde_json::Value = loop {

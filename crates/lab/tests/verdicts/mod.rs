@@ -1,12 +1,13 @@
 //! Verdicts that need a manual trigger or a reused trace ID, which no scenario plays.
-
-mod common;
+//!
+//! They share a program with the scenarios so as to run beside them: one of them only waits, for a minute.
 
 use backtrail_model::{Class, TraceId};
 use backtrail_sdk::{Inbound, Reason, Recorder};
-use common::{Cluster, Running, product, until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+
+use crate::common::{Cluster, Running, product, until};
 
 fn recorder(cluster: &Cluster) -> Recorder {
     let data_dir = cluster.node("host-0")["data_dir"].as_str().unwrap();
