@@ -5,17 +5,28 @@
 
 use crate::time::{Time, millis};
 
-/// The queueing allowed in a round trip to a host. A walk takes about four, and should pin in half of the promised 2 s.
-const ROUND_TRIP_TARGET: Time = millis(250);
+/// The queueing allowed in a round trip to a host. A walk takes about four, and one that is not done in a second is put
+/// to the whole fleet. That must stay rare at the limit, or it would add to the load just when there is none to spare.
+const ROUND_TRIP_TARGET: Time = millis(150);
 /// The queueing allowed in a commit: twice the longest that the store's client gathers a pack.
 const COMMIT_TARGET: Time = millis(500);
 /// About 200 traces, which no machine that is worth running takes long over.
 const LEAST_BYTES: u64 = 4 << 20;
-/// The factors for one period of 100 ms. A change takes about three periods to show, so these move the queue by about
-/// half in that time. Near the target the limit grows slowly, so that it settles.
-const SHRINK: f64 = 0.85;
-const GROW: f64 = 1.25;
-const GROW_NEAR_TARGET: f64 = 1.04;
+/// The factors for the time that a change takes to show, which is the time that a trace takes. Were they for a fixed
+/// time, the limit would swing the more widely the longer the queues are. Near the target it grows slowly, so that it settles.
+/// It shrinks in proportion to the excess delay, between these bounds.
+const SHRINK: (f64, f64) = (0.25, 0.7);
+const GROW: f64 = 2.0;
+const GROW_NEAR_TARGET: f64 = 1.1;
+/// The limit is reviewed this often. A change takes from three to ten periods to show.
+pub(crate) const PERIOD: Time = millis(100);
+/// The round trips in a typical walk: the depth of a request that touches a dozen hosts.
+const WALK_ROUND_TRIPS: Time = 4;
+
+/// The time that a trace takes once it has started.
+pub(crate) fn trace_time(round_trip: Time, commit: Time) -> Time {
+    WALK_ROUND_TRIPS * round_trip + commit
+}
 
 /// What one period showed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,7 +91,7 @@ impl Limit {
     }
 
     pub(crate) fn is_near_target(&self) -> bool {
-        self.pressure > 0.5
+        self.pressure > 2.0 / 3.0
     }
 
     pub(crate) fn end_period(&mut self, load: Load) {
@@ -89,10 +100,14 @@ impl Limit {
         let round_trip = self.round_trip.note(load.round_trip, is_unloaded) as f64 / ROUND_TRIP_TARGET as f64;
         let commit = self.commit.note(load.commit, is_unloaded) as f64 / COMMIT_TARGET as f64;
         self.pressure = round_trip.max(commit);
-        let scaled = |factor: f64| (self.bytes as f64 * factor) as u64;
+        let periods = trace_time(self.round_trip.latest, self.commit.latest).clamp(3 * PERIOD, 10 * PERIOD) as f64
+            / PERIOD as f64;
+        let scaled = |factor: f64| (self.bytes as f64 * factor.powf(1.0 / periods)) as u64;
         self.bytes = if self.pressure > 1.0 {
             // A limit that is far above the work in hand halves, since it has no effect until it is reached.
-            scaled(SHRINK).min(load.in_hand_bytes.max(self.bytes / 2)).max(least)
+            scaled((1.0 / self.pressure).clamp(SHRINK.0, SHRINK.1))
+                .min(load.in_hand_bytes.max(self.bytes / 2))
+                .max(least)
         } else {
             let most = if load.is_blocked && load.commit.is_some() { self.memory / 2 } else { self.resting_bytes() };
             let grown = scaled(if self.is_near_target() { GROW_NEAR_TARGET } else { GROW }).min(most);

@@ -6,5 +6,5 @@
 mod limit;
 mod queue;
 
-pub(crate) use limit::{Limit, Load};
+pub(crate) use limit::{Limit, Load, PERIOD, trace_time};
 pub(crate) use queue::{Admission, Place, Queue};

@@ -1,11 +1,9 @@
 //! How long a trace that came now would take to be stored. The store weighs the coordinators by it.
 
-use crate::admission::Load;
+use crate::admission::{Load, trace_time};
 use crate::stats::Stats;
 use crate::time::{DELIVERY, SILENCE, Time, millis};
 
-/// The round trips in a typical walk: the depth of a request that touches a dozen hosts.
-const WALK_ROUND_TRIPS: Time = 4;
 /// The rate is averaged over about this long: two of the longest waits for a pack, since traces end a pack at a time.
 const AVERAGED_OVER: f64 = millis(500) as f64;
 
@@ -51,7 +49,7 @@ impl Delay {
 
     pub(super) fn expected(&self) -> Time {
         let wait = (self.backlog as f64 / self.rate.max(f64::MIN_POSITIVE)).min(DELIVERY as f64) as Time;
-        WALK_ROUND_TRIPS * self.round_trip.0 + self.commit.0 + wait
+        trace_time(self.round_trip.0, self.commit.0) + wait
     }
 }
 

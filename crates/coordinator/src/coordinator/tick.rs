@@ -5,15 +5,13 @@ use std::time::Duration;
 use backtrail_model::tier::FULL_WEIGHT;
 
 use super::Coordinator;
-use crate::admission::Load;
+use crate::admission::{Load, PERIOD};
 use crate::fleet::quantile;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
-use crate::time::{DELIVERY, Time, millis};
+use crate::time::DELIVERY;
 use crate::trace::Common;
 
-/// The period of the chores that look at every host, and of the limit on work in hand.
-const CHORES_EVERY: Time = millis(100);
 /// Stored traces that are judged again in one period, while nothing else waits: about a tenth of a core's work.
 const REVISITS: usize = 200;
 
@@ -25,7 +23,7 @@ impl Coordinator {
         self.ticked_at = now;
         self.common.fleet.refresh();
         if now >= self.chores_at {
-            self.chores_at = now + CHORES_EVERY;
+            self.chores_at = now + PERIOD;
             self.do_chores();
         }
         let mut woken = Vec::new();

@@ -25,8 +25,9 @@ pub(crate) struct Link {
     pub heard_at: Time,
     /// The messages that it has lately been sent, which is its share of this coordinator's work.
     pub traffic: usize,
-    /// How long the last ping took.
+    /// How long the last ping took, and when it was answered.
     pub round_trip: Time,
+    pub ponged_at: Time,
     /// The number and size of each round that it has been sent and has not answered.
     pub rounds: VecDeque<(u64, usize)>,
 }
@@ -34,7 +35,7 @@ pub(crate) struct Link {
 impl Link {
     pub(super) fn new(id: LinkId, now: Time) -> Self {
         let (outbox, pings, rounds) = Default::default();
-        Self { id, outbox, is_urgent: false, pings, heard_at: now, traffic: 0, round_trip: 0, rounds }
+        Self { id, outbox, is_urgent: false, pings, heard_at: now, traffic: 0, round_trip: 0, ponged_at: now, rounds }
     }
 }
 
@@ -108,6 +109,7 @@ impl Host {
     pub(crate) fn take_pong(&mut self, sent_at_ms: u64, now: Time) {
         let Some(link) = &mut self.link else { return };
         let Some(pinged_at) = link.pings.pop_front() else { return };
+        link.ponged_at = now;
         link.round_trip = now - pinged_at;
         self.clock.note_pong(pinged_at, sent_at_ms, now);
         self.pongs_wanted = self.pongs_wanted.saturating_sub(1);

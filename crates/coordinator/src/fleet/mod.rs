@@ -166,7 +166,9 @@ impl Fleet {
             let round_trip = link.round_trip.max(owed.unwrap_or(0));
             let is_idle = owed.is_none() && now - link.heard_at > SILENCE;
             all.push(if is_idle { 0 } else { round_trip });
-            in_use.extend((!is_idle && !self.is_silent(host, now)).then_some((round_trip, link.traffic)));
+            // A link that has not been pinged lately has only an old round trip to show.
+            let is_in_use = (now - link.ponged_at <= SILENCE || owed.is_some()) && !self.is_silent(host, now);
+            in_use.extend(is_in_use.then_some((round_trip, link.traffic.max(1))));
             is_any_late |= owed > Some(SILENCE / OUTLIER);
         }
         if is_any_late {
@@ -180,7 +182,10 @@ impl Fleet {
         if 2 * self.usual_wait() <= former_wait {
             self.listening_since = self.listening_since.max(now);
         }
-        self.hosts.iter_mut().filter_map(|host| host.link.as_mut()).for_each(|link| link.traffic -= link.traffic / 4);
+        self.hosts
+            .iter_mut()
+            .filter_map(|host| host.link.as_mut())
+            .for_each(|link| link.traffic = link.traffic * 3 / 4);
         upper_quartile(&mut in_use)
     }
 }

@@ -1,6 +1,6 @@
 //! What hosts and the query API say of a trace: offers, pieces and triggers.
 
-use backtrail_model::{Attempt, Cause, Class, HostId, Refusal, RefusalReason, Ticket, TraceId, Trigger};
+use backtrail_model::{Attempt, Cause, Class, Fingerprint, HostId, Refusal, RefusalReason, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, ToAgent};
 use backtrail_wire::store::{Manual, ManualOutcome};
 
@@ -13,6 +13,10 @@ use crate::trace::{Collection, Effect, Phase};
 
 /// Work on stored traces queues as one more kind of slow trace.
 const LATE_WORK: (Class, u32) = (Class::Slow, 0);
+
+/// A waiting trace is pinned by sending its fingerprint to every host, which in a large fleet costs as much as collecting
+/// it. This bounds one such pass over the queue, so that renewing the pins takes about a tenth of a storm's bandwidth.
+const MOST_HOLD_BYTES: usize = 200_000_000;
 
 impl Turn<'_> {
     pub(super) fn handle_share(&mut self, Share { mut items, mut contents }: Share, senders: &Senders) {
@@ -112,6 +116,13 @@ impl Turn<'_> {
         collection.is_recheck = true;
     }
 
+    /// The places that are free for a new trace, and how many there are, by whichever is short: memory or fingerprints.
+    fn room(&self) -> (usize, usize) {
+        let of = |room: usize, used: usize| (room.div_ceil(PARTS).saturating_sub(used), room.div_ceil(PARTS));
+        let held = MOST_HOLD_BYTES / (Fingerprint::BYTES * self.shared.fleet.len().max(1));
+        of(self.shared.settings.max_traces, self.table.len()).min(of(held, self.budget.queue.len()))
+    }
+
     /// The trace's collection, or the answer to an offer that gets none.
     fn find_or_admit(&mut self, trace: TraceId, trigger: Option<Trigger>, waited_ms: u32) -> Result<Ticket, Outcome> {
         let (class, kind) = trigger.map_or(LATE_WORK, |trigger| (trigger.class, trigger.kind));
@@ -141,8 +152,8 @@ impl Turn<'_> {
         if let Some(reason) = LASTING_REASONS.into_iter().find(was_refused) {
             return Err(Outcome::Refused { class, reason });
         }
-        let room = self.shared.settings.max_traces.div_ceil(PARTS);
-        match self.budget.queue.admit(trace, place, room.saturating_sub(self.table.len()), room) {
+        let (free, room) = self.room();
+        match self.budget.queue.admit(trace, place, free, room) {
             Admission::Admit => {}
             Admission::Displace(victim) => self.refuse(victim, RefusalReason::Overload),
             Admission::Refuse if is_new => {
