@@ -75,6 +75,17 @@ impl<'a> Cursor<'a> {
         self.put([value as u8])
     }
 
+    /// What is still free. [`Cursor::advance`] keeps the start of it.
+    #[inline(always)]
+    pub fn room(&mut self) -> &mut [u8] {
+        self.room.get_mut(self.len..).unwrap_or_default()
+    }
+
+    #[inline(always)]
+    pub fn advance(&mut self, len: usize) {
+        self.len += len;
+    }
+
     /// What has been written from `start` on.
     #[inline(always)]
     pub fn written_from(&mut self, start: usize) -> Option<&mut [u8]> {

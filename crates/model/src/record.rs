@@ -147,12 +147,12 @@ pub struct Malformed;
 
 impl<'a> Record<'a> {
     /// Reads the record at the start of `bytes`, and returns it with its length. A span's content is not checked.
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<(Self, usize), Malformed> {
         Self::try_parse(bytes).ok_or(Malformed)
     }
 
-    #[inline]
+    #[inline(always)]
     fn try_parse(bytes: &'a [u8]) -> Option<(Self, usize)> {
         let mut rest = bytes;
         let [a, b, c, kind, d, e, f, flags] = take(&mut rest)?;

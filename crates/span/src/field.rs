@@ -185,18 +185,19 @@ pub fn find_name(mut span: &[u8]) -> Option<&[u8]> {
 
 /// Takes what follows a field's tag, and returns it without any length.
 #[inline(always)]
-pub fn take_content<'a>(tag: u8, bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+fn take_content<'a>(tag: u8, bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     if tag::has_length(tag) { take_sized(bytes) } else { take_number(tag, bytes) }
 }
 
 /// Takes the content of a field that has no length.
 #[inline(always)]
 pub fn take_number<'a>(tag: u8, bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let len = match tag & 7 {
-        0 => 1 + bytes.iter().take(10).position(|&byte| byte < 0x80)?,
-        1 => 8,
-        5 => 4,
-        _ => return None,
+    let len = if tag & 7 == 0 {
+        1 + bytes.iter().take(10).position(|&byte| byte < 0x80)?
+    } else if tag & 3 == 1 {
+        8 - usize::from(tag & 4)
+    } else {
+        return None;
     };
     bytes.split_off(..len)
 }

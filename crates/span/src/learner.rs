@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use backtrail_model::cursor::{Cursor, SLACK};
 use backtrail_model::record::Malformed;
 use foldhash::fast::FixedState;
 
+use crate::FIXED_LEN;
 use crate::field::{Scanned, find_name, hash, same};
 use crate::pattern::Choices;
 use crate::shape::Shape;
@@ -91,23 +93,37 @@ impl Learner {
     /// Appends the values of an OTLP `Span`, and returns the number of their template. For a span that fits no
     /// template it appends nothing.
     pub fn encode(&mut self, span: &[u8], values: &mut Vec<u8>) -> Option<u16> {
+        let before = values.len();
+        values.resize(before + Self::room_for(span), 0);
+        let encoded = self.encode_into(span, &mut values[before..]);
+        values.truncate(before + encoded.map_or(0, |(_, len)| len));
+        encoded.map(|(number, _)| number)
+    }
+
+    /// The room that [`Learner::encode_into`] needs. Only the fixed start of the values can make a span longer.
+    #[inline]
+    pub fn room_for(span: &[u8]) -> usize {
+        span.len() + FIXED_LEN + 2 * SLACK
+    }
+
+    /// As [`Learner::encode`], to the start of `room`, any of which it may overwrite. It also returns the values' length.
+    pub fn encode_into(&mut self, span: &[u8], room: &mut [u8]) -> Option<(u16, usize)> {
         self.spans = self.spans.wrapping_add(1);
         if self.spans.is_multiple_of(SWEEP_SPANS) {
             self.sweep_shapes();
         }
-        let (slot, before) = (hash(0, find_name(span).unwrap_or_default()) as usize % GUESS_SLOTS, values.len());
+        let slot = hash(0, find_name(span).unwrap_or_default()) as usize % GUESS_SLOTS;
         for key in self.guesses[slot] {
-            let number = self.shapes.get_mut(&key).and_then(|shape| self.table.encode_quickly(shape, span, values));
-            if number.is_some() {
-                return number;
+            let encoded = self.shapes.get_mut(&key).and_then(|shape| self.table.encode_quickly(shape, span, room));
+            if encoded.is_some() {
+                return encoded;
             }
-            values.truncate(before);
         }
-        self.encode_slowly(span, slot, values)
+        self.encode_slowly(span, slot, room)
     }
 
     #[inline(never)]
-    fn encode_slowly(&mut self, span: &[u8], guess_slot: usize, values: &mut Vec<u8>) -> Option<u16> {
+    fn encode_slowly(&mut self, span: &[u8], guess_slot: usize, room: &mut [u8]) -> Option<(u16, usize)> {
         let mut scanned = Scanned::default();
         scanned.scan(span)?;
         let named = hash(scanned.layout, scanned.name);
@@ -119,8 +135,8 @@ impl Learner {
         }
         let shape = self.shapes.get_mut(&key).filter(|shape| shape.suits(&scanned.fields))?;
         shape.count_span();
-        let known = self.table.encode(shape.templates.get(&shape.choice(&scanned.fields)).copied(), &scanned, values);
-        known.or_else(|| learn(shape, &scanned, &mut self.table, &mut self.sightings, values))
+        let known = self.table.encode(shape.templates.get(&shape.choice(&scanned.fields)).copied(), &scanned, room);
+        known.or_else(|| learn(shape, &scanned, &mut self.table, &mut self.sightings, room))
     }
 
     /// The key of the shape for a span, which is made if it recurs. Spans whose names do not recur share the shape of
@@ -193,13 +209,13 @@ fn learn(
     span: &Scanned<'_>,
     table: &mut Table,
     sightings: &mut Sightings,
-    values: &mut Vec<u8>,
-) -> Option<u16> {
+    room: &mut [u8],
+) -> Option<(u16, usize)> {
     shape.widen(&span.fields);
     match sightings.note(shape.choice(&span.fields)) {
         1 => shape.note_novelty(&span.fields, |value| sightings.note(value) == 1),
         SIGHTINGS_NEEDED if let Some(number) = table.add(shape, span, false) => {
-            return table.encode(Some(number), span, values);
+            return table.encode(Some(number), span, room);
         }
         _ => {}
     }
@@ -207,15 +223,15 @@ fn learn(
     if shape.general.is_none() && sightings.note(!shape.seed) == SIGHTINGS_NEEDED {
         table.add(shape, span, true);
     }
-    table.encode(shape.general, span, values)
+    table.encode(shape.general, span, room)
 }
 
 impl Table {
     /// The pattern has checked all that the shape's templates have in common, so only the choices are left to compare.
     #[inline(always)]
-    fn encode_quickly(&mut self, shape: &mut Shape, span: &[u8], values: &mut Vec<u8>) -> Option<u16> {
-        let mut choices = Choices::new();
-        shape.pattern.as_ref()?.encode(shape, span, &mut choices, values)?;
+    fn encode_quickly(&mut self, shape: &mut Shape, span: &[u8], room: &mut [u8]) -> Option<(u16, usize)> {
+        let (mut choices, mut values) = (Choices::new(), Cursor::new(room));
+        shape.pattern.as_ref()?.encode(shape, span, &mut choices, &mut values)?;
         let number = *shape.templates.get(&choices.iter().fold(shape.seed, |seed, choice| hash(seed, choice)))?;
         let held = self.held[usize::from(number)].as_mut()?;
         for (&place, choice) in shape.choosers.iter().zip(&choices) {
@@ -223,12 +239,15 @@ impl Table {
         }
         held.used_at = self.now;
         shape.count_span();
-        Some(number)
+        Some((number, values.len()))
     }
 
-    fn encode(&mut self, number: Option<u16>, span: &Scanned<'_>, values: &mut Vec<u8>) -> Option<u16> {
+    fn encode(&mut self, number: Option<u16>, span: &Scanned<'_>, room: &mut [u8]) -> Option<(u16, usize)> {
         let held = self.held[usize::from(number?)].as_mut()?;
-        held.template.encode(span, values).then(|| held.used_at = self.now).and(number)
+        let mut values = Cursor::new(room);
+        held.template.encode(span, &mut values)?;
+        held.used_at = self.now;
+        Some((number?, values.len()))
     }
 
     /// Gives the shape the template that its habits make of this span, if there is room for it.

@@ -4,10 +4,12 @@
 //! same values as [`crate::Template`] does for a scanned span, and any span that it declines can still go that way.
 
 use arrayvec::ArrayVec;
+use backtrail_model::cursor::{Cursor, SLACK};
 use backtrail_model::proto::{Value, write_field, write_varint};
+use wide::{bytemuck, u8x16};
 
 use crate::FIXED_LEN;
-use crate::field::{Field, Role, head_place, same, tag, take_content, take_sized};
+use crate::field::{Field, Role, head_place, same, tag, take_number};
 use crate::shape::{Keep, Shape};
 use crate::template::{write_rest, write_time};
 
@@ -20,10 +22,8 @@ pub type Choices<'a> = ArrayVec<&'a [u8], MOST_CHOOSERS>;
 #[derive(Debug, Default)]
 pub struct Pattern {
     steps: Vec<Step>,
-    /// Each step's run, key and common start, end to end, and then the run after the last step.
+    /// Each step's run, key and common start, end to end, then the run after the last step, and [`SLACK`].
     bytes: Vec<u8>,
-    /// The place of the step that reads the later of the span's two times.
-    times_known: usize,
 }
 
 /// A run of constant bytes that ends with a field's tag, and that field.
@@ -35,6 +35,9 @@ struct Step {
     role: Role,
     tag: u8,
     keep: Keep,
+    /// For an ID or time: its [`head_place`], and whether it is the later of the two times.
+    head_place: u8,
+    completes_times: bool,
 }
 
 impl Pattern {
@@ -62,84 +65,146 @@ impl Pattern {
             let (key_len, common) = (bytes.len() - key_start, if keep == Keep::Common { common } else { &[] });
             bytes.extend_from_slice(common);
             run_start = bytes.len();
-            if role == Role::Head && !tag::has_length(tag) {
-                (times, pattern.times_known) = (times + 1, pattern.steps.len());
-            }
+            let is_time = role == Role::Head && !tag::has_length(tag);
+            times += usize::from(is_time);
             in_event ^= matches!(role, Role::EventStart | Role::EventEnd);
             choosers += usize::from(keep.chooses());
             if role == Role::EventTime && times < 2 || role == Role::Attribute && tag >= 0x80 {
                 return None;
             }
             let (key_len, common_len) = (key_len.try_into().ok()?, common.len() as u16);
-            pattern.steps.push(Step { run_len, key_len, common_len, role, tag, keep });
+            let (head_place, completes_times) = (head_place(tag).unwrap_or(0) as u8, is_time && times == 2);
+            pattern.steps.push(Step { run_len, key_len, common_len, role, tag, keep, head_place, completes_times });
         }
+        pattern.bytes.extend([0; SLACK]);
         (times == 2 && choosers <= MOST_CHOOSERS).then_some(pattern)
     }
 
-    /// Appends the span's values if it matches. Otherwise it may append anything.
+    /// Writes the span's values, if it matches.
     #[inline(always)]
     pub fn encode<'a>(
         &self,
         shape: &Shape,
-        mut span: &'a [u8],
+        span: &'a [u8],
         choices: &mut Choices<'a>,
-        values: &mut Vec<u8>,
+        values: &mut Cursor<'_>,
     ) -> Option<()> {
-        let (start, mut head, mut bytes, mut after_event) = (values.len(), [0; 4], &self.bytes[..], &span[..0]);
-        values.extend_from_slice(&[0; FIXED_LEN]);
-        for (place, step) in self.steps.iter().enumerate() {
-            expect(&mut span, bytes.split_off(..step.run_len as usize)?)?;
-            let content = match step.role {
-                Role::Attribute => {
-                    let mut pair = take_sized(&mut span)?;
-                    expect(&mut pair, bytes.split_off(..step.key_len.into())?)?;
-                    let mut value = take_sized(&mut pair)?;
-                    let content =
-                        (*value.split_off_first()? == step.tag).then(|| take_content(step.tag, &mut value))?;
-                    content.filter(|_| pair.is_empty() && value.is_empty())?
-                }
-                Role::Plain => take_content(step.tag, &mut span)?,
-                Role::Head => {
-                    head[head_place(step.tag)?] = take_word(&mut span)?;
-                    if place == self.times_known {
-                        // Some writers put a field that varies before the times. Its rest belongs after the duration.
-                        let early = values.len() - start - FIXED_LEN;
-                        write_time(head[3], head[2], values);
-                        if early > 0 {
-                            values[start + FIXED_LEN..].rotate_left(early);
-                        }
+        let (mut reader, mut head, mut event_end) = (Reader { span, at: 0, wanted: &self.bytes }, [0; 4], 0);
+        values.put([0; FIXED_LEN])?;
+        for step in &self.steps {
+            reader.expect(step.run_len as usize)?;
+            let len = if step.role == Role::Attribute {
+                reader.attribute(step)?
+            } else if step.role == Role::Head {
+                head[usize::from(step.head_place) % 4] = reader.word()?;
+                if step.completes_times {
+                    // Some writers put a field that varies before the times. Its rest belongs after the duration.
+                    let early = values.len() - FIXED_LEN;
+                    write_time(head[3], head[2], values)?;
+                    if early > 0 {
+                        values.written_from(FIXED_LEN)?.rotate_left(early);
                     }
-                    continue;
                 }
-                Role::EventTime => {
-                    write_time(take_word(&mut span)?, head[2], values);
-                    continue;
-                }
-                Role::EventStart => {
-                    (span, after_event) = (take_sized(&mut span)?, span);
-                    continue;
-                }
-                Role::EventEnd => {
-                    span = span.is_empty().then_some(after_event)?;
-                    continue;
-                }
+                continue;
+            } else if step.role == Role::Plain {
+                reader.content_len(step.tag)?
+            } else {
+                reader.event_part(step.role, head[2], &mut event_end, values)?;
+                continue;
             };
-            let mut rest = content;
-            match step.keep {
-                Keep::Whole | Keep::Constant => {
-                    choices.try_push(content).ok()?;
-                    continue;
-                }
-                Keep::Start | Keep::Family => {
-                    choices.try_push(rest.split_off(..shape.choice_of(choices.len(), content).len())?).ok()?
-                }
-                Keep::Common => expect(&mut rest, bytes.split_off(..step.common_len.into())?)?,
+            let end = reader.at + len;
+            let content = span.get(reader.at..end)?;
+            if step.keep == Keep::Common {
+                reader.expect(step.common_len.into())?;
+            } else if step.keep == Keep::Whole {
+                choices.try_push(content).ok()?;
+                reader.at = end;
+                continue;
+            } else {
+                let choice = shape.choice_of(choices.len(), content);
+                choices.try_push(choice).ok()?;
+                reader.at += choice.len();
             }
-            write_rest(step.role, step.tag, rest, values);
+            write_rest(step.role, step.tag, span.get(reader.at..)?, end.checked_sub(reader.at)?, values)?;
+            reader.at = end;
         }
         let fixed = [head[0], head[1], head[2]].map(u64::to_le_bytes);
-        values[start..][..FIXED_LEN].copy_from_slice(fixed.as_flattened());
-        same(span, bytes).then_some(())
+        values.written_from(0)?.get_mut(..FIXED_LEN)?.copy_from_slice(fixed.as_flattened());
+        same(span.get(reader.at..)?, &reader.wanted[..reader.wanted.len() - SLACK]).then_some(())
+    }
+}
+
+/// A place in a span, and what is left of the pattern's bytes.
+struct Reader<'a> {
+    span: &'a [u8],
+    at: usize,
+    wanted: &'a [u8],
+}
+
+impl Reader<'_> {
+    /// Passes over the pattern's next `len` bytes, if the span has them. Most runs take one comparison of a fixed size.
+    #[inline(always)]
+    fn expect(&mut self, len: usize) -> Option<()> {
+        if len == 0 {
+            return Some(());
+        }
+        let rest = self.span.get(self.at..)?;
+        let is_same = match (rest.first_chunk::<SLACK>(), self.wanted.first_chunk::<SLACK>()) {
+            (Some(&found), Some(&wanted)) if len <= SLACK => {
+                let [found, wanted]: [[u8x16; 2]; 2] = bytemuck::cast([found, wanted]);
+                let equal = found[0].simd_eq(wanted[0]).to_bitmask() | found[1].simd_eq(wanted[1]).to_bitmask() << 16;
+                equal.trailing_ones() as usize >= len
+            }
+            _ => same(rest.get(..len)?, self.wanted.get(..len)?),
+        };
+        (self.at, self.wanted) = (self.at + len, self.wanted.get(len..)?);
+        is_same.then_some(())
+    }
+
+    #[inline(always)]
+    fn byte(&mut self) -> Option<u8> {
+        self.at += 1;
+        self.span.get(self.at - 1).copied()
+    }
+
+    /// A length below 16 KiB.
+    #[inline(always)]
+    fn len(&mut self) -> Option<usize> {
+        match self.byte()? {
+            len @ ..0x80 => Some(len.into()),
+            low => self.byte().filter(|&high| high < 0x80).map(|high| usize::from(low & 0x7f) | usize::from(high) << 7),
+        }
+    }
+
+    #[inline(always)]
+    fn word(&mut self) -> Option<u64> {
+        self.at += 8;
+        Some(u64::from_le_bytes(*self.span.get(self.at - 8..)?.first_chunk()?))
+    }
+
+    /// Moves from after a field's tag to its content.
+    #[inline(always)]
+    fn content_len(&mut self, tag: u8) -> Option<usize> {
+        if tag::has_length(tag) { self.len() } else { Some(take_number(tag, &mut self.span.get(self.at..)?)?.len()) }
+    }
+
+    /// Moves from after an attribute's tag to the content of its value, and returns the length of that.
+    #[inline(always)]
+    fn attribute(&mut self, step: &Step) -> Option<usize> {
+        let pair_end = self.len()? + self.at;
+        self.expect(step.key_len.into())?;
+        let value_end = self.len()? + self.at;
+        let len = (self.byte()? == step.tag).then(|| self.content_len(step.tag))??;
+        (pair_end == value_end && value_end == self.at + len).then_some(len)
+    }
+
+    #[inline(always)]
+    fn event_part(&mut self, role: Role, start: u64, event_end: &mut usize, values: &mut Cursor<'_>) -> Option<()> {
+        match role {
+            Role::EventStart => self.len().map(|len| *event_end = self.at + len),
+            Role::EventTime => write_time(self.word()?, start, values),
+            _ => (self.at == *event_end).then_some(()),
+        }
     }
 }
 
@@ -157,14 +222,4 @@ fn write_constant(field: &Field<'_>, outer_tag: u8, out: &mut Vec<u8>) {
     write_field(&mut pair, (tag::KEY >> 3).into(), Value::Bytes(field.key));
     write_field(&mut pair, (tag::VALUE >> 3).into(), Value::Bytes(&tagged));
     write_field(out, (outer_tag >> 3).into(), Value::Bytes(&pair));
-}
-
-#[inline(always)]
-fn expect(bytes: &mut &[u8], wanted: &[u8]) -> Option<()> {
-    same(bytes.split_off(..wanted.len())?, wanted).then_some(())
-}
-
-#[inline(always)]
-fn take_word(bytes: &mut &[u8]) -> Option<u64> {
-    Some(u64::from_le_bytes(*bytes.split_off(..8)?.first_chunk()?))
 }

@@ -118,7 +118,7 @@ impl Habit {
         if self.keep == Keep::Constant {
             let may_recur = tag::has_length(field.tag)
                 && field.content.len().max(self.common.len()) >= SHORTEST_RECURRING
-                && !text::write_id(field.content, &mut Vec::new());
+                && !text::is_id(field.content);
             self.keep = if may_recur { Keep::Whole } else { Keep::Common };
         }
         if self.keep == Keep::Whole && field.content.len() > LONGEST_KEPT {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use backtrail_model::cursor::Cursor;
 use backtrail_model::proto::{self, Fields, SpanHead, Value, read_varint, varint_len, write_varint};
 use backtrail_model::record::Malformed;
 
@@ -86,36 +87,26 @@ impl Template {
         Some(self.part(&self.slots.get(place)?.constant))
     }
 
-    /// Appends the span's values if it fits, and otherwise nothing.
-    #[inline]
-    pub(crate) fn encode(&self, span: &Scanned<'_>, values: &mut Vec<u8>) -> bool {
-        let (before, [id, parent, start, end]) = (values.len(), span.head);
-        values.extend_from_slice([id, parent, start].map(u64::to_le_bytes).as_flattened());
-        write_time(end, start, values);
-        let mut pairs = self.slots.iter().zip(&span.fields);
-        let fits = self.slots.len() == span.fields.len()
-            && pairs.all(|(slot, field)| self.encode_field(slot, field, start, values));
-        if !fits {
-            values.truncate(before);
+    /// Writes the span's values, if it fits.
+    pub(crate) fn encode(&self, span: &Scanned<'_>, values: &mut Cursor<'_>) -> Option<()> {
+        let [id, parent, start, end] = span.head;
+        (self.slots.len() == span.fields.len()).then_some(())?;
+        [id, parent, start].into_iter().try_for_each(|word| values.put(word.to_le_bytes()))?;
+        write_time(end, start, values)?;
+        for (slot, field) in self.slots.iter().zip(&span.fields) {
+            let constant = self.part(&slot.constant);
+            let (first, rest) = field.content.split_at_checked(constant.len())?;
+            let is_same = (slot.role, slot.tag) == (field.role, field.tag)
+                && same(self.part(&slot.key), field.key)
+                && same(constant, first);
+            is_same.then_some(())?;
+            match slot.role {
+                _ if !slot.has_rest => rest.is_empty().then_some(()),
+                Role::EventTime => write_time(u64::from_le_bytes(*rest.first_chunk()?), start, values),
+                _ => write_rest(slot.role, slot.tag, rest, rest.len(), values),
+            }?;
         }
-        fits
-    }
-
-    #[inline(always)]
-    fn encode_field(&self, slot: &Slot, field: &Field<'_>, start: u64, values: &mut Vec<u8>) -> bool {
-        if (slot.role, slot.tag) != (field.role, field.tag) || !same(self.part(&slot.key), field.key) {
-            return false;
-        }
-        let constant = self.part(&slot.constant);
-        if !slot.has_rest {
-            return same(constant, field.content);
-        }
-        let Some((first, rest)) = field.content.split_at_checked(constant.len()) else { return false };
-        match rest.first_chunk() {
-            Some(&time) if slot.role == Role::EventTime => write_time(u64::from_le_bytes(time), start, values),
-            _ => write_rest(slot.role, slot.tag, rest, values),
-        }
-        same(constant, first)
+        Some(())
     }
 
     /// Passes on each field in order.
@@ -266,20 +257,20 @@ fn sized_len(len: usize) -> usize {
     varint_len(len as u64) + len
 }
 
-/// Appends the part of a field's content that is not in its template.
+/// Writes the part of a field's content that is not in its template, which is the first `len` bytes of `ample`.
 #[inline(always)]
-pub(crate) fn write_rest(role: Role, tag: u8, rest: &[u8], values: &mut Vec<u8>) {
-    match (role, tag::has_length(tag)) {
-        (Role::Attribute, true) => text::write_packed(rest, values),
-        (_, true) => text::write_raw(rest, values),
-        (_, false) => rest.iter().for_each(|&byte| values.push(byte)),
+pub(crate) fn write_rest(role: Role, tag: u8, ample: &[u8], len: usize, values: &mut Cursor<'_>) -> Option<()> {
+    if tag::has_length(tag) {
+        text::write(ample, len, role == Role::Attribute, values)
+    } else {
+        values.put_start(ample, len)
     }
 }
 
 #[inline(always)]
-pub(crate) fn write_time(time: u64, start: u64, values: &mut Vec<u8>) {
+pub(crate) fn write_time(time: u64, start: u64, values: &mut Cursor<'_>) -> Option<()> {
     let difference = time.wrapping_sub(start);
-    write_varint(values, difference << 1 ^ (difference as i64 >> 63) as u64);
+    values.put_varint(usize::try_from(difference << 1 ^ (difference as i64 >> 63) as u64).ok()?)
 }
 
 #[inline(always)]

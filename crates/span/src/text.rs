@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use backtrail_model::proto::{read_varint, write_varint};
+use backtrail_model::cursor::{Cursor, SLACK};
+use backtrail_model::proto::read_varint;
 use wide::{bytemuck, i16x8, u8x16, u16x8};
 
 /// Digits are converted this many at a time, and shorter text stays as it is.
@@ -65,58 +66,54 @@ impl<'a> Text<'a> {
     }
 }
 
+/// Writes the first `len` bytes of `ample`, packed if they are an ID and `may_pack`.
 #[inline(always)]
-pub fn write_raw(text: &[u8], out: &mut Vec<u8>) {
-    write_varint(out, 2 * text.len() as u64);
-    out.extend_from_slice(text);
-}
-
-#[inline(always)]
-pub fn write_packed(text: &[u8], out: &mut Vec<u8>) {
-    if !write_id(text, out) {
-        write_raw(text, out);
+pub fn write(ample: &[u8], len: usize, may_pack: bool, out: &mut Cursor<'_>) -> Option<()> {
+    if may_pack
+        && len >= BLOCK
+        && let Some(written) = write_id(ample.get(..len)?, out.room())
+    {
+        out.advance(written);
+        return Some(());
     }
+    out.put_varint(2 * len)?;
+    out.put_start(ample, len)
 }
 
-/// Writes the text if it is a UUID, or at least 16 hex digits, in lower case.
+/// Whether the text is a UUID, or at least 16 hex digits, in lower case.
+pub fn is_id(text: &[u8]) -> bool {
+    write_id(text, &mut vec![0; text.len() + SLACK]).is_some()
+}
+
+/// Returns the bytes that it took. The digits after the last whole block are the end of a block that overlaps it.
 #[inline(always)]
-pub fn write_id(text: &[u8], out: &mut Vec<u8>) -> bool {
-    let start = out.len();
-    let written = match text.try_into() {
-        Ok(uuid) if text[8] == b'-' => write_uuid(uuid, out),
-        _ => write_hex(text, out),
-    };
-    if written.is_none() {
-        out.truncate(start);
+fn write_id(text: &[u8], room: &mut [u8]) -> Option<usize> {
+    if let Ok(uuid) = text.try_into()
+        && text[8] == b'-'
+    {
+        return write_uuid(uuid, room);
     }
-    written.is_some()
-}
-
-/// The digits after the last whole block are the end of a block that overlaps it.
-#[inline(always)]
-fn write_hex(text: &[u8], out: &mut Vec<u8>) -> Option<()> {
-    let (last, (blocks, tail)) = (pack(text.last_chunk()?)?, text.as_chunks());
-    write_varint(out, 2 * text.len() as u64 + 1);
+    let (mut out, (blocks, tail)) = (Cursor::new(room), text.as_chunks());
+    out.put_varint(2 * text.len() + 1)?;
     for block in blocks {
-        out.extend_from_slice(&pack(block)?);
+        out.put(pack(block)?)?;
     }
     if !tail.is_empty() {
-        let spare = 8 - tail.len().div_ceil(2);
-        out.extend_from_slice(&(u64::from_le_bytes(last) >> (8 * spare)).to_le_bytes());
-        out.truncate(out.len() - spare);
+        let (last, len) = (u64::from_le_bytes(pack(text.last_chunk()?)?), tail.len().div_ceil(2));
+        out.put_cut((last >> (64 - 8 * len)).to_le_bytes(), len)?;
     }
-    Some(())
+    (!text.is_empty()).then_some(out.len())
 }
 
-fn write_uuid(uuid: &[u8; UUID_LEN], out: &mut Vec<u8>) -> Option<()> {
-    let mut digits = [[0; BLOCK]; 2];
+fn write_uuid(uuid: &[u8; UUID_LEN], room: &mut [u8]) -> Option<usize> {
+    let (mut out, mut digits) = (Cursor::new(room), [[0; BLOCK]; 2]);
     for (group, dashes) in UUID_GROUPS.into_iter().zip(0..) {
         uuid.get(group.end).is_none_or(|&byte| byte == b'-').then_some(())?;
         digits.as_flattened_mut()[group.start - dashes..group.end - dashes].copy_from_slice(&uuid[group]);
     }
-    out.push(UUID_HEADER as u8);
-    out.extend_from_slice([pack(&digits[0])?, pack(&digits[1])?].as_flattened());
-    Some(())
+    out.put([UUID_HEADER as u8])?;
+    digits.iter().try_for_each(|block| out.put(pack(block)?))?;
+    Some(out.len())
 }
 
 #[inline(always)]

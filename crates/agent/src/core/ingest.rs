@@ -1,11 +1,11 @@
 //! The way of a record into the pool.
 
-use backtrail_model::record::{Body, Header, Record, flag, records};
+use backtrail_model::record::{Body, Header, Record, flag, kind};
 use backtrail_model::{Cause, RefusalReason, TraceId};
 use backtrail_otlp::LeftOut;
 use backtrail_ring::Fired;
 
-use super::templates::append_templated;
+use super::templates::templated;
 use super::{Agent, Batch, Feed, Now, related};
 use crate::pool::log::Surroundings;
 
@@ -73,17 +73,20 @@ impl Agent {
     ) -> (LeftOut, bool) {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
         let (mut run, mut malformed, mut flagged) = (Run::default(), false, Vec::new());
-        let (mut left_out, mut templated) = (LeftOut::default(), Vec::with_capacity(1 << 10));
-        let mut receipts = Vec::new();
+        let (mut left_out, mut buffer, mut receipts) = (LeftOut::default(), Vec::new(), Vec::new());
         self.templates.set_time(now_ms);
         self.warm_watches(bytes);
-        for parsed in records(bytes) {
+        let mut rest = bytes;
+        while !rest.is_empty() {
             // A template's number means something only in the pool.
-            let parsed = parsed.ok().filter(|(record, _)| !matches!(record.body, Body::Templated { .. }));
-            let Some((record @ Record { header, body }, mut bytes)) = parsed else {
+            let (Ok((record @ Record { header, body }, len)), false) =
+                (Record::parse(rest), rest.get(3) == Some(&kind::TEMPLATED))
+            else {
                 malformed = true;
                 break;
             };
+            let mut bytes;
+            (bytes, rest) = rest.split_at(len);
             let source = match body {
                 Body::Begin { .. } | Body::Span(_) => numbers.get(header.source as usize).copied().flatten(),
                 _ => Some(0),
@@ -103,10 +106,7 @@ impl Agent {
                         let fired = self.judge.span(&Header { source, ..header }, span, &held.source, now_ms);
                         flagged.extend(fired.map(|fired| (header.trace, fired)));
                     }
-                    templated.clear();
-                    if append_templated(&mut self.templates, header, span, &mut templated).is_some() {
-                        bytes = &templated;
-                    }
+                    bytes = templated(&mut self.templates, header, span, &mut buffer).unwrap_or(bytes);
                 }
                 (Body::End { .. }, _) => self.visits.end(&header, now_ms),
                 _ => {}

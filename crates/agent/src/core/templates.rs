@@ -11,20 +11,23 @@ use backtrail_span::Learner;
 
 use super::Agent;
 
-/// Appends the span's record as values, if a template fits it, and returns the template's number.
+/// The span's record as values, if a template fits it. `buffer` only lends its room.
 #[inline]
-pub fn append_templated(templates: &mut Learner, header: Header, span: &[u8], out: &mut Vec<u8>) -> Option<u16> {
-    let start = out.len();
-    out.extend_from_slice(&[0; HEADER_LEN + 2]);
-    let number = templates.encode(span, out);
-    let len = out.len() - start;
-    let Some(number) = number.filter(|_| len <= HEADER_LEN + span.len()) else {
-        out.truncate(start);
-        return None;
-    };
-    out[start..][..HEADER_LEN].copy_from_slice(&header.to_bytes(kind::TEMPLATED, len));
-    out[start + HEADER_LEN..][..2].copy_from_slice(&number.to_le_bytes());
-    Some(number)
+pub fn templated<'a>(
+    templates: &mut Learner,
+    header: Header,
+    span: &[u8],
+    buffer: &'a mut Vec<u8>,
+) -> Option<&'a [u8]> {
+    const VALUES_AT: usize = HEADER_LEN + 2;
+    if buffer.len() < VALUES_AT + Learner::room_for(span) {
+        buffer.resize(VALUES_AT + Learner::room_for(span), 0);
+    }
+    let (number, len) =
+        templates.encode_into(span, &mut buffer[VALUES_AT..]).filter(|(_, len)| 2 + len <= span.len())?;
+    buffer[..HEADER_LEN].copy_from_slice(&header.to_bytes(kind::TEMPLATED, VALUES_AT + len));
+    buffer[HEADER_LEN..VALUES_AT].copy_from_slice(&number.to_le_bytes());
+    Some(&buffer[..VALUES_AT + len])
 }
 
 /// The OTLP of a span's record. `None` for any other record, and for values that a damaged pool has spoilt.

@@ -142,8 +142,7 @@ impl Log {
                 head.safe_len = carried.len() as u32;
             }
         }
-        let mut packed = Vec::new();
-        segments::pack(&mut self.folder, &carried, &mut packed);
+        let packed = segments::pack(&mut self.folder, &carried, &mut Vec::new()).to_vec();
         (head.stored_len, head.raw_len, head.valid_len) =
             (packed.len() as u32, carried.len() as u32, carried.len() as u32);
         self.carried = carried;

@@ -19,14 +19,20 @@
 //!
 //! A *place* is an offset in the block's shared bytes, which hold each trace and visit, and each name, once.
 
-use backtrail_model::proto::{read_varint, write_varint};
+use std::hash::BuildHasher;
+
+use backtrail_model::cursor::Cursor;
+use backtrail_model::proto::read_varint;
 use backtrail_model::record::{HEADER_LEN, kind, take, take_short};
 use backtrail_span::FIXED_LEN;
+use foldhash::fast::FixedState;
 
 /// A tail of this length is a long body.
 const LONG_LEN: usize = 192;
 /// A header's trace and visit.
 const IDENTITY_LEN: usize = 24;
+/// A Begin or Call of at most this length has a name whose length fits in a byte.
+const LONGEST_NAMING: usize = 255;
 const SLOTS: usize = 512;
 /// A trail begins with its version and the hex digits of the span that made the call, which is usually the parent.
 const TRAIL_PARENT: std::ops::Range<usize> = 1..17;
@@ -62,13 +68,11 @@ impl Recent {
     }
 
     #[inline(always)]
-    fn write_time(&mut self, time: [u8; 8], out: &mut Vec<u8>) {
+    fn write_time(&mut self, time: [u8; 8], out: &mut Cursor<'_>) -> Option<()> {
         let last = std::mem::replace(&mut self.time, u64::from_le_bytes(time));
         let offset = i32::try_from(self.time.wrapping_sub(last) as i64).unwrap_or(i32::MIN);
-        out.extend_from_slice(&offset.to_le_bytes());
-        if offset == i32::MIN {
-            out.extend_from_slice(&time);
-        }
+        out.put(offset.to_le_bytes())?;
+        if offset == i32::MIN { out.put(time) } else { Some(()) }
     }
 
     #[inline(always)]
@@ -97,129 +101,143 @@ impl Default for Folder {
 }
 
 impl Folder {
-    /// Appends a segment of whole, well-formed records. `None` if the block's shared bytes have outgrown their places.
-    pub fn fold(&mut self, mut records: &[u8], out: &mut Vec<u8>) -> Option<()> {
-        let (start, mut recent) = (out.len(), Recent::default());
-        out.extend_from_slice(&[0; 4]);
-        self.long_bodies.clear();
+    /// Writes a segment of whole, well-formed records to the start of `room`, and returns its length. `None` if the
+    /// room runs out, or the block's shared bytes outgrow their places.
+    pub fn fold(&mut self, mut records: &[u8], room: &mut [u8]) -> Option<usize> {
+        let (out, mut recent) = (&mut Cursor::new(room), Recent::default());
+        out.put([0; 4])?;
         while let Some(&[a, b, c, kind, d, e, f, flags, ref identity @ ..]) = records.first_chunk::<HEADER_LEN>() {
-            let body = records.split_off(..u32::from_le_bytes([a, b, c, 0]) as usize)?.get(HEADER_LEN..)?;
-            let (op_at, mut op) = (out.len(), kind);
-            out.push(0);
+            let len = u32::from_le_bytes([a, b, c, 0]) as usize;
+            let (body, op_at, mut op) =
+                (Body { ample: records.get(HEADER_LEN..)?, len: len - HEADER_LEN }, out.len(), kind);
+            out.put([0])?;
             if *identity != recent.identity {
                 (op, recent.identity) = (op | op::IDENTITY, *identity);
-                let hash = u64::from_le_bytes(*identity[8..].first_chunk()?) ^ u64::from_be_bytes(recent.visit_id());
-                self.share(hash, None, identity, out)?;
+                let hash =
+                    u64::from_le_bytes(*identity[8..].first_chunk()?) ^ u64::from_le_bytes(*identity.last_chunk()?);
+                out.put(self.share(hash, |held| held.first_chunk() == Some(identity), &[identity])?)?;
             }
-            let [last_source @ .., last_flags] =
-                std::mem::replace(recent.marks.get_mut(usize::from(kind))?, [d, e, f, flags]);
-            if last_source != [d, e, f] {
+            let changed = u32::from_le_bytes([d, e, f, flags])
+                ^ u32::from_le_bytes(std::mem::replace(recent.marks.get_mut(usize::from(kind))?, [d, e, f, flags]));
+            if changed << 8 != 0 {
                 op |= op::SOURCE;
-                out.extend_from_slice(&[d, e, f]);
+                out.put([d, e, f])?;
             }
-            if last_flags != flags {
-                op |= op::FLAGS;
-                out.push(flags);
-            }
-            out[op_at] = op
-                | self.fold_body(kind, body, &mut recent, out).unwrap_or_else(|| {
-                    self.write_tail(body, out);
-                    op::OTHER
-                });
+            let has_flags = changed >> 24 != 0;
+            out.put_cut([flags], has_flags.into())?;
+            let bits = self.fold_body(kind, body, &mut recent, out)?;
+            out.amend(op_at, op | (u8::from(has_flags) * op::FLAGS) | bits);
+            records = records.get(len..)?;
         }
-        let len = out.len() - start - 4;
-        out[start..][..4].copy_from_slice(&(len as u32).to_le_bytes());
+        let len = out.len() as u32 - 4;
+        out.written_from(0)?[..4].copy_from_slice(&len.to_le_bytes());
         if !self.long_bodies.is_empty() {
-            let at = out.len();
-            out.resize(at + lz4_flex::block::get_maximum_output_size(self.long_bodies.len()), 0);
-            let len = lz4_flex::block::compress_into(&self.long_bodies, &mut out[at..]).ok()?;
-            out.truncate(at + len);
+            let len = lz4_flex::block::compress_into(&self.long_bodies, out.room()).ok()?;
+            out.advance(len);
             self.long_bodies.clear();
-            self.long_bodies.shrink_to(64 << 10);
         }
+        Some(out.len())
+    }
+
+    /// Forgets the last block.
+    pub fn begin_block(&mut self) {
+        self.shared.clear();
+        self.long_bodies.clear();
+        self.long_bodies.shrink_to(64 << 10);
+    }
+
+    /// Returns the bits for the op.
+    #[inline(always)]
+    fn fold_body(&mut self, kind: u8, mut body: Body<'_>, recent: &mut Recent, out: &mut Cursor<'_>) -> Option<u8> {
+        let visit = recent.visit_id();
+        if kind == kind::TEMPLATED && body.len >= 2 + FIXED_LEN {
+            out.put_varint(u16::from_le_bytes(body.take()?).into())?;
+            let (id, parent) = (body.take()?, body.take()?);
+            let (is_own, is_child) = (id == visit, (id != visit) & (parent == visit));
+            out.put_cut(id, 8 * usize::from(!is_own))?;
+            out.put_cut(parent, 8 * usize::from(!is_child))?;
+            recent.write_time(body.take()?, out)?;
+            self.write_tail(body, out)?;
+            Some((u8::from(is_own) * op::OWN) | (u8::from(is_child) * op::CHILD))
+        } else if kind == kind::BEGIN && body.len <= LONGEST_NAMING {
+            recent.write_time(body.take()?, out)?;
+            let (parent, boot_and_len @ [.., trail_len]) = (body.take()?, body.take::<5>()?);
+            out.put(parent)?;
+            out.put(boot_and_len)?;
+            let mut trail = body.take_part(trail_len.into())?;
+            let names_parent = trail.len >= TRAIL_PARENT.end && trail.ample[TRAIL_PARENT] == hex(parent);
+            if names_parent {
+                out.put([trail.take::<{ TRAIL_PARENT.end }>()?[0]])?;
+            }
+            out.put_start(trail.ample, trail.len)?;
+            out.put(self.share_name(body)?)?;
+            Some(u8::from(names_parent) * op::OWN)
+        } else if kind == kind::CALL && body.len <= LONGEST_NAMING {
+            let span = body.take()?;
+            let is_own = u64::from_le_bytes(span).to_be_bytes() == visit;
+            out.put_cut(span, 8 * usize::from(!is_own))?;
+            out.put_varint(u32::from_le_bytes(body.take()?) as usize)?;
+            let dialled = body.take_part(1 + usize::from(*body.ample.first()?))?;
+            out.put_start(dialled.ample, dialled.len)?;
+            out.put(self.share_name(body)?)?;
+            Some(u8::from(is_own) * op::OWN)
+        } else if kind == kind::REPLY || kind == kind::END && body.len == 4 {
+            out.put_varint(u32::from_le_bytes(body.take()?) as usize)?;
+            if kind == kind::REPLY {
+                self.write_tail(body, out)?;
+            }
+            Some(0)
+        } else {
+            self.write_tail(body, out).map(|()| op::OTHER)
+        }
+    }
+
+    #[inline(always)]
+    fn write_tail(&mut self, tail: Body<'_>, out: &mut Cursor<'_>) -> Option<()> {
+        out.put_varint(tail.len)?;
+        if tail.len < LONG_LEN {
+            return out.put_start(tail.ample, tail.len);
+        }
+        self.long_bodies.extend_from_slice(tail.ample.get(..tail.len)?);
         Some(())
     }
 
-    /// Returns the bits for the op, or writes nothing for a body that has no form of its own.
     #[inline(always)]
-    fn fold_body(&mut self, kind: u8, mut body: &[u8], recent: &mut Recent, out: &mut Vec<u8>) -> Option<u8> {
-        let (rest, visit) = (&mut body, recent.visit_id());
-        let has_room_for = |name: &[u8]| name.len() <= 255 && self.shared.len() < usize::from(u16::MAX);
-        match kind {
-            kind::TEMPLATED => {
-                let (template, id, parent, start) = (take(rest)?, take(rest)?, take(rest)?, take(rest)?);
-                write_varint(out, u16::from_le_bytes(template).into());
-                let bits = if id == visit { op::OWN } else { u8::from(parent == visit) * op::CHILD };
-                for (id, _) in [(id, op::OWN), (parent, op::CHILD)].iter().filter(|&&(_, bit)| bit != bits) {
-                    out.extend_from_slice(id);
-                }
-                recent.write_time(start, out);
-                self.write_tail(rest, out);
-                Some(bits)
-            }
-            kind::BEGIN => {
-                let (start, parent, boot, trail) = (take(rest)?, take(rest)?, take::<4>(rest)?, take_short(rest)?);
-                has_room_for(rest).then_some(())?;
-                recent.write_time(start, out);
-                out.extend_from_slice(&parent);
-                out.extend_from_slice(&boot);
-                let names_parent = trail.get(TRAIL_PARENT) == Some(&hex(parent));
-                out.push(trail.len() as u8);
-                if names_parent {
-                    out.push(trail[0]);
-                }
-                out.extend_from_slice(&trail[if names_parent { TRAIL_PARENT.end } else { 0 }..]);
-                self.share_name(rest, out);
-                Some(u8::from(names_parent) * op::OWN)
-            }
-            kind::CALL => {
-                let (span, number, dialled) = (take(rest)?, take(rest)?, take_short(rest)?);
-                has_room_for(rest).then_some(())?;
-                let is_own = u64::from_le_bytes(span).to_be_bytes() == visit;
-                if !is_own {
-                    out.extend_from_slice(&span);
-                }
-                write_varint(out, u32::from_le_bytes(number).into());
-                out.push(dialled.len() as u8);
-                out.extend_from_slice(dialled);
-                self.share_name(rest, out);
-                Some(u8::from(is_own) * op::OWN)
-            }
-            kind::REPLY | kind::END if kind == kind::REPLY || rest.len() == 4 => {
-                write_varint(out, u32::from_le_bytes(take(rest)?).into());
-                if kind == kind::REPLY {
-                    self.write_tail(rest, out);
-                }
-                Some(0)
-            }
-            _ => None,
-        }
+    fn share_name(&mut self, name: Body<'_>) -> Option<[u8; 2]> {
+        let name = name.ample.get(..name.len)?;
+        let is_it = |mut held: &[u8]| take_short(&mut held) == Some(name);
+        self.share(FixedState::default().hash_one(name), is_it, &[&[name.len() as u8], name])
     }
 
+    /// The place of some bytes among the shared ones, to which `parts` are added if they are not found.
     #[inline(always)]
-    fn write_tail(&mut self, tail: &[u8], out: &mut Vec<u8>) {
-        write_varint(out, tail.len() as u64);
-        if tail.len() < LONG_LEN { out } else { &mut self.long_bodies }.extend_from_slice(tail);
-    }
-
-    #[inline(always)]
-    fn share_name(&mut self, name: &[u8], out: &mut Vec<u8>) {
-        let hash = xxhash_rust::xxh3::xxh3_64(name);
-        self.share(hash, Some(name.len() as u8), name, out).expect("the caller saw room for it");
-    }
-
-    /// Writes the place of some bytes, which follow their `len` if they have one, and adds them if they are new.
-    #[inline(always)]
-    fn share(&mut self, hash: u64, len: Option<u8>, bytes: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    fn share(&mut self, hash: u64, is_it: impl Fn(&[u8]) -> bool, parts: &[&[u8]]) -> Option<[u8; 2]> {
         let place = &mut self.places[(hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize % SLOTS];
-        let held = self.shared.get(usize::from(*place)..).and_then(|held| held.strip_prefix(len.as_slice()));
-        if !held.is_some_and(|held| held.starts_with(bytes)) {
+        if !self.shared.get(usize::from(*place)..).is_some_and(is_it) {
             *place = self.shared.len().try_into().ok()?;
-            self.shared.extend(len);
-            self.shared.extend_from_slice(bytes);
+            parts.iter().for_each(|part| self.shared.extend_from_slice(part));
         }
-        out.extend_from_slice(&place.to_le_bytes());
-        Some(())
+        Some(place.to_le_bytes())
+    }
+}
+
+/// The first `len` bytes of `ample`. Those after them let a short copy have a fixed length.
+#[derive(Clone, Copy)]
+struct Body<'a> {
+    ample: &'a [u8],
+    len: usize,
+}
+
+impl Body<'_> {
+    #[inline(always)]
+    fn take<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.take_part(N)?.ample.first_chunk().copied()
+    }
+
+    #[inline(always)]
+    fn take_part(&mut self, len: usize) -> Option<Self> {
+        let rest = Self { ample: self.ample.get(len..)?, len: self.len.checked_sub(len)? };
+        Some(Self { len, ..std::mem::replace(self, rest) })
     }
 }
 

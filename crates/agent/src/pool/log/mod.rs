@@ -267,15 +267,15 @@ impl Log {
         if !self.hot_blocks.is_empty() {
             self.cool_oldest(around);
         }
-        let mut packed = Vec::new();
-        segments::pack(&mut self.folder, &[&record[..4], source, &record[7..]].concat(), &mut packed);
+        let mut buffer = Vec::new();
+        let packed = segments::pack(&mut self.folder, &[&record[..4], source, &record[7..]].concat(), &mut buffer);
         let len = record.len() as u32;
         let head = Head { stored_len: packed.len() as u32, raw_len: len, valid_len: len, ..self.new_head(now_ms) };
         self.make_room(around, head.cold_len());
         let number = self.next_block();
         let extent = self.index.push(hash, number, 0..record.len(), !kind::is_span(record[3]));
         self.blocks.push_back(Block { head, place: Place::Gone, extents: extent..extent + 1 });
-        self.write_cold(around.memory, number, head, &packed);
+        self.write_cold(around.memory, number, head, packed);
         self.bounds.store(around.memory, self.control);
         extent
     }
@@ -285,14 +285,14 @@ impl Log {
         let number = self.hot_blocks.pop_front().expect("the caller saw a hot block");
         let Block { mut head, extents, .. } = self.block(number).clone();
         let raw = around.memory.read(self.hot.place(self.bounds.hot_first) + HEADER_LEN, head.valid_len as usize);
-        let mut packed = std::mem::take(&mut self.packed);
-        segments::pack(&mut self.folder, raw, &mut packed);
+        let mut buffer = std::mem::take(&mut self.packed);
+        let packed = segments::pack(&mut self.folder, raw, &mut buffer);
         (head.stored_len, head.raw_len) = (packed.len() as u32, head.valid_len);
         self.make_room(around, Block { head, place: Place::Gone, extents }.weight());
-        self.write_cold(around.memory, number, head, &packed);
+        self.write_cold(around.memory, number, head, packed);
         self.bounds.hot_first += 1;
         self.bounds.store(around.memory, self.control);
-        self.packed = packed;
+        self.packed = buffer;
     }
 
     /// Puts a block at the cold ring's start. It is there for good once the bounds are stored.

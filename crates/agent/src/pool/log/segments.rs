@@ -19,16 +19,19 @@ const ENTRY_LEN: usize = 8;
 /// The most that a block grows by.
 pub const OVERHEAD: usize = 1;
 
-/// Replaces `packed`.
-pub fn pack(folder: &mut Folder, raw: &[u8], packed: &mut Vec<u8>) {
-    if fold_block(folder, raw, packed).is_none() || packed.len() > raw.len() {
-        packed.clear();
-        packed.push(0);
-        packed.extend_from_slice(raw);
-    }
+/// `buffer` only lends its room.
+pub fn pack<'a>(folder: &mut Folder, raw: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    // LZ4 wants room for its worst case.
+    buffer.resize(buffer.len().max(raw.len() + raw.len() / 8 + 1024), 0);
+    let len = fold_block(folder, raw, buffer).filter(|&len| len <= raw.len()).unwrap_or_else(|| {
+        buffer[0] = 0;
+        buffer[1..][..raw.len()].copy_from_slice(raw);
+        1 + raw.len()
+    });
+    &buffer[..len]
 }
 
-fn fold_block(folder: &mut Folder, raw: &[u8], packed: &mut Vec<u8>) -> Option<()> {
+fn fold_block(folder: &mut Folder, raw: &[u8], room: &mut [u8]) -> Option<usize> {
     super::warm(raw);
     let (mut ends, mut count, mut at) = ([raw.len(); MOST_SEGMENTS], 1, 0);
     let mut least_end = SEGMENT_BYTES;
@@ -39,18 +42,16 @@ fn fold_block(folder: &mut Folder, raw: &[u8], packed: &mut Vec<u8>) -> Option<(
             count += 1;
         }
     }
-    packed.clear();
-    packed.push(count as u8);
-    packed.resize(1 + count * ENTRY_LEN, 0);
-    folder.shared.clear();
-    let mut start = 0;
+    room[0] = count as u8;
+    folder.begin_block();
+    let (mut start, mut len) = (0, 1 + count * ENTRY_LEN);
     for (place, &end) in ends[..count].iter().enumerate() {
-        folder.fold(&raw[std::mem::replace(&mut start, end)..end], packed)?;
-        let entry = [end, packed.len()].map(|end| (end as u32).to_le_bytes());
-        packed[1 + place * ENTRY_LEN..][..ENTRY_LEN].copy_from_slice(entry.as_flattened());
+        len += folder.fold(&raw[std::mem::replace(&mut start, end)..end], &mut room[len..])?;
+        let entry = [end, len].map(|end| (end as u32).to_le_bytes());
+        room[1 + place * ENTRY_LEN..][..ENTRY_LEN].copy_from_slice(entry.as_flattened());
     }
-    packed.extend_from_slice(&folder.shared);
-    Some(())
+    room.get_mut(len..len + folder.shared.len())?.copy_from_slice(&folder.shared);
+    Some(len + folder.shared.len())
 }
 
 /// Appends the segments that `wanted` lies in, of a block of `len` bytes, and returns their range in it. `None` if
@@ -125,10 +126,10 @@ mod tests {
 
     #[test]
     fn any_range_comes_back_for_the_cost_of_its_own_segments() {
-        let (mut folder, random, mut packed) = (Folder::default(), &mut SmallRng::seed_from_u64(1), Vec::new());
+        let (mut folder, random, mut buffer) = (Folder::default(), &mut SmallRng::seed_from_u64(1), Vec::new());
         for _ in 0..1_000 {
             let raw = block(random);
-            pack(&mut folder, &raw, &mut packed);
+            let packed = pack(&mut folder, &raw, &mut buffer).to_vec();
             assert!(packed.len() <= raw.len() + OVERHEAD && (packed[0] > 0 || raw.len() < 4_000));
             let start = random.random_range(0..raw.len());
             let (wanted, mut out) = (start..random.random_range(start..raw.len()) + 1, vec![7]);
@@ -140,10 +141,10 @@ mod tests {
 
     #[test]
     fn a_damaged_block_is_refused_or_has_its_length() {
-        let (mut folder, random, mut packed) = (Folder::default(), &mut SmallRng::seed_from_u64(2), Vec::new());
+        let (mut folder, random, mut buffer) = (Folder::default(), &mut SmallRng::seed_from_u64(2), Vec::new());
         for _ in 0..2_000 {
             let (raw, mut out) = (block(random), Vec::new());
-            pack(&mut folder, &raw, &mut packed);
+            let mut packed = pack(&mut folder, &raw, &mut buffer).to_vec();
             *packed.choose_mut(random).unwrap() = random.random();
             assert!(unpack(&packed, raw.len(), 0..raw.len(), &mut out).is_none() || out.len() == raw.len());
         }
