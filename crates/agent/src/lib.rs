@@ -13,3 +13,8 @@ pub use backtrail_ring::Fired;
 pub use config::Config;
 pub use pool::{MIN_POOL_BYTES, Memory, Unusable};
 pub use shell::run;
+#[doc(hidden)] // For the codec benchmark and the fuzz target.
+pub use {
+    crate::core::templates::templated,
+    pool::log::{Folder, segments},
+};

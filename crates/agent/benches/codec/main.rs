@@ -6,6 +6,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
+use backtrail_agent::{Folder, segments, templated};
 use backtrail_lab::content::{Content, SpanSpec};
 use backtrail_model::proto::{Fields, Value, write_field};
 use backtrail_model::record::{Body, Header, Record, records};
@@ -18,6 +19,7 @@ use rand::prelude::*;
 const SPANS: u64 = 40_000;
 /// The pool decodes about this much to read one trace.
 const UNIT_BYTES: usize = 4 << 10;
+const BLOCK_BYTES: usize = 16 << 10;
 const DICTIONARY_BYTES: usize = 256 << 10;
 const ROUNDS: usize = 7;
 
@@ -113,7 +115,7 @@ fn measure<Codec: FnMut(&[u8]) -> usize>(name: &str, corpus: &Corpus, new: impl 
         (started.elapsed(), bytes)
     };
     let (time, bytes) = (0..ROUNDS).map(round).min().unwrap();
-    println!("  {name:28} {:6.0} B {:6.0} ns", bytes as f64 / spans, time.as_nanos() as f64 / spans);
+    println!("  {name:30} {:6.0} B {:6.0} ns", bytes as f64 / spans, time.as_nanos() as f64 / spans);
 }
 
 fn compare(name: &str, corpus: &Corpus) {
@@ -131,20 +133,24 @@ fn compare(name: &str, corpus: &Corpus) {
             out.len()
         }
     });
-    measure("values alone", corpus, |_| {
-        let (mut learner, mut out) = (Learner::new(1 << 20), Vec::new());
-        move |unit: &[u8]| {
-            out.clear();
-            for (record, _) in records(unit).flatten() {
-                if let Body::Span(span) = record.body
-                    && learner.encode(span, &mut out).is_none()
-                {
-                    out.extend_from_slice(span);
+    for (name, is_folded) in [("values, with headers", false), ("values, folded as in the pool", true)] {
+        measure(name, corpus, |_| {
+            let (mut learner, mut folder) = (Learner::new(1 << 20), Folder::default());
+            let (mut block, mut buffer) = (Vec::new(), Vec::new());
+            move |unit: &[u8]| {
+                for (record, bytes) in records(unit).flatten() {
+                    let Body::Span(span) = record.body else { continue };
+                    block.extend(templated(&mut learner, record.header, span, &mut buffer).unwrap_or(bytes));
                 }
+                if is_folded && block.len() < BLOCK_BYTES {
+                    return 0;
+                }
+                let len = if is_folded { segments::pack(&mut folder, &block, &mut buffer).len() } else { block.len() };
+                block.clear();
+                len
             }
-            out.len()
-        }
-    });
+        });
+    }
     let mut learner = Learner::new(1 << 20);
     for (record, _) in corpus.0.iter().flat_map(|unit| records(unit).flatten()) {
         let Body::Span(span) = record.body else { continue };

@@ -16,7 +16,7 @@ mod roll_call;
 mod saved;
 mod sources;
 mod stream;
-mod templates;
+pub mod templates;
 #[cfg(test)]
 mod tests;
 mod triggers;

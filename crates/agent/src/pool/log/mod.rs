@@ -6,7 +6,7 @@ mod evict;
 mod fold;
 mod read;
 mod recover;
-mod segments;
+pub mod segments;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use backtrail_model::fetch::fetch;
 use backtrail_model::record::{self, kind};
 use block::{Bounds, Cold, HEADER_LEN, Head, Hot, LAST_WORD, SAFE_WORD, TRANSACTION_WORD, VALID_WORD};
 pub use evict::Keeper;
-use fold::Folder;
+pub use fold::Folder;
 use read::Cache;
 
 use super::hashes::Hashes;
