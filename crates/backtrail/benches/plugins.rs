@@ -19,6 +19,8 @@ use services::{Sdk, Service};
 type Start = fn(&Cluster, Sdk, &[(&str, &str)]) -> Service;
 
 const FIGURES: [&str; 4] = ["µs of CPU a request", "µs median", "µs p99", "requests/s"];
+/// With these, neither language instruments anything.
+const UNTRACED: [(&str, &str); 2] = [("NODE_OPTIONS", ""), ("OTEL_PYTHON_DISABLED_INSTRUMENTATIONS", "*")];
 const ROUNDS: usize = 7;
 const ROUND: Duration = Duration::from_secs(5);
 
@@ -36,7 +38,7 @@ async fn run(rust: &str, service: &Service, rate: u32) -> ([f64; FIGURES.len()],
         echo = client.get(&url).send().await.unwrap().error_for_status().unwrap().json().await.unwrap();
         latencies_us.push(sent.elapsed().as_micros());
     }
-    let id = echo["traceparent"].as_str().unwrap()[3..35].into();
+    let id = echo["traceparent"].as_str().and_then(|parent| parent.get(3..35)).unwrap_or_default().into();
     latencies_us.sort_unstable();
     let [median, p99] = [50, 99].map(|percent| latencies_us[latencies_us.len() * percent / 100] as f64);
     let requests = latencies_us.len() as f64;
@@ -50,9 +52,16 @@ async fn main() {
     let languages: [(_, Start, _); 2] = [("Flask", Service::flask, 100), ("Node", Service::node, 250)];
     for (language, start, rate) in languages {
         // The second stock service shows the noise.
-        let kinds = [("plug-in", Sdk::WithPlugin), ("stock", Sdk::Stock), ("stock again", Sdk::Stock)];
-        let mut runs =
-            kinds.map(|(name, sdk)| (name, sdk, start(&cluster, sdk, &[("OTEL_TRACES_EXPORTER", "otlp")]), Vec::new()));
+        let kinds = [
+            ("plug-in", Sdk::WithPlugin),
+            ("stock", Sdk::Stock),
+            ("stock again", Sdk::Stock),
+            ("untraced", Sdk::Stock),
+        ];
+        let mut runs = kinds.map(|(name, sdk)| {
+            let settings: &[_] = if name == "untraced" { &UNTRACED } else { &[("OTEL_TRACES_EXPORTER", "otlp")] };
+            (name, sdk, start(&cluster, sdk, settings), Vec::new())
+        });
         for round in 0..=ROUNDS {
             // All at once, so that each sees the same machine.
             futures::future::join_all(runs.iter_mut().map(async |(_, sdk, service, costs)| {

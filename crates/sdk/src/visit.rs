@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use backtrail_model::TraceId;
-use backtrail_model::record::{HEADER_LEN, Header, flag, kind};
+use backtrail_model::record::{HEADER_LEN, Header, SPAN_ID_STEP, flag, kind};
 
 use crate::clock::Watch;
 use crate::draft::{Draft, MAX_NAME_LEN, RESERVED_BYTES};
@@ -131,7 +131,7 @@ impl Visit {
     /// so IDs always differ within a visit, and between two visits as random ones do.
     #[inline(always)]
     pub fn span_id(&self, number: u32) -> u64 {
-        self.id.wrapping_add(u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15)).max(1)
+        self.id.wrapping_add(u64::from(number).wrapping_mul(SPAN_ID_STEP)).max(1)
     }
 
     /// Joins or begins a trace. Returns the parent span, and the trail or nothing.

@@ -27,7 +27,7 @@ use sieve::Sieve;
 pub const MIN_POOL_BYTES: usize = 128 << 10;
 
 /// "BTPOOL" and the format's version.
-const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL08");
+const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL09");
 const MAGIC_AT: usize = 0;
 const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;
@@ -42,7 +42,7 @@ const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
 /// The room for watches. In the default pool they hold a storm in which every trace has an open edge: 75,000 a second
 /// for a minute, at 8 bytes each. A pool of a few MiB needs its room for records.
 fn watch_bytes(pool_bytes: usize) -> usize {
-    (pool_bytes.saturating_sub(8 << 20) / 12).max(pool_bytes / 64)
+    (pool_bytes.saturating_sub(8 << 20) / 7).min((35 << 20).max(pool_bytes / 12)).max(pool_bytes / 64)
 }
 
 /// Why an agent did not keep the pool that it found.
@@ -119,7 +119,7 @@ impl Pool {
             end = region.at + region.len;
             region
         };
-        let journal = Journal::new(JOURNAL_CONTROL_AT, take(2 * (size / 12).min(16 << 20)));
+        let journal = Journal::new(JOURNAL_CONTROL_AT, take(2 * (size / 12).min(10 << 20)));
         let [evicted, stored, called] = [(0, size / 32), (1, size / 128), (2, watch_bytes(size))]
             .map(|(place, len)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(len)));
         let hot = take((size / 16).min(2 << 20));

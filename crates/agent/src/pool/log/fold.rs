@@ -8,10 +8,10 @@
 //! record   op: u8    [place of its trace and visit: u16]    [source: u24]    [flags: u8]    body
 //! op       the kind in the low three bits, and the bits in `op`
 //! Begin    time    parent    start_boot_ms    trail after its length    place of the operation: u16
-//! Call     [span]    number: varint    dialled after its length    place of the service: u16
+//! Call     span    number: varint    dialled after its length    place of the service: u16
 //! Reply    number: varint    trail after its length
 //! End      records: varint
-//! span     template: varint    [ID]    [parent]    time    the other values as a tail
+//! span     template: varint    ID    [parent]    time    the other values as a tail
 //! other    the body as a tail
 //! tail     varint length, and that many bytes unless they are a long body
 //! time     i32 nanoseconds after the last time, or i32::MIN and the u64
@@ -23,7 +23,7 @@ use std::hash::BuildHasher;
 
 use backtrail_model::cursor::Cursor;
 use backtrail_model::proto::read_varint;
-use backtrail_model::record::{HEADER_LEN, kind, take, take_short};
+use backtrail_model::record::{HEADER_LEN, SPAN_ID_STEP, kind, take, take_short};
 use backtrail_span::FIXED_LEN;
 use foldhash::fast::FixedState;
 
@@ -33,9 +33,13 @@ const LONG_LEN: usize = 192;
 const IDENTITY_LEN: usize = 24;
 /// A Begin or Call of at most this length has a name whose length fits in a byte.
 const LONGEST_NAMING: usize = 255;
-const SLOTS: usize = 512;
+const SLOTS: usize = 2048;
 /// A trail begins with its version and the hex digits of the span that made the call, which is usually the parent.
 const TRAIL_PARENT: std::ops::Range<usize> = 1..17;
+
+/// Multiplying by this undoes multiplying by [`SPAN_ID_STEP`].
+const INVERSE_STEP: u64 = 0xf1de_83e1_9937_733d;
+const _: () = assert!(INVERSE_STEP.wrapping_mul(SPAN_ID_STEP) == 1);
 
 mod op {
     pub const KIND: u8 = 7;
@@ -43,12 +47,12 @@ mod op {
     pub const IDENTITY: u8 = 8;
     pub const SOURCE: u8 = 16;
     pub const FLAGS: u8 = 32;
-    /// A span's ID, or a Call's span, is the visit's ID. For a Begin: its trail names its parent.
+    /// A span's ID, or a Call's span, is one of the visit's first 256, and takes a byte. A Begin's trail names its parent.
     pub const OWN: u8 = 64;
-    /// A span's parent is the visit's ID.
+    /// A span's parent is the visit's own span.
     pub const CHILD: u8 = 128;
-    /// No record is both, so this says that the body is only a tail.
-    pub const OTHER: u8 = OWN | CHILD;
+    /// In place of a kind: the kind is in the next byte, and the body is only a tail.
+    pub const OTHER: u8 = 0;
 }
 
 /// What both sides remember of a segment so far.
@@ -61,10 +65,25 @@ struct Recent {
 }
 
 impl Recent {
-    /// The visit's ID as a span's is written, which is big-endian.
     #[inline(always)]
-    fn visit_id(&self) -> [u8; 8] {
-        u64::from_le_bytes(*self.identity.last_chunk().expect("it ends with the visit")).to_be_bytes()
+    fn visit(&self) -> u64 {
+        u64::from_le_bytes(*self.identity.last_chunk().expect("it ends with the visit"))
+    }
+
+    /// Returns the bit for the op.
+    #[inline(always)]
+    fn write_id(&self, id: u64, out: &mut Cursor<'_>) -> Option<u8> {
+        let number = id.wrapping_sub(self.visit()).wrapping_mul(INVERSE_STEP);
+        let (written, len, bit) = if number < 256 { (number, 1, op::OWN) } else { (id, 8, 0) };
+        out.put_cut(written.to_le_bytes(), len).and(Some(bit))
+    }
+
+    #[inline(always)]
+    fn read_id(&self, op: u8, bytes: &mut &[u8]) -> Option<u64> {
+        if op & op::OWN == 0 {
+            return take(bytes).map(u64::from_le_bytes);
+        }
+        take(bytes).map(|[number]| self.visit().wrapping_add(u64::from(number).wrapping_mul(SPAN_ID_STEP)))
     }
 
     #[inline(always)]
@@ -108,9 +127,10 @@ impl Folder {
         out.put([0; 4])?;
         while let Some(&[a, b, c, kind, d, e, f, flags, ref identity @ ..]) = records.first_chunk::<HEADER_LEN>() {
             let len = u32::from_le_bytes([a, b, c, 0]) as usize;
-            let (body, op_at, mut op) =
-                (Body { ample: records.get(HEADER_LEN..)?, len: len - HEADER_LEN }, out.len(), kind);
-            out.put([0])?;
+            let body = Body { ample: records.get(HEADER_LEN..)?, len: len.checked_sub(HEADER_LEN)? };
+            let form = if has_form(kind, body.len) { kind } else { op::OTHER };
+            let (op_at, mut op) = (out.len(), form);
+            out.put_cut([0, kind], 1 + usize::from(form == op::OTHER))?;
             if *identity != recent.identity {
                 (op, recent.identity) = (op | op::IDENTITY, *identity);
                 let hash =
@@ -125,7 +145,7 @@ impl Folder {
             }
             let has_flags = changed >> 24 != 0;
             out.put_cut([flags], has_flags.into())?;
-            let bits = self.fold_body(kind, body, &mut recent, out)?;
+            let bits = self.fold_body(form, body, &mut recent, out)?;
             out.amend(op_at, op | (u8::from(has_flags) * op::FLAGS) | bits);
             records = records.get(len..)?;
         }
@@ -149,17 +169,16 @@ impl Folder {
     /// Returns the bits for the op.
     #[inline(always)]
     fn fold_body(&mut self, kind: u8, mut body: Body<'_>, recent: &mut Recent, out: &mut Cursor<'_>) -> Option<u8> {
-        let visit = recent.visit_id();
-        if kind == kind::TEMPLATED && body.len >= 2 + FIXED_LEN {
+        if kind == kind::TEMPLATED {
             out.put_varint(u16::from_le_bytes(body.take()?).into())?;
-            let (id, parent) = (body.take()?, body.take()?);
-            let (is_own, is_child) = (id == visit, (id != visit) & (parent == visit));
-            out.put_cut(id, 8 * usize::from(!is_own))?;
+            let own = recent.write_id(u64::from_be_bytes(body.take()?), out)?;
+            let parent = body.take()?;
+            let is_child = u64::from_be_bytes(parent) == recent.visit();
             out.put_cut(parent, 8 * usize::from(!is_child))?;
             recent.write_time(body.take()?, out)?;
             self.write_tail(body, out)?;
-            Some((u8::from(is_own) * op::OWN) | (u8::from(is_child) * op::CHILD))
-        } else if kind == kind::BEGIN && body.len <= LONGEST_NAMING {
+            Some(own | (u8::from(is_child) * op::CHILD))
+        } else if kind == kind::BEGIN {
             recent.write_time(body.take()?, out)?;
             let (parent, boot_and_len @ [.., trail_len]) = (body.take()?, body.take::<5>()?);
             out.put(parent)?;
@@ -172,23 +191,21 @@ impl Folder {
             out.put_start(trail.ample, trail.len)?;
             out.put(self.share_name(body)?)?;
             Some(u8::from(names_parent) * op::OWN)
-        } else if kind == kind::CALL && body.len <= LONGEST_NAMING {
-            let span = body.take()?;
-            let is_own = u64::from_le_bytes(span).to_be_bytes() == visit;
-            out.put_cut(span, 8 * usize::from(!is_own))?;
+        } else if kind == kind::CALL {
+            let own = recent.write_id(u64::from_le_bytes(body.take()?), out)?;
             out.put_varint(u32::from_le_bytes(body.take()?) as usize)?;
             let dialled = body.take_part(1 + usize::from(*body.ample.first()?))?;
             out.put_start(dialled.ample, dialled.len)?;
             out.put(self.share_name(body)?)?;
-            Some(u8::from(is_own) * op::OWN)
-        } else if kind == kind::REPLY || kind == kind::END && body.len == 4 {
+            Some(own)
+        } else if kind == kind::REPLY || kind == kind::END {
             out.put_varint(u32::from_le_bytes(body.take()?) as usize)?;
             if kind == kind::REPLY {
                 self.write_tail(body, out)?;
             }
             Some(0)
         } else {
-            self.write_tail(body, out).map(|()| op::OTHER)
+            self.write_tail(body, out).and(Some(0))
         }
     }
 
@@ -219,6 +236,15 @@ impl Folder {
         }
         Some(place.to_le_bytes())
     }
+}
+
+/// Whether a body of this kind and length is folded field by field.
+#[inline(always)]
+fn has_form(kind: u8, len: usize) -> bool {
+    (kind == kind::TEMPLATED) & (len >= 2 + FIXED_LEN)
+        | matches!(kind, kind::BEGIN | kind::CALL) & (len <= LONGEST_NAMING)
+        | (kind == kind::REPLY)
+        | (kind == kind::END) & (len == 4)
 }
 
 /// The first `len` bytes of `ample`. Those after them let a short copy have a fixed length.
@@ -256,11 +282,12 @@ pub fn unfold(mut segment: &[u8], shared: &[u8], len: usize, out: &mut Vec<u8>) 
     };
     out.reserve(len);
     while let Some([op]) = take(bytes).filter(|_| out.len() < end) {
-        let (start, kind, bits) = (out.len(), op & op::KIND, op & op::OTHER);
+        let (start, form) = (out.len(), op & op::KIND);
+        let [kind] = if form == op::OTHER { take(bytes)? } else { [form] };
         if op & op::IDENTITY != 0 {
             recent.identity = *take_shared(bytes)?.first_chunk()?;
         }
-        let (visit, marks) = (recent.visit_id(), &mut recent.marks[usize::from(kind)]);
+        let marks = recent.marks.get_mut(usize::from(kind))?;
         if op & op::SOURCE != 0 {
             marks[..3].copy_from_slice(&take::<3>(bytes)?);
         }
@@ -269,12 +296,13 @@ pub fn unfold(mut segment: &[u8], shared: &[u8], len: usize, out: &mut Vec<u8>) 
         }
         out.extend_from_slice([[0, 0, 0, kind], *marks].as_flattened());
         out.extend_from_slice(&recent.identity);
-        match kind {
-            _ if bits == op::OTHER => copy_tail(bytes, out)?,
+        match form {
+            op::OTHER => copy_tail(bytes, out)?,
             kind::TEMPLATED => {
                 out.extend_from_slice(&take_number(bytes)?[..2]);
-                let mut take_id = |bit| if bits == bit { Some(visit) } else { take(bytes) };
-                let fixed: [_; FIXED_LEN / 8] = [take_id(op::OWN)?, take_id(op::CHILD)?, recent.read_time(bytes)?];
+                let id = recent.read_id(op, bytes)?.to_be_bytes();
+                let parent = if op & op::CHILD != 0 { recent.visit().to_be_bytes() } else { take(bytes)? };
+                let fixed: [_; FIXED_LEN / 8] = [id, parent, recent.read_time(bytes)?];
                 out.extend_from_slice(fixed.as_flattened());
                 copy_tail(bytes, out)?;
             }
@@ -283,7 +311,7 @@ pub fn unfold(mut segment: &[u8], shared: &[u8], len: usize, out: &mut Vec<u8>) 
                 let mut trail_len = usize::from(boot_and_len[4]);
                 out.extend_from_slice([time, parent].as_flattened());
                 out.extend_from_slice(&boot_and_len);
-                if bits == op::OWN {
+                if op & op::OWN != 0 {
                     out.extend(take::<1>(bytes)?);
                     out.extend_from_slice(&hex(parent));
                     trail_len = trail_len.checked_sub(TRAIL_PARENT.end)?;
@@ -292,8 +320,7 @@ pub fn unfold(mut segment: &[u8], shared: &[u8], len: usize, out: &mut Vec<u8>) 
                 out.extend_from_slice(take_short(&mut take_shared(bytes)?)?);
             }
             kind::CALL => {
-                let span = if bits == op::OWN { u64::from_be_bytes(visit).to_le_bytes() } else { take(bytes)? };
-                out.extend_from_slice(&span);
+                out.extend_from_slice(&recent.read_id(op, bytes)?.to_le_bytes());
                 out.extend_from_slice(&take_number(bytes)?);
                 let dialled = take_short(bytes)?;
                 out.push(dialled.len() as u8);

@@ -84,7 +84,7 @@ pub fn unpack(packed: &[u8], len: usize, wanted: Range<usize>, raw: &mut Vec<u8>
 
 #[cfg(test)]
 mod tests {
-    use backtrail_model::record::{Body, Header, Record};
+    use backtrail_model::record::{Body, Header, Record, SPAN_ID_STEP};
     use rand::prelude::*;
 
     use super::*;
@@ -101,6 +101,7 @@ mod tests {
                 (random.random::<u64>() >> random.random_range(0..64), random.random::<u32>() >> (id * 9));
             let len = if random.random_bool(0.2) { random.random_range(0..700) } else { random.random_range(0..3) };
             let text: Vec<u8> = (0..len).map(|_| random.random_range(0..=letters)).collect();
+            let id = id.wrapping_add(SPAN_ID_STEP.wrapping_mul(*[0, 0, 1, 255, 256].choose(random).unwrap()));
             let trail = format!("1{id:016x}1.crumbs");
             let trail = &trail.as_bytes()[..random.random_range(15..=trail.len())];
             let values = [&id.to_be_bytes(), &parent.to_be_bytes(), &start.to_le_bytes(), &text[..]].concat();
