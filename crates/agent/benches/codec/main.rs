@@ -11,7 +11,6 @@ use backtrail_lab::content::{Content, SpanSpec};
 use backtrail_model::proto::{Fields, Value, write_field};
 use backtrail_model::record::{Body, Header, Record, records};
 use backtrail_span::Learner;
-use backtrail_wire::squeeze;
 use clap::Parser;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
@@ -125,13 +124,6 @@ fn compare(name: &str, corpus: &Corpus) {
     measure("zstd 1 with a dictionary", corpus, |_| {
         let mut zstd = zstd::bulk::Compressor::with_dictionary(1, &dictionary).unwrap();
         move |unit: &[u8]| zstd.compress(unit).unwrap().len()
-    });
-    measure("squeeze", corpus, |_| {
-        let (mut encoder, mut out) = (squeeze::Encoder::new(DICTIONARY_BYTES), Vec::new());
-        move |unit: &[u8]| {
-            encoder.encode(unit, &mut out);
-            out.len()
-        }
     });
     for (name, is_folded) in [("values, with headers", false), ("values, folded as in the pool", true)] {
         measure(name, corpus, |_| {
