@@ -1,5 +1,7 @@
 # A compressor of our own
 
+The pool no longer uses it: see [templates](templates.md).
+
 ## The problem
 
 The design expected LZ4 to give 3.4x for 1% of a core. On spans with a fifth of their bytes fresh it gave 2.0x at about

@@ -70,7 +70,9 @@ async fn main() {
                 if round == ROUNDS && *sdk == Sdk::WithPlugin {
                     let trigger = cluster::client().post(cluster.field("store-0", "http") + "/api/v1/triggers");
                     trigger.json(&serde_json::json!({"trace_id": id})).send().await.unwrap();
-                    assert_eq!(cluster.stored(&id).await["complete"], true);
+                    // The stock services share this host, so it cannot vouch that nothing is missing.
+                    let trace = cluster.stored(&id).await;
+                    assert!(trace["gaps"].as_array().unwrap().iter().all(|gap| gap["cause"] == "no_counts"), "{trace}");
                 }
             }))
             .await;

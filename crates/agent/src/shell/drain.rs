@@ -13,9 +13,9 @@ use crate::{Agent, Batch, Feed, Now};
 const TARGET_FULLNESS: f32 = 1.0 / 24.0;
 /// A request that wakes on the agent's core waits for the whole drain, so drains also aim to find no more than this,
 /// which takes about a tenth of a millisecond.
-const BRIEF_BYTES: u64 = 32 << 10;
+const BRIEF_BYTES: u64 = 64 << 10;
 /// Only a ring that is filling up is drained more often than this, since each wake-up costs as much as several visits.
-const BRIEF_MS: u64 = 15;
+const BRIEF_MS: u64 = 30;
 /// The longest that a trigger waits in its ring. It does not grow on an idle host: a burst of 100 MB/s must fit in a
 /// default ring for this long, and then for as long as the drain takes.
 const LONGEST_MS: u64 = 50;
@@ -127,7 +127,7 @@ mod tests {
             wanted_ms(10, Drained { bytes, fullest: bytes as f32 / ring_bytes as f32, ..Drained::default() })
         };
         assert!(at_rate(0, 32 << 20) > LONGEST_MS && at_rate(500_000, 32 << 20) > LONGEST_MS);
-        assert_eq!(at_rate(2_000_000, 32 << 20), 16);
+        assert_eq!(at_rate(2_000_000, 32 << 20), 32);
         assert_eq!(at_rate(17_000_000, 32 << 20), BRIEF_MS);
         assert_eq!(at_rate(17_000_000, 1 << 20), 2);
     }
