@@ -77,4 +77,18 @@ delays start at zero, so each takeover made the next node look slow, and resent 
 That scenario still fails: 2,300 errors were late. Polls time out behind the packs, connections are reset, and 38 traces/s were stored after the burst. Nothing limits a
 client's packs on the wire by their delay.
 
+I tried such a limit, in the commit "Try a window on a client's packs that narrows while polls queue", and took it out again. It gave each
+store node a window of 1 to 128 packs, which halved while a poll took over 250 ms. Each pair ran side by side at a load average of about 250, and the
+lab fell 10 s behind its schedule, so these runs show only that the window is not enough. Each run measured its own link limit.
+
+| `burst --hosts 10` | errors late | stored during the burst, traces/s | and after it |
+| --- | --- | --- | --- |
+| Seed 1, without | 417 | 213 | 146 |
+| Seed 1, with the window | 511 | 275 | 134 |
+| Seed 2, without | 573 | 215 | 167 |
+| Seed 2, with the window | 1,195 | 234 | 171 |
+
+With seed 1 the window ended the coordinators' missed polls. With seed 2 they came back, after takeovers, with shards that had no quorum. The window does not limit what a
+new leader sends to its followers, which is the next thing to try.
+
 Not covered: a path that is slow only between one coordinator and one node. Coordinators publish no delays.

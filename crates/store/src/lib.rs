@@ -29,7 +29,6 @@ pub mod shard;
 mod space;
 mod steering;
 mod view;
-mod window;
 
 pub use client::StoreClient;
 pub use config::{Config, DEFAULT_SHARDS};

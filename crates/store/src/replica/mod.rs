@@ -1,5 +1,6 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
+mod catch_up;
 mod expiry;
 mod extent;
 mod heads;
@@ -23,6 +24,7 @@ use backtrail_api::{Glance, Unavailable};
 use backtrail_model::TraceId;
 use backtrail_node::throttled;
 use backtrail_pack::Directory;
+pub use catch_up::CatchUp;
 pub use life::keep;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;

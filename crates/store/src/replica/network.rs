@@ -33,8 +33,6 @@ const SMALL_PATIENCE: Duration = Duration::from_secs(1);
 const BULK_PATIENCE: Duration = Duration::from_secs(30);
 const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(10);
 const FAR_BEHIND_US: u64 = 2_000_000;
-/// A slower append to a follower that is catching up narrows its window.
-const QUICK_APPEND: Duration = Duration::from_millis(80);
 const UNPACED_BYTES: usize = 128 << 10;
 
 pub struct Network {
@@ -115,8 +113,7 @@ impl Client {
         if !is_catching_up(&request, &self.peer, &self.context) {
             return self.append_now(request, may_overtake).await;
         }
-        let append = self.append_now(request, may_overtake);
-        Box::pin(self.peer.catch_up.pace(append, |answer, took| answer.is_ok() && took < QUICK_APPEND)).await
+        Box::pin(self.peer.catch_up.pace(self.append_now(request, may_overtake))).await
     }
 
     async fn append_now(

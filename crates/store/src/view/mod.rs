@@ -205,7 +205,7 @@ impl View {
                     let small = if is_question { &peer.questions } else { &peer.control };
                     let call = async {
                         if is_bulk {
-                            peer.write(request, patience).await
+                            peer.call_bulk(request, patience).await
                         } else {
                             Ok(small.call(request, patience).await?.0)
                         }

@@ -13,9 +13,9 @@ use crate::beat::BEAT;
 use crate::bulk::Bulk;
 use crate::delays::Trouble;
 use crate::protocol::Status;
+use crate::replica::CatchUp;
 use crate::rpc::{Dialer, Link, Message, outcome};
 use crate::unavailable;
-use crate::window::Window;
 
 /// A poll has been missed once the last status is this old.
 const LATE: Duration = Duration::from_millis(600);
@@ -23,11 +23,6 @@ const LATE: Duration = Duration::from_millis(600);
 const FRESH: Duration = Duration::from_millis(1500);
 /// A node's round trip is the median of its last few, of which at most one is taken in each beat.
 const ROUND_TRIPS_KEPT: usize = 5;
-/// The widest windows. A client has fewer packs under way than this, unless one node leads many shards.
-const MOST_APPENDS: u32 = 8;
-const MOST_WRITES: u32 = 128;
-/// A poll that takes longer has queued, and would soon be missed.
-const QUICK_POLL: Duration = Duration::from_millis(250);
 
 pub struct Peer {
     pub address: String,
@@ -37,10 +32,7 @@ pub struct Peer {
     /// For the API's questions, and for the bytes that it reads.
     pub questions: Link,
     pub extents: Link,
-    /// For a leader's entries, while the node is slow or far behind.
-    pub catch_up: Window,
-    /// For a client's packs.
-    writes: Window,
+    pub catch_up: CatchUp,
     pub(super) seen: Mutex<Seen>,
     /// When each recent poll began, and how long it took.
     round_trips: Mutex<VecDeque<(Instant, Duration)>>,
@@ -80,9 +72,8 @@ impl Peer {
                 .into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, readers_dialer));
         let (control, bulk) = (Link::new(address, dialer), Bulk::new(address, dialer));
-        let (address, (round_trips, slowness, lagging)) = (address.to_string(), <_>::default());
-        let (catch_up, writes) = (Window::new(1, MOST_APPENDS), Window::new(MOST_WRITES, MOST_WRITES));
-        Self { address, control, bulk, questions, extents, catch_up, writes, seen, round_trips, slowness, lagging }
+        let (address, (catch_up, round_trips, slowness, lagging)) = (address.to_string(), <_>::default());
+        Self { address, control, bulk, questions, extents, catch_up, seen, round_trips, slowness, lagging }
     }
 
     /// For a request or an answer with packs. A node that is silent altogether is not sent a second copy.
@@ -92,12 +83,6 @@ impl Peer {
 
     pub async fn call_bulk<T: DeserializeOwned>(&self, request: Message, patience: Duration) -> Result<T, Unavailable> {
         Ok(outcome(&self.address, self.exchange_bulk(request, patience).await)?.0)
-    }
-
-    /// Sends a client's pack, in a window that narrows while polls queue. More packs would only make the node look dead,
-    /// and all of them would be sent again. A slow commit alone is no such sign, since packs share a sync of the disk.
-    pub async fn write<T: DeserializeOwned>(&self, request: Message, patience: Duration) -> Result<T, Unavailable> {
-        self.writes.pace(self.call_bulk(request, patience), |_, _| self.round_trip() < QUICK_POLL).await
     }
 
     pub fn seen(&self) -> Seen {
