@@ -177,6 +177,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// A node that is opening a log has not, as happens for a moment after it has erased a replica.
+    pub fn has_counted_bytes(&self) -> bool {
+        self.replicas.iter().all(Option::is_some) || self.disk.is_full()
+    }
+
     pub fn replica(&self, group: Group) -> Option<&ReplicaStatus> {
         self.replicas.get(group as usize)?.as_ref()
     }

@@ -218,8 +218,12 @@ impl Context {
         if is_up(&address) && left < REPLICAS {
             return Ok(Err(format!("that would leave fewer than {REPLICAS} live nodes: start its replacement first")));
         }
+        let uncounted = self.view.live().into_iter().find(|(_, status)| !status.has_counted_bytes());
         let next = layout.with_members(members, &self.space(&layout));
         if is_up(&address) && next.places.iter().zip(&layout.places).any(|(next, now)| next.len() < now.len()) {
+            if let Some((_, status)) = uncounted {
+                return Err(unavailable(format!("{} has not measured its room yet", status.name)));
+            }
             return Ok(Err("the other nodes have no room for its replicas: add a node or disk space first".into()));
         }
         replica.propose(&Note::Layout(next)).await.map(Ok)

@@ -151,13 +151,14 @@ impl Context {
         Ok(())
     }
 
-    /// The disks of the nodes that answer. One that is still opening its logs has not counted its bytes, and is left out.
+    /// The disks of the nodes that answer. One that has not counted its bytes is left out.
     pub(super) fn space(&self, layout: &Layout) -> Space {
         let usage = |(peer, status): (Arc<Peer>, Arc<Status>)| {
-            let has_counted = status.replicas.iter().all(Option::is_some) || status.disk.is_full();
             let log_bytes = status.replicas.iter().map(|one| one.as_ref().map_or(0, |one| one.log_bytes)).collect();
             let is_crowded = peer.seen().had_room.elapsed() > self.rebuild_after;
-            has_counted.then(|| (status.address.clone(), Usage { disk: status.disk, log_bytes, is_crowded }))
+            status
+                .has_counted_bytes()
+                .then(|| (status.address.clone(), Usage { disk: status.disk, log_bytes, is_crowded }))
         };
         Space::new(self.view.live().into_iter().filter_map(usage), layout.places.len())
     }

@@ -18,11 +18,15 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
         cluster.describe(0).await["slow"] == true && !leads().await
     })
     .await;
-    cluster.check(&[0], &writer.stored).await;
-    assert_eq!(cluster.read(0, 1.into(), "1").await, Err((404, "unknown".into())));
-    let found = cluster.get(0, "/api/v1/traces?limit=3").await.1;
-    assert_eq!(found["traces"].as_array().map(Vec::len), Some(3), "{found}");
-    assert!(cluster.metric(0, "proxied_requests_total").await > 0);
+    // The node judges by its own polls, so it may learn that it is slow later than the others do.
+    until("it passes reads on", async || {
+        cluster.check(&[0], &writer.stored).await;
+        assert_eq!(cluster.read(0, 1.into(), "1").await, Err((404, "unknown".into())));
+        let found = cluster.get(0, "/api/v1/traces?limit=3").await.1;
+        assert_eq!(found["traces"].as_array().map(Vec::len), Some(3), "{found}");
+        cluster.metric(0, "proxied_requests_total").await > 0
+    })
+    .await;
 
     cluster.stores[0].faults.is_far.store(false, Relaxed);
     until("it leads again", &leads).await;
