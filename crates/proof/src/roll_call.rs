@@ -24,6 +24,8 @@ pub struct Answer {
     pub forgot_at: Option<Moment>,
     /// When it left the roster without saying what it held. The coordinator answers in its place.
     pub vanished_at: Option<Moment>,
+    /// Roll calls from before then may have left the host out, since it had only just joined.
+    pub joined_at: Option<Moment>,
     /// A stock SDK on the host may hold a visit that its agent knows nothing of.
     pub has_stock_sdk: bool,
 }
@@ -75,6 +77,8 @@ pub struct RollCall {
     /// The hosts that have answered, by their latest loss of each sort.
     lost: BTreeSet<(Moment, HostId)>,
     forgot: BTreeSet<(Moment, HostId)>,
+    /// Likewise, by when they joined.
+    joined: BTreeSet<(Moment, HostId)>,
     stock_hosts: BTreeSet<HostId>,
 }
 
@@ -91,6 +95,7 @@ impl RollCall {
         }
         self.lost.extend(answer.pool_lost_at.max(answer.dropped_at).max(answer.vanished_at).map(|at| (at, host)));
         self.forgot.extend(answer.forgot_at.map(|at| (at, host)));
+        self.joined.extend(answer.joined_at.map(|at| (at, host)));
         self.stock_hosts.extend(answer.has_stock_sdk.then_some(host));
         self.answers.insert(host, answer);
     }
@@ -117,10 +122,17 @@ impl RollCall {
     }
 
     /// The hosts that are silent or have lost records. One may come twice.
-    pub(crate) fn unable(&self, since: Since) -> impl Iterator<Item = (HostId, Doubt)> + '_ {
+    ///
+    /// An earlier roll call has vouched for the time before `vouched_until`, but not for a host that joined after it.
+    pub(crate) fn unable(&self, since: Since, vouched_until: Moment) -> impl Iterator<Item = (HostId, Doubt)> + '_ {
         let from = |moment| (moment, HostId(0))..;
-        let lossy = self.lost.range(from(since.lost)).chain(self.forgot.range(from(since.forgot)));
-        let lossy = lossy.filter_map(move |&(_, host)| Some((host, self.answers[&host].loss(since)?)));
+        let lately = Since { lost: since.lost.max(vouched_until), forgot: since.forgot.max(vouched_until) };
+        let lossy = self.lost.range(from(lately.lost)).chain(self.forgot.range(from(lately.forgot)));
+        let newcomers = (lately != since).then(|| self.joined.range(from(vouched_until))).into_iter().flatten();
+        let lossy = lossy.chain(newcomers).filter_map(move |&(_, host)| {
+            let answer = &self.answers[&host];
+            Some((host, answer.loss(if answer.joined_at >= Some(vouched_until) { since } else { lately })?))
+        });
         self.awaited().map(|host| (host, Doubt::Unreachable)).chain(lossy)
     }
 

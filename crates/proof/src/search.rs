@@ -70,8 +70,7 @@ impl Search {
 
     /// Extends the search to the moment of a later roll call.
     pub(crate) fn extend(&mut self, roll: &RollCall) {
-        let since = Since { lost: self.since.lost.max(self.until), forgot: self.since.forgot.max(self.until) };
-        self.doubts.extend(roll.unable(since));
+        self.doubts.extend(roll.unable(self.since, self.until));
         let stock: Vec<_> = roll.stock_hosts().take(MOST_LISTED + 1).collect();
         match stock.len() > MOST_LISTED {
             true => self.has_many_stock_sdks = true,
@@ -90,5 +89,16 @@ fn only_an_answer_that_covers_the_whole_search_clears_a_silent_host() {
         roll.hear(HostId(1), crate::Answer::default());
         search.clear_silent(&roll);
         assert_eq!(search.doubts.is_empty(), is_cleared);
+    }
+}
+
+#[test]
+fn a_host_that_joined_after_the_last_roll_call_answers_for_the_whole_search() {
+    for (joined_at, doubts) in [(4, vec![]), (6, vec![(HostId(1), Doubt::Evicted)])] {
+        let mut search = Search { until: 5, ..Search::new(Since::at(0)) };
+        let mut roll = RollCall::new(9, [HostId(1)]);
+        roll.hear(HostId(1), crate::Answer { dropped_at: Some(2), joined_at: Some(joined_at), ..Default::default() });
+        search.extend(&roll);
+        assert_eq!(search.doubts, doubts);
     }
 }

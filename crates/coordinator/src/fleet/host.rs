@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::clock::RemoteClock;
 use super::inherited::Replay;
 use crate::ids::LinkId;
-use crate::time::{Time, millis};
+use crate::time::{DELIVERY, Time, millis};
 
 const LOST_EPOCHS_KEPT: usize = 8;
 
@@ -74,6 +74,8 @@ pub(crate) struct Host {
     /// The pool that was on the latest of them.
     pub(super) linked_epoch: Option<Epoch>,
     pub(super) down_since: Time,
+    /// When this coordinator first knew of it.
+    pub(super) admitted_at: Time,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
@@ -143,6 +145,8 @@ impl Host {
             dropped_at: losses.dropped_at_ms.map(date),
             forgot_at: losses.forgot_at_ms.map(date),
             vanished_at: None,
+            // Another coordinator may have learnt of the host later, but it must hear from the store to deliver a trace.
+            joined_at: Some(self.admitted_at + DELIVERY),
             has_stock_sdk: self.info.uncounted,
         }
     }

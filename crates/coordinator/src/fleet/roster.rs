@@ -26,7 +26,7 @@ impl Fleet {
                     self.hosts.len() as HostIndex - 1
                 });
                 let info = HostInfo { name: name.clone(), ..HostInfo::default() };
-                self[index] = Host { id, info, down_since: now, ..Host::default() };
+                self[index] = Host { id, info, down_since: now, admitted_at: now, ..Host::default() };
                 self.by_id.insert(id, index);
                 Ok(index)
             }

@@ -44,6 +44,23 @@ fn an_eviction_after_storing_is_stored_at_once_since_its_host_will_not_repeat_it
 }
 
 #[test]
+fn a_host_that_dropped_its_visit_before_it_joined_is_listed_in_a_later_revision() {
+    let mut rig = Rig::new(4);
+    let mut newcomer = crate::rig::Host::default();
+    newcomer.info = backtrail_model::HostInfo { name: "host-4".into(), ..rig.hosts[0].info.clone() };
+    rig.hosts.push(newcomer);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    let copy = rig.visit(4, entry, &trail);
+    rig.drop_visit(copy);
+    rig.run(1000);
+    assert_eq!(rig.collect(0, 500), ["2 spans"]);
+    rig.start(4);
+    rig.run(20_000);
+    rig.visit(2, entry, &trail);
+    assert_eq!(rig.revise(2, 3000), "3 spans, host-4 unverified");
+}
+
+#[test]
 fn a_crumb_that_comes_before_the_roster_still_names_its_host() {
     let mut rig = Rig::new(4);
     let entry = rig.begin(0, 0, "");

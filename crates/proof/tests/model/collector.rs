@@ -125,6 +125,7 @@ impl Collector {
                     dropped_at: told(losses.dropped_at, Bug::AnswerHidesDrop),
                     forgot_at: told(losses.forgot_at, Bug::AnswerHidesForgetting),
                     vanished_at: told(losses.vanished_at, Bug::AnswerHidesVanishing),
+                    joined_at: None,
                     has_stock_sdk: request.stock_host == Some(host) && bug != Some(Bug::AnswerHidesStockSdk),
                 };
                 self.roll.as_mut().expect("it was asked").hear(host_id(host), answer);
