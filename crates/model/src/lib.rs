@@ -17,7 +17,7 @@ pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};
 pub use seal::{
-    Attempt, Basis, Chunk, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
+    Attempt, Basis, Chunk, Compact, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
     TriggerNote, Wait, Watch,
 };
 pub use trigger::{

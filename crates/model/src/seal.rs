@@ -1,5 +1,6 @@
 //! What a coordinator hands to the store.
 
+use std::any::Any;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -32,8 +33,34 @@ pub struct SpanGroup {
     pub source: Arc<Source>,
     pub count: u32,
     /// Repeats of protobuf field 2 (as in `ScopeSpans`), each an OTLP `Span` without its `trace_id`.
+    /// A compact group has `backtrail_span::group` bytes instead.
     pub bytes: Bytes,
+    /// Set on the way from an agent to the store. What is read from the store is never compact.
+    pub compact: Option<Compact>,
 }
+
+impl SpanGroup {
+    /// The length of its spans as OTLP, in which all limits are counted.
+    pub fn size(&self) -> usize {
+        self.compact.as_ref().map_or(self.bytes.len(), |compact| compact.size as usize)
+    }
+}
+
+/// What a group of templates' values needs to become OTLP again.
+#[derive(Clone, Debug)]
+pub struct Compact {
+    /// A `backtrail_pack::Templates`, which this crate lies below.
+    pub templates: Arc<dyn Any + Send + Sync>,
+    pub size: u32,
+}
+
+impl PartialEq for Compact {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.templates, &other.templates) && self.size == other.size
+    }
+}
+
+impl Eq for Compact {}
 
 /// One collection of one trace by one coordinator process, which never uses a ticket twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

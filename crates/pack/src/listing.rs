@@ -1,52 +1,36 @@
 //! All of a block's entries but their spans' bytes.
 //!
-//! It is postcard: the block's sources, and then each entry's evidence and groups (source, count, length).
+//! It is postcard: the block's sources, and then each entry's evidence and groups.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::{Source, SpanGroup, plain};
-use bytes::Bytes;
 use foldhash::HashMap;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::term::{self, Term};
-use crate::{Content, Evidence, Item, format_3};
+use crate::{Evidence, Item};
 
 #[derive(Deserialize)]
-pub struct Listing<E = Evidence> {
-    sources: Vec<Arc<Source>>,
-    entries: Vec<(Option<E>, Groups)>,
+pub struct Listing<E = Evidence, G = Group> {
+    pub sources: Vec<Arc<Source>>,
+    pub entries: Vec<(Option<E>, Vec<G>)>,
 }
 
-type Groups = Vec<(u32, u32, u32)>;
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Group {
+    pub source: u32,
+    pub count: u32,
+    /// Of its bytes in the block.
+    pub len: u32,
+    /// Its length as OTLP, if it is compact.
+    pub size: Option<u32>,
+}
 
 impl Listing {
-    /// Reads the listing at the start of `bytes`, and returns it with what follows.
-    pub fn take(version: u8, bytes: &[u8]) -> Option<(Self, &[u8])> {
-        if version > format_3::VERSION {
-            return postcard::take_from_bytes(bytes).ok();
-        }
-        let (Listing { sources, entries }, rest) =
-            postcard::take_from_bytes::<Listing<format_3::Evidence>>(bytes).ok()?;
-        let entries = entries.into_iter().map(|(evidence, groups)| (evidence.map(Evidence::from), groups)).collect();
-        Some((Self { sources, entries }, rest))
-    }
-
     pub fn span_bytes(&self) -> usize {
-        self.entries.iter().flat_map(|(_, groups)| groups).map(|&(_, _, len)| len as usize).sum()
-    }
-
-    /// Shares out `spans`, which has [`Self::span_bytes`].
-    pub fn fill(self, mut spans: Bytes) -> Option<Vec<Content>> {
-        let mut group = |(source, count, len): (u32, u32, u32)| {
-            let source = self.sources.get(source as usize)?.clone();
-            Some(SpanGroup { source, count, bytes: spans.split_to(len as usize) })
-        };
-        let entry = |(evidence, groups): (_, Groups)| {
-            Some(Content { evidence, spans: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
-        };
-        self.entries.into_iter().map(entry).collect()
+        self.entries.iter().flat_map(|(_, groups)| groups).map(|group| group.len as usize).sum()
     }
 }
 
@@ -79,7 +63,7 @@ impl Lister {
     }
 
     /// Adds the hashes of its source's terms to `terms`. The source must live until the block is finished.
-    pub fn add(&mut self, group: &SpanGroup, terms: &mut Vec<u64>) {
+    pub fn add(&mut self, group: &SpanGroup, len: usize, terms: &mut Vec<u64>) {
         let count = self.known.len() as u32;
         let (number, place) = self.known.entry(Arc::as_ptr(&group.source).addr()).or_insert_with(|| {
             let start = self.terms.len();
@@ -88,7 +72,8 @@ impl Lister {
             (count, start..self.terms.len())
         });
         terms.extend_from_slice(&self.terms[place.clone()]);
-        plain::append(&(*number, group.count, group.bytes.len() as u32), &mut self.entries);
+        let size = group.compact.as_ref().map(|compact| compact.size);
+        plain::append(&Group { source: *number, count: group.count, len: len as u32, size }, &mut self.entries);
     }
 
     pub fn finish(&self, out: &mut Vec<u8>) {

@@ -3,11 +3,11 @@
 use backtrail_model::fetch::fetch;
 use backtrail_model::{Chunk, Seal, SpanGroup, TraceId};
 
-use crate::block::BlockWriter;
+use crate::block_writer::{BlockWriter, Naming};
 use crate::note::NoteWriter;
-use crate::{Effort, Entry, Location, Part, directory};
+use crate::{DictionaryPlace, Directory, Effort, Entry, Lexicon, Location, Part, directory};
 
-/// A block is closed once it has this many span bytes.
+/// A block is closed once it has this many span bytes, as OTLP.
 const BLOCK_BYTES: usize = 320 << 10;
 
 /// Something to pack.
@@ -25,9 +25,9 @@ impl<'a> Item<'a> {
         }
     }
 
-    /// About the bytes that the item takes before compression.
+    /// About the bytes that the item takes as OTLP.
     pub fn size(self) -> usize {
-        let spans: usize = self.spans().iter().map(|group| group.bytes.len()).sum();
+        let spans: usize = self.spans().iter().map(SpanGroup::size).sum();
         spans + self.seal().map_or(0, |seal| 256 + seal.skeleton.len() + 64 * seal.gaps.len())
     }
 
@@ -79,32 +79,46 @@ pub struct Packer {
 impl Packer {
     /// Packs the items in order. Each size must be at most 256 MiB, and their sum less than 2 GiB.
     pub fn pack(&mut self, items: &[Item<'_>], effort: Effort) -> Vec<u8> {
+        self.pack_with(items, effort, &Lexicon::default(), None).0
+    }
+
+    /// Leaves out the templates in `dictionary`, which must have been made from `lexicon`. Also returns the bytes of
+    /// definitions that a newer dictionary would have saved.
+    pub fn pack_with(
+        &mut self,
+        items: &[Item<'_>],
+        effort: Effort,
+        lexicon: &Lexicon,
+        dictionary: Option<DictionaryPlace>,
+    ) -> (Vec<u8>, usize) {
+        let (naming, mut repeated) = (Naming { lexicon, dictionary, old: lexicon.count() }, 0);
         self.notes.clear();
         self.blocks.clear();
         let mut entries = Vec::<Entry>::with_capacity(items.len());
         while entries.len() < items.len() {
             let first = entries.len();
-            let (count, size) = next_block(&items[first..]);
-            self.block_writer.begin(count, size);
+            let count = next_block(&items[first..]);
+            self.block_writer.begin(count);
             for (place, slot) in (first..first + count).zip(0..) {
                 let (item, next) = (items[place], items.get(place + 1));
                 next.into_iter().for_each(|next| next.fetch_parts());
-                let terms = self.block_writer.add(item, next.map_or(&[], |next| next.spans()));
+                let terms = self.block_writer.add(item, next.map_or(&[], |next| next.spans()), naming);
                 let note = self.note_writer.write(item, terms, &mut self.notes);
                 entries.push(item.entry(Location { note, slot, ..Location::default() }));
             }
-            let block = self.block_writer.finish(effort, &mut self.blocks);
+            let (block, its_repeated) = self.block_writer.finish(effort, naming, &mut self.blocks);
+            repeated += its_repeated;
             entries[first..].iter_mut().for_each(|entry| entry.location.block = block);
         }
         let stored_by: Vec<_> = items.iter().map(|item| item.seal()?.stored_by).collect();
         let watches: Vec<_> = items.iter().map(|item| item.seal()?.watch()).collect();
-        directory::join(&entries, &stored_by, &watches, &self.notes, &self.blocks)
+        (directory::join(&Directory { entries, stored_by, watches, dictionary }, &self.notes, &self.blocks), repeated)
     }
 }
 
-/// How many of the items go into the next block, and their size. A large item gets a block to itself, so that reading
+/// How many of the items go into the next block. A large item gets a block to itself, so that reading
 /// a small trace never means decompressing a large one.
-fn next_block(items: &[Item<'_>]) -> (usize, usize) {
+fn next_block(items: &[Item<'_>]) -> usize {
     let mut filled = 0;
     for (place, item) in items.iter().enumerate() {
         // Each of these needs the one before it to have come.
@@ -112,9 +126,9 @@ fn next_block(items: &[Item<'_>]) -> (usize, usize) {
         items.get(place + 4).inspect(|item| fetch(item.spans()));
         let size = item.size();
         if filled >= BLOCK_BYTES || (place > 0 && size >= BLOCK_BYTES) {
-            return (place, filled);
+            return place;
         }
         filled += size;
     }
-    (items.len(), filled)
+    items.len()
 }

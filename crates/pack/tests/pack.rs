@@ -65,7 +65,7 @@ fn group(random: &mut StdRng, spans: u32) -> SpanGroup {
     }
     let source =
         Source { host: "h".into(), service: format!("s{}", random.random_range(0..3)).into(), ..Source::default() };
-    SpanGroup { source: source.into(), count: spans, bytes: bytes.into() }
+    SpanGroup { source: source.into(), count: spans, bytes: bytes.into(), compact: None }
 }
 
 /// A field whose length takes `width` bytes or more, as the Rust SDK pads it.
@@ -214,7 +214,10 @@ fn an_entry_may_have_more_stems_and_words_than_can_be_numbered() {
         field(2, Value::Bytes(&attribute(key.as_bytes(), &field(3, Value::Varint(1)))))
     };
     let bytes: Vec<u8> = (0..100_000).flat_map(span).collect();
-    let large = seal(1, vec![SpanGroup { source: Source::default().into(), count: 100_000, bytes: bytes.into() }]);
+    let large = seal(
+        1,
+        vec![SpanGroup { source: Source::default().into(), count: 100_000, bytes: bytes.into(), compact: None }],
+    );
     let small = seal(2, vec![group(&mut StdRng::seed_from_u64(1), 5)]);
     let items = [&small, &large, &small].map(Item::Seal);
     check(&mut Packer::default(), &items, Effort::Fast);
@@ -227,7 +230,8 @@ fn fields_of_any_size_come_back() {
     let value = |len: usize| field(1, Value::Bytes(&b"0123456789abcdef".repeat(len / 16 + 1)[..len]));
     let lens = (16_360..16_390).chain([17 << 20, 40, 40, 41, 40]);
     let bytes: Vec<u8> = lens.flat_map(|len| field(2, Value::Bytes(&attribute(b"k", &value(len))))).collect();
-    let seal = seal(1, vec![SpanGroup { source: Source::default().into(), count: 35, bytes: bytes.into() }]);
+    let seal =
+        seal(1, vec![SpanGroup { source: Source::default().into(), count: 35, bytes: bytes.into(), compact: None }]);
     check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast);
 }
 
@@ -297,7 +301,8 @@ fn random_ids_are_stored_at_two_digits_a_byte() {
         field(2, Value::Bytes(&[hex, uuid].map(|id| attribute(b"id", &field(1, Value::Bytes(id.as_bytes())))).concat()))
     };
     let bytes: Vec<u8> = (0..1000).flat_map(&mut span).collect();
-    let seal = seal(1, vec![SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into() }]);
+    let seal =
+        seal(1, vec![SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into(), compact: None }]);
     // 16 bytes for each ID, and under 3 for its place in the filter.
     assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 20);
 }
@@ -331,7 +336,7 @@ fn damage_behind_a_matching_checksum_never_panics() {
             let section = &damaged[range.clone()];
             assert!(is_intact(section));
             let _ = (Directory::verify(&damaged), Note::parse(section));
-            refused += usize::from(Block::open(section).and_then(|block| block.entry(0)).is_err());
+            refused += usize::from(Block::open(section).and_then(|block| block.entry(0, None)).is_err());
         }
     }
     assert!(refused > 12_000);

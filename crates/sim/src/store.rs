@@ -39,7 +39,7 @@ pub struct Commit<'a> {
 
 fn spans_of(groups: &[SpanGroup]) -> Spans {
     let mut spans = Spans::new();
-    for group in groups {
+    for group in groups.iter().cloned().map(backtrail_pack::as_otlp) {
         for field in Fields::new(&group.bytes) {
             let (2, Value::Bytes(span)) = field else { panic!("a span group holds only spans") };
             spans.insert((SpanHead::scan(span).id, xxh3_64_with_seed(span, HostId::of(&group.source.host).0)));

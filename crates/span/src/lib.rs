@@ -18,14 +18,19 @@
 //! A field's content is its slot's constant followed by its rest. For example, `url.path = "/orders/7"` may have the
 //! key and `/orders/` in the template, and take two bytes of the values.
 
+mod definition;
 mod field;
+pub mod group;
 mod learner;
+mod parts;
 mod pattern;
 mod shape;
 mod template;
 mod text;
 
+pub use definition::{Definer, MOST_EDITS_DEEP};
 pub use learner::Learner;
+pub use parts::Part;
 pub use template::Template;
 pub use text::hex_digits;
 

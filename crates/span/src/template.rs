@@ -14,18 +14,18 @@ use crate::text::{self, Text};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Template {
     bytes: Box<[u8]>,
-    slots: Box<[Slot]>,
+    pub(crate) slots: Box<[Slot]>,
     id: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Slot {
-    role: Role,
-    tag: u8,
-    has_rest: bool,
-    in_event: bool,
-    key: Range<u16>,
-    constant: Range<u16>,
+pub(crate) struct Slot {
+    pub role: Role,
+    pub tag: u8,
+    pub has_rest: bool,
+    pub in_event: bool,
+    pub key: Range<u16>,
+    pub constant: Range<u16>,
 }
 
 /// One field of a span, put together from its slot and the values.
@@ -77,7 +77,7 @@ impl Template {
     }
 
     #[inline(always)]
-    fn part(&self, range: &Range<u16>) -> &[u8] {
+    pub(crate) fn part(&self, range: &Range<u16>) -> &[u8] {
         &self.bytes[range.start.into()..range.end.into()]
     }
 
@@ -274,6 +274,6 @@ pub(crate) fn write_time(time: u64, start: u64, values: &mut Cursor<'_>) -> Opti
 }
 
 #[inline(always)]
-fn unzigzag(zigzag: u64) -> u64 {
+pub(crate) fn unzigzag(zigzag: u64) -> u64 {
     zigzag >> 1 ^ (zigzag & 1).wrapping_neg()
 }

@@ -13,6 +13,7 @@ mod bulk;
 mod client;
 mod config;
 mod delays;
+mod dictionaries;
 mod disk;
 pub mod fleet;
 mod gathering;

@@ -16,7 +16,7 @@ pub const HEADER_LEN: usize = 9;
 pub const MAX_PAYLOAD: usize = 32 << 20;
 /// A batch is cut into frames of about this size.
 const TARGET_PAYLOAD: usize = 512 << 10;
-pub(crate) const SMALLEST_WORTH_COMPRESSING: usize = 256;
+const SMALLEST_WORTH_COMPRESSING: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -51,7 +51,7 @@ impl Batch<'_> {
     }
 
     /// Ends the frame, if it has a message.
-    pub(crate) fn flush(&mut self) {
+    fn flush(&mut self) {
         if !self.codec.scratch.is_empty() {
             self.codec.finish_frame(self.compress, self.out);
         }

@@ -3,6 +3,5 @@
 pub mod facts;
 pub mod frame;
 pub mod link;
-pub mod squeeze;
 pub mod store;
 pub mod uplink;

@@ -25,6 +25,7 @@ use backtrail_model::{
     Cause, Class, Crumb, HostId, HostInfo, HostStatus, OpenTriggers, RefusalReason, Sketch, Source, Text, Threshold,
     Ticket, TraceId, Trigger, TriggerId,
 };
+use backtrail_span::Template;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -139,6 +140,9 @@ pub struct Piece {
     /// Whole records. They cross the network as a [`crate::uplink::Parcel`].
     #[serde(with = "serde_bytes")]
     pub records: Vec<u8>,
+    /// Those of its spans that are sent as the pool holds them.
+    #[serde(skip)]
+    pub templated: Templated,
     /// About how many record bytes are still to be sent. It is zero exactly when there are none.
     pub left: u64,
     /// Where some are left: the hosts that they name, so that the walk never waits for bytes. Each is sent once.
@@ -149,6 +153,14 @@ pub struct Piece {
     pub evicted: bool,
     /// The host knows that the store has a revision of the trace.
     pub is_stored: bool,
+}
+
+/// The compact form of some of a piece's spans.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Templated {
+    /// In order: where each span's record begins in [`Piece::records`], its template, and the length of its values.
+    pub spans: Vec<(usize, Arc<Template>, usize)>,
+    pub values: Vec<u8>,
 }
 
 /// Batches of [`backtrail_model::Fingerprint`]s, indexed by `Class as usize`. The host pins each trace that it holds.

@@ -1,7 +1,8 @@
 //! Answering a coordinator: subscriptions, and pieces within their allowance.
 
+use backtrail_model::record::Body;
 use backtrail_model::{Source, Ticket, TraceId, Trigger};
-use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
+use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, Templated, ToCoordinator};
 
 use super::links::{Link, Owed};
 use super::pin::{Offered, Subscription};
@@ -108,9 +109,10 @@ impl Agent {
         if !std::mem::take(&mut subscription.owed) && !has_records {
             return 0;
         }
-        let (mut records, mut age_ms) = (Vec::new(), None);
+        let (mut records, mut templated, mut age_ms) = (Vec::new(), Templated::default(), None);
         if has_records {
             records.reserve(left.min(MAX_PIECE_BYTES as u64) as usize);
+            templated.values.reserve(records.capacity() / 4);
             let redactor = self.judge.redactor();
             'parts: while let Some(part) = pin.parts.get(subscription.part as usize) {
                 let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
@@ -124,18 +126,25 @@ impl Agent {
                     let source = record.body.has_source().then(|| self.sources.named(number, came_ms));
                     let before = records.len();
                     // A record is evicted with its source.
-                    if matches!(source, Some(None))
-                        || append_outbound(&mut self.templates, redactor, (record, bytes), &mut records).is_none()
-                    {
+                    let appended = (!matches!(source, Some(None)))
+                        .then(|| append_outbound(&self.templates, redactor, (record, bytes), &mut records));
+                    let Some(is_unchanged) = appended.flatten() else {
                         (pin.evicted, subscription.offset) = (true, offset);
                         continue;
-                    }
+                    };
                     if records.len() > MAX_PIECE_BYTES && before > 0 {
                         records.truncate(before);
                         break 'parts;
                     }
                     (subscription.offset, subscription.read) = (offset, subscription.read + bytes.len() as u64);
                     pin.linked.note(&record, &self.templates);
+                    if is_unchanged
+                        && let Body::Templated { template, values } = record.body
+                        && let Some(template) = self.templates.get(template)
+                    {
+                        templated.spans.push((before, template.clone(), values.len()));
+                        templated.values.extend_from_slice(values);
+                    }
                     if pin.unread {
                         age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
                     }
@@ -178,6 +187,7 @@ impl Agent {
             ticket: subscription.ticket,
             asks: subscription.asks,
             records,
+            templated,
             left: if more { subscription.left(pin.bytes).max(1) } else { 0 },
             crumbs: if more { pin.crumbs[crumbs_sent.into()..].to_vec() } else { Vec::new() },
             began_at_ms,

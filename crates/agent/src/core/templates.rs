@@ -43,21 +43,30 @@ pub fn span_of<'a>(templates: &Learner, body: Body<'a>) -> Option<Cow<'a, [u8]>>
     }
 }
 
-/// Appends a record of the pool as it may leave the host. `None` if it cannot be read.
+/// Appends a record of the pool as it may leave the host, with a span as OTLP. Returns `None` if it cannot be read, and
+/// otherwise whether redaction has left it alone: only then may its template leave too.
 pub fn append_outbound(
-    templates: &mut Learner,
+    templates: &Learner,
     redactor: &Redactor,
     (record, bytes): (Record<'_>, &[u8]),
     out: &mut Vec<u8>,
-) -> Option<()> {
-    if !matches!(record.body, Body::Templated { .. }) {
-        redactor.records(bytes, out);
-        return Some(());
+) -> Option<bool> {
+    let start = out.len();
+    if let Body::Templated { template, values } = record.body {
+        let template = templates.get(template)?;
+        out.extend_from_slice(&[0; HEADER_LEN]);
+        template.decode(values, out).inspect_err(|_| out.truncate(start)).ok()?;
+        let header = record.header.to_bytes(kind::SPAN, out.len() - start);
+        out[start..][..HEADER_LEN].copy_from_slice(&header);
+    } else {
+        out.extend_from_slice(bytes);
     }
-    let mut plain = Vec::new();
-    Record { body: Body::Span(&span_of(templates, record.body)?), ..record }.append_to(&mut plain);
-    redactor.records(&plain, out);
-    Some(())
+    if redactor.is_empty() {
+        return Some(true);
+    }
+    let unredacted = out.split_off(start);
+    redactor.records(&unredacted, out);
+    Some(out[start..] == unredacted)
 }
 
 impl Agent {

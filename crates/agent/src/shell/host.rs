@@ -18,8 +18,6 @@ use crate::{Agent, Batch, Feed, Now};
 const LONGEST_SILENCE_MS: u64 = 15_000;
 const CHORES_MS: u64 = 1_000;
 const WARNING_MS: u64 = 5_000;
-/// Fewer record bytes than this touch little of the links' dictionary.
-const WORTH_WARMING: u64 = 4 << 10;
 
 pub struct Host {
     pub agent: Agent,
@@ -30,8 +28,6 @@ pub struct Host {
     pub rules_rejected: bool,
     codec: Codec,
     sender: Sender,
-    /// The record bytes that the core has sent, and the bytes that the links have.
-    sent_bytes: u64,
     pub link_bytes: u64,
     chores_ms: u64,
     /// The counts at the last warning about them, and its time.
@@ -52,7 +48,6 @@ impl Host {
             rules_rejected: false,
             codec,
             sender,
-            sent_bytes: 0,
             link_bytes: 0,
             chores_ms: 0,
             warned,
@@ -111,10 +106,6 @@ impl Host {
     }
 
     pub fn send(&mut self, now: Now) {
-        let sent_bytes = self.agent.sent_bytes();
-        if sent_bytes - std::mem::replace(&mut self.sent_bytes, sent_bytes) >= WORTH_WARMING {
-            self.sender.warm();
-        }
         for link in &mut self.mesh.links {
             let place = self.agent.link_to(link.id);
             self.link_bytes += link.send(&mut self.codec, &mut self.sender, self.agent.output(place), now.ms);

@@ -8,11 +8,14 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use backtrail_model::proto::{self, Fields};
+use backtrail_model::record::{Body, Header, Record};
 use backtrail_model::tier::Identity;
 use backtrail_model::{Fingerprint, Ticket, TraceId, Trigger};
+use backtrail_span::{Template, group};
 use backtrail_wire::frame::{Codec, HEADER_LEN};
 use backtrail_wire::link::{OfferReason, Outcome, RollCall, ToAgent, ToCoordinator};
-use backtrail_wire::uplink::{Parcel, Received, Receiver};
+use backtrail_wire::uplink::{self, Received};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -136,7 +139,7 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
     socket.set_nodelay(true)?;
     let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
     let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>, u64)>::new();
-    let mut receiver = Receiver::default();
+    let mut templates = Vec::<Template>::new();
     let mut greeting = Vec::new();
     socket.read_exact(&mut [0; HEADER_LEN + 1])?;
     codec.encode(&[Identity::default()], false, &mut greeting);
@@ -160,7 +163,7 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
             return Ok(());
         }
         input.extend_from_slice(&chunk[..len]);
-        let used = receiver.decode(&mut codec, &input, |received| match received {
+        let used = uplink::receive(&mut codec, &input, |received| match received {
             Received::Message(ToCoordinator::Offer(offer)) => match offer.reason {
                 OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => {
                     tickets += 1;
@@ -176,9 +179,23 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
                     replies.push(ToAgent::Release { trace: offer.trace, ticket: None, outcome: Outcome::Closed });
                 }
             },
-            Received::Piece(Parcel { label: piece, spans, .. }) => {
+            Received::Template(definition) => {
+                let base = Template::base_of(definition).map(|base| &templates[base as usize]);
+                templates.push(Template::from_definition(definition, base).unwrap());
+            }
+            Received::NoTemplates => templates.clear(),
+            Received::Piece(parcel) => {
+                let piece = parcel.label;
                 let Some((trace, trigger, stream, taken)) = collections.get_mut(&piece.ticket) else { return };
-                stream.extend(spans);
+                for sent in parcel.groups().map(Option::unwrap) {
+                    let (header, mut spans) =
+                        (Header { trace: *trace, visit: sent.visit, source: sent.source, flags: 0 }, Vec::new());
+                    group::decode(sent.bytes, |number| templates.get(number as usize), usize::MAX, &mut spans);
+                    for (_, span) in Fields::new(&spans) {
+                        let proto::Value::Bytes(span) = span else { panic!("a group holds only spans") };
+                        Record { header, body: Body::Span(span) }.append_to(stream);
+                    }
+                }
                 *taken += u64::from(piece.record_bytes);
                 if piece.left == 0 {
                     seen(Seen::Trace(*trace, stream, piece.evicted));

@@ -129,7 +129,7 @@ pub fn source(host: &str, service: &str) -> Source {
 pub fn raw_group(source: Source, spans: impl IntoIterator<Item = Vec<u8>>) -> SpanGroup {
     let mut bytes = Vec::new();
     let count = spans.into_iter().map(|span| write_field(&mut bytes, 2, proto::Value::Bytes(&span))).count() as u32;
-    SpanGroup { source: source.into(), count, bytes: bytes.into() }
+    SpanGroup { source: source.into(), count, bytes: bytes.into(), compact: None }
 }
 
 pub fn group(host: &str, service: &str, spans: impl IntoIterator<Item = Span>) -> SpanGroup {

@@ -6,12 +6,11 @@ mod inbound;
 use std::ops::Range;
 use std::sync::Arc;
 
-use backtrail_model::proto::{self, Value};
-use backtrail_model::record::{self, Body};
-use backtrail_model::{Source, SpanGroup, Text};
+use backtrail_model::{Compact, Source, SpanGroup, Text};
+use backtrail_pack::Templates;
 use backtrail_wire::frame::{Codec, FrameError};
 use backtrail_wire::link::ToCoordinator;
-use backtrail_wire::uplink::{Parcel, Received, Receiver, Sender, Shared};
+use backtrail_wire::uplink::{self, Group, MOST_TEMPLATE_BYTES, Parcel, Received, Sender, Shared};
 use bytes::Bytes;
 use foldhash::HashMap;
 
@@ -32,12 +31,14 @@ pub enum IntakeError {
     WrongName(Text),
     #[error("the agent sent a piece before its hello")]
     NoHello,
-    #[error("the agent sent a malformed piece")]
+    #[error("the agent sent a malformed piece or template")]
     Malformed,
     #[error("the agent used source {0} without defining it")]
     UnknownSource(u32),
     #[error("the agent defined over {MAX_SOURCES} sources")]
     TooManySources,
+    #[error("the agent defined more templates than a link may have")]
+    TooManyTemplates,
 }
 
 /// A thread's buffers. One set for each thread stays in cache; one for each of 2,000 links would not.
@@ -61,14 +62,10 @@ pub(crate) struct Policy<F> {
 /// The receiving side of one link.
 #[derive(Debug, Default)]
 pub(crate) struct LinkIntake {
-    receiver: Receiver,
-    state: State,
-}
-
-#[derive(Debug, Default)]
-struct State {
     has_hello: bool,
     sources: HashMap<u32, Arc<Source>>,
+    templates: Arc<Templates>,
+    template_bytes: usize,
 }
 
 impl LinkIntake {
@@ -82,15 +79,16 @@ impl LinkIntake {
     ) -> Result<(usize, bool), IntakeError> {
         let (mut read, before) = (Read::default(), sorter.inbound.messages.len());
         let (mut result, mut is_pinged, mut is_only_bulk) = (Ok(()), false, true);
-        let used = self.receiver.decode(codec, input, |received| match received {
+        let used = uplink::receive(codec, input, |received| match received {
             _ if result.is_err() => {}
             Received::Message(ToCoordinator::Ping) if policy.answers_ping => is_pinged = true,
             Received::Message(ToCoordinator::Hello(hello)) if !(policy.may_be_named)(&hello.info.name) => {
                 result = Err(IntakeError::WrongName(hello.info.name));
             }
             received => {
-                is_only_bulk &= matches!(received, Received::Message(ToCoordinator::Source { .. }));
-                result = self.state.sort(received, &mut read, sorter);
+                is_only_bulk &=
+                    matches!(received, Received::Message(ToCoordinator::Source { .. }) | Received::Template(_));
+                result = self.sort(received, &mut read, sorter);
             }
         });
         sorter.share_out_spans();
@@ -105,9 +103,7 @@ impl LinkIntake {
         });
         Ok((used?, is_pinged))
     }
-}
 
-impl State {
     fn sort(&mut self, received: Received<'_>, read: &mut Read, sorter: &mut Sorter) -> Result<(), IntakeError> {
         let (part, item) = match received {
             Received::Piece(parcel) => {
@@ -122,6 +118,16 @@ impl State {
             Received::Message(ToCoordinator::Source { number, source }) => {
                 self.sources.insert(number, Arc::from(source));
                 return (self.sources.len() <= MAX_SOURCES).then_some(()).ok_or(IntakeError::TooManySources);
+            }
+            Received::Template(definition) => {
+                self.template_bytes += self.templates.define(definition).map_err(|_| IntakeError::Malformed)?;
+                return (self.template_bytes <= 2 * MOST_TEMPLATE_BYTES)
+                    .then_some(())
+                    .ok_or(IntakeError::TooManyTemplates);
+            }
+            Received::NoTemplates => {
+                (self.templates, self.template_bytes) = Default::default();
+                return Ok(());
             }
             Received::Message(other) => {
                 self.has_hello |= matches!(other, ToCoordinator::Hello(_));
@@ -142,20 +148,14 @@ impl State {
         self.has_hello.then_some(()).ok_or(IntakeError::NoHello)?;
         let contents = &mut sorter.inbound.shares[part].open().contents;
         let (facts, digest) = (contents.add_bytes(parcel.facts), contents.add_bytes(parcel.digest));
-        let (mut spans, mut open) = (Places::after(&contents.spans), None);
-        for parsed in record::records(parcel.spans) {
-            let (record, _) = parsed.map_err(|_| IntakeError::Malformed)?;
-            let (record::Header { visit, source, .. }, Body::Span(span)) = (record.header, record.body) else {
-                continue;
-            };
-            if open.replace((visit, source)) != open {
-                let source = self.sources.get(&source).ok_or(IntakeError::UnknownSource(source))?.clone();
-                sorter.groups.push((part, contents.spans.len(), sorter.spans.len()..sorter.spans.len()));
-                contents.spans.push(Some((visit, SpanGroup { source, count: 0, bytes: Bytes::new() })));
-            }
-            proto::write_field(&mut sorter.spans, 2, Value::Bytes(span));
-            sorter.groups.last_mut().expect("one is open").2.end = sorter.spans.len();
-            contents.spans.last_mut().into_iter().flatten().for_each(|(_, group)| group.count += 1);
+        let mut spans = Places::after(&contents.spans);
+        for group in parcel.groups() {
+            let Group { visit, source, count, size, bytes } = group.ok_or(IntakeError::Malformed)?;
+            let source = self.sources.get(&source).ok_or(IntakeError::UnknownSource(source))?.clone();
+            let compact = Some(Compact { templates: self.templates.clone(), size });
+            sorter.groups.push((part, contents.spans.len(), sorter.spans.len()..sorter.spans.len() + bytes.len()));
+            sorter.spans.extend_from_slice(bytes);
+            contents.spans.push(Some((visit, SpanGroup { source, count, bytes: Bytes::new(), compact })));
         }
         spans.end_with(&contents.spans);
         Ok(Arrival { label: parcel.label, facts, digest, spans })
@@ -196,6 +196,7 @@ impl Intake {
 
 #[test]
 fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
+    use backtrail_model::record::{self, Body};
     let mut messages = vec![ToCoordinator::Hello(Box::default())];
     for service in ["first", "second"] {
         let source = Box::new(Source { service: service.into(), ..Source::default() });

@@ -104,14 +104,15 @@ impl Base {
             return None;
         }
         let Some(marks) = base.map(|base| &base.marks).filter(|marks| !marks.is_empty()) else { return Some(group) };
-        let (mut bytes, mut count) = (Vec::new(), 0);
+        // A mark is the hash of a span as OTLP, so a resent span is known under any template.
+        let (group, mut bytes, mut count) = (backtrail_pack::as_otlp(group), Vec::new(), 0);
         for (number, span) in Fields::new(&group.bytes) {
             if !matches!(span, Value::Bytes(span) if marks.contains(&(visit, mark_hash(kind::SPAN, span)))) {
                 proto::write_field(&mut bytes, number, span);
                 count += 1;
             }
         }
-        (count > 0).then(|| SpanGroup { source: group.source, count, bytes: bytes.into() })
+        (count > 0).then(|| SpanGroup { source: group.source, count, bytes: bytes.into(), compact: None })
     }
 }
 

@@ -23,7 +23,7 @@ pub(crate) struct Spool {
     pub lent_to: Option<Arc<Seal>>,
     /// The first this many groups have a buffer of their own.
     detached: usize,
-    /// The bytes in `groups` and `lent_to`.
+    /// The bytes in `groups` and `lent_to`. Like the other counts it is of OTLP, several times what is held.
     pub buffered: u64,
     /// All bytes ever kept.
     pub total: u64,
@@ -53,7 +53,7 @@ impl Spool {
 
     #[inline(always)]
     pub(crate) fn push(&mut self, visit: VisitId, group: SpanGroup, shared: &mut Shared) {
-        let bytes = group.bytes.len() as u64;
+        let bytes = group.size() as u64;
         (self.buffered, self.total) = (self.buffered + bytes, self.total + bytes);
         shared.stats.held_bytes += bytes;
         if self.groups.is_empty() {

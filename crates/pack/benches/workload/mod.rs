@@ -43,7 +43,7 @@ impl Workload {
                 write_field(&mut bytes, 2, Value::Bytes(&span));
             }
             let source = self.sources[operation as usize / 3 * 5 + random.random_range(0..5)].clone();
-            SpanGroup { source, count, bytes: bytes.into() }
+            SpanGroup { source, count, bytes: bytes.into(), compact: None }
         };
         let spans: Vec<SpanGroup> = (0..).zip(&operations).map(&mut visit).collect();
         let headline = Headline {

@@ -41,7 +41,12 @@ fn sample(seed: u64, spans: u32, content: &mut Content) -> Vec<SpanGroup> {
             bytes = postcard::to_extend(&(2u8 << 3 | 2, &encoded[..]), bytes).expect("a Vec never fills");
         }
         let (host, service) = (format!("host-{}", operation % 200).into(), format!("service-{}", operation / 3).into());
-        SpanGroup { source: Arc::new(Source { host, service, ..Default::default() }), count, bytes: bytes.into() }
+        SpanGroup {
+            source: Arc::new(Source { host, service, ..Default::default() }),
+            count,
+            bytes: bytes.into(),
+            compact: None,
+        }
     };
     (0..HOSTS).map(visit).filter(|group| group.count > 0).collect()
 }

@@ -126,6 +126,7 @@ impl Replica {
             floor: <_>::default(),
             leading: <_>::default(),
             claims: <_>::default(),
+            dictionaries: <_>::default(),
             gathering: <_>::default(),
             heads: <_>::default(),
             index_damaged: <_>::default(),

@@ -310,7 +310,7 @@ pub fn spans(name: &str, random_bytes: usize) -> Vec<SpanGroup> {
     let field = |number: u8, bytes: &[u8]| postcard::to_stdvec(&(number << 3 | 2, bytes)).unwrap();
     let span = [field(2, &id.to_be_bytes()), field(5, format!("{name} {noise}").as_bytes())].concat();
     let source = Arc::new(Source { host: "host".into(), service: "service".into(), ..Default::default() });
-    vec![SpanGroup { source, count: 1, bytes: field(2, &span).into() }]
+    vec![SpanGroup { source, count: 1, bytes: field(2, &span).into(), compact: None }]
 }
 
 pub struct Writer {
