@@ -1,10 +1,15 @@
 //! Packs give back exactly what they were given, find every term, and refuse damage.
 
+#[path = "../benches/workload/compactor.rs"]
+mod compactor;
+
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
 use backtrail_pack::{
-    Block, Content, Directory, Effort, Evidence, Item, Note, Outline, PackError, Packer, Part, is_intact, salted, term,
+    Block, Content, Dictionary, Directory, Effort, Evidence, Item, Lexicon, Note, Outline, PackError, Packer, Part,
+    as_otlp, is_intact, salted, term,
 };
+use compactor::Compactor;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -160,10 +165,14 @@ fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
     assert_eq!(directory.entries.len(), items.len());
     for (entry, item) in directory.entries.iter().zip(items) {
         let content = Content::read(entry.location.block.of(&pack).unwrap(), entry.location.slot).unwrap();
-        assert!(content.spans == item.spans(), "{:?} changed", entry.trace);
+        assert!(
+            content.spans == Vec::from_iter(item.spans().iter().cloned().map(as_otlp)),
+            "{:?} changed",
+            entry.trace
+        );
         let note = Note::parse(entry.location.note.of(&pack[..directory.head_len()]).unwrap()).unwrap();
         let filter = Filter::from_bytes(note.filter).unwrap();
-        for group in item.spans() {
+        for group in &content.spans {
             term::of_group(group, &mut |term| {
                 assert!(filter.contains_hash(salted(term.hash(), entry.trace)), "{term:?} is not indexed")
             });
@@ -208,7 +217,7 @@ fn any_bytes_come_back_and_every_term_is_in_its_filter() {
 }
 
 #[test]
-fn an_entry_may_have_more_stems_and_words_than_can_be_numbered() {
+fn a_large_entry_has_a_block_to_itself() {
     let span = |number: u32| {
         let key = format!("key{}", number % 50_000);
         field(2, Value::Bytes(&attribute(key.as_bytes(), &field(3, Value::Varint(1)))))
@@ -301,10 +310,10 @@ fn random_ids_are_stored_at_two_digits_a_byte() {
         field(2, Value::Bytes(&[hex, uuid].map(|id| attribute(b"id", &field(1, Value::Bytes(id.as_bytes())))).concat()))
     };
     let bytes: Vec<u8> = (0..1000).flat_map(&mut span).collect();
-    let seal =
-        seal(1, vec![SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into(), compact: None }]);
-    // 16 bytes for each ID, and under 3 for its place in the filter.
-    assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 20);
+    let plain = SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into(), compact: None };
+    let seal = seal(1, vec![Compactor::default().compact(&plain)]);
+    // 16 bytes for each ID, under 3 for its place in the filter, and under 8 for a span's own ID, times and lengths.
+    assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 20 + 1000 * 8);
 }
 
 #[test]
@@ -323,7 +332,8 @@ fn every_flipped_bit_and_every_cut_is_detected() {
 #[test]
 fn damage_behind_a_matching_checksum_never_panics() {
     let random = &mut StdRng::seed_from_u64(4);
-    let seals = seals(random, 4);
+    let mut seals = seals(random, 4);
+    seals.insert(0, recurring_seals(random, 10).1.remove(9));
     let mut refused = 0;
     for effort in [Effort::Fast, Effort::Small] {
         let pack = Packer::default().pack(&seals.iter().map(Item::Seal).collect::<Vec<_>>(), effort);
@@ -340,4 +350,90 @@ fn damage_behind_a_matching_checksum_never_panics() {
         }
     }
     assert!(refused > 12_000);
+}
+
+/// Spans of a few shapes, with a field of every sort that has terms. Each sort is constant in some shapes and varies in
+/// others, and their statements end at different places.
+fn recurring_span(random: &mut StdRng, ids: &mut [u64; 2]) -> Vec<u8> {
+    let shape = random.random_range(0..4u64);
+    let mut varied = |sort: u64| if (shape + sort).is_multiple_of(2) { 7 } else { random.random_range(0..1u64 << 40) };
+    let string = |text: &str| field(1, Value::Bytes(text.as_bytes()));
+    let statement = format!("statement {shape} {}", "SELECT parcel FROM depot ".repeat(20));
+    let pair = attribute(b"cause", &string(&varied(0).to_string()))[2..].to_vec();
+    let event = [field(1, Value::Fixed64(varied(1))), field(2, Value::Bytes(b"retry")), field(3, Value::Bytes(&pair))];
+    let fields = [
+        field(5, Value::Bytes(format!("operation {}", varied(2)).as_bytes())),
+        field(7, Value::Fixed64(varied(3))),
+        attribute(b"path", &string(&format!("/parcels/{:032x}", varied(4)))),
+        attribute(b"count", &field(3, Value::Varint(varied(5)))),
+        attribute(b"is_late", &field(2, Value::Varint(varied(6) % 2))),
+        attribute(b"weight", &field(4, Value::Fixed64((varied(7) as f64 / 4.0).to_bits()))),
+        attribute(b"tags", &field(5, Value::Bytes(&field(1, Value::Bytes(&string(&varied(8).to_string())))))),
+        field(11, Value::Bytes(&event.concat())),
+        field(13, Value::Bytes(&field(4, Value::Bytes(&pair)))),
+        field(15, Value::Bytes(&field(3, Value::Varint(varied(9) % 5)))),
+        attribute(b"statement", &string(&statement[..300 + 40 * random.random_range(0..5)])),
+    ];
+    *ids = [0, 1].map(|_| *[ids[0], ids[1], random.random(), random.random()].choose(random).unwrap());
+    [field(2, Value::Bytes(&ids[0].to_be_bytes())), field(4, Value::Bytes(&ids[1].to_be_bytes())), fields.concat()]
+        .concat()
+}
+
+/// The same seals as OTLP, and compact from two links.
+fn recurring_seals(random: &mut StdRng, count: u64) -> (Vec<Seal>, Vec<Seal>) {
+    let (mut links, mut ids) = (<[Compactor; 2]>::default(), [1, 2]);
+    let mut recurring = |_| {
+        let spans = (0..6).flat_map(|_| field(2, Value::Bytes(&recurring_span(random, &mut ids))));
+        SpanGroup { count: 6, bytes: Vec::from_iter(spans).into(), ..group(random, 0) }
+    };
+    let plain: Vec<Seal> = (1..=count).map(|trace| seal(trace, (0..2).map(&mut recurring).collect())).collect();
+    let compact = |seal: &Seal| {
+        let spans = seal.spans.iter().zip(&mut links).map(|(group, link)| link.compact(group)).collect();
+        Seal { spans, ..seal.clone() }
+    };
+    let compact = plain.iter().map(compact).collect();
+    (plain, compact)
+}
+
+fn items(seals: &[Seal]) -> Vec<Item<'_>> {
+    seals.iter().map(Item::Seal).collect()
+}
+
+#[test]
+fn compact_spans_come_back_as_they_were_and_have_the_same_filters() {
+    let (plain, compact) = recurring_seals(&mut StdRng::seed_from_u64(5), 300);
+    let held = |seals: &[Seal]| seals.iter().flat_map(|seal| &seal.spans).map(|group| group.bytes.len()).sum::<usize>();
+    assert!(held(&compact) < held(&plain) / 3);
+    let packs = [&plain, &compact].map(|seals| Packer::default().pack(&items(seals), Effort::Small));
+    let [of_plain, of_compact] = packs.each_ref().map(|pack| Directory::verify(pack).unwrap().entries);
+    for ((expected, entry), seal) in of_plain.iter().zip(&of_compact).zip(&plain) {
+        assert!(entry.location.note.of(&packs[1]) == expected.location.note.of(&packs[0]), "{}", seal.trace);
+        let content = Content::read(entry.location.block.of(&packs[1]).unwrap(), entry.location.slot).unwrap();
+        assert!(content.spans == seal.spans, "{}", seal.trace);
+    }
+}
+
+#[test]
+fn a_pack_leaves_out_what_its_dictionary_has_and_opens_with_no_other() {
+    let ((plain, compact), lexicon) = (recurring_seals(&mut StdRng::seed_from_u64(6), 200), Lexicon::default());
+    let (mut packer, mut stored, mut savings) = (Packer::default(), Vec::new(), 0);
+    for (plain, compact) in plain.chunks(5).zip(compact.chunks(5)) {
+        stored.push(lexicon.pack());
+        // A shard may have any earlier dictionary, and the pack then defines the later templates itself.
+        for dictionary in [&stored[stored.len() / 2], &stored[stored.len() - 1]] {
+            Directory::verify(&dictionary.bytes).unwrap();
+            let opened = Dictionary::open(dictionary.place.extent.of(&dictionary.bytes).unwrap()).unwrap();
+            let (pack, _) = packer.pack_with(&items(compact), Effort::Fast, &lexicon, Some(dictionary.place));
+            let directory = Directory::verify(&pack).unwrap();
+            assert_eq!(directory.dictionary, Some(dictionary.place));
+            for (location, seal) in directory.entries.iter().map(|entry| entry.location).zip(plain) {
+                let block = Block::open(location.block.of(&pack).unwrap()).unwrap();
+                assert!(block.entry(location.slot, Some(&opened)).unwrap().spans == seal.spans);
+                assert_eq!(block.entry(location.slot, None), Err(PackError::WrongDictionary));
+            }
+        }
+        savings = packer.pack_with(&items(compact), Effort::Fast, &lexicon, None).1;
+    }
+    let (_, left) = packer.pack_with(&items(&compact), Effort::Fast, &lexicon, Some(lexicon.pack().place));
+    assert!(savings > 1_000 && left == 0, "{savings}, {left}");
 }

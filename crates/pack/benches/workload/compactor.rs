@@ -1,0 +1,48 @@
+//! Makes spans compact, as an agent and its link do.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use backtrail_model::proto::{Fields, Value};
+use backtrail_model::{Compact, SpanGroup};
+use backtrail_pack::Templates;
+use backtrail_span::{Definer, Learner, group};
+
+pub struct Compactor {
+    learner: Learner,
+    definer: Definer,
+    numbers: HashMap<u16, u32>,
+    templates: Arc<Templates>,
+}
+
+impl Default for Compactor {
+    fn default() -> Self {
+        let (definer, numbers, templates) = Default::default();
+        Self { learner: Learner::new(32 << 20), definer, numbers, templates }
+    }
+}
+
+impl Compactor {
+    pub fn compact(&mut self, plain: &SpanGroup) -> SpanGroup {
+        let (mut writer, [mut bytes, mut values, mut scratch]) = (group::Writer::default(), <[Vec<u8>; 3]>::default());
+        for (_, span) in Fields::new(&plain.bytes) {
+            let Value::Bytes(span) = span else { panic!("a group holds only spans") };
+            values.clear();
+            match self.learner.encode(span, &mut values) {
+                Some(learnt) => writer.values(self.number(learnt), &values, &mut scratch, &mut bytes),
+                None => writer.plain(span, &mut bytes),
+            }
+        }
+        let compact = Some(Compact { templates: self.templates.clone(), size: plain.bytes.len() as u32 });
+        SpanGroup { bytes: bytes.into(), compact, ..plain.clone() }
+    }
+
+    fn number(&mut self, learnt: u16) -> u32 {
+        *self.numbers.entry(learnt).or_insert_with(|| {
+            let mut definition = Vec::new();
+            let number = self.definer.define(self.learner.get(learnt).unwrap(), &mut definition);
+            self.templates.define(&definition).unwrap();
+            number
+        })
+    }
+}
