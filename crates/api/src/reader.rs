@@ -43,9 +43,11 @@ pub(crate) enum Wanted {
     Latest,
 }
 
+type Loading = Arc<OnceCell<Arc<Block>>>;
+
 #[derive(Default)]
 struct Cache {
-    blocks: HashMap<(u32, u64, Extent), Arc<OnceCell<Arc<Block>>>>,
+    blocks: HashMap<(u32, u64, Extent), Loading>,
     bytes: usize,
 }
 
