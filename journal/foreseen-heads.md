@@ -1,7 +1,5 @@
 # Pack format 3: foreseen heads and numbered words
 
-*Format 4 replaced this splitter with [templates' values](values-to-the-disk.md). Only its reader remains.*
-
 ## The problem
 
 Packing was about a quarter of a coordinator in the storm and in `walk`. [Two attempts](pack-compression.md) had been judged on

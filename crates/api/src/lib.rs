@@ -2,7 +2,6 @@
 
 mod bulk;
 mod compat;
-mod dictionaries;
 mod error;
 mod fleet;
 mod forward;
@@ -47,7 +46,6 @@ pub struct Api {
     large_loads: Arc<Semaphore>,
     /// Searches use these in place of `large_loads`.
     large_search_loads: Arc<Semaphore>,
-    dictionaries: Arc<dictionaries::Dictionaries>,
     history: Arc<fleet::History>,
     forwarder: Option<Arc<forward::Forwarder>>,
 }
@@ -69,7 +67,6 @@ impl Api {
             list_memory: Arc::default(),
             large_loads: Semaphore::new(reader::LARGE_LOADS).into(),
             large_search_loads: Semaphore::new(reader::LARGE_LOADS / 2).into(),
-            dictionaries: Arc::default(),
             history: Arc::default(),
             forwarder: forward::Forwarder::new(config)?,
         })
@@ -131,6 +128,6 @@ impl Api {
     }
 
     fn reader(&self) -> reader::Reader {
-        reader::Reader::new(self.store.clone(), self.large_loads.clone(), self.dictionaries.clone())
+        reader::Reader::new(self.store.clone(), self.large_loads.clone())
     }
 }

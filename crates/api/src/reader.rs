@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::{Arc, Mutex};
 
 use backtrail_model::{Class, HostId, Text, TraceId};
-use backtrail_pack::{Block, Content, Dictionary, Evidence, Extent, FILTER_BLOCK, Note, Outline, salted};
+use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline, salted};
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::future::{FutureExt, join_all};
@@ -16,7 +16,6 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::dictionaries::Dictionaries;
 use crate::error::Failure;
 use crate::{Absence, Revision, Store, Stored, Unavailable};
 
@@ -43,11 +42,9 @@ pub(crate) enum Wanted {
     Latest,
 }
 
-type Loading = Arc<OnceCell<Arc<Block>>>;
-
 #[derive(Default)]
 struct Cache {
-    blocks: HashMap<(u32, u64, Extent), Loading>,
+    blocks: HashMap<(u32, u64, Extent), Arc<OnceCell<Block>>>,
     bytes: usize,
 }
 
@@ -58,7 +55,6 @@ pub(crate) struct Reader {
     cache: Arc<Mutex<Cache>>,
     /// The node's [`LARGE_LOADS`].
     large_loads: Arc<Semaphore>,
-    dictionaries: Arc<Dictionaries>,
 }
 
 /// One revision, with its seal loaded.
@@ -70,14 +66,14 @@ pub(crate) struct Opened {
     /// This revision is the last.
     pub revisions: Vec<Revision>,
     /// A large seal is loaded again when its turn comes, so that an answer that waits for memory holds little.
-    seal: Option<Arc<Block>>,
+    seal: Option<Content>,
     seal_bytes: usize,
     reader: Reader,
 }
 
 impl Reader {
-    pub fn new(store: Arc<dyn Store>, large_loads: Arc<Semaphore>, dictionaries: Arc<Dictionaries>) -> Self {
-        Self { store, cache: Arc::default(), large_loads, dictionaries }
+    pub fn new(store: Arc<dyn Store>, large_loads: Arc<Semaphore>) -> Self {
+        Self { store, cache: Arc::default(), large_loads }
     }
 
     /// About the most memory that a reader's cache takes for so many traces.
@@ -176,10 +172,10 @@ impl Reader {
                 let why = format!("its latest revision is {}", all.len());
                 Err(Failure::absent(trace, "no_such_revision", &why, json!({"latest_revision": all.len()})))
             }
-            Wanted::Number(number) => Ok(self.open(trace, all, number).await?.with_dictionary().await?),
+            Wanted::Number(number) => Ok(self.open(trace, all, number).await?),
             Wanted::Latest => {
                 let number = all.len();
-                Ok(self.open(trace, all, number).await?.with_dictionary().await?)
+                Ok(self.open(trace, all, number).await?)
             }
         }
     }
@@ -188,34 +184,18 @@ impl Reader {
     pub async fn open(&self, trace: TraceId, mut all: Vec<Revision>, number: usize) -> Result<Opened, Unavailable> {
         let latest_revision = all.len();
         all.truncate(number);
-        let stored = all[number - 1].seal;
-        let seal = self.block(trace, stored).await?;
-        let (evidence, seal_bytes) = seal.summary(stored.location.slot)?;
-        let mut evidence = evidence.cloned().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
+        let mut seal = self.content(trace, all[number - 1].seal).await?;
+        let mut evidence = seal.evidence.take().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
         // Only coordinators read the skeleton, and a large trace's takes megabytes.
         evidence.skeleton = Vec::new();
         let class = evidence.triggers.iter().map(|trigger| trigger.class).max().unwrap_or(Class::Slow);
         let outline = Outline::of(class, &evidence.headline, &evidence.triggers, &evidence.gaps);
-        let seal = (stored.location.block.len <= SHARED_BLOCK_BYTES).then_some(seal);
+        let seal_bytes = seal.size();
+        let seal = (all[number - 1].seal.location.block.len <= SHARED_BLOCK_BYTES).then_some(seal);
         Ok(Opened { trace, latest_revision, evidence, outline, revisions: all, seal, seal_bytes, reader: self.clone() })
     }
 
-    pub async fn content(&self, trace: TraceId, stored: Stored) -> Result<Content, Unavailable> {
-        self.entry(trace, self.block(trace, stored).await?, stored.location.slot).await
-    }
-
-    async fn entry(&self, trace: TraceId, block: Arc<Block>, slot: u32) -> Result<Content, Unavailable> {
-        let (dictionary, (_, bytes)) = (self.dictionary(trace, &block).await?, block.summary(slot)?);
-        let _permit = if bytes > INLINE_BYTES { self.large_loads.acquire().await.ok() } else { None };
-        Ok(offload(bytes, move || block.entry(slot, dictionary.as_deref())).await?)
-    }
-
-    async fn dictionary(&self, trace: TraceId, block: &Block) -> Result<Option<Arc<Dictionary>>, Unavailable> {
-        let Some(place) = block.dictionary() else { return Ok(None) };
-        self.dictionaries.get(&*self.store, trace.shard(self.store.shards()), place).await.map(Some)
-    }
-
-    async fn block(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Arc<Block>, Unavailable> {
+    pub async fn content(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {
         let shard = trace.shard(self.store.shards());
         let is_shared = location.block.len <= SHARED_BLOCK_BYTES;
         let cache = || self.cache.lock().expect("no holder panics");
@@ -232,9 +212,9 @@ impl Reader {
                     *cache = Cache::default();
                 }
             }
-            Ok::<_, Unavailable>(Arc::new(block))
+            Ok::<_, Unavailable>(block)
         };
-        cell.get_or_try_init(load).await.cloned()
+        Ok(cell.get_or_try_init(load).await?.entry(location.slot)?)
     }
 }
 
@@ -252,14 +232,6 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
 }
 
 impl Opened {
-    /// Loads the seal's dictionary now, while its absence can still be answered with an error.
-    async fn with_dictionary(self) -> Result<Self, Unavailable> {
-        if let Some(seal) = &self.seal {
-            self.reader.dictionary(self.trace, seal).await?;
-        }
-        Ok(self)
-    }
-
     pub fn revision(&self) -> usize {
         self.revisions.len()
     }
@@ -303,14 +275,9 @@ impl Opened {
             let reader = reader.clone();
             ahead(async move { reader.content(trace, entry).await })
         };
-        let seal = self.revisions.last().expect("a revision is open").seal;
-        let loaded = earlier.chain(stream::iter(self.seal.is_none().then_some(seal))).map(load).buffered(ENTRIES_AHEAD);
-        let held = stream::iter(self.seal.clone().map(|block| (self.reader.clone(), block)));
-        loaded
-            .chain(
-                held.then(move |(reader, block)| async move { reader.entry(trace, block, seal.location.slot).await }),
-            )
-            .boxed()
+        let large_seal = self.revisions.last().map(|revision| revision.seal).filter(|_| self.seal.is_none());
+        let loaded = earlier.chain(stream::iter(large_seal)).map(load).buffered(ENTRIES_AHEAD);
+        loaded.chain(stream::iter(self.seal.clone().map(Ok))).boxed()
     }
 }
 

@@ -35,7 +35,7 @@ pub struct SpanGroup {
     /// Repeats of protobuf field 2 (as in `ScopeSpans`), each an OTLP `Span` without its `trace_id`.
     /// A compact group has `backtrail_span::group` bytes instead.
     pub bytes: Bytes,
-    /// Set on the way from an agent to the store. What is read from the store is never compact.
+    /// Set on the way from an agent to a pack. What is read from the store is never compact.
     pub compact: Option<Compact>,
 }
 

@@ -1,23 +1,20 @@
 //! The cost of packing a storm's traces, in time and bytes: `cargo bench -p backtrail-pack --bench pack`.
 
-#[path = "workload/compactor.rs"]
-mod compactor;
 mod workload;
 
 use std::hint::black_box;
 use std::time::Instant;
 
 use backtrail_model::Seal;
-use backtrail_pack::{Block, Dictionary, Directory, Effort, Item, Lexicon, Note, Packer, salted, term};
-use compactor::Compactor;
+use backtrail_pack::{Content, Directory, Effort, Item, Note, Packer, salted, term};
 use sbbf_rs_safe::Filter;
 use workload::Workload;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const TRACES: usize = 8_000;
-const RUNS: usize = 3;
+const TRACES: usize = 20_000;
+const RUNS: usize = 5;
 const ABSENT_VALUES: usize = 2000;
 const STORM_TRACES_PER_S: f64 = 75_000.0;
 
@@ -54,13 +51,7 @@ fn main() {
     let seed = rand::random();
     let mut workload = Workload::new(seed);
     let seals: Vec<Seal> = (0..TRACES as u64).map(|number| workload.seal(number)).collect();
-    let mut compactor = Compactor::default();
-    let mut compact =
-        |seal: &Seal| Seal { spans: seal.spans.iter().map(|group| compactor.compact(group)).collect(), ..seal.clone() };
-    // The first pass only teaches it the templates.
-    seals.iter().for_each(|seal| drop(compact(seal)));
-    let compacted: Vec<Seal> = seals.iter().map(compact).collect();
-    let items: Vec<Item<'_>> = compacted.iter().map(Item::Seal).collect();
+    let items: Vec<Item<'_>> = seals.iter().map(Item::Seal).collect();
     println!("seed {seed}; {} B a trace before packing", items.iter().map(|item| item.size()).sum::<usize>() / TRACES);
 
     let [hashing, ..] = time(|| {
@@ -71,37 +62,22 @@ fn main() {
 
     false_candidates(&items);
 
-    let lexicon = Lexicon::default();
-    items.chunks(100).for_each(|items| drop(Packer::default().pack_with(items, Effort::Fast, &lexicon, None)));
-    let stored = lexicon.pack();
-    let open = || Dictionary::open(stored.place.extent.of(&stored.bytes).unwrap()).unwrap();
-    let (began, dictionary) = (Instant::now(), open());
     println!(
-        "a dictionary of {} templates: {} B, opened in {:.1?}",
-        stored.place.count,
-        stored.bytes.len(),
-        began.elapsed()
+        "effort    traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one"
     );
-
-    println!(
-        "dictionary  effort    traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one"
-    );
-    let cases = [(Effort::Smallest, 4), (Effort::Small, 100), (Effort::Fast, 100)];
-    for (place, (effort, per_pack)) in
-        [None, Some(stored.place)].into_iter().flat_map(|place| cases.map(|case| (place, case)))
-    {
-        let (mut packer, mut packs, dictionary) = (Packer::default(), Vec::new(), place.map(|_| &dictionary));
+    let efforts = [Effort::Smallest, Effort::Small, Effort::Fast];
+    for (effort, per_pack) in efforts.into_iter().flat_map(|effort| [1, 4, 100].map(|count| (effort, count))) {
+        let (mut packer, mut packs) = (Packer::default(), Vec::new());
         let [median, least, greatest] = time(|| {
             packs.clear();
-            packs.extend(items.chunks(per_pack).map(|items| packer.pack_with(items, effort, &lexicon, place).0));
+            packs.extend(items.chunks(per_pack).map(|items| packer.pack(items, effort)));
         });
         let directories: Vec<Directory> = packs.iter().map(|pack| Directory::verify(pack).unwrap()).collect();
         let entries =
             || packs.iter().zip(&directories).flat_map(|(pack, all)| all.entries.iter().map(move |e| (pack, e)));
         let [read, ..] = time(|| {
             for ((pack, entry), seal) in entries().zip(&seals) {
-                let block = Block::open(entry.location.block.of(pack).unwrap()).unwrap();
-                let content = block.entry(entry.location.slot, dictionary).unwrap();
+                let content = Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap();
                 assert_eq!(content.spans, seal.spans);
             }
         });
@@ -109,8 +85,7 @@ fn main() {
         let index = entries().map(|(_, entry)| entry.location.note.len as usize).sum::<usize>() / TRACES;
         let (effort, cores) = (format!("{effort:?}"), median * STORM_TRACES_PER_S / 1e6);
         println!(
-            "{:10}  {effort:8}  {per_pack:13}  {median:5.1} ({least:4.1}–{greatest:4.1})  {cores:19.2}  {bytes:9}  {index:14}  {read:14.1}",
-            place.is_some()
+            "{effort:8}  {per_pack:13}  {median:5.1} ({least:4.1}–{greatest:4.1})  {cores:19.2}  {bytes:9}  {index:14}  {read:14.1}"
         );
     }
 }

@@ -1,27 +1,29 @@
-//! Reading blocks: a few entries, compressed together.
+//! Blocks: a few entries, compressed together.
 //!
 //! ```text
-//! block  codec: u8, the place of its dictionary if it has one, listing, definitions, spans
+//! block  codec: u8, shape, codes, listing and letters, noise
 //! ```
 //!
-//! The last three are [streams](crate::compress). The [listing](crate::listing) says what the entries are, and the spans
-//! are their groups end to end. Each definition is of a template that the dictionary lacks, and follows its number.
+//! All but the noise are [compressed](crate::compress). The [listing](crate::listing) says what the entries are, and
+//! the other [streams](crate::spans) make up their spans, end to end.
 
-use std::sync::Arc;
-
+use backtrail_model::cursor::{Cursor, SLACK};
+use backtrail_model::fetch::fetch;
 use backtrail_model::{Gap, Headline, SpanGroup, TriggerNote};
-use backtrail_span::{Template, group};
-use bytes::Bytes;
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::compress::decompress;
-use crate::listing::Listing;
+use crate::compress::{Compressor, decompress};
+use crate::listing::{Lister, Listing};
 use crate::section::{self, PackError};
-use crate::{Dictionary, DictionaryPlace, format_3};
+use crate::spans::{self, Splitter};
+use crate::templates::{Templates, append_otlp};
+use crate::{Effort, Extent, Item, format_2, words};
 
-/// Of an entry's spans as OTLP.
+/// Of spans in a block.
 pub(crate) const MOST_BYTES: usize = 256 << 20;
+
+/// Of an entry's groups or templates.
+const MOST_FETCHED: usize = 64;
 
 /// What a seal says apart from its spans.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,89 +46,119 @@ pub struct Content {
 }
 
 impl Content {
-    /// One entry of a block that needs no dictionary.
+    /// One entry of a block.
     pub fn read(block: &[u8], slot: u32) -> Result<Self, PackError> {
-        Block::open(block)?.entry(slot, None)
+        Block::open(block)?.entry(slot)
     }
 
     /// The bytes of its spans.
     pub fn size(&self) -> usize {
-        self.spans.iter().map(SpanGroup::size).sum()
+        self.spans.iter().map(|group| group.bytes.len()).sum()
     }
 }
 
-/// A block, checked and decompressed. Only the entries that are asked for become OTLP.
+/// A block, checked and decompressed.
+#[derive(Clone, Debug)]
 pub struct Block {
-    listing: Listing,
-    spans: Bytes,
-    dictionary: Option<DictionaryPlace>,
-    definitions: Dictionary,
+    entries: Vec<Content>,
+    size: usize,
 }
 
 impl Block {
     pub fn open(block: &[u8]) -> Result<Self, PackError> {
         let (version, content) = section::open_versioned(block)?;
-        let block = Self::decode(version, content).filter(|block| block.listing.span_bytes() == block.spans.len());
-        block.ok_or(PackError::Corrupt)
+        Self::decode(version, content).ok_or(PackError::Corrupt)
     }
 
     fn decode(version: u8, content: &[u8]) -> Option<Self> {
-        let (&codec, rest) = content.split_first()?;
-        if version <= format_3::VERSION {
-            let (listing, spans) = format_3::read_block(version, codec, rest)?;
-            return Some(Self { listing, spans: spans.into(), dictionary: None, definitions: Dictionary::default() });
+        let (&codec, mut rest) = content.split_first()?;
+        let shape = decompress(version, codec, &mut rest)?;
+        let codes = if version >= 3 { Some(decompress(version, codec, &mut rest)?) } else { None };
+        let listed = decompress(version, codec, &mut rest)?;
+        let (listing, letters) = Listing::take(version, &listed)?;
+        let size = listing.span_bytes();
+        let mut spans = vec![0; Some(size).filter(|&size| size <= MOST_BYTES)? + SLACK];
+        let out = &mut Cursor::new(&mut spans);
+        match codes {
+            Some(codes) => spans::join(&shape, &words::decode(&codes, letters)?, rest, out)?,
+            None => format_2::join(&shape, letters, rest, out)?,
         }
-        let (dictionary, mut rest) = postcard::take_from_bytes(rest).ok()?;
-        let mut stream = || decompress(version, codec, &mut rest);
-        let (listing, definitions) =
-            (postcard::from_bytes(&stream()?).ok()?, Dictionary::index(stream()?.into_owned())?);
-        Some(Self { listing, spans: stream()?.into_owned().into(), dictionary, definitions })
+        (out.len() == size).then_some(())?;
+        Some(Self { entries: listing.fill(spans.into())?, size })
     }
 
-    /// About the memory that it takes.
+    /// The bytes of its spans.
     pub fn size(&self) -> usize {
-        self.spans.len() + self.definitions.size()
+        self.size
     }
 
-    /// What [`Self::entry`] must be given.
-    pub fn dictionary(&self) -> Option<DictionaryPlace> {
-        self.dictionary
+    /// The entry's spans share the block's memory.
+    pub fn entry(&self, slot: u32) -> Result<Content, PackError> {
+        self.entries.get(slot as usize).cloned().ok_or(PackError::Corrupt)
+    }
+}
+
+/// Writes blocks, reusing its buffers.
+#[derive(Default)]
+pub(crate) struct BlockWriter {
+    lister: Lister,
+    splitter: Splitter,
+    /// One entry's groups as OTLP, and the length of each.
+    otlp: Vec<u8>,
+    lens: Vec<usize>,
+    codes: Vec<u8>,
+    listed: Vec<u8>,
+    compressor: Compressor,
+    /// For each compressed stream; see [`Compressor::append`].
+    rests: [u8; 3],
+}
+
+impl BlockWriter {
+    /// Begins a block of so many entries.
+    pub fn begin(&mut self, entries: usize) {
+        self.lister.begin_block(entries);
+        self.splitter.begin_block();
     }
 
-    /// An entry's evidence, and the length of its spans as OTLP.
-    pub fn summary(&self, slot: u32) -> Result<(Option<&Evidence>, usize), PackError> {
-        let (evidence, groups) = self.listing.entries.get(slot as usize).ok_or(PackError::Corrupt)?;
-        Ok((evidence.as_ref(), groups.iter().map(|group| group.size.unwrap_or(group.len) as usize).sum()))
-    }
-
-    pub fn entry(&self, slot: u32, dictionary: Option<&Dictionary>) -> Result<Content, PackError> {
-        let (evidence, _) = self.summary(slot)?;
-        if self.dictionary.map(|place| place.checksum) != dictionary.map(Dictionary::checksum) {
-            return Err(PackError::WrongDictionary);
+    /// Adds an entry, and returns the hashes of its spans' terms. `next` is fetched into the cache meanwhile: spans
+    /// have waited since another core wrote them, and each group lies apart.
+    pub fn add(&mut self, item: Item<'_>, next: &[SpanGroup]) -> &mut Vec<u64> {
+        self.lister.begin_entry(item);
+        Templates::fetch_for(item.spans(), MOST_FETCHED);
+        self.otlp.clear();
+        for group in item.spans() {
+            let before = self.otlp.len();
+            append_otlp(group, &mut self.otlp);
+            self.lens.push(self.otlp.len() - before);
         }
-        let (earlier, own) = self.listing.entries.split_at(slot as usize);
-        let mut start: usize = earlier.iter().flat_map(|(_, groups)| groups).map(|group| group.len as usize).sum();
-        let mut templates = HashMap::<u32, Option<Arc<Template>>>::default();
-        let (mut spans, mut room) = (Vec::with_capacity(own[0].1.len()), MOST_BYTES);
-        for listed in &own[0].1 {
-            let mut bytes = self.spans.slice(start..start + listed.len as usize);
-            start += bytes.len();
-            if let Some(own_size) = listed.size {
-                let mut decoded = Vec::with_capacity((own_size as usize).min(room));
-                let template = |number| {
-                    templates.entry(number).or_insert_with(|| self.definitions.template(number, dictionary)).clone()
-                };
-                group::decode(&bytes, template, room, &mut decoded);
-                bytes = decoded.into();
+        self.splitter.begin_entry(&self.otlp);
+        let mut ahead = next.iter().take(MOST_FETCHED);
+        for (group, len) in item.spans().iter().zip(self.lens.drain(..)) {
+            ahead.next().inspect(|group| fetch_group(group));
+            self.lister.add(group, len, self.splitter.terms());
+            self.splitter.add(&group.source.service, len);
+        }
+        ahead.for_each(fetch_group);
+        self.splitter.terms()
+    }
+
+    pub fn finish(&mut self, effort: Effort, out: &mut Vec<u8>) -> Extent {
+        self.codes.clear();
+        self.listed.clear();
+        self.lister.finish(&mut self.listed);
+        let (shape, noise) = self.splitter.finish(&mut self.codes, &mut self.listed);
+        section::write(out, |out| {
+            out.push(effort.codec());
+            for (stream, rest) in [shape, &self.codes, &self.listed].into_iter().zip(&mut self.rests) {
+                self.compressor.append(stream, effort, rest, out);
             }
-            room = room.checked_sub(bytes.len()).ok_or(PackError::Corrupt)?;
-            let source = self.listing.sources.get(listed.source as usize).ok_or(PackError::Corrupt)?.clone();
-            spans.push(SpanGroup { source, count: listed.count, bytes, compact: None });
-        }
-        // A span without its template would pass for one that its application wrote badly.
-        if templates.values().any(Option::is_none) {
-            return Err(PackError::Corrupt);
-        }
-        Ok(Content { evidence: evidence.cloned(), spans })
+            out.extend_from_slice(noise);
+        })
     }
+}
+
+fn fetch_group(SpanGroup { source, bytes, .. }: &SpanGroup) {
+    fetch(&source.resource[..]);
+    fetch(&source.scope[..]);
+    fetch(&bytes[..]);
 }

@@ -73,7 +73,7 @@ pub struct Compressor {
 impl Compressor {
     /// `rest` counts the blocks in which this stream is not to be tried, since it hardly shrank before.
     pub fn append(&mut self, stream: &[u8], effort: Effort, rest: &mut u8, out: &mut Vec<u8>) {
-        let is_tried = stream.len() >= SHORTEST && (effort == Effort::Smallest || *rest == 0);
+        let is_tried = stream.len() >= SHORTEST && (effort != Effort::Fast || *rest == 0);
         *rest = rest.saturating_sub(1);
         let mut stored = stream;
         if is_tried {

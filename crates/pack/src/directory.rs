@@ -5,8 +5,8 @@ use std::ops::Range;
 use backtrail_model::{Attempt, Class, StoredBy, TraceId, Watch, plain};
 use serde::{Deserialize, Serialize};
 
+use crate::format_3;
 use crate::section::{self, PackError, VERSION};
-use crate::{DictionaryPlace, format_3};
 
 const MAGIC: [u8; 3] = *b"BTP";
 const PREFIX_LEN: usize = Directory::PREFIX_LEN;
@@ -62,15 +62,13 @@ pub struct Entry {
 }
 
 /// A pack's entries, in the order in which they were given to the [`crate::Packer`].
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Directory {
     pub entries: Vec<Entry>,
     /// For each entry, its [`backtrail_model::Seal::stored_by`]. Empty in formats before 4.
     pub stored_by: Vec<Option<StoredBy>>,
     /// Likewise its [`backtrail_model::Seal::watch`].
     pub watches: Vec<Option<Watch>>,
-    /// What its blocks cannot be read without.
-    pub dictionary: Option<DictionaryPlace>,
 }
 
 impl Directory {
@@ -130,26 +128,30 @@ impl Directory {
         let (version, extent) = Self::locate(pack)?;
         let content = section::open(extent.of(pack)?)?;
         let ((notes_len, mut entries), rest): ((u32, Vec<Entry>), _) = postcard::take_from_bytes(content)?;
-        let (stored_by, watches, dictionary) =
+        let (stored_by, watches) =
             if version > format_3::VERSION { postcard::from_bytes(rest)? } else { Default::default() };
         let end = extent.offset.checked_add(extent.len).ok_or(PackError::Corrupt)?;
         for Entry { location, .. } in &mut entries {
             location.note = location.note.moved(end)?;
             location.block = location.block.moved(end)?.moved(notes_len)?;
         }
-        Ok((Self { entries, stored_by, watches, dictionary }, end as usize))
+        Ok((Self { entries, stored_by, watches }, end as usize))
     }
 }
 
 /// Joins a pack. The entries' extents count from the start of `notes` and of `blocks`.
-pub(crate) fn join(directory: &Directory, notes: &[u8], blocks: &[u8]) -> Vec<u8> {
-    let Directory { entries, stored_by, watches, dictionary } = directory;
+pub(crate) fn join(
+    entries: &[Entry],
+    stored_by: &[Option<StoredBy>],
+    watches: &[Option<Watch>],
+    notes: &[u8],
+    blocks: &[u8],
+) -> Vec<u8> {
     let mut pack = Vec::with_capacity(32 + entries.len() * 96 + notes.len() + blocks.len());
     pack.extend_from_slice(&MAGIC);
     pack.extend_from_slice(&[VERSION, 0, 0, 0, 0]);
-    let extent = section::write(&mut pack, |out| {
-        plain::append(&(notes.len() as u32, entries, stored_by, watches, dictionary), out)
-    });
+    let extent =
+        section::write(&mut pack, |out| plain::append(&(notes.len() as u32, entries, stored_by, watches), out));
     pack[4..PREFIX_LEN].copy_from_slice(&extent.len.to_le_bytes());
     pack.extend_from_slice(notes);
     pack.extend_from_slice(blocks);

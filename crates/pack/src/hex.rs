@@ -1,14 +1,65 @@
-//! Lower-case hex at two digits a byte, as formats 2 and 3 have it.
+//! Lower-case hex at two digits a byte.
 
 use std::ops::Range;
 
 use backtrail_model::cursor::Cursor;
-use wide::{bytemuck, u8x16, u16x8};
+use wide::{bytemuck, i16x8, u8x16, u16x8};
 
 use crate::ample::padded;
 
+/// Anything shorter may well be a word.
+const SHORTEST: usize = 12;
 const UUID_LEN: usize = 36;
 const UUID_DIGITS: [Range<usize>; 5] = [0..8, 9..13, 14..18, 19..23, 24..36];
+
+/// Packs the first `len` digits, and zeros after them.
+#[inline(always)]
+fn pack_32(digits: &[u8; 32], len: usize) -> Option<[u8; 16]> {
+    static ONES_THEN_ZEROS: [[u8; 32]; 2] = [[0xff; 32], [0; 32]];
+    let mask = &ONES_THEN_ZEROS.as_flattened()[32 - len.min(32)..][..32];
+    let half = |half: usize| {
+        let [digits, mask] = [u8x16::from_array(digits.as_chunks().0[half]), mask.as_chunks::<16>().0[half].into()];
+        let (number, letter) = (digits - u8x16::splat(b'0'), digits - u8x16::splat(b'a'));
+        let strays = number.saturating_sub(u8x16::splat(9)).min(letter.saturating_sub(u8x16::splat(5)));
+        let pairs: u16x8 = bytemuck::cast(number.min(letter + u8x16::splat(10)) & mask);
+        (bytemuck::cast::<_, i16x8>((pairs << 4 | pairs >> 8) & u16x8::splat(0xff)), strays & mask)
+    };
+    let ((first, strays), (second, more_strays)) = (half(0), half(1));
+    (strays | more_strays).simd_eq(u8x16::ZERO).all().then(|| u8x16::narrow_i16x8(first, second).to_array())
+}
+
+/// Appends the first `len` bytes of `ample` if they are hex. At least 31 more must follow them.
+#[inline(always)]
+pub fn pack(ample: &[u8], len: usize, out: &mut Vec<u8>) -> bool {
+    let (start, mut done) = (out.len(), 0);
+    if len < SHORTEST {
+        return false;
+    }
+    while done < len {
+        let Some(bytes) = pack_32(ample[done..].first_chunk().expect("slack follows"), len - done) else {
+            out.truncate(start);
+            return false;
+        };
+        out.extend_from_slice(&bytes);
+        done += 32;
+    }
+    out.truncate(start + len.div_ceil(2));
+    true
+}
+
+/// If the text is a UUID, appends its digits.
+#[inline(always)]
+pub fn pack_uuid(text: &[u8], out: &mut Vec<u8>) -> bool {
+    if text.len() != UUID_LEN || UUID_DIGITS[..4].iter().any(|part| text[part.end] != b'-') {
+        return false;
+    }
+    let (mut digits, mut len) = ([0; 32], 0);
+    for part in UUID_DIGITS {
+        digits[len..][..part.len()].copy_from_slice(&text[part.clone()]);
+        len += part.len();
+    }
+    pack(&digits, len, out)
+}
 
 #[inline(always)]
 fn unpack_16(bytes: [u8; 16]) -> [u8; 32] {

@@ -10,34 +10,34 @@
 //!
 //! - The *directory* lists the [`Entry`]s. It is all that a store node reads on ingest.
 //! - An entry's [`Note`] is what search needs of it, uncompressed.
-//! - A *block* holds a few whole entries and their sources. Its spans are templates' values, as their agents sent them.
-//!   It defines the templates that it needs, apart from those in the pack's [`Dictionary`].
+//! - A *block* holds a few whole entries and their sources, compressed together.
 
 mod ample;
 mod block;
-mod block_writer;
 mod compress;
-mod dictionary;
 mod directory;
 mod format_2;
 mod format_3;
 mod hex;
-mod lexicon;
 mod listing;
 mod note;
+mod number;
 mod packer;
 mod section;
 mod span_set;
+mod spans;
 mod templates;
 pub mod term;
+mod words;
 
 pub use block::{Block, Content, Evidence};
 pub use compress::Effort;
-pub use dictionary::{Dictionary, DictionaryPlace};
 pub use directory::{Directory, Entry, Extent, Location, Part};
-pub use lexicon::{DictionaryPack, Lexicon};
 pub use note::{FILTER_BLOCK, Note, Outline, Verdict, salted};
 pub use packer::{Item, Packer};
-pub use section::{PackError, VERSION, checksum, is_intact};
+pub use section::{PackError, VERSION, is_intact};
 pub use span_set::SpanSet;
 pub use templates::{Templates, as_otlp};
+
+/// Multiplying by it spreads any bits into the high ones.
+const ODD: u64 = 0x9e37_79b9_7f4a_7c15;

@@ -1,36 +1,52 @@
 //! All of a block's entries but their spans' bytes.
 //!
-//! It is postcard: the block's sources, and then each entry's evidence and groups.
+//! It is postcard: the block's sources, and then each entry's evidence and groups (source, count, length).
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::{Source, SpanGroup, plain};
+use bytes::Bytes;
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::term::{self, Term};
-use crate::{Evidence, Item};
+use crate::{Content, Evidence, Item, format_3};
 
 #[derive(Deserialize)]
-pub struct Listing<E = Evidence, G = Group> {
-    pub sources: Vec<Arc<Source>>,
-    pub entries: Vec<(Option<E>, Vec<G>)>,
+pub struct Listing<E = Evidence> {
+    sources: Vec<Arc<Source>>,
+    entries: Vec<(Option<E>, Groups)>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Group {
-    pub source: u32,
-    pub count: u32,
-    /// Of its bytes in the block.
-    pub len: u32,
-    /// Its length as OTLP, if it is compact.
-    pub size: Option<u32>,
-}
+type Groups = Vec<(u32, u32, u32)>;
 
 impl Listing {
+    /// Reads the listing at the start of `bytes`, and returns it with what follows.
+    pub fn take(version: u8, bytes: &[u8]) -> Option<(Self, &[u8])> {
+        if version > format_3::VERSION {
+            return postcard::take_from_bytes(bytes).ok();
+        }
+        let (Listing { sources, entries }, rest) =
+            postcard::take_from_bytes::<Listing<format_3::Evidence>>(bytes).ok()?;
+        let entries = entries.into_iter().map(|(evidence, groups)| (evidence.map(Evidence::from), groups)).collect();
+        Some((Self { sources, entries }, rest))
+    }
+
     pub fn span_bytes(&self) -> usize {
-        self.entries.iter().flat_map(|(_, groups)| groups).map(|group| group.len as usize).sum()
+        self.entries.iter().flat_map(|(_, groups)| groups).map(|&(_, _, len)| len as usize).sum()
+    }
+
+    /// Shares out `spans`, which has [`Self::span_bytes`].
+    pub fn fill(self, mut spans: Bytes) -> Option<Vec<Content>> {
+        let mut group = |(source, count, len): (u32, u32, u32)| {
+            let source = self.sources.get(source as usize)?.clone();
+            Some(SpanGroup { source, count, bytes: spans.split_to(len as usize), compact: None })
+        };
+        let entry = |(evidence, groups): (_, Groups)| {
+            Some(Content { evidence, spans: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
+        };
+        self.entries.into_iter().map(entry).collect()
     }
 }
 
@@ -72,8 +88,7 @@ impl Lister {
             (count, start..self.terms.len())
         });
         terms.extend_from_slice(&self.terms[place.clone()]);
-        let size = group.compact.as_ref().map(|compact| compact.size);
-        plain::append(&Group { source: *number, count: group.count, len: len as u32, size }, &mut self.entries);
+        plain::append(&(*number, group.count, len as u32), &mut self.entries);
     }
 
     pub fn finish(&self, out: &mut Vec<u8>) {

@@ -3,11 +3,11 @@
 use backtrail_model::fetch::fetch;
 use backtrail_model::{Chunk, Seal, SpanGroup, TraceId};
 
-use crate::block_writer::{BlockWriter, Naming};
+use crate::block::BlockWriter;
 use crate::note::NoteWriter;
-use crate::{DictionaryPlace, Directory, Effort, Entry, Lexicon, Location, Part, directory};
+use crate::{Effort, Entry, Location, Part, directory};
 
-/// A block is closed once it has this many span bytes, as OTLP.
+/// A block is closed once it has this many span bytes.
 const BLOCK_BYTES: usize = 320 << 10;
 
 /// Something to pack.
@@ -79,19 +79,6 @@ pub struct Packer {
 impl Packer {
     /// Packs the items in order. Each size must be at most 256 MiB, and their sum less than 2 GiB.
     pub fn pack(&mut self, items: &[Item<'_>], effort: Effort) -> Vec<u8> {
-        self.pack_with(items, effort, &Lexicon::default(), None).0
-    }
-
-    /// Leaves out the templates in `dictionary`, which must have been made from `lexicon`. Also returns the bytes of
-    /// definitions that a newer dictionary would have saved.
-    pub fn pack_with(
-        &mut self,
-        items: &[Item<'_>],
-        effort: Effort,
-        lexicon: &Lexicon,
-        dictionary: Option<DictionaryPlace>,
-    ) -> (Vec<u8>, usize) {
-        let (naming, mut repeated) = (Naming { lexicon, dictionary, old: lexicon.count() }, 0);
         self.notes.clear();
         self.blocks.clear();
         let mut entries = Vec::<Entry>::with_capacity(items.len());
@@ -102,17 +89,16 @@ impl Packer {
             for (place, slot) in (first..first + count).zip(0..) {
                 let (item, next) = (items[place], items.get(place + 1));
                 next.into_iter().for_each(|next| next.fetch_parts());
-                let terms = self.block_writer.add(item, next.map_or(&[], |next| next.spans()), naming);
+                let terms = self.block_writer.add(item, next.map_or(&[], |next| next.spans()));
                 let note = self.note_writer.write(item, terms, &mut self.notes);
                 entries.push(item.entry(Location { note, slot, ..Location::default() }));
             }
-            let (block, its_repeated) = self.block_writer.finish(effort, naming, &mut self.blocks);
-            repeated += its_repeated;
+            let block = self.block_writer.finish(effort, &mut self.blocks);
             entries[first..].iter_mut().for_each(|entry| entry.location.block = block);
         }
         let stored_by: Vec<_> = items.iter().map(|item| item.seal()?.stored_by).collect();
         let watches: Vec<_> = items.iter().map(|item| item.seal()?.watch()).collect();
-        (directory::join(&Directory { entries, stored_by, watches, dictionary }, &self.notes, &self.blocks), repeated)
+        directory::join(&entries, &stored_by, &watches, &self.notes, &self.blocks)
     }
 }
 

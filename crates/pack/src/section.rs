@@ -13,8 +13,6 @@ const CHECKSUM_LEN: usize = 8;
 pub enum PackError {
     #[error("the pack is in format {0}, and this node reads formats {OLDEST_VERSION} to {VERSION}")]
     Version(u8),
-    #[error("the pack was written with another dictionary")]
-    WrongDictionary,
     #[error("the pack is corrupt")]
     Corrupt,
 }
@@ -52,11 +50,6 @@ pub(crate) fn open_versioned(section: &[u8]) -> Result<(u8, &[u8]), PackError> {
         [version, content @ ..] => Ok((check_version(*version)?, content)),
         [] => Err(PackError::Corrupt),
     }
-}
-
-/// The checksum that a section begins with.
-pub fn checksum(section: &[u8]) -> u64 {
-    section.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }
 
 /// Whether the bytes of a [`crate::Location`]'s note or block match their checksum.

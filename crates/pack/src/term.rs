@@ -4,10 +4,8 @@
 
 use std::sync::LazyLock;
 
-use backtrail_model::fetch::fetch;
-use backtrail_model::proto::{Fields, Value, read_varint, write_varint};
+use backtrail_model::proto::{Fields, Value, read_varint};
 use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
-use backtrail_span::{Part, Template};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Outline;
@@ -43,24 +41,19 @@ impl<'a> Term<'a> {
     }
 
     /// Part of the pack format.
-    #[inline(always)]
+    #[inline]
     pub fn hash(self) -> u64 {
         match self {
             Self::Host(host) => xxh3_64_with_seed(host, 1),
             Self::Service(service) => xxh3_64_with_seed(service, 2),
             Self::Echo(number, service) => xxh3_64_with_seed(service, 7 + u64::from(number)),
             Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
-            Self::Endpoint(service, operation) => endpoint(xxh3_64(service), xxh3_64(operation)),
+            Self::Endpoint(service, operation) => pair(4, xxh3_64(service), xxh3_64(operation)),
             Self::Attribute(key, value) => Key::of(key).with_text(value),
             Self::Integer(key, number) => Key::of(key).with_integer(number),
             Self::Fraction(key, bits) => pair(6, xxh3_64(key), xxh3_64(&bits.to_le_bytes())),
         }
     }
-}
-
-#[inline(always)]
-fn endpoint(service_hash: u64, operation_hash: u64) -> u64 {
-    pair(4, service_hash, operation_hash)
 }
 
 #[inline(always)]
@@ -71,7 +64,7 @@ fn pair(tag: u64, first_hash: u64, second_hash: u64) -> u64 {
 
 /// The hash of an attribute's key, from which its term's follows.
 #[derive(Clone, Copy)]
-struct Key(pub u64);
+pub(crate) struct Key(pub u64);
 
 impl Key {
     #[inline(always)]
@@ -119,10 +112,6 @@ fn of_service(service: &str, each: &mut impl FnMut(Term<'_>)) {
 /// The terms of a group's source and spans, with repeats.
 pub fn of_group(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
     of_source(&group.source, each);
-    of_spans(group, each);
-}
-
-pub(crate) fn of_spans(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
     Fields::new(&group.bytes).for_each(|field| of_group_field(group.source.service.as_bytes(), field, each));
 }
 
@@ -140,13 +129,13 @@ pub(crate) fn of_source(source: &Source, each: &mut impl FnMut(Term<'_>)) {
 }
 
 #[inline]
-fn of_operation(service: &[u8], operation: &[u8], each: &mut impl FnMut(Term<'_>)) {
+pub(crate) fn of_operation(service: &[u8], operation: &[u8], each: &mut impl FnMut(Term<'_>)) {
     each(Term::Operation(operation));
     each(Term::Endpoint(service, operation));
 }
 
 #[inline]
-fn of_span_field(service: &[u8], field: (u32, Value<'_>), each: &mut impl FnMut(Term<'_>)) {
+pub(crate) fn of_span_field(service: &[u8], field: (u32, Value<'_>), each: &mut impl FnMut(Term<'_>)) {
     match field {
         (9, Value::Bytes(pair)) => of_pair(pair, each),
         (5, Value::Bytes(name)) => of_operation(service, name, each),
@@ -160,64 +149,6 @@ fn of_span_field(service: &[u8], field: (u32, Value<'_>), each: &mut impl FnMut(
     }
 }
 
-/// The same terms from a field that has not been made OTLP again.
-#[inline(always)]
-pub(crate) fn of_part(service: &[u8], part: Part<'_>, each: &mut impl FnMut(Term<'_>)) {
-    const STRING_TAG: u8 = 1 << 3 | 2;
-    const INTEGER_TAG: u8 = 3 << 3;
-    const EVENT_ATTRIBUTE_TAG: u8 = 3 << 3 | 2;
-    let (Part { key, in_event, tag, mut content }, has_length) = (part, part.tag & 7 == 2);
-    match (key, tag) {
-        (Some(key), STRING_TAG) => each(Term::Attribute(key, content)),
-        (Some(key), INTEGER_TAG) => {
-            read_varint(&mut content).into_iter().for_each(|number| each(Term::Integer(key, number as i64)));
-        }
-        (Some(key), _) => {
-            let mut value = Vec::with_capacity(8 + content.len());
-            write_varint(&mut value, tag.into());
-            has_length.then(|| write_varint(&mut value, content.len() as u64));
-            value.extend_from_slice(content);
-            of_value(key, &value, 0, each);
-        }
-        (None, EVENT_ATTRIBUTE_TAG) if in_event => of_pair(content, each),
-        (None, _) if has_length && !in_event => {
-            of_span_field(service, ((tag >> 3).into(), Value::Bytes(content)), each)
-        }
-        (None, _) => {}
-    }
-}
-
-/// The hashes of the terms that all of a template's spans have.
-#[derive(Debug)]
-pub(crate) struct ConstantTerms {
-    /// The first `names` are of the span's names alone, since their terms depend on the service too.
-    hashes: Box<[u64]>,
-    names: usize,
-}
-
-impl ConstantTerms {
-    pub fn of(template: &Template) -> Self {
-        let (mut names, mut others) = (Vec::new(), Vec::new());
-        let each = &mut |term: Term<'_>| match term {
-            Term::Endpoint(_, name) => names.push(xxh3_64(name)),
-            term => others.push(term.hash()),
-        };
-        template.constants().for_each(|part| of_part(&[], part, each));
-        Self { names: names.len(), hashes: [names, others].concat().into() }
-    }
-
-    #[inline]
-    pub fn add_to(&self, service_hash: u64, hashes: &mut Vec<u64>) {
-        let (names, others) = self.hashes.split_at(self.names);
-        hashes.extend(names.iter().map(|&name| endpoint(service_hash, name)));
-        hashes.extend_from_slice(others);
-    }
-
-    pub fn fetch(&self) {
-        fetch(&self.hashes[..]);
-    }
-}
-
 fn of_attributes(message: &[u8], number: u32, each: &mut impl FnMut(Term<'_>)) {
     for field in Fields::new(message) {
         match field {
@@ -228,7 +159,7 @@ fn of_attributes(message: &[u8], number: u32, each: &mut impl FnMut(Term<'_>)) {
 }
 
 #[inline]
-fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
+pub(crate) fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
     match plain_pair(pair) {
         Some((key, Plain::Text(text))) => each(Term::Attribute(key, text)),
         Some((key, Plain::Integer(number))) => each(Term::Integer(key, number)),
@@ -240,7 +171,7 @@ fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
 }
 
 #[derive(Clone, Copy)]
-enum Plain<'a> {
+pub(crate) enum Plain<'a> {
     Text(&'a [u8]),
     Integer(i64),
 }
@@ -248,7 +179,7 @@ enum Plain<'a> {
 /// The key and value of a `KeyValue` in the form that nearly all have: a short key, and then a string of under 16 KiB
 /// or an integer that ends the message.
 #[inline(always)]
-fn plain_pair(pair: &[u8]) -> Option<(&[u8], Plain<'_>)> {
+pub(crate) fn plain_pair(pair: &[u8]) -> Option<(&[u8], Plain<'_>)> {
     let [0x0a, key_len @ ..0x80, rest @ ..] = pair else { return None };
     let (key, [0x12, rest @ ..]) = rest.split_at_checked(usize::from(*key_len))? else { return None };
     match short_bytes(rest)? {
@@ -267,7 +198,7 @@ fn plain_pair(pair: &[u8]) -> Option<(&[u8], Plain<'_>)> {
 
 /// The bytes behind a length of one or two bytes, and what follows them.
 #[inline(always)]
-fn short_bytes(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+pub(crate) fn short_bytes(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     match bytes {
         [len @ ..0x80, rest @ ..] => rest.split_at_checked(usize::from(*len)),
         [low, high @ ..0x80, rest @ ..] => rest.split_at_checked(usize::from(low & 0x7f) | usize::from(*high) << 7),

@@ -1,13 +1,12 @@
 //! Packs give back exactly what they were given, find every term, and refuse damage.
 
-#[path = "../benches/workload/compactor.rs"]
 mod compactor;
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
 use backtrail_pack::{
-    Block, Content, Dictionary, Directory, Effort, Evidence, Item, Lexicon, Note, Outline, PackError, Packer, Part,
-    as_otlp, is_intact, salted, term,
+    Block, Content, Directory, Effort, Evidence, Item, Note, Outline, PackError, Packer, Part, as_otlp, is_intact,
+    salted, term,
 };
 use compactor::Compactor;
 use rand::rngs::StdRng;
@@ -217,7 +216,7 @@ fn any_bytes_come_back_and_every_term_is_in_its_filter() {
 }
 
 #[test]
-fn a_large_entry_has_a_block_to_itself() {
+fn an_entry_may_have_more_stems_and_words_than_can_be_numbered() {
     let span = |number: u32| {
         let key = format!("key{}", number % 50_000);
         field(2, Value::Bytes(&attribute(key.as_bytes(), &field(3, Value::Varint(1)))))
@@ -312,8 +311,8 @@ fn random_ids_are_stored_at_two_digits_a_byte() {
     let bytes: Vec<u8> = (0..1000).flat_map(&mut span).collect();
     let plain = SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into(), compact: None };
     let seal = seal(1, vec![Compactor::default().compact(&plain)]);
-    // 16 bytes for each ID, under 3 for its place in the filter, and under 8 for a span's own ID, times and lengths.
-    assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 20 + 1000 * 8);
+    // 16 bytes for each ID, and under 3 for its place in the filter.
+    assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 20);
 }
 
 #[test]
@@ -346,7 +345,7 @@ fn damage_behind_a_matching_checksum_never_panics() {
             let section = &damaged[range.clone()];
             assert!(is_intact(section));
             let _ = (Directory::verify(&damaged), Note::parse(section));
-            refused += usize::from(Block::open(section).and_then(|block| block.entry(0, None)).is_err());
+            refused += usize::from(Block::open(section).and_then(|block| block.entry(0)).is_err());
         }
     }
     assert!(refused > 12_000);
@@ -411,29 +410,4 @@ fn compact_spans_come_back_as_they_were_and_have_the_same_filters() {
         let content = Content::read(entry.location.block.of(&packs[1]).unwrap(), entry.location.slot).unwrap();
         assert!(content.spans == seal.spans, "{}", seal.trace);
     }
-}
-
-#[test]
-fn a_pack_leaves_out_what_its_dictionary_has_and_opens_with_no_other() {
-    let ((plain, compact), lexicon) = (recurring_seals(&mut StdRng::seed_from_u64(6), 200), Lexicon::default());
-    let (mut packer, mut stored, mut savings) = (Packer::default(), Vec::new(), 0);
-    for (plain, compact) in plain.chunks(5).zip(compact.chunks(5)) {
-        stored.push(lexicon.pack());
-        // A shard may have any earlier dictionary, and the pack then defines the later templates itself.
-        for dictionary in [&stored[stored.len() / 2], &stored[stored.len() - 1]] {
-            Directory::verify(&dictionary.bytes).unwrap();
-            let opened = Dictionary::open(dictionary.place.extent.of(&dictionary.bytes).unwrap()).unwrap();
-            let (pack, _) = packer.pack_with(&items(compact), Effort::Fast, &lexicon, Some(dictionary.place));
-            let directory = Directory::verify(&pack).unwrap();
-            assert_eq!(directory.dictionary, Some(dictionary.place));
-            for (location, seal) in directory.entries.iter().map(|entry| entry.location).zip(plain) {
-                let block = Block::open(location.block.of(&pack).unwrap()).unwrap();
-                assert!(block.entry(location.slot, Some(&opened)).unwrap().spans == seal.spans);
-                assert_eq!(block.entry(location.slot, None), Err(PackError::WrongDictionary));
-            }
-        }
-        savings = packer.pack_with(&items(compact), Effort::Fast, &lexicon, None).1;
-    }
-    let (_, left) = packer.pack_with(&items(&compact), Effort::Fast, &lexicon, Some(lexicon.pack().place));
-    assert!(savings > 1_000 && left == 0, "{savings}, {left}");
 }

@@ -1,4 +1,4 @@
-//! Numbered definitions, in which templates cross links and lie on disk.
+//! Numbered definitions, in which templates cross links.
 //!
 //! Many templates differ from another only in where one text ends. Such a template is defined as an edit of an earlier
 //! one, its *base*, and takes a few bytes instead of hundreds.
@@ -10,6 +10,7 @@
 
 use std::sync::Arc;
 
+use backtrail_model::fetch::fetch;
 use backtrail_model::proto::{read_varint, write_varint};
 use backtrail_model::record::Malformed;
 use foldhash::HashMap;
@@ -17,16 +18,14 @@ use foldhash::HashMap;
 use crate::Template;
 use crate::field::{hash, take_sized};
 
-/// No chain of bases is longer, which bounds the work of reading one template.
-pub const MOST_EDITS_DEEP: u8 = 16;
 /// Templates are of one *family* if they have the same slots, and their constants agree in so many bytes.
 const FAMILY_BYTES: usize = 24;
 
 /// Writes the definitions of one numbering, from zero.
 #[derive(Debug, Default)]
 pub struct Definer {
-    /// The longest template of each family, with its number and the length of its chain of bases.
-    bases: HashMap<u64, (Arc<Template>, u32, u8)>,
+    /// The longest template of each family, with its number.
+    bases: HashMap<u64, (Arc<Template>, u32)>,
     count: u32,
 }
 
@@ -36,17 +35,14 @@ impl Definer {
         let (family, number) = (template.family(), self.count);
         self.count += 1;
         let is_longer = |base: &Template| template.as_bytes().len() > base.as_bytes().len();
-        let base = self.bases.get(&family).filter(|(base, _, depth)| {
-            template.has_slots_of(base) && (depth + 1 < MOST_EDITS_DEEP || !is_longer(base))
-        });
-        write_varint(out, base.map_or(0, |&(_, number, _)| u64::from(number) + 1));
+        let base = self.bases.get(&family).filter(|(base, _)| template.has_slots_of(base));
+        write_varint(out, base.map_or(0, |&(_, number)| u64::from(number) + 1));
         match base {
             Some((base, ..)) => template.write_edits(base, out),
             None => out.extend_from_slice(template.as_bytes()),
         }
         if base.is_none_or(|(base, ..)| is_longer(base)) {
-            let depth = base.map_or(0, |&(.., depth)| depth + 1);
-            self.bases.insert(family, (Arc::clone(template), number, depth));
+            self.bases.insert(family, (Arc::clone(template), number));
         }
         number
     }
@@ -65,6 +61,13 @@ impl Template {
             (_, Some(base)) => Self::parse(&base.edited(definition).ok_or(Malformed)?),
             (_, None) => Err(Malformed),
         }
+    }
+
+    /// Asks for its memory ahead of use.
+    #[inline]
+    pub fn fetch(&self) {
+        fetch(&self.slots[..]);
+        fetch(self.as_bytes());
     }
 
     fn family(&self) -> u64 {

@@ -1,4 +1,4 @@
-//! Spans in a row, as they cross a link and lie on disk. Each group decodes alone, given its templates.
+//! Spans in a row, as they cross a link and wait on a coordinator. Each group decodes alone, given its templates.
 //!
 //! ```text
 //! span  0, length, OTLP
@@ -56,27 +56,21 @@ impl Writer {
     }
 }
 
-/// One span of a group, whose template can be renumbered without reading the rest.
+/// One span of a group.
 #[derive(Clone, Copy, Debug)]
 pub struct Span<'a> {
     /// `None` if the body is OTLP.
     pub template: Option<u32>,
     link: u64,
-    pub body: &'a [u8],
+    body: &'a [u8],
 }
 
 impl<'a> Span<'a> {
     #[inline]
-    pub fn append_to(self, out: &mut Vec<u8>) {
+    fn append_to(self, out: &mut Vec<u8>) {
         write_varint(out, self.template.map_or(0, |number| 4 * (1 + u64::from(number)) + self.link));
         write_varint(out, self.body.len() as u64);
         out.extend_from_slice(self.body);
-    }
-
-    /// The values after the first [`FIXED_LEN`], for [`Template::variables`].
-    #[inline]
-    pub fn rest(self) -> Option<&'a [u8]> {
-        Some(self.unfold(Fixed::default())?.1)
     }
 
     #[inline(always)]
@@ -106,15 +100,14 @@ pub fn spans(mut group: &[u8]) -> impl Iterator<Item = Span<'_>> {
     })
 }
 
-/// Appends a group as repeats of protobuf field 2, until `out` is longer than `limit`. A span that cannot be decoded is
-/// passed on as it is, and readers report it as malformed.
+/// Appends a group as repeats of protobuf field 2. A span that cannot be decoded is passed on
+/// as it is, and readers report it as malformed.
 pub fn decode<T: Deref<Target = Template>>(
     group: &[u8],
     mut template: impl FnMut(u32) -> Option<T>,
-    limit: usize,
     out: &mut Vec<u8>,
 ) {
-    let (mut last, mut values, mut decoded) = (Fixed::default(), Vec::new(), Vec::new());
+    let (mut last, mut values, mut decoded) = (Fixed::default(), Vec::with_capacity(256), Vec::with_capacity(1024));
     for span in spans(group) {
         let mut decode = || {
             let (number, rest);
@@ -127,8 +120,5 @@ pub fn decode<T: Deref<Target = Template>>(
         };
         let is_decoded = decode().is_some();
         proto::write_field(out, 2, Value::Bytes(if is_decoded { &decoded } else { span.body }));
-        if out.len() > limit {
-            return;
-        }
     }
 }

@@ -22,15 +22,13 @@ mod definition;
 mod field;
 pub mod group;
 mod learner;
-mod parts;
 mod pattern;
 mod shape;
 mod template;
 mod text;
 
-pub use definition::{Definer, MOST_EDITS_DEEP};
+pub use definition::Definer;
 pub use learner::Learner;
-pub use parts::Part;
 pub use template::Template;
 pub use text::hex_digits;
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
-use backtrail_pack::{DictionaryPlace, Directory, Effort, Packer};
+use backtrail_pack::{Directory, Effort, Packer};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync, Synced, Watched};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -20,10 +20,9 @@ use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::beat::{self, BEAT};
-use crate::dictionaries::Edition;
 use crate::lane::{Lane, PACKS_IN_FLIGHT, Write};
-use crate::placement::{Body, choose_shard};
-use crate::protocol::{Request, Written};
+use crate::placement::choose_shard;
+use crate::protocol::Request;
 use crate::raft::Group;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
 use crate::view::{Peer, View};
@@ -63,7 +62,6 @@ struct Shared {
     askers: Mutex<HashMap<u64, Arc<Peer>>>,
     /// The last one used goes first, while its tables are still in the cache.
     idle_packers: Mutex<Vec<Packer>>,
-    edition: Mutex<Arc<Edition>>,
     packers: Semaphore,
     /// Chunks need one of these too, so that seals never wait for a giant trace to be packed.
     chunk_packers: Semaphore,
@@ -72,7 +70,6 @@ struct Shared {
     weight: AtomicU8,
     stop: CancellationToken,
     pack_bytes: IntCounter,
-    dictionary_bytes: IntCounter,
     packs_in_flight: IntGauge,
 }
 
@@ -89,16 +86,12 @@ impl StoreClient {
             replies,
             askers: Mutex::default(),
             idle_packers: Mutex::default(),
-            edition: Mutex::default(),
             packers: Semaphore::new(cores + chunk_packers),
             chunk_packers: Semaphore::new(chunk_packers),
             is_hurried: AtomicBool::new(false),
             weight: AtomicU8::new(0),
             stop: CancellationToken::new(),
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
-            dictionary_bytes: node
-                .metrics
-                .counter("dictionary_bytes_total", "Those of the packs' bytes that were dictionaries."),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
         });
         shared.view.export_metrics(&node.metrics);
@@ -239,28 +232,17 @@ impl Shared {
         tokio::join!(self.write_pack(shard, wanted, effort), self.write_pack(shard, unwanted, Effort::Fast));
     }
 
-    async fn write_pack(self: &Arc<Self>, shard: Group, writes: Vec<Write>, effort: Effort) {
+    async fn write_pack(&self, shard: Group, writes: Vec<Write>, effort: Effort) {
         if writes.is_empty() {
             return;
         }
         self.packs_in_flight.inc();
         let receipts: Vec<_> = writes.iter().map(Write::receipt).collect();
-        let (writes, edition) = (Arc::new(writes), self.edition());
-        let mut dictionary = edition.dictionary(shard);
-        let results = loop {
-            let (pack, repeated_bytes) = self.pack(writes.clone(), effort, edition.clone(), dictionary.take()).await;
-            if edition.is_due(shard, repeated_bytes) {
-                self.spawn(self.clone().write_dictionary(shard, edition.clone()));
-            }
-            self.pack_bytes.inc_by(pack.len() as u64);
-            let written = match self.write_apart(shard, &pack).await {
-                Some(written) => written,
-                None => self.insist(shard, Request::Write(shard), Some(pack)).await,
-            };
-            match written {
-                Some(results) => break results,
-                None => edition.forget(shard),
-            }
+        let pack = self.pack(writes, effort).await;
+        self.pack_bytes.inc_by(pack.len() as u64);
+        let results = match self.write_apart(shard, &pack).await {
+            Some(results) => results,
+            None => self.insist(shard, Request::Write(shard), Some(pack)).await,
         };
         self.packs_in_flight.dec();
         self.replies
@@ -268,29 +250,8 @@ impl Shared {
             .ok();
     }
 
-    fn edition(&self) -> Arc<Edition> {
-        let mut edition = self.edition.lock();
-        if edition.is_spent() {
-            *edition = Arc::default();
-        }
-        edition.clone()
-    }
-
-    /// No pack waits for this, and none uses the dictionary until it is committed.
-    async fn write_dictionary(self: Arc<Self>, shard: Group, edition: Arc<Edition>) {
-        let (pack, began) = (edition.clone().pack(shard).await, Instant::now());
-        self.pack_bytes.inc_by(pack.bytes.len() as u64);
-        self.dictionary_bytes.inc_by(pack.bytes.len() as u64);
-        let body = self.view.call_leader(shard, &Request::WriteBody(shard), Some(pack.bytes), PATIENCE).await.ok();
-        let status = self.view.leader(shard).and_then(|leader| leader.fresh());
-        let committed = body.zip(status).map(|(Body { id, unix_us, .. }, status)| {
-            (DictionaryPlace { position: id.index, unix_us, ..pack.place }, began, status.retention)
-        });
-        edition.written(shard, committed);
-    }
-
     /// Writes the pack to another shard and its head to `home`, for as long as that is the better way and works.
-    async fn write_apart(&self, home: Group, pack: &Bytes) -> Option<Written> {
+    async fn write_apart(&self, home: Group, pack: &Bytes) -> Option<Vec<SealResult>> {
         loop {
             let shard = choose_shard(&self.view, home)?;
             let (request, whole) = (Request::WriteBody(shard), Some(pack.clone()));
@@ -303,24 +264,16 @@ impl Shared {
         }
     }
 
-    async fn pack(
-        &self,
-        writes: Arc<Vec<Write>>,
-        effort: Effort,
-        edition: Arc<Edition>,
-        dictionary: Option<DictionaryPlace>,
-    ) -> (Bytes, usize) {
+    async fn pack(&self, writes: Vec<Write>, effort: Effort) -> Bytes {
         let is_giant = matches!(writes[0], Write::Chunk(_));
         let _share = OptionFuture::from(is_giant.then(|| self.chunk_packers.acquire())).await;
         let _turn = self.packers.acquire().await;
         let mut packer = self.idle_packers.lock().pop().unwrap_or_default();
-        let ((pack, repeated_bytes), packer) = crate::blocking(move || {
-            let items: Vec<_> = writes.iter().map(Write::item).collect();
-            (packer.pack_with(&items, effort, &edition.lexicon, dictionary), packer)
-        })
-        .await;
+        let (pack, packer) =
+            crate::blocking(move || (packer.pack(&writes.iter().map(Write::item).collect::<Vec<_>>(), effort), packer))
+                .await;
         self.idle_packers.lock().push(packer);
-        (pack.into(), repeated_bytes)
+        pack.into()
     }
 
     async fn sync(self: Arc<Self>, fleet: Group, mut sync: Box<Sync>) {

@@ -13,7 +13,6 @@ mod bulk;
 mod client;
 mod config;
 mod delays;
-mod dictionaries;
 mod disk;
 pub mod fleet;
 mod gathering;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use backtrail_model::{Class, HostId, Refusal, Text, Threshold, TraceId};
 use backtrail_pack::Extent;
-use backtrail_wire::store::{SealResult, Sync, Vitals};
+use backtrail_wire::store::{Sync, Vitals};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
@@ -21,16 +21,13 @@ use crate::raft::{Group, LogId, Types, Vote};
 use crate::shard::Horizon;
 use crate::space::Disk;
 
-/// A result for each of a pack's entries. `None` if its dictionary is too old, or is not in the shard.
-pub type Written = Option<Vec<SealResult>>;
-
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// [`Status`]. A store node gives its own address, which is how a new one joins.
     Status { from: Option<String>, layout_version: u64 },
-    /// With a pack: [`Written`].
+    /// With a pack: a `SealResult` for each of its entries.
     Write(Group),
-    /// With another shard's pack or a dictionary, to keep: its [`Body`].
+    /// With another shard's pack, to keep: its [`Body`].
     WriteBody(Group),
     /// As `Write`, with only the head of a pack that is kept elsewhere.
     WriteHead(Group, Body),

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::time::Duration;
 
 use backtrail_api::{Revision, Stored};
 use backtrail_model::{Attempt, Class, RefusalReason, TraceId};
@@ -15,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 /// A seal past this many revisions of one trace is refused as too large.
 pub const MAX_REVISIONS: u32 = 4096;
-pub const LONGEST_DICTIONARY_LIFE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
@@ -32,13 +30,6 @@ impl Key {
     }
 }
 
-/// A pack may use a dictionary for this long after the dictionary's commit.
-///
-/// A trace expires with its dictionary, and so a shard keeps everything for this much longer than its retention.
-pub fn dictionary_life(retention: Duration) -> Duration {
-    (retention / 100).min(LONGEST_DICTIONARY_LIFE)
-}
-
 /// A written seal or chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placed {
@@ -48,15 +39,13 @@ pub struct Placed {
     /// For a seal, the number of its attempt's chunks that belong to it.
     pub chunks: u32,
     pub complete: bool,
-    /// The position of its pack's dictionary.
-    pub dictionary: Option<u64>,
 }
 
 impl Placed {
     pub fn of(entry: &Entry, position: u64, unix_us: u64) -> Self {
         let chunks = if let Part::Seal { chunks, .. } = entry.part { chunks } else { 0 };
         let stored = Stored { position, location: entry.location };
-        Self { unix_us, stored, attempt: entry.attempt, chunks, complete: entry.complete, dictionary: None }
+        Self { unix_us, stored, attempt: entry.attempt, chunks, complete: entry.complete }
     }
 }
 
@@ -89,7 +78,7 @@ pub struct Horizon {
 
 impl Horizon {
     fn keeps(self, placed: &Placed) -> bool {
-        placed.dictionary.unwrap_or(placed.stored.position) > self.position
+        placed.stored.position > self.position
     }
 
     pub fn forgets(self, placed: &Placed) -> bool {
@@ -284,17 +273,6 @@ mod tests {
         assert_eq!(shard.write(&[seal(1, 0, 0)], Some(Class::Manual)), [Refused(RefusalReason::StoreFull)]);
         assert_eq!(shard.write(&[seal(1, 0, 0)], Some(Class::Error)), [Committed]);
         assert_eq!(shard.write(&[seal(1, 0, 0), seal(1, 1, 0)], None), [Committed, Refused(RefusalReason::StoreFull)]);
-    }
-
-    #[test]
-    fn a_trace_expires_with_its_dictionary() {
-        let mut shard = Shard { now: 5, ..Shard::default() };
-        shard.write(&[seal(1, 0, 0)], ALL);
-        shard.catalog.values_mut().for_each(|placed| placed.dictionary = Some(3));
-        shard.horizon.position = 2;
-        assert_eq!(shard.read().unwrap(), [[6]]);
-        shard.horizon.position = 3;
-        assert_eq!(shard.read(), None);
     }
 
     #[test]

@@ -64,7 +64,7 @@ fn links_that_come_go_and_fill_up_get_each_template_before_its_spans() {
             Received::Piece(parcel) => {
                 for sent in parcel.groups().map(Option::unwrap) {
                     let before = got.len();
-                    group::decode(sent.bytes, |number| templates.get(number as usize), usize::MAX, &mut got);
+                    group::decode(sent.bytes, |number| templates.get(number as usize), &mut got);
                     assert_eq!(sent.size as usize, got.len() - before);
                 }
             }
@@ -89,7 +89,7 @@ fn a_damaged_frame_never_panics() {
         let read = uplink::receive(&mut Codec::default(), &frames, |received| {
             let Received::Piece(parcel) = received else { return };
             for sent in parcel.groups().flatten() {
-                group::decode(sent.bytes, |_| learner.get(1).cloned(), usize::MAX, &mut Vec::new());
+                group::decode(sent.bytes, |_| learner.get(1).cloned(), &mut Vec::new());
             }
         });
         refused += usize::from(read.is_err());

@@ -190,7 +190,7 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
                 for sent in parcel.groups().map(Option::unwrap) {
                     let (header, mut spans) =
                         (Header { trace: *trace, visit: sent.visit, source: sent.source, flags: 0 }, Vec::new());
-                    group::decode(sent.bytes, |number| templates.get(number as usize), usize::MAX, &mut spans);
+                    group::decode(sent.bytes, |number| templates.get(number as usize), &mut spans);
                     for (_, span) in Fields::new(&spans) {
                         let proto::Value::Bytes(span) = span else { panic!("a group holds only spans") };
                         Record { header, body: Body::Span(span) }.append_to(stream);

@@ -55,7 +55,9 @@ impl Index {
         let config = config.filter_block_partitioning_policy(paged()).index_block_partitioning_policy(paged());
         let tree = config.open().map_err(io::Error::other)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX))?.unwrap_or_default();
+        // Versions before 0.4.0 wrote no horizon. Two zeros after their value are the default one, and are otherwise unread.
+        let padded = |value: Slice| Slice::from([&value[..], &[0, 0]].concat());
+        let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((Self { tree, sequence, forget, unsaved: RwLock::default() }, progress))
     }
 
@@ -86,7 +88,7 @@ impl Index {
         };
         let mut sorted: Vec<_> = saving.iter().map(|(key, placed)| (encode_key(*key), *placed)).collect();
         sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
-        let (mut table, mut value) = (self.tree.ingestion().map_err(damage)?, [0; 112]);
+        let (mut table, mut value) = (self.tree.ingestion().map_err(damage)?, [0; 96]);
         for (key, placed) in sorted {
             table
                 .write(key, &*postcard::to_slice(&placed, &mut value).expect("the longest value fits"))
@@ -128,12 +130,7 @@ fn damage(error: lsm_tree::Error) -> io::Error {
 }
 
 fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<Slice>>) -> io::Result<Option<T>> {
-    found.map_err(io::Error::other)?.map(|value| parse(&value)).transpose().map_err(io::Error::other)
-}
-
-/// Versions before 0.4.0 wrote no horizon and no dictionary. Zeros after their values stand for the defaults.
-fn parse<T: serde::de::DeserializeOwned>(value: &[u8]) -> postcard::Result<T> {
-    postcard::from_bytes(value).or_else(|_| postcard::from_bytes(&[value, &[0, 0]].concat()))
+    found.map_err(io::Error::other)?.map(|value| postcard::from_bytes(&value)).transpose().map_err(io::Error::other)
 }
 
 /// A key is the trace's ID and a number, and for a chunk its attempt too.
@@ -176,7 +173,7 @@ impl Factory for Forget {
 impl CompactionFilter for Forget {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
         let is_old = |placed: Placed| self.0.lock().expect("no holder panics").forgets(&placed);
-        let is_old = item.key() != &PROGRESS_KEY && parse(&item.value()?).is_ok_and(is_old);
+        let is_old = item.key() != &PROGRESS_KEY && postcard::from_bytes(&item.value()?).is_ok_and(is_old);
         Ok(if is_old { Verdict::Destroy } else { Verdict::Keep })
     }
 }
@@ -195,7 +192,7 @@ mod tests {
 
     fn placed(unix_us: u64) -> Placed {
         let stored = backtrail_api::Stored { position: unix_us, location: Default::default() };
-        Placed { unix_us, stored, attempt: Default::default(), chunks: 0, complete: true, dictionary: None }
+        Placed { unix_us, stored, attempt: Default::default(), chunks: 0, complete: true }
     }
 
     /// Saves and reopens the index `rounds` times, overwriting some keys in each.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use backtrail_api::{Store, Unavailable};
 use backtrail_model::TraceId;
-use backtrail_pack::{Block, Evidence};
+use backtrail_pack::{Content, Evidence};
 use backtrail_wire::store::{Prior, Sync, Synced};
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -156,8 +156,8 @@ impl Context {
         for number in Prior::chain(revision) {
             let seal = &revisions[number as usize - 1].seal;
             let (block, slot) = (self.read(shard, seal.position, seal.location.block).await?, seal.location.slot);
-            let block = blocking(move || Block::open(&block)).await.map_err(unavailable)?;
-            chain.push(block.summary(slot).map_err(unavailable)?.0.cloned().unwrap_or_default());
+            let content = blocking(move || Content::read(&block, slot)).await.map_err(unavailable)?;
+            chain.push(content.evidence.unwrap_or_default());
         }
         let skeletons = chain.iter_mut().map(|evidence| std::mem::take(&mut evidence.skeleton).into()).collect();
         let Evidence { gaps, triggers, headline, .. } = chain.swap_remove(0);

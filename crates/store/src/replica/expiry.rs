@@ -18,7 +18,7 @@ use crate::beat::{self, BEAT};
 use crate::blocking;
 use crate::placement::max_body_age;
 use crate::raft::{Command, LogId, Note, node_id};
-use crate::shard::{Horizon, dictionary_life};
+use crate::shard::Horizon;
 
 /// Each new horizon takes a page of the log, so the leader looks for one only every `retention / STEPS`, or every
 /// `LONGEST_STEP` if that is shorter.
@@ -141,7 +141,6 @@ impl Replica {
             return Ok(());
         }
         *examined = Instant::now();
-        let expired_before_us = expired_before_us.saturating_sub(micros(dictionary_life(retention)));
         let (replica, after) = (self.clone(), self.horizon().position);
         let Some(position) = blocking(move || replica.log.last_older(after, expired_before_us, unix_us)).await else {
             return Ok(());

@@ -1,12 +1,11 @@
 //! How a shard's leader takes a pack.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_model::{Class, TraceId};
-use backtrail_pack::{DictionaryPlace, Directory, Entry, Part, checksum};
+use backtrail_pack::{Directory, Entry, Part};
 use backtrail_wire::store::SealResult;
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -17,9 +16,8 @@ use tokio::time::timeout;
 use super::Replica;
 use crate::agreement::{Agreement, micros};
 use crate::placement::{Body, max_body_age};
-use crate::protocol::Written;
 use crate::raft::Note;
-use crate::shard::{Decision, decide, dictionary_life};
+use crate::shard::{Decision, decide};
 
 /// A leader whose own disk is this far behind takes no more packs for now.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
@@ -29,10 +27,6 @@ const GATHERED_BYTES: usize = 1 << 20;
 
 /// Packs' entries, which are decided together.
 pub type Gathering = crate::gathering::Gathering<Vec<Entry>, (Decision, Vec<Entry>)>;
-
-/// The latest dictionaries that were found where a pack said they are.
-pub type Dictionaries = Mutex<VecDeque<DictionaryPlace>>;
-const MOST_DICTIONARIES: usize = 64;
 
 /// The traces with a seal that is decided and not yet applied.
 #[derive(Default)]
@@ -102,35 +96,11 @@ impl Replica {
         Ok(Note::WrittenHead(written, body))
     }
 
-    /// Whether this shard has the dictionary, and will keep it for a whole retention from now.
-    async fn can_keep(self: &Arc<Self>, dictionary: DictionaryPlace) -> Result<bool, Unavailable> {
-        let Agreement { unix_us, retention, .. } = self.agreement()?;
-        let is_young = unix_us.saturating_sub(dictionary.unix_us) <= micros(dictionary_life(retention));
-        if !is_young || dictionary.position <= self.horizon().position {
-            return Ok(false);
-        }
-        if !self.dictionaries.lock().contains(&dictionary) {
-            let found = self.extent(dictionary.position, dictionary.extent).await;
-            if !found.is_ok_and(|section| checksum(&section) == dictionary.checksum) {
-                return Ok(false);
-            }
-            let mut known = self.dictionaries.lock();
-            known.truncate(MOST_DICTIONARIES - 1);
-            known.push_front(dictionary);
-        }
-        Ok(true)
-    }
-
-    /// Answers each of the pack's entries, or none if the pack must be made again without its dictionary. With a `body`,
-    /// the pack is only a head. It must run to its end: the claim has to outlast the proposal.
-    pub async fn write(self: &Arc<Self>, pack: Bytes, body: Option<Body>) -> Result<Written, Unavailable> {
+    /// Answers each of the pack's entries. With a `body`, the pack is only a head. It must run to its end: the claim has
+    /// to outlast the proposal.
+    pub async fn write(self: &Arc<Self>, pack: Bytes, body: Option<Body>) -> Result<Vec<SealResult>, Unavailable> {
         let started = Instant::now();
-        let Directory { entries, dictionary, .. } = self.accept(&pack, body.is_some())?;
-        if let Some(dictionary) = dictionary
-            && !self.can_keep(dictionary).await?
-        {
-            return Ok(None);
-        }
+        let entries = self.accept(&pack, body.is_some())?.entries;
         let seals = entries.iter().filter(|entry| matches!(entry.part, Part::Seal { .. }));
         let claim = timeout(CLAIM_PATIENCE, self.claims.take(seals.map(|entry| entry.trace).collect())).await;
         let _claim = claim.map_err(|_| self.problem("is still committing an earlier seal"))?;
@@ -160,7 +130,7 @@ impl Replica {
                 SealResult::Refused(why) => metrics.refusals.with_label_values(&[entry.class.name(), why.name()]).inc(),
             }
         }
-        Ok(Some(decision.results))
+        Ok(decision.results)
     }
 
     /// Nothing if the index fails. The packs' claims keep any two from sealing the same trace.

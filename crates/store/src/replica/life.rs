@@ -126,7 +126,6 @@ impl Replica {
             floor: <_>::default(),
             leading: <_>::default(),
             claims: <_>::default(),
-            dictionaries: <_>::default(),
             gathering: <_>::default(),
             heads: <_>::default(),
             index_damaged: <_>::default(),

@@ -66,7 +66,6 @@ pub struct Replica {
     floor: Mutex<Option<LogId>>,
     leading: lead::Leading,
     claims: ingest::Claims,
-    dictionaries: ingest::Dictionaries,
     gathering: ingest::Gathering,
     heads: Mutex<heads::Heads>,
     index_damaged: CancellationToken,
@@ -158,9 +157,7 @@ impl Replica {
                 let index = self.index.as_ref().ok_or_else(|| io::Error::other("a pack is in the fleet's log"))?;
                 let directory = Directory::parse(&command.pack).map_err(io::Error::other)?;
                 let written = places.iter().filter_map(|&place| directory.entries.get(place as usize));
-                let dictionary = directory.dictionary.map(|dictionary| dictionary.position);
-                let placed = |entry| Placed { dictionary, ..Placed::of(entry, position, command.unix_us) };
-                index.insert(written.map(|entry| (Key::of(entry), placed(entry))));
+                index.insert(written.map(|entry| (Key::of(entry), Placed::of(entry, position, command.unix_us))));
                 self.unsaved_bytes.fetch_add(directory.head_len() as u64, Relaxed);
                 self.heads.lock().push(heads::commit(command, position, places, &directory));
             }

@@ -1,8 +1,5 @@
 //! Whole store clusters, written to as a coordinator would and read over HTTP.
 
-#[path = "../../../pack/benches/workload/compactor.rs"]
-mod compactor;
-mod dictionaries;
 mod expiry;
 mod faults;
 mod harness;

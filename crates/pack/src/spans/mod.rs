@@ -1,4 +1,4 @@
-//! The streams into which format 3 split spans.
+//! The streams into which spans are split, so that the compressor sees only the little that it can shrink.
 //!
 //! A field is a *head* and a value. The head is its tags and lengths, and an attribute's key. Fields whose heads differ
 //! only in their lengths share a *stem*. Each stem remembers its last field and the stem that followed it, so the
@@ -7,8 +7,8 @@
 //! | stream | holds | stored |
 //! | --- | --- | --- |
 //! | shape | an [`op`] for each field | compressed |
-//! | text | new heads, and values that are new text | as [words](super::words), compressed |
-//! | noise | IDs, hex strings at two digits a byte, and [numbers](super::number): lengths, distances and times | as it is |
+//! | text | new heads, and values that are new text | as [words](crate::words), compressed |
+//! | noise | IDs, hex strings at two digits a byte, and [numbers](crate::number): lengths, distances and times | as it is |
 //!
 //! ```text
 //! shape  (RAW | span)*
@@ -18,11 +18,19 @@
 //!
 //! Bytes that are not understood are `RAW`, so any bytes come back exactly.
 
-pub const SPAN_TAG: u8 = 0x12;
-pub const WIDEST_LENGTH: u8 = 4;
+mod head;
+mod join;
+mod split;
+mod values;
+
+pub use join::join;
+pub use split::Splitter;
+
+const SPAN_TAG: u8 = 0x12;
+const WIDEST_LENGTH: u8 = 4;
 
 /// The numbers that an operation takes are in the noise, unless it says otherwise.
-pub mod op {
+mod op {
     /// A length, and that much of the text.
     pub const RAW: u8 = 0;
     pub const END: u8 = 5;

@@ -1,11 +1,10 @@
-//! Making spans of their [streams](super::streams) again. It trusts nothing in them.
+//! Making spans of their [streams](super) again. It trusts nothing in them.
 
 use backtrail_model::cursor::Cursor;
 
-use super::lengths::{set_lengths, write_length};
-use super::number;
-use super::streams::{SPAN_TAG, WIDEST_LENGTH, op};
-use crate::hex;
+use super::head::{set_lengths, write_length};
+use super::{SPAN_TAG, WIDEST_LENGTH, op};
+use crate::{hex, number};
 
 #[derive(Clone, Copy, Default)]
 struct Stem {

@@ -1,51 +1,17 @@
-//! Reading the blocks, evidence and outlines of formats 2 and 3, which versions before 0.4.0 wrote.
+//! The evidence and outlines of formats 2 and 3, which versions before 0.4.0 wrote.
 //!
 //! Postcard names no fields, so these types must keep exactly the fields that those versions had, in their order.
 
-mod join;
-mod lengths;
-mod number;
-mod streams;
-mod words;
-
-use backtrail_model::cursor::{Cursor, SLACK};
 use backtrail_model::{Class, GapReason, Text};
 use serde::Deserialize;
 
-use crate::block::MOST_BYTES;
-use crate::compress::decompress;
-use crate::listing::{Group, Listing};
-use crate::{Verdict, format_2};
+use crate::Verdict;
 
 /// The last format with these types.
 pub const VERSION: u8 = 3;
 
-/// A block's listing and its spans as OTLP. `rest` is its streams: the shape, in format 3 the codes, the listing with the
-/// text after it, and the noise.
-pub fn read_block(version: u8, codec: u8, mut rest: &[u8]) -> Option<(Listing, Vec<u8>)> {
-    let shape = decompress(version, codec, &mut rest)?;
-    let codes = if version == VERSION { Some(decompress(version, codec, &mut rest)?) } else { None };
-    let listed = decompress(version, codec, &mut rest)?;
-    let (Listing { sources, entries }, letters) = postcard::take_from_bytes::<Listing<Evidence, _>>(&listed).ok()?;
-    let group = |(source, count, len): (u32, u32, u32)| Group { source, count, len, size: None };
-    let entries = entries
-        .into_iter()
-        .map(|(evidence, groups)| (evidence.map(Into::into), groups.into_iter().map(group).collect()));
-    let listing = Listing { sources, entries: entries.collect() };
-    let size = listing.span_bytes();
-    let mut spans = vec![0; Some(size).filter(|&size| size <= MOST_BYTES)? + SLACK];
-    let out = &mut Cursor::new(&mut spans);
-    match codes {
-        Some(codes) => join::join(&shape, &words::decode(&codes, letters)?, rest, out)?,
-        None => format_2::join(&shape, letters, rest, out)?,
-    }
-    (out.len() == size).then_some(())?;
-    spans.truncate(size);
-    Some((listing, spans))
-}
-
 #[derive(Deserialize)]
-struct Evidence {
+pub struct Evidence {
     gaps: Vec<Gap>,
     triggers: Vec<TriggerNote>,
     headline: Headline,

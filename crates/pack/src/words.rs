@@ -1,0 +1,187 @@
+//! Text as numbered words.
+//!
+//! The new text in spans is mostly old words in a new order. A general compressor finds each of them by a search that
+//! it cannot predict; here a word costs one look-up. A *word* is a run of letters and digits with what
+//! follows it up to the next run, cut at [`LONGEST`] bytes.
+//!
+//! ```text
+//! code  0, a number       that many of the letters, as they are
+//!       1 to 13           a new word of that length, which is next in the letters and takes the next number
+//!       14 to 191         word 0 to 177
+//!       192 to 255, low   a later word, from 178 up
+//! ```
+//!
+//! A phrase that recurs has the same codes, so the compressor still finds it among them.
+
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use wide::{bytemuck, u8x16};
+
+use crate::ample::{padded, push_cut};
+use crate::{ODD, number};
+
+const LONGEST: usize = 13;
+/// Longer text, such as a stack trace, repeats by whole lines, which the compressor finds better without codes.
+const LONGEST_PART: usize = 768;
+const VERBATIM: u8 = 0;
+const FIRST_SHORT: usize = LONGEST + 1;
+const FIRST_LONG: usize = 192;
+const SHORT_WORDS: usize = FIRST_LONG - FIRST_SHORT;
+const NUMBERED_WORDS: usize = SHORT_WORDS + ((256 - FIRST_LONG) << 8);
+const MOST_SLOTS: usize = 1 << 12;
+/// Text is looked at this many bytes at a time.
+const WINDOW: usize = 64;
+/// For the codes of a window, which has at most 32 words.
+const ROOM: usize = WINDOW + 1;
+/// The bytes that must follow any text.
+pub const SLACK: usize = WINDOW + 16;
+
+/// Writes words, reusing its table.
+pub struct Encoder {
+    /// The latest word with each hash: its bytes, padded to 13; its length; and its code, whose first byte is the low.
+    slots: Box<[[u8; 16]; MOST_SLOTS]>,
+}
+
+impl Default for Encoder {
+    fn default() -> Self {
+        Self { slots: Box::new([[0; 16]; _]) }
+    }
+}
+
+/// For each length, the mask of a word's bytes, and the length in its place.
+static FRAMES: [[[u8; 16]; 2]; LONGEST + 1] = {
+    let (mut frames, mut len) = ([[[0; 16]; 2]; LONGEST + 1], 0);
+    while len <= LONGEST {
+        frames[len] = [((1u128 << (8 * len)) - 1).to_le_bytes(), ((len as u128) << (8 * LONGEST)).to_le_bytes()];
+        len += 1;
+    }
+    frames
+};
+
+/// A bit at the end of each word that is sure to end within the window, where the text has `left` bytes.
+#[inline(always)]
+fn word_ends(window: &[u8; SLACK], left: usize) -> u64 {
+    let bits = |bytes: &[u8; 16]| {
+        let bytes = u8x16::from_array(*bytes);
+        let past = |bytes: u8x16, first, last| (bytes - u8x16::splat(first)).saturating_sub(u8x16::splat(last - first));
+        let strays = past(bytes | u8x16::splat(0x20), b'a', b'z').min(past(bytes, b'0', b'9'));
+        u64::from((strays.simd_eq(u8x16::ZERO) | bytes).to_bitmask())
+    };
+    let is_letter = window[..WINDOW].as_chunks().0.iter().rev().fold(0, |all, bytes| all << 16 | bits(bytes));
+    match is_letter & !(is_letter << 1) & !1 {
+        ends if left < WINDOW => (ends | 1 << left) & u64::MAX >> (WINDOW - 1 - left),
+        0 => 1 << (WINDOW / LONGEST * LONGEST),
+        ends => ends,
+    }
+}
+
+impl Encoder {
+    /// Appends these parts of `bytes`, each of which has [`SLACK`] bytes after it.
+    pub fn encode(&mut self, bytes: &[u8], parts: &[Range<u32>], codes: &mut Vec<u8>, letters: &mut Vec<u8>) {
+        let len: usize = parts.iter().map(Range::len).sum();
+        let last_slot = ((len / 2).next_power_of_two() - 1) % MOST_SLOTS;
+        self.slots[..=last_slot].fill([0; 16]);
+        let mut table = Table { slots: &mut self.slots, last_slot, count: 0, letters };
+        for part in parts {
+            if part.len() > LONGEST_PART {
+                codes.push(VERBATIM);
+                number::write(codes, part.len() as u64);
+                table.letters.extend_from_slice(&bytes[part.start as usize..part.end as usize]);
+                continue;
+            }
+            let mut at = part.start as usize;
+            while at < part.end as usize {
+                let window = bytes[at..].first_chunk().expect("slack follows");
+                at += table.encode(window, word_ends(window, part.end as usize - at), codes);
+            }
+        }
+    }
+}
+
+struct Table<'a> {
+    slots: &'a mut [[u8; 16]; MOST_SLOTS],
+    /// A short text uses only the first slots, so that it need not clear them all.
+    last_slot: usize,
+    count: usize,
+    letters: &'a mut Vec<u8>,
+}
+
+impl Table<'_> {
+    /// Returns the end of the last word.
+    #[inline(always)]
+    fn encode(&mut self, window: &[u8; SLACK], mut ends: u64, codes: &mut Vec<u8>) -> usize {
+        let (before, mut written, mut start) = (codes.len(), 0, 0);
+        codes.extend_from_slice(&[0; ROOM]);
+        let room: &mut [u8; ROOM] = codes[before..].first_chunk_mut().expect("it was just added");
+        while ends != 0 {
+            let mut len = ends.trailing_zeros() as usize - start;
+            if len > LONGEST {
+                std::hint::cold_path();
+                len = LONGEST;
+            } else {
+                ends &= ends - 1;
+            }
+            let ample = u8x16::from_array(*window[start % WINDOW..].first_chunk().expect("slack follows"));
+            let word = ample & u8x16::from_array(FRAMES[len][0]) | u8x16::from_array(FRAMES[len][1]);
+            let [low, high]: [u64; 2] = bytemuck::cast(word);
+            let slot = &mut self.slots[((low ^ high).wrapping_mul(ODD) >> 52) as usize & self.last_slot];
+            let code = if u8x16::from_array(*slot).simd_eq(word).to_bitmask() & 0x3fff == 0x3fff {
+                [slot[14], slot[15]]
+            } else {
+                if self.count < NUMBERED_WORDS {
+                    *slot = word.to_array();
+                    slot[14..].copy_from_slice(&code(self.count));
+                    self.count += 1;
+                }
+                push_cut(self.letters, word.to_array(), len);
+                [len as u8, 0]
+            };
+            room[written % WINDOW..][..2].copy_from_slice(&code);
+            written += 1 + usize::from(usize::from(code[0]) >= FIRST_LONG);
+            start += len;
+        }
+        codes.truncate(before + written);
+        start
+    }
+}
+
+#[inline(always)]
+fn code(number: usize) -> [u8; 2] {
+    let long = (number + (FIRST_LONG << 8) - SHORT_WORDS) as u16;
+    if number < SHORT_WORDS { [(FIRST_SHORT + number) as u8, 0] } else { long.to_be_bytes() }
+}
+
+/// The text that was encoded.
+pub fn decode(codes: &[u8], letters: &[u8]) -> Option<Vec<u8>> {
+    const UNNUMBERED: usize = NUMBERED_WORDS.next_power_of_two() - 1;
+    // Each word's place in the letters, above its length.
+    let mut words = vec![0; codes.len().min(UNNUMBERED) + 1];
+    let (mut text, mut len) = (vec![0; letters.len() + 4 * codes.len()], 0);
+    let (mut at, mut count, mut letters_used) = (0, 0, 0);
+    while at < codes.len() {
+        let [first, second] = padded(&codes[at..]).map(usize::from);
+        if first == VERBATIM.into() {
+            let mut rest = &codes[at + 1..];
+            let run = letters.get(letters_used..)?.get(..number::read(&mut rest)? as usize)?;
+            text.resize(text.len().max(len + run.len()), 0);
+            text[len..len + run.len()].copy_from_slice(run);
+            (at, len, letters_used) = (codes.len() - rest.len(), len + run.len(), letters_used + run.len());
+            continue;
+        }
+        let (is_new, is_long) = (first < FIRST_SHORT, first >= FIRST_LONG);
+        let long = (first << 8 | second).wrapping_sub((FIRST_LONG << 8) - SHORT_WORDS);
+        let number = select_unpredictable(is_long, long, first.saturating_sub(FIRST_SHORT));
+        let known = *words.get(number)?;
+        let word = select_unpredictable(is_new, letters_used << 4 | first, known);
+        words[count.min(UNNUMBERED)] = word;
+        if text.len() < len + 16 {
+            text.resize(2 * len + 16, 0);
+        }
+        text[len..len + 16].copy_from_slice(&padded::<16>(letters.get(word >> 4..)?));
+        (count, letters_used) = (count + usize::from(is_new), letters_used + select_unpredictable(is_new, first, 0));
+        (at, len) = (at + 1 + usize::from(is_long), len + word % 16);
+    }
+    text.truncate(len);
+    Some(text)
+}
