@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|parts: [&[u8]; 4]| {
     let mut bytes = Vec::new();
     [0, 1, 0].into_iter().for_each(|part| write_field(&mut bytes, 2, Value::Bytes(parts[part])));
     bytes.extend(parts[2]);
-    let spans = vec![SpanGroup { source: Source::default().into(), count: 3, bytes: bytes.into() }];
+    let spans = vec![SpanGroup { source: Source::default().into(), count: 3, bytes: bytes.into(), compact: None }];
     let attempt = Attempt { sealer: 1, ticket: Ticket(1) };
     let chunk = Chunk { trace: 1.into(), attempt, class: Class::Error, index: 0, spans };
     let pack = Packer::default().pack(&[Item::Chunk(&chunk)], Effort::Fast);
