@@ -1,6 +1,6 @@
 # A compressor of our own
 
-The pool no longer uses it: see [templates](templates.md).
+*It was replaced in 0.4.0 by [templates](templates.md), in the pool and [on links](values-on-links.md).*
 
 ## The problem
 
