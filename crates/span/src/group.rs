@@ -13,7 +13,7 @@ use std::ops::Deref;
 use backtrail_model::proto::{self, Value, read_varint, write_varint};
 
 use crate::field::take_sized;
-use crate::template::{unzigzag, write_time};
+use crate::template::{unzigzag, zigzag};
 use crate::{FIXED_LEN, Template};
 
 mod link {
@@ -50,7 +50,7 @@ impl Writer {
         };
         scratch.clear();
         scratch.extend_from_slice(ids);
-        write_time(start, last_start, scratch);
+        write_varint(scratch, zigzag(start.wrapping_sub(last_start)));
         scratch.extend_from_slice(rest);
         Span { template: Some(template), link, body: scratch }.append_to(out);
     }

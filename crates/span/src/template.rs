@@ -269,8 +269,12 @@ pub(crate) fn write_rest(role: Role, tag: u8, ample: &[u8], len: usize, values: 
 
 #[inline(always)]
 pub(crate) fn write_time(time: u64, start: u64, values: &mut Cursor<'_>) -> Option<()> {
-    let difference = time.wrapping_sub(start);
-    values.put_varint(usize::try_from(difference << 1 ^ (difference as i64 >> 63) as u64).ok()?)
+    values.put_varint(usize::try_from(zigzag(time.wrapping_sub(start))).ok()?)
+}
+
+#[inline(always)]
+pub(crate) fn zigzag(difference: u64) -> u64 {
+    difference << 1 ^ (difference as i64 >> 63) as u64
 }
 
 #[inline(always)]
