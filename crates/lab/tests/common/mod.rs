@@ -83,8 +83,12 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(hosts: u32) -> Self {
+        Self::start_with(&["--hosts", &hosts.to_string()])
+    }
+
+    pub fn start_with(flags: &[&str]) -> Self {
         let (dir, mut up) = (tempfile::tempdir().unwrap(), Command::new(product()));
-        up.args(["up", "--hosts", &hosts.to_string(), "--dir"]).arg(dir.path()).stdout(Stdio::null());
+        up.arg("up").args(flags).arg("--dir").arg(dir.path()).stdout(Stdio::null());
         Self {
             _up: Running(up.spawn().unwrap()),
             manifest: until("the cluster", || read_json(&dir.path().join("cluster.json"))),

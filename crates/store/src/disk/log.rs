@@ -28,6 +28,11 @@ const RECENT_BYTES: usize = 64 << 20;
 const RECENT_TIME: Duration = Duration::from_secs(2);
 /// One read returns about this much, or one entry. It is also what one append carries to a follower.
 const READ_BYTES: u64 = 2 << 20;
+/// After one replica has saved its vote, an election takes three more saves in a row: a voter's, the winner's
+/// and the first entry's. Each replica draws its own number, so that two whose disks are alike do not stand together.
+const SAVES_IN_AN_ELECTION: Range<f64> = 3.0..5.0;
+/// One save that met a frozen disk must not keep a replica out of elections for long.
+pub const LONGEST_ELECTION: Duration = Duration::from_secs(10);
 
 /// What stands for the entries that the log no longer has: a Raft snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -81,6 +86,8 @@ pub(super) struct State {
     /// Entries up to here can no longer be read. It trails the base until Raft has done with them.
     purged: Option<LogId>,
     vote: Option<Vote>,
+    /// By when the election that last changed the vote should be over, at this disk's pace.
+    election_ends_at: Option<Instant>,
     /// A membership that this replica learned from others: as it rejoined, or when it was dropped from the group.
     parting: Membership,
     pub committed: Option<LogId>,
@@ -335,8 +342,21 @@ impl Log {
     }
 
     pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
-        self.shared.state.lock().vote = Some(vote);
-        self.run(|done| Job::Vote(vote, done)).await
+        let began = Instant::now();
+        {
+            let state = &mut *self.shared.state.lock();
+            (state.vote, state.election_ends_at) = (Some(vote), Some(began + LONGEST_ELECTION));
+        }
+        self.run(|done| Job::Vote(vote, done)).await?;
+        let rest = began.elapsed().mul_f64(rand::random_range(SAVES_IN_AN_ELECTION)).min(LONGEST_ELECTION);
+        self.shared.state.lock().election_ends_at = Some(Instant::now() + rest);
+        Ok(())
+    }
+
+    /// Whether the last election may still be waiting for disks. Where those are slower than Raft's timeout, each new
+    /// election would otherwise cancel the one before.
+    pub fn is_electing(&self) -> bool {
+        self.shared.state.lock().election_ends_at.is_some_and(|end| Instant::now() < end)
     }
 
     /// Removes the entries from `index` on.

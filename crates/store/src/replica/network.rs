@@ -21,6 +21,7 @@ use tokio::time::timeout;
 
 use super::pipeline::pipeline;
 use super::{Replica, storage};
+use crate::disk::log::LONGEST_ELECTION;
 use crate::node::Context;
 use crate::protocol::{Appended, Inner, RaftRequest, Request};
 use crate::raft::{Command, Entry, Group, LogId, Types, Vote};
@@ -93,10 +94,12 @@ impl Client {
     ) -> Result<T, Unreachable<Types>> {
         let Self { peer, group, .. } = self;
         let is_bulk = !packs.is_empty() || matches!(request, RaftRequest::Snapshot(..));
+        // A voter answers only once its vote is on its disk.
+        let patience = if matches!(request, RaftRequest::Vote(_)) { LONGEST_ELECTION } else { SMALL_PATIENCE };
         let message = Message::new(&Request::from(Inner::Raft(*group, request.into())), packs);
         let answer = match is_bulk {
             true => peer.call_bulk(message, BULK_PATIENCE).await,
-            false => peer.control.call(message, SMALL_PATIENCE).await.map(|(answer, _)| answer),
+            false => peer.control.call(message, patience).await.map(|(answer, _)| answer),
         };
         answer.map_err(|error| Unreachable::new(&error))
     }
