@@ -226,7 +226,7 @@ which split the prompt ones from the late ones at one threshold.
 
 `cuts` 20 was late once at bf78801, on an overloaded machine, and passed six runs since. 460a237 cut its connections from about 1,330 to 943 a run.
 
-## Where it stands
+## Where 0.3.0 stood
 
 No rule was widened for these. Each fails its run if it comes back.
 
@@ -249,6 +249,48 @@ Three changes to other tests were reviewed:
 | 1b17333, the lab looks requests up after the read-back | Stricter. A trace that is lost during the read-back is now missed only if it was itself read, and unflagged requests are looked for twice. |
 | f6b4ef8, the scripted rig drops a killed host's unread messages | As strict. Only the test that came with it kills a host that has any. |
 | 701e166, the lab puts a hanging poll to a second store node | As strict on the deadline: a trace is still timed by when an answer arrives. One store node that is slow to answer no longer causes misses, and the figures for failed and slow polls leave it out. |
+
+## On the coordinator that was rebuilt around the proof
+
+An early commit of [the rebuilt coordinator](the-proof.md) had three findings, all on seed 1. `eviction` had 12 traces that omitted a host which had
+evicted its visit. `agents` had 1,599 `unverified` gaps for pools lost before the request, and 13 SDK triggers refused as `not_found`. By the time of this pass
+the simulator had led to fixes for them, and none came back on seed 1 or on the fresh seed 901.
+
+The other profiles then ran on seed 901, most with `--seconds 20`, on 32 cores at a load average of 70 to 460. No acknowledged trace was lost or changed,
+none was falsely complete, and the ledger balanced. The simulator had passed all of these faults, since each lies between two mechanisms or in the shell:
+
+| run | finding | cause | fix |
+| --- | --- | --- | --- |
+| `eviction-faults` | 2 traces kept `unverified unreachable` for a host that came back and had evicted its visit | The list of traces that wait for a host died with its coordinator. The inherited watch brings only records that a host still holds. | A seal's watch says whether it awaits a host, and the heir judges those traces again. |
+| `coordinators` | A healthy host was `unreachable` or `unverified` in 273 revisions | Its direct dial had met a coordinator that was still starting, so a relay won the race and was kept for 5 s. Then the relay was paused. | An agent whose last direct dial failed dials again as soon as a relay gets through. |
+| `cuts` | Healthy hosts were `unverified` in 5 revisions, just after the coordinator's own cut | Patience grows with the quickest quarter's delay, and fell as soon as that quarter had answered. The rest had then owed an answer for the whole cut. | When the usual wait halves, silence counts from that moment. |
+| `otlp` | Late work was stored 10.8 to 11.8 s after its end, in 13 traces | A coordinator died, and the orphan's offer began the wait for stock SDKs again: 2 s and then 5.8 s. | The offer counts from the first ask. |
+| `stranded` | 13 untrue `running` gaps; the one read had no spans in revision 1 | A manual trigger had waited for silent hosts past its deadline, so the first offer sealed it. | Its walk starts when something turns up. |
+| `rot` | Nothing was stored for 27 s, while the machine's syncs took up to 0.5 to 1 s | By inference, elections: see below. | A replica waits out an election at its disk's pace. |
+
+**Elections on slow disks.** A vote takes two syncs to save, and Raft's timeout is 400 to 700 ms. Three idle store nodes ran under `backtrail-lab slow-disk`, and one was killed.
+The table gives the seconds until 48 random reads of `latest` were all answered, from one run each unless two are given.
+
+| each sync | before | no new election for 4 times the vote's save | that with a random 3 to 5, and 10 s for a voter's answer |
+| --- | --- | --- | --- |
+| 0 ms | 0.7 | 0.8 | 0.7 |
+| 200 ms | 3.2, 4.2 | 2.6 | 2.4 |
+| 400 ms | 14.1, 18.1 | 5.0 | 4.9 |
+| 700 ms | over 25 | over 25 | 8.3 |
+
+The wait alone did not help at 700 ms. A vote request was given up after 1 s, which is less than the voter's save. The last column's two changes were not measured apart.
+
+**What still fails a run.** No rule was changed for these.
+
+| finding | how often | what is known |
+| --- | --- | --- |
+| `running`, "recorded more after the last roll call", for a visit that had ended | 20 of 9,603 revisions in `fleet`, 8 of 5,187 in `agent-slow-dead`, 1 of 22,199 in `bursts` | The deadline comes before a roll call can follow the last records. The two traces read had every span, and later revisions. The verdict errs toward `partial`, but blames a host that is only the last to have been heard. |
+| A manual trigger is stored after 10 s | 21 in `stranded`, 1 in `eviction-faults` | In those read, only silent hosts knew of the trace, so it was `pending` until one came back. The check holds it to 10 s, as it did when such a trace was stored empty. |
+| The same, after a true refusal | 1 in `eviction` | The check times the trace from a manual trigger that was refused as `not_found`, and not from the later one that stored it. |
+| An SDK's manual trigger is refused as `not_found` | 3 in `eviction` seed 1 | Every host had evicted and forgotten the request. The check allows that refusal only through the API, but `Recorder::trigger` also takes any ID. |
+| `unverified crashed` for a pool lost 23 s before the request | 1 in `eviction-faults` | By inference the entry's first record was evicted and its span kept, so nothing dated the request. The check allows that only where the entry's host lost its pool. |
+
+A wrong ID beside a dead host stays `pending` for 60 s. Refusing it sooner would refuse a real trace whose host is only restarting, which this check found once before.
 
 ## Wrong guesses
 
