@@ -1,10 +1,31 @@
-//! Any bytes on a link, in either direction. Whatever decodes must survive being sent again.
+//! Any bytes on a link, in either direction. A message that decodes must survive being sent again, and no piece may
+//! panic the coordinator's readers.
 #![no_main]
 
-use backtrail_model::record::records;
+use backtrail_digest::Merger;
+use backtrail_model::{Crumb, HostId};
+use backtrail_wire::facts;
 use backtrail_wire::frame::{Codec, VERSION};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
-use backtrail_wire::uplink::{Received, Receiver, Sender, Shared};
+use backtrail_wire::uplink::{Parcel, Received, Sender, Shared, receive};
+
+fn read_piece(parcel: Parcel<'_>) {
+    let _ = facts::read(parcel.facts, Crumb { host: HostId(1), epoch_tag: 1 }, 0, &mut Default::default());
+    let mut merger = Merger::default();
+    merger.add(parcel.digest);
+    merger.merged().finish(&[], &[]);
+}
+
+/// The messages in an agent's frames, other than pieces and their templates.
+fn messages(codec: &mut Codec, input: &[u8]) -> Vec<ToCoordinator> {
+    let mut messages = Vec::new();
+    let _ = receive(codec, input, |received| match received {
+        Received::Message(message) => messages.push(message),
+        Received::Piece(parcel) => read_piece(parcel),
+        Received::Template(_) | Received::NoTemplates => {}
+    });
+    messages
+}
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let framed = [&(bytes.len() as u32).to_le_bytes()[..], &[VERSION, 0, 0, 0, 0], bytes].concat();
@@ -16,19 +37,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(codec.decode(&frames, |message| second.push(message)).unwrap(), frames.len());
         assert_eq!(first, second);
 
-        let (mut first, mut frames, mut second) = (Received::default(), Vec::new(), Received::default());
-        let _ = Receiver::default().decode(codec, input, &mut first);
-        let first: Vec<_> = first.into_messages().collect();
-        if first.is_empty() {
-            continue;
-        }
+        let (first, mut frames) = (messages(codec, input), Vec::new());
         Sender::default().encode(codec, &mut Shared::default(), &mut first.clone(), &mut frames);
-        Receiver::default().decode(codec, &frames, &mut second).unwrap();
-        assert_eq!(first, Vec::from_iter(second.into_messages()));
-        for message in first {
-            if let ToCoordinator::Piece(piece) = message {
-                records(&piece.records).flatten().for_each(|(record, _)| _ = record.crumbs().count());
-            }
-        }
+        assert_eq!(first, messages(codec, &frames));
     }
 });
