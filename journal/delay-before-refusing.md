@@ -1,0 +1,58 @@
+# Delay before refusing
+
+## The problem
+
+Version 0.3.0 had 46 constants for admission and credit, and each had been added for one failure. It refused a trace once its backlog was 800 ms old, although the hosts could
+have kept that trace pinned for minutes. The lab's `burst` scenario had it refuse 19,310 triggers, and one slow coordinator of three made it refuse a third of a storm.
+
+## The design
+
+- **One limit** on the span bytes in hand, driven by queueing delay. CPU, bandwidth and a slow store all show as delay, so none has a rule of its own.
+- **One order**: class, then turns between kinds, then newest first. Oldest first would make every trace late in an overload. Newest first makes only the excess late.
+- **A waiting trace is pinned by its fingerprint**, in the [log of roll calls](the-proof.md). The other way is a walk that asks for crumbs and no bytes. I did not build that,
+  because a walk does not reach hosts behind a proxy or a queue, and because the log was there already. The section on 2,000 hosts shows what that choice cost.
+
+## What separate machines showed
+
+All runs are single, with TLS and thinned traffic. The machines were shared: the same coordinator stored 22,000 traces/s in one run, and 10,000 ten minutes later.
+
+### 500 hosts, with one of three coordinators held to 200 Mbit/s at the peak
+
+| change | refused | not complete in 10 s | p99 | slowest pin | untrue gaps |
+| --- | --- | --- | --- | --- | --- |
+| Weights cut by delay alone (3d9d7d5) | 0 | 22 | 3.2 s | 1.6 s | 111 |
+| Cuts bounded by throughput (b41f1ad) | 0 | 0 | 2.9 s | 2.5 s | 120 |
+| Waiting traces follow the weight, and a slow coordinator is more patient (8cf0518) | 0 | 0 | 1.9 s | 2.0 s | 0 |
+
+**A delay outlasts its cause.** The first balancer divided a weight by the ratio of delays four times a second. A coordinator that was a little short went to zero, and
+its peers were overloaded in turn: one of three ended up with the whole storm. At twice the storm, the tier's total fell from 38,000 to 24,000 traces/s. Throughput does not
+have that fault, since a coordinator that works off a queue shows exactly what it can do. So delay now says when to cut, and throughput says how far.
+
+**The median host hides a full link.** With one coordinator cut off and the other two saturated, the median round trip stayed near 130 ms and the limit never bound. Meanwhile the
+25 busiest hosts were seconds behind, and 13% of the traces were late. Most traces cross a busy host, so the limit now follows the upper quartile by traffic. The next
+run of that case passed, but before this change was in it, on machines that had become quicker. So the change rests on the reasoning, and not on a pair of runs.
+
+### 2,000 hosts, six coordinators and twelve store nodes
+
+The storm of 75,000 traces/s was more than these machines could carry in either version. Their virtual network is one thread in user space, which was 98% busy on a coordinator.
+
+| version | stored a second in the storm | refused | MB/s between nodes |
+| --- | --- | --- | --- |
+| 0.3.0 | 40,500 | 43% | 1,420 |
+| A queue of 500,000 (8cf0518) | 4,700, and under 100 at the end | 90% | 1,170 |
+| A queue bounded by its fingerprints | 29,700 | 54% | 1,700 |
+| The same, with the limit paced by a trace's time (8b66ebd) | 28,400 | 55% | 1,550 |
+
+**"Pins are cheap" was my wrong guess.** A fingerprint is 5 bytes, but 2,000 hosts make that 10 kB, and a trace is held twice in its first five seconds. That is more than collecting it
+costs. So the first traces to wait took bandwidth from the rest, more had to wait, and the tier stored nothing within ten seconds of the storm's start. At 500 hosts
+the same code had stored twice the storm with nothing refused, and no run on one machine could have shown it.
+
+The queue is now bounded by the bytes of one pass over it. That ends the collapse, but **an overloaded tier of this size still stores a quarter less than 0.3.0 did**. Pacing the limit
+was meant to stop it from swinging, and gained nothing that one run could show.
+
+The first of those runs also had a coordinator that never got any weight. It had measured 322 ms while 2,000 hosts were shaking hands, and with no traces it never measured again.
+
+## What to try next
+
+Pin a waiting trace by a walk, and send its fingerprint only if some host reports an open edge. A walk should cost about 2 kB whatever the fleet's size, and its pins need no renewal.
+The same flag would spare the roll call of every trace that is merely slower than 700 ms, which in an overload is most of them.
