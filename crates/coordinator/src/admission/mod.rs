@@ -1,10 +1,12 @@
 //! Admission: one [`Limit`] on the work in hand, and one order, the [`Queue`]'s, for the traces that must wait.
 //!
 //! A trace that waits is pinned on every host by its fingerprint, so only its bytes are delayed. It is refused only when
-//! the queue is full, or a host has no room for its pin.
+//! the queue is full, the budget for such [`Holds`] is spent, or a host has no room for its pin.
 
+mod holds;
 mod limit;
 mod queue;
 
+pub(crate) use holds::{Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use limit::{Limit, Load, PERIOD, trace_time};
 pub(crate) use queue::{Admission, Place, Queue};

@@ -1,6 +1,6 @@
 //! What happens to a part's collections as time passes and room comes free.
 
-use backtrail_model::Ticket;
+use backtrail_model::{RefusalReason, Ticket};
 
 use super::Turn;
 use crate::ids::PARTS;
@@ -68,6 +68,11 @@ impl Turn<'_> {
     fn advance(&mut self, ticket: Ticket) {
         let Some(collection) = self.table.get(ticket) else { return };
         collection.is_dirty = false;
+        if collection.is_due_first_hold(self.shared.now)
+            && !self.budget.holds.take(collection.triggers.class, self.shared.fleet.len(), self.shared.now)
+        {
+            return self.refuse(ticket, RefusalReason::Overload);
+        }
         let next = collection.decide(&mut self.shared);
         // A trace that waits long stops sharing buffers with those that arrived beside it, which would soon be freed.
         if matches!(next, Next::Wait(_)) && self.shared.now - collection.started_at > WALK_LIMIT + SILENCE {

@@ -1,11 +1,11 @@
 //! What hosts and the query API say of a trace: offers, pieces and triggers.
 
-use backtrail_model::{Attempt, Cause, Class, Fingerprint, HostId, Refusal, RefusalReason, Ticket, TraceId, Trigger};
+use backtrail_model::{Attempt, Cause, Class, HostId, Refusal, RefusalReason, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, ToAgent};
 use backtrail_wire::store::{Manual, ManualOutcome};
 
 use super::{LASTING_REASONS, Sender, Senders, Turn, refusal_key};
-use crate::admission::{Admission, Place};
+use crate::admission::{Admission, Place, most_held};
 use crate::ids::{HostIndex, PARTS};
 use crate::intake::{Item, Share};
 use crate::time::millis;
@@ -13,10 +13,6 @@ use crate::trace::{Collection, Effect, Phase};
 
 /// Work on stored traces queues as one more kind of slow trace.
 const LATE_WORK: (Class, u32) = (Class::Slow, 0);
-
-/// A waiting trace is pinned by sending its fingerprint to every host, which in a large fleet costs as much as collecting
-/// it. This bounds one such pass over the queue, so that renewing the pins takes about a tenth of a storm's bandwidth.
-const MOST_HOLD_BYTES: usize = 200_000_000;
 
 impl Turn<'_> {
     pub(super) fn handle_share(&mut self, Share { mut items, mut contents }: Share, senders: &Senders) {
@@ -118,9 +114,9 @@ impl Turn<'_> {
 
     /// The places that are free for a new trace, and how many there are, by whichever is short: memory or fingerprints.
     fn room(&self) -> (usize, usize) {
-        let of = |room: usize, used: usize| (room.div_ceil(PARTS).saturating_sub(used), room.div_ceil(PARTS));
-        let held = MOST_HOLD_BYTES / (Fingerprint::BYTES * self.shared.fleet.len().max(1));
-        of(self.shared.settings.max_traces, self.table.len()).min(of(held, self.budget.queue.len()))
+        let of = |room: usize, used: usize| (room.saturating_sub(used), room);
+        let in_memory = of(self.shared.settings.max_traces.div_ceil(PARTS), self.table.len());
+        in_memory.min(of(most_held(self.shared.fleet.len()), self.budget.queue.len()))
     }
 
     /// The trace's collection, or the answer to an offer that gets none.

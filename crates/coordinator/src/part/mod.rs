@@ -16,7 +16,7 @@ use backtrail_wire::store::{Manual, StoreReply};
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AT_ONCE, Table};
-use crate::admission::Queue;
+use crate::admission::{Holds, Queue};
 use crate::ids::{HostIndex, PARTS};
 use crate::intake::Share;
 use crate::stats::Stats;
@@ -91,6 +91,7 @@ fn refusal_key(trace: TraceId, class: Class, reason: RefusalReason) -> u64 {
 #[derive(Debug, Default)]
 pub(crate) struct Budget {
     queue: Queue,
+    holds: Holds,
     /// The large traces that wait for a grant.
     line: VecDeque<Ticket>,
     /// The part of `Stats::in_hand_bytes` that is bulk.

@@ -87,6 +87,7 @@ pub(crate) struct Collection {
     pub(super) is_stranded: bool,
     /// When its pins must next be made or renewed, if it is still waiting then.
     pub(super) hold_at: Time,
+    pub(super) is_held: bool,
     /// No verdict can change what is done before this visit ends or this time comes.
     pub(super) awaited: Option<(VisitId, Time)>,
     pub sealed: Sealed,
@@ -132,6 +133,7 @@ impl Collection {
             has_overrun: false,
             is_stranded: false,
             hold_at: fired_at,
+            is_held: false,
             awaited: None,
             sealed: Sealed::default(),
             charge: Charge::default(),

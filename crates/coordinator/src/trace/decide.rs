@@ -11,17 +11,16 @@
 
 use backtrail_model::{Class, GapReason, HostId, RefusalReason};
 use backtrail_proof::{Case, Obligation, RollCall, Sent, Since, Verdict};
-use backtrail_wire::link::{HOLD_MS, ToAgent};
+use backtrail_wire::link::ToAgent;
 
 use super::collection::{Collection, Phase};
 use super::reasons::{Finding, Reasons};
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
+use crate::admission::RENEW_HOLDS_EVERY;
 use crate::fleet::{Entrant, Round};
 use crate::ids::HostIndex;
-use crate::time::{
-    DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, Time, WALK_LIMIT, millis,
-};
+use crate::time::{DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, Time, WALK_LIMIT};
 
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
 const HOLD_AFTER: Time = WALK_LIMIT / 2;
@@ -56,6 +55,12 @@ impl Collection {
         }
     }
 
+    /// Whether it is a new trace that has waited so long for its turn that it must now be pinned.
+    pub(crate) fn is_due_first_hold(&self, now: Time) -> bool {
+        let is_new = !self.is_known_stored && self.triggers.first.is_some();
+        matches!(self.phase, Phase::Queued(_)) && is_new && !self.is_held && now >= self.fired_at + HOLD_AFTER
+    }
+
     /// Bytes may be delayed, but pins may not. Returns when to do this again: soon at first, for the visits of a request
     /// that is still running.
     fn keep_pinned(&mut self, shared: &mut Shared) -> Time {
@@ -68,8 +73,8 @@ impl Collection {
         }
         let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
         shared.defer(Effect::Roll(Entrant { fingerprint, class: self.triggers.class, ticket: None }));
-        shared.stats.held += 1;
-        self.hold_at = now + (8 * (now - self.fired_at)).min(millis(HOLD_MS) / 3);
+        (shared.stats.held, self.is_held) = (shared.stats.held + 1, true);
+        self.hold_at = now + (8 * (now - self.fired_at)).min(RENEW_HOLDS_EVERY);
         self.hold_at
     }
 
@@ -152,7 +157,7 @@ impl Collection {
     /// Puts a trace that is still not sealed to the fleet, which pins it. Returns when to look again for that.
     fn pin_in_time(&mut self, shared: &mut Shared) -> Time {
         // One that was held has its pins already.
-        let pin_at = WALK_LIMIT + if self.hold_at > self.fired_at { self.started_at } else { self.fired_at };
+        let pin_at = WALK_LIMIT + if self.is_held { self.started_at } else { self.fired_at };
         if self.round.is_none() && shared.now >= pin_at {
             self.call_roll(shared);
         }

@@ -1,0 +1,46 @@
+//! The budget for *holds*: the fingerprints that pin a waiting trace on every host.
+//!
+//! In a large fleet a hold costs as much as collecting the trace. Unbounded, holds would take the bandwidth of the traces
+//! being collected, and make still more of them wait.
+
+use backtrail_model::{Class, Fingerprint};
+use backtrail_wire::link::HOLD_MS;
+
+use crate::ids::PARTS;
+use crate::time::{Time, millis};
+
+/// The bytes of one pass over a full queue. Renewing its pins then takes about a tenth of a storm's bandwidth.
+const MOST_BYTES: usize = 200_000_000;
+pub(crate) const RENEW_HOLDS_EVERY: Time = millis(HOLD_MS) / 3;
+
+/// The traces that may wait in one part.
+pub(crate) fn most_held(hosts: usize) -> usize {
+    (MOST_BYTES / PARTS / (Fingerprint::BYTES * hosts.max(1))).max(1)
+}
+
+/// A leaky bucket that lets a whole queue be held at once, and another in each period of renewal.
+#[derive(Debug, Default)]
+pub(crate) struct Holds {
+    empty_at: Time,
+}
+
+impl Holds {
+    /// Whether one more trace may begin to be held. Slow traces leave half of the bucket to the others.
+    pub(crate) fn take(&mut self, class: Class, hosts: usize, now: Time) -> bool {
+        let depth = if class == Class::Slow { RENEW_HOLDS_EVERY / 2 } else { RENEW_HOLDS_EVERY };
+        let has_room = self.empty_at - now < depth || class == Class::Manual;
+        if has_room {
+            self.empty_at = self.empty_at.max(now) + RENEW_HOLDS_EVERY / most_held(hosts) as Time;
+        }
+        has_room
+    }
+}
+
+#[test]
+fn a_burst_is_held_and_a_flood_is_paced_with_errors_first() {
+    let mut holds = Holds::default();
+    let mut taken = |class, now| (0..100_000).filter(|_| holds.take(class, 2_000, now)).count();
+    assert_eq!([taken(Class::Slow, 0), taken(Class::Error, 0), taken(Class::Slow, 0)], [2_500, 2_500, 0]);
+    assert_eq!([taken(Class::Slow, millis(3_000)), taken(Class::Error, millis(3_000))], [0, 1_000]);
+    assert_eq!(taken(Class::Slow, millis(60_000)), 2_500);
+}
