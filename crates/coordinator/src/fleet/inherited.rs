@@ -11,21 +11,28 @@
 //!   RollCall, process 7's from round 1,200 ──►      pins what it holds, and watches the rest
 //!     ◄───────────── RollAnswer, with cursors       and so on, until none is left
 //! ```
+//!
+//! The heir also takes the last look that the dead would have taken as each watch ends, since a host's table of watches
+//! may have overflowed.
 
 use std::collections::BTreeMap;
 
-use backtrail_model::{Class, ClusterKey, Epoch};
+use backtrail_model::{Class, ClusterKey, Epoch, HostId};
 use backtrail_store::fleet::EXPIRE_MS;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::store::{StoreRequest, Succession, Watched};
 use bytes::Bytes;
+use foldhash::HashMap;
 
 use super::{Fleet, RemoteClock};
 use crate::ids::HostIndex;
-use crate::time::{HORIZON, Time, millis};
+use crate::time::{HORIZON, SILENCE, Time, millis};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
 const CALL_BYTES: usize = 512 << 10;
+
+/// A call's fingerprints, by class.
+type Asked = [Bytes; Class::ALL.len()];
 
 /// The traces of one process's round whose watch ends in the same second.
 #[derive(Debug)]
@@ -50,6 +57,15 @@ pub(super) enum Replay {
     Done(Epoch),
 }
 
+/// How far a host has got with the last looks.
+#[derive(Clone, Copy, Debug, Default)]
+struct Looks {
+    /// The batches before this one need none.
+    next: usize,
+    /// The link's generation and the round of a call that has no answer yet, and the batch that follows its last.
+    asked: Option<(u32, u64, usize)>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Inherited {
     /// The latest succession that this coordinator was given.
@@ -57,6 +73,7 @@ pub(crate) struct Inherited {
     is_reading: bool,
     /// Oldest first, so that a host whose table overflows forgets the oldest.
     batches: Vec<Batch>,
+    looks: HashMap<HostId, Looks>,
     read_at: Time,
     calls: u64,
 }
@@ -90,18 +107,21 @@ impl Inherited {
             Batch { sealer, round, watched_until, fingerprints }
         };
         (self.batches, self.read_at, self.is_reading) = (batches.into_iter().map(batch).collect(), now, false);
+        self.looks.clear();
         fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
     }
 
     /// Asks for the cursors of each pool that has not had its replay, again if its link has been replaced.
     pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time) {
         if now - self.read_at > millis(EXPIRE_MS) {
-            self.batches = Vec::new();
+            (self.batches, self.looks) = Default::default();
         }
         if self.batches.is_empty() {
             return;
         }
+        let ended = self.batches.partition_point(|batch| batch.watched_until < now);
         for index in fleet.indices() {
+            self.take_last_look(fleet, index, ended, now);
             let host = &fleet[index];
             let is_due = match host.replay {
                 Replay::Unasked => true,
@@ -109,14 +129,37 @@ impl Inherited {
                 Replay::Done(epoch) => epoch != host.info.epoch,
             };
             if is_due && host.link.is_some() {
-                self.call(fleet, index, Default::default(), 0);
+                self.replay(fleet, index, Default::default(), 0);
             }
         }
     }
 
+    /// Asks about the first `ended` batches once more, unless the host has just vouched for its table of watches.
+    fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, now: Time) {
+        let host = &fleet[index];
+        let mut looks = self.looks.get(&host.id).copied().unwrap_or_default();
+        let is_asked = looks.asked.is_some_and(|(generation, ..)| generation == host.generation);
+        if looks.next >= ended || is_asked || host.link.is_none() {
+            return;
+        }
+        let id = host.id;
+        if now - host.watch_vouched_at <= SILENCE {
+            looks = Looks { next: ended, asked: None };
+        } else {
+            let (asked, next) = fill(&self.batches[..ended], looks.next, |_| true);
+            looks.asked = Some((host.generation, self.call(fleet, index, asked, true), next));
+        }
+        self.looks.insert(id, looks);
+    }
+
     pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {
         let host = &mut fleet[index];
-        let Replay::Asked { round, mut next, .. } = host.replay else { return };
+        if let Some(looks) = self.looks.get_mut(&host.id)
+            && let Some((.., next)) = looks.asked.take_if(|(_, round, _)| *round == answer.round)
+        {
+            looks.next = next;
+        }
+        let Replay::Asked { round, next, .. } = host.replay else { return };
         if round != answer.round {
             return;
         }
@@ -126,24 +169,35 @@ impl Inherited {
                 answer.cursors.iter().any(|cursor| cursor.sealer == batch.sealer && batch.round < cursor.next);
             !has_had && pool_made_at <= batch.watched_until
         };
-        let (mut asked, mut bytes): ([Vec<u8>; Class::ALL.len()], _) = (Default::default(), 0);
-        while let Some(batch) = self.batches.get(next).filter(|_| bytes < CALL_BYTES) {
-            next += 1;
-            for (asked, fingerprints) in asked.iter_mut().zip(&batch.fingerprints).filter(|_| is_missed(batch)) {
-                asked.extend_from_slice(fingerprints);
-                bytes += fingerprints.len();
-            }
-        }
-        match bytes {
-            0 => host.replay = Replay::Done(host.info.epoch),
-            _ => self.call(fleet, index, asked.map(Bytes::from), next),
+        match fill(&self.batches, next, is_missed) {
+            (asked, _) if asked.iter().all(Bytes::is_empty) => host.replay = Replay::Done(host.info.epoch),
+            (asked, next) => self.replay(fleet, index, asked, next),
         }
     }
 
-    fn call(&mut self, fleet: &mut Fleet, index: HostIndex, asked: [Bytes; Class::ALL.len()], next: usize) {
+    fn replay(&mut self, fleet: &mut Fleet, index: HostIndex, asked: Asked, next: usize) {
+        let round = self.call(fleet, index, asked, false);
+        fleet[index].replay = Replay::Asked { generation: fleet[index].generation, round, next };
+    }
+
+    /// Returns the call's round.
+    fn call(&mut self, fleet: &mut Fleet, index: HostIndex, asked: Asked, is_last_look: bool) -> u64 {
         self.calls += 1;
         let round = RollCall::INHERITED + self.calls;
-        fleet[index].replay = Replay::Asked { generation: fleet[index].generation, round, next };
-        fleet.send(index, ToAgent::RollCall(Box::new(RollCall { round, asked, ..RollCall::default() })));
+        fleet.send(index, ToAgent::RollCall(Box::new(RollCall { round, asked, is_last_look, ..RollCall::default() })));
+        round
     }
+}
+
+/// One call's worth of the wanted batches from `next` on, and the batch that follows them.
+fn fill(batches: &[Batch], mut next: usize, is_wanted: impl Fn(&Batch) -> bool) -> (Asked, usize) {
+    let (mut asked, mut bytes): ([Vec<u8>; Class::ALL.len()], _) = (Default::default(), 0);
+    while let Some(batch) = batches.get(next).filter(|_| bytes < CALL_BYTES) {
+        next += 1;
+        for (asked, fingerprints) in asked.iter_mut().zip(&batch.fingerprints).filter(|_| is_wanted(batch)) {
+            asked.extend_from_slice(fingerprints);
+            bytes += fingerprints.len();
+        }
+    }
+    (asked.map(Bytes::from), next)
 }

@@ -49,6 +49,8 @@ pub struct Host {
     pub rolls_heard: usize,
     /// Those of them that were from a dead coordinator's log.
     pub replays_heard: usize,
+    /// And those that were taken as a watch ended.
+    pub last_looks_heard: usize,
     pub holds_heard: usize,
     pub released: Vec<Outcome>,
     /// The record bytes that it was last allowed in all.
@@ -359,7 +361,9 @@ impl Rig {
                 let mut asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch));
                 let ours = asked.position(|one| one == ClusterKey::default().fingerprint(TRACE));
                 host.rolls_heard += usize::from(ours.is_some());
-                host.replays_heard += usize::from(ours.is_some() && call.round >= RollCall::INHERITED);
+                let is_replay = call.round >= RollCall::INHERITED && !call.is_last_look;
+                host.replays_heard += usize::from(ours.is_some() && is_replay);
+                host.last_looks_heard += usize::from(ours.is_some() && call.is_last_look);
                 let mut held = call.held.iter().flat_map(|batch| Fingerprint::read_all(batch));
                 host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(TRACE)));
                 let is_hit = match host.stream {

@@ -34,6 +34,21 @@ fn only_the_hosts_that_missed_the_round_are_sent_it_and_only_once() {
 }
 
 #[test]
+fn the_heir_takes_one_last_look_as_the_watch_ends_and_again_if_its_link_loses_it() {
+    let mut rig = orphaned();
+    let looks = |rig: &Rig| rig.hosts.iter().map(|host| host.last_looks_heard).collect::<Vec<_>>();
+    rig.run(50_000);
+    assert_eq!(looks(&rig), [0, 0, 0, 0]);
+    rig.hosts[3].is_paused = true;
+    rig.run(15_000);
+    assert_eq!(looks(&rig), [1, 1, 0, 0]);
+    rig.hosts[3].is_paused = false;
+    rig.describe(3, |_| {});
+    rig.run(5000);
+    assert_eq!(looks(&rig), [1, 1, 0, 1]);
+}
+
+#[test]
 fn a_pool_that_began_after_the_watch_is_not_sent_it() {
     let mut rig = orphaned();
     rig.run(65_000);
