@@ -149,6 +149,8 @@ pub struct Piece {
     pub crumbs: Vec<Crumb>,
     /// No later than the trace's earliest record here was written, evicted ones included.
     pub began_at_ms: Option<u64>,
+    /// No earlier than the newest of these records reached the agent.
+    pub newest_at_ms: Option<u64>,
     /// The host has evicted records of this trace that it does not know to be stored, or has left some out.
     pub evicted: bool,
     /// The host knows that the store has a revision of the trace.

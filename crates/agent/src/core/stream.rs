@@ -110,12 +110,14 @@ impl Agent {
             return 0;
         }
         let (mut records, mut templated, mut age_ms) = (Vec::new(), Templated::default(), None);
+        let mut newest_at_ms = None;
         if has_records {
             records.reserve(left.min(MAX_PIECE_BYTES as u64) as usize);
             templated.values.reserve(records.capacity() / 4);
             let redactor = self.judge.redactor();
             'parts: while let Some(part) = pin.parts.get(subscription.part as usize) {
                 let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
+                newest_at_ms = newest_at_ms.max(part.extent.map(|extent| self.pool.log.extent_last_ms(extent)));
                 let stream = part.extent.map(|extent| self.pool.log.read(&self.pool.memory, extent, pin.trace));
                 for (record, bytes) in stream.into_iter().flatten() {
                     offset += bytes.len() as u32;
@@ -191,6 +193,7 @@ impl Agent {
             left: if more { subscription.left(pin.bytes).max(1) } else { 0 },
             crumbs: if more { pin.crumbs[crumbs_sent.into()..].to_vec() } else { Vec::new() },
             began_at_ms,
+            newest_at_ms,
             evicted: pin.evicted,
             is_stored,
         }));

@@ -60,7 +60,7 @@ pub(crate) struct Collection {
     /// The facts' weight when they were last judged, and when it last grew.
     pub(super) weight: u64,
     pub(super) changed_at: Time,
-    /// When records last came, and from which host.
+    /// No earlier than the newest record was written, and its host.
     pub(super) last_records: Option<(Time, HostIndex)>,
     pub(super) digest: Merger,
     pub spool: Spool,
@@ -325,7 +325,11 @@ impl Collection {
         }
         if piece.record_bytes > 0 {
             self.renew_last_call(shared.common());
-            self.last_records = Some((*now, index));
+            // After the last call there may be no time for another roll call. Records that were held up on their way
+            // need none, since they tell of nothing that happened after it.
+            let newest_at_ms = piece.newest_at_ms.filter(|_| self.closing.is_some());
+            let at = newest_at_ms.map_or(*now, |at_ms| host.clock.latest(at_ms, *now));
+            self.last_records = self.last_records.filter(|&(last, _)| last > at).or(Some((at, index)));
         }
         let visits = &self.facts.visits[first_visit..];
         self.awaited.take_if(|(id, _)| {

@@ -94,6 +94,19 @@ fn a_host_that_sent_everything_is_not_called_running_beside_another_hosts_loss()
 }
 
 #[test]
+fn a_finished_visit_that_was_held_up_until_the_deadline_is_not_called_running() {
+    let mut rig = Rig::new(8);
+    rig.pair(Via::Proxy);
+    rig.hosts[1].stalled_until_ms = rig.now_ms + 1500;
+    rig.fire_late(0, Class::Error, 6000);
+    rig.run(1400);
+    // A further roll call would wait for this host until after the deadline.
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 5000;
+    rig.run(1000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+}
+
+#[test]
 fn a_forged_caller_does_not_make_a_host_with_a_finished_visit_running() {
     let mut rig = Rig::new(4);
     let forged = backtrail_model::Crumb::new(HostId::of("host-1"), Epoch(99)).to_text();

@@ -30,6 +30,7 @@ pub struct Host {
     pub pool_born_ms: u64,
     /// When the oldest record that it holds was written.
     pub oldest_ms: Option<u64>,
+    newest_ms: Option<u64>,
     /// When it last lost a record without remembering whose.
     pub lost_ms: Option<u64>,
     pub is_paused: bool,
@@ -47,9 +48,9 @@ pub struct Host {
     pub is_rejected: bool,
     pub has_evicted: bool,
     pub rolls_heard: usize,
-    /// Those of them that were from a dead coordinator's log.
+    /// Those of them that were from a dead coordinator's log, while its watch lasted.
     pub replays_heard: usize,
-    /// And those that were taken as a watch ended.
+    /// And those from such a log that came as its watch ended.
     pub last_looks_heard: usize,
     pub holds_heard: usize,
     pub released: Vec<Outcome>,
@@ -197,6 +198,7 @@ impl Rig {
     pub fn append(&mut self, host: usize, records: &[u8]) {
         self.hosts[host].records.extend_from_slice(records);
         self.hosts[host].oldest_ms.get_or_insert(self.now_ms);
+        self.hosts[host].newest_ms = Some(self.now_ms);
     }
 
     /// Records a stock SDK's span.
@@ -342,6 +344,7 @@ impl Rig {
             records,
             left: host.left.max(host.has_more.into()),
             began_at_ms: host.oldest_ms,
+            newest_at_ms: host.newest_ms,
             evicted: host.has_evicted,
             ..Piece::default()
         };
@@ -361,9 +364,9 @@ impl Rig {
                 let mut asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch));
                 let ours = asked.position(|one| one == ClusterKey::default().fingerprint(TRACE));
                 host.rolls_heard += usize::from(ours.is_some());
-                let is_replay = call.round >= RollCall::INHERITED && !call.is_last_look;
-                host.replays_heard += usize::from(ours.is_some() && is_replay);
-                host.last_looks_heard += usize::from(ours.is_some() && call.is_last_look);
+                let is_inherited = ours.is_some() && call.round >= RollCall::INHERITED;
+                host.replays_heard += usize::from(is_inherited && !call.is_last_look);
+                host.last_looks_heard += usize::from(is_inherited && call.is_last_look);
                 let mut held = call.held.iter().flat_map(|batch| Fingerprint::read_all(batch));
                 host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(TRACE)));
                 let is_hit = match host.stream {

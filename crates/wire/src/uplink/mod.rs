@@ -20,11 +20,12 @@ pub const MOST_TEMPLATE_BYTES: usize = 1 << 20;
 /// All of a [`Parcel`] that has a fixed size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
-    /// These six are as in its [`crate::link::Piece`].
+    /// These seven are as in its [`crate::link::Piece`].
     pub ticket: Ticket,
     pub asks: u32,
     pub left: u64,
     pub began_at_ms: Option<u64>,
+    pub newest_at_ms: Option<u64>,
     pub evicted: bool,
     pub is_stored: bool,
     /// The length of the piece's records, in which allowances are counted.

@@ -84,7 +84,7 @@ impl Sender {
             batch.push(&Received::NoTemplates);
         }
         self.write_groups(&piece, shared, batch);
-        let Piece { ticket, asks, records, left, crumbs, began_at_ms, evicted, is_stored, .. } = piece;
+        let Piece { ticket, asks, records, left, crumbs, began_at_ms, newest_at_ms, evicted, is_stored, .. } = piece;
         let ([facts, digest, groups, ..], nowhere, unredacted) =
             (&mut self.buffers, Source::default(), Redactor::default());
         self.gatherer.crumbs.extend(crumbs);
@@ -98,7 +98,8 @@ impl Sender {
         if !records.is_empty() {
             append(&self.digests.take(), digest);
         }
-        let label = Label { ticket, asks, left, began_at_ms, evicted, is_stored, record_bytes, longest_loose_ms };
+        let label =
+            Label { ticket, asks, left, began_at_ms, newest_at_ms, evicted, is_stored, record_bytes, longest_loose_ms };
         batch.push(&Received::Piece(Parcel { label, facts, digest, groups }));
         for buffer in &mut self.buffers {
             buffer.clear();

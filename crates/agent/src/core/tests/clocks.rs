@@ -47,6 +47,19 @@ fn no_step_of_the_wall_clock_changes_the_age_of_a_request() {
 }
 
 #[test]
+fn a_piece_dates_its_newest_record_however_late_it_is_asked_for() {
+    let mut rig = new_pool(at(5_000, LEAD_MS));
+    for ms in [5_000, 8_000, 8_400] {
+        rig.now = at(ms, LEAD_MS);
+        rig.record(&[begun(1, rig.now)]);
+    }
+    rig.now = at(20_000, LEAD_MS);
+    rig.record(&[begun(2, rig.now)]);
+    rig.ask(0, 1, Class::Error);
+    assert_eq!(rig.pieces().pop().unwrap().newest_at_ms, Some(8_400));
+}
+
+#[test]
 fn a_sender_without_the_boot_clock_is_dated_by_the_wall_clock_but_never_after_its_arrival() {
     let mut rig = new_pool(at(5_000, LEAD_MS));
     for (trace, start_ms) in [(1, LEAD_MS + 3_000), (2, LEAD_MS + 60_000)] {

@@ -101,6 +101,11 @@ impl Log {
         self.block_of(self.index.get(extent)).head.first_ms
     }
 
+    /// When the last of the extent's records came, or up to a second after.
+    pub fn extent_last_ms(&self, extent: u64) -> u64 {
+        self.block_of(self.index.get(extent)).head.last_ms
+    }
+
     /// The records of `trace` in one of its extents, each with its bytes.
     pub fn read<'a>(
         &'a mut self,
