@@ -256,7 +256,7 @@ An early commit of [the rebuilt coordinator](the-proof.md) had three findings, a
 evicted its visit. `agents` had 1,599 `unverified` gaps for pools lost before the request, and 13 SDK triggers refused as `not_found`. By the time of this pass
 the simulator had led to fixes for them, and none came back on seed 1 or on the fresh seed 901.
 
-The other profiles then ran on seed 901, most with `--seconds 20`, on 32 cores at a load average of 70 to 460. No acknowledged trace was lost or changed,
+The other profiles then ran on seed 901, most with `--seconds 20` and eleven with 12, on 32 cores at a load average of 20 to 460. No acknowledged trace was lost or changed,
 none was falsely complete, and the ledger balanced. The simulator had passed all of these faults, since each lies between two mechanisms or in the shell:
 
 | run | finding | cause | fix |
@@ -267,6 +267,8 @@ none was falsely complete, and the ledger balanced. The simulator had passed all
 | `otlp` | Late work was stored 10.8 to 11.8 s after its end, in 13 traces | A coordinator died, and the orphan's offer began the wait for stock SDKs again: 2 s and then 5.8 s. | The offer counts from the first ask. |
 | `stranded` | 13 untrue `running` gaps; the one read had no spans in revision 1 | A manual trigger had waited for silent hosts past its deadline, so the first offer sealed it. | Its walk starts when something turns up. |
 | `rot` | Nothing was stored for 27 s, while the machine's syncs took up to 0.5 to 1 s | By inference, elections: see below. | A replica waits out an election at its disk's pace. |
+
+The first five runs were each repeated once after the fix, without that finding. `rot` was repeated before the fix to elections, and passed.
 
 **Elections on slow disks.** A vote takes two syncs to save, and Raft's timeout is 400 to 700 ms. Three idle store nodes ran under `backtrail-lab slow-disk`, and one was killed.
 The table gives the seconds until 48 random reads of `latest` were all answered, from one run each unless two are given.
