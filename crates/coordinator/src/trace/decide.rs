@@ -167,7 +167,8 @@ impl Collection {
     /// If a host that answers owes records that the seal waits for, returns when it may have fallen silent.
     fn pull(&self, is_past_deadline: bool, shared: &mut Shared) -> Option<Time> {
         let Common { fleet, now, .. } = shared.common();
-        let is_awaited = |stream: &&Stream| match (self.closing, is_past_deadline) {
+        // Only a first revision has a time to keep, so a later one also waits for a piece that has not begun to come.
+        let is_awaited = |stream: &&Stream| match (self.closing, is_past_deadline && self.base.is_none()) {
             (None, _) => stream.owes(),
             (Some(_), false) => stream.owes() && stream.is_due(),
             (Some(_), true) => stream.is_streaming_due(),

@@ -107,6 +107,20 @@ fn a_finished_visit_that_was_held_up_until_the_deadline_is_not_called_running() 
 }
 
 #[test]
+fn a_later_revision_waits_past_the_deadline_for_a_piece_that_a_live_host_has_claimed() {
+    let mut rig = Rig::new(8);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 500), ["2 spans"]);
+    rig.begin(2, entry, &trail);
+    rig.offer(2, backtrail_wire::link::OfferReason::Late);
+    rig.run(5000);
+    rig.visit(3, entry, &trail);
+    rig.hosts[3].delay_ms = 800;
+    rig.run(4000);
+    assert_eq!(rig.verdicts(), ["2 spans", "4 spans, host-2 running"]);
+}
+
+#[test]
 fn a_forged_caller_does_not_make_a_host_with_a_finished_visit_running() {
     let mut rig = Rig::new(4);
     let forged = backtrail_model::Crumb::new(HostId::of("host-1"), Epoch(99)).to_text();
