@@ -205,7 +205,11 @@ impl Collection {
 
     /// The latest tally that has settled, and whether a later roll call is under way.
     fn roll<'a>(&self, common: &'a Common) -> (Option<&'a RollCall>, bool) {
-        let settled = |number: Option<u64>| common.rounds.get(number?).filter(|round| round.is_settled);
+        // Another coordinator's revision may have overtaken a roll call, whose answers then clear none of its doubts.
+        let searched_until = self.base.as_ref().and_then(|base| Some(base.search.as_ref()?.until)).unwrap_or(LONG_AGO);
+        let settled = |number: Option<u64>| {
+            common.rounds.get(number?).filter(|round| round.is_settled && round.asked_at >= searched_until)
+        };
         let is_pending = self.round == Some(common.rounds.next_number())
             || self.last_round(common).is_some_and(|round| !round.is_settled);
         (settled(self.round).or(settled(self.round_before)).and_then(|round| round.tally.as_deref()), is_pending)
