@@ -72,3 +72,13 @@ spare. A coordinator's queue to a shard is now in order of deadline (b780b59). T
 The history check stored one trace at 10.17 s: a host was cut off, then its coordinator at 8.3 s, then another host. The new coordinator gave its roll call the
 usual second. It now stops at 9.7 s if it took the trace over between 7 and 9.2 s (3dafa32). At first I kept the full second for other traces, for fear of naming
 live hosts under overload. Then a request that ended at 9.13 s was stored at 10.19 s, so any roll call that begins by 9.2 s now stops there too. A later seed did the same with an owner that woke from a pause, which now counts as a takeover. One after 9.2 s is still late, and the manual says so: only sealing everything sooner would cure it.
+
+## Records that arrive after the last roll call
+
+A verdict wants a roll call after its latest fact, and a fact was dated by its arrival. So a finished visit that a lossy link held up until just before the deadline
+made its host `running`. That was 4 of the 7 failures in 4,000 simulated seeds. Waiting for one more roll call would break the deadline, and using a half-answered one
+would blame live hosts, so I built neither. A piece now says when its newest record reached the agent, and after the last call that date counts. All four seeds then passed.
+Before the last call the arrival still counts, since there is time for a roll call and it can find more.
+
+The changed timing showed one more cause: the deadline cut off a piece that a live host had claimed and not begun to send. A later revision has no time to keep, so it
+now waits. A first revision still does not.
