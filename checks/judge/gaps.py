@@ -12,6 +12,9 @@ NEWS_SECONDS = 2.0
 UNKNOWN_AGE_SECONDS = 60.0
 # More doubtful hosts than this, with one cause, may share a gap whose detail names them.
 MOST_HOSTS_LISTED = 64
+NAMED_WAIT_SECONDS = 5.8
+# Silence begins with the first answer that a host had yet to send, a little before its fault.
+UNSENT_SECONDS = 0.2
 
 
 def check(facts: Facts, case: Case) -> Iterator[Finding]:
@@ -52,13 +55,21 @@ def _is_reason(facts: Facts, case: Case, body: Body, reason: str, host: str) -> 
     match reason:
         case "crashed":
             return facts.timeline.wiped(host, case.began, body.stored_at)
-        case "evicted" | "unreachable":
+        case "evicted":
             return _is_cause(facts, case, body, reason, host)
+        case "unreachable":
+            return _is_cause(facts, case, body, reason, host) and _was_waited_for(facts, case, body, host)
         case "running":
             return _may_have_run_on(facts, case, body, host)
         case "unanswered":
             return any(case.request.visits[place].host == host for place in case.lacking(body))
     return False
+
+
+def _was_waited_for(facts: Facts, case: Case, body: Body, host: str) -> bool:
+    """A host that the evidence names is given up only after a long silence, or once the trace is as old."""
+    silence = facts.timeline.longest_silence(host, case.fired, body.stored_at)
+    return max(silence + UNSENT_SECONDS, body.stored_at - case.fired) >= NAMED_WAIT_SECONDS
 
 
 def _is_cause(facts: Facts, case: Case, body: Body, cause: str | None, host: str) -> bool:

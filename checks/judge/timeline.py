@@ -41,6 +41,23 @@ class Timeline:
     def absences(self, node: str) -> list[Period]:
         return [(fault.begin, fault.end + RETURN_SECONDS) for fault in self._by_node[node]]
 
+    def longest_silence(self, host: str, begin: float, end: float) -> float:
+        """Of those that reach into a period, up to its end. A coordinator that is cut off hears no host either."""
+        cuts = (fault for fault in self._by_node["coordinator"] if fault.kind not in (*RESTARTS, "pause"))
+        own = [(self._unheard_since(left), back) for left, back in self.absences(host)]
+        longest, since, until = 0.0, 0.0, 0.0
+        for left, back in sorted(own + [(cut.begin, cut.end + RETURN_SECONDS) for cut in cuts]):
+            since, until = since if left <= until else left, max(until, back)
+            is_own = any(overlaps(absence, since, until) for absence in self.absences(host))
+            if is_own and overlaps((since, until), begin, end):
+                longest = max(longest, min(until, end) - since)
+        return longest
+
+    def _unheard_since(self, left: float) -> float:
+        """A coordinator that started just before a host left may never have been dialled by it."""
+        starts = (fault.end for fault in self.of("coordinator", left, left) if fault.kind in RESTARTS)
+        return min([left, *starts])
+
     def can_answer(self, read: Read) -> bool:
         """Throughout the read its node was well, and at most one other store node was not."""
         stalled = any(overlaps(period, read.sent, read.received) for period in self.store_stalled)

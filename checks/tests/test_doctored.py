@@ -76,11 +76,12 @@ class Doctored(unittest.TestCase):
         self.shows(stranded(doubt), "surviving spans never stored")
 
     def test_a_host_that_was_dialled_gets_its_mishap_as_the_reason(self) -> None:
-        def paused(reason: str) -> Sample:
-            sample = Sample().add(Fault("host-2", "pause", 100.7, 103))
+        def paused(reason: str, since: float = 95) -> Sample:
+            sample = Sample().add(Fault("host-2", "pause", since, 103))
             return sample.holding(SPANS[:4], ("host-2", reason)).revised(SPANS)
 
         self.shows(paused("unreachable"))
+        self.shows(paused("unreachable", since=100.7), "untrue gap: unreachable")
         self.shows(paused("unanswered"), "wrong reason")
         self.shows(paused("unverified:unreachable"), "wrong reason")
         self.shows(paused("running"), "untrue gap: running")

@@ -72,7 +72,9 @@ async fn main() {
                     trigger.json(&serde_json::json!({"trace_id": id})).send().await.unwrap();
                     // The stock services share this host, so it cannot vouch that nothing is missing.
                     let trace = cluster.stored(&id).await;
-                    assert!(trace["gaps"].as_array().unwrap().iter().all(|gap| gap["cause"] == "no_counts"), "{trace}");
+                    let mut details =
+                        trace["gaps"].as_array().unwrap().iter().map(|gap| gap["detail"].as_str().unwrap());
+                    assert!(details.all(|detail| detail.starts_with("has an SDK that keeps no counts")), "{trace}");
                 }
             }))
             .await;

@@ -59,14 +59,9 @@ fn every_promise_holds_while_links_stall() {
     holds((0..STALLING_SEEDS).into_par_iter().chain([31877, 36741]), Scenario::stalling, "--stalling");
 }
 
-/// A coordinator on a narrow link can still call its busiest host unreachable, so this does not judge reasons.
 #[test]
-fn a_slow_node_hides_no_visit_and_makes_nothing_late_or_refused() {
-    assert_none((0..SLOW_SEEDS).into_par_iter().filter_map(|seed| {
-        let mut violations = run(&Scenario::slow(seed), None, None).violations;
-        violations.retain(|found| !matches!(found.check, Check::WrongReason | Check::NeedlessGap));
-        failure(&violations, seed, "--slow")
-    }));
+fn every_promise_holds_with_a_slow_node() {
+    holds((0..SLOW_SEEDS).into_par_iter(), Scenario::slow, "--slow");
 }
 
 #[test]

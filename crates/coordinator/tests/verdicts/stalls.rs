@@ -49,7 +49,10 @@ fn a_link_that_stalls_for_two_seconds_is_blamed_only_if_it_misses_the_last_roll_
             }
             let (wait_ms, reasons) = first_revision(&rig, fired_ms);
             let is_in_time = wait_ms <= 7000 + TICK_MS;
-            let is_fair = reasons == [GapReason::Running] || (4800..=5800).contains(&stall_ms);
+            let name = format!("host-{stalled}");
+            let mut blamed = rig.revisions[0].1.gaps.iter().filter(|gap| gap.reason != GapReason::Running);
+            let is_stall_blamed = !reasons.is_empty() && blamed.all(|gap| gap.host.as_deref() == Some(&name));
+            let is_fair = reasons == [GapReason::Running] || ((4800..=5800).contains(&stall_ms) && is_stall_blamed);
             assert!(is_in_time && is_fair, "host {stalled} at {stall_ms} ms: {wait_ms} ms, {reasons:?}");
         }
     }

@@ -99,7 +99,10 @@ async fn compare_refusals(ledger: &Ledger, refusals: &[Refused], audit: &Audit, 
         let metrics = audit.subject.agent_api.metrics(&audit.subject.agents[host as usize]).await;
         let shown = metrics.map(|metrics| metrics.sum(&["triggers_refused_total", row.class.name(), &row.reason]));
         // A counter cannot fall, so it keeps the refusals that the ledger withdrew when their traces were stored after all.
-        let most = row.count + ledger[&row.class].merged + ledger[&row.class].stored;
+        let book = &audit.watched.book;
+        let own = book.triggers().filter(|trigger| trigger.host == host && trigger.class == row.class).count() as u64;
+        let own = own + book.totals.untracked_triggers[row.class as usize];
+        let most = own.min(row.count + ledger[&row.class].merged + ledger[&row.class].stored);
         if !shown.as_ref().is_ok_and(|&shown| (row.count..=most).contains(&(shown as u64))) {
             findings.add(Promise::Counted, "refusals not in the metrics", format!("{shown:?} against {row:?}"));
         }
