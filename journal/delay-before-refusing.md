@@ -34,7 +34,8 @@ run of that case passed, but before this change was in it, on machines that had 
 
 ### 2,000 hosts, six coordinators and twelve store nodes
 
-The storm of 75,000 traces/s was more than these machines could carry in either version. Their virtual network is one thread in user space, which was 98% busy on a coordinator.
+The storm of 75,000 traces/s was more than these machines could carry in either version. The likely limit is their virtual network: one thread in user space, which was 98% and 75% busy on the two
+coordinators that I looked at.
 
 | version | stored a second in the storm | refused | MB/s between nodes |
 | --- | --- | --- | --- |
@@ -42,13 +43,18 @@ The storm of 75,000 traces/s was more than these machines could carry in either 
 | A queue of 500,000 (8cf0518) | 4,700, and under 100 at the end | 90% | 1,170 |
 | A queue bounded by its fingerprints | 29,700 | 54% | 1,700 |
 | The same, with the limit paced by a trace's time (8b66ebd) | 28,400 | 55% | 1,550 |
+| The same, with a budget for traces that begin to wait (501a1d6) | 33,400 | 51% | 1,540 |
+| The same, with [values on links](values-on-links.md) (49c4343) | 39,700 | 43% | 1,660 |
 
 **"Pins are cheap" was my wrong guess.** A fingerprint is 5 bytes, but 2,000 hosts make that 10 kB, and a trace is held twice in its first five seconds. That is more than collecting it
 costs. So the first traces to wait took bandwidth from the rest, more had to wait, and the tier stored nothing within ten seconds of the storm's start. At 500 hosts
 the same code had stored twice the storm with nothing refused, and no run on one machine could have shown it.
 
-The queue is now bounded by the bytes of one pass over it. That ends the collapse, but **an overloaded tier of this size still stores a quarter less than 0.3.0 did**. Pacing the limit
-was meant to stop it from swinging, and gained nothing that one run could show.
+Bounding the queue by the bytes of one pass over it ended the collapse, and left the tier a quarter behind 0.3.0. Pacing the limit was meant to stop it from swinging, and gained
+nothing that one run could show. The queue still turned over, and every trace that entered it cost its fingerprints. So the traces that begin to wait now have a budget too.
+
+The total is now level with 0.3.0, but **the choice of what to keep is worse**: 14% of the error triggers were refused, against 3%. I have not found out why. Coordinators on the
+weaker machines had full queues while the stronger ones did not, so uneven weights are the first suspect.
 
 The first of those runs also had a coordinator that never got any weight. It had measured 322 ms while 2,000 hosts were shaking hands, and with no traces it never measured again.
 
