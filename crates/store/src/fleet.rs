@@ -108,8 +108,10 @@ impl Fleet {
         sync.registered.iter().for_each(|info| self.register(info));
         sync.statuses.iter().for_each(|report| self.report(report));
         for id in &sync.departed {
-            if let Some(host) = self.hosts.get_mut(id) {
-                self.roster_changes += u64::from(!std::mem::replace(&mut host.deregistered, true));
+            // The goodbye dates the departure, since the host's last report may not have come with it.
+            if let Some(host) = self.hosts.get_mut(id).filter(|host| !host.deregistered) {
+                (host.deregistered, host.heard_clock_ms) = (true, self.clock_ms);
+                self.roster_changes += 1;
             }
         }
         sync.manual_outcomes.iter().for_each(|(id, outcome)| self.settle(id.sequence, *outcome));
@@ -136,7 +138,7 @@ impl Fleet {
     /// The hosts that can have a part in a trace that is still being collected.
     fn roster(&self) -> Vec<RosterEntry> {
         let dated = |host: &Host| {
-            // A host reports as it leaves, and one that expired may have served until it did.
+            // A host is heard as it leaves, and one that expired may have served until it did.
             let heard_for_ms = if host.deregistered { LONGEST_STEP_MS } else { EXPIRE_MS };
             let departed_ms_ago = self.clock_ms.saturating_sub(host.heard_clock_ms + heard_for_ms);
             (departed_ms_ago < DEPARTED_LISTED_MS).then(|| RosterEntry { departed_ms_ago, ..host.entry() })
