@@ -32,6 +32,18 @@ have that fault, since a coordinator that works off a queue shows exactly what i
 25 busiest hosts were seconds behind, and 13% of the traces were late. Most traces cross a busy host, so the limit now follows the upper quartile by traffic. The next
 run of that case passed, but before this change was in it, on machines that had become quicker. So the change rests on the reasoning, and not on a pair of runs.
 
+### 500 hosts, with twice the storm for 15 s
+
+No run refused anything, and none passed its gate.
+
+| run | result |
+| --- | --- |
+| Thinned (3d9d7d5) | All whole in the end, and two errors late. 53 gaps called a busy host unreachable. |
+| Thinned, on two sets of machines (0.4.0) | 36,000 traces/s, with a p99 of 1.2 and 2.2 s. 7 and 134 traces were never whole. The lab fired fewer than it had planned, so some hosts may have started late. |
+| Unthinned (49c4343) | The hosts' machines fell 6.7 s behind the schedule. 5,281 traces were never whole, and 4,310 gaps were untrue. |
+
+With a tenth of the hosts, a coordinator and a store node cut off for 20 s, the traces on unharmed hosts were all whole, with a p99 of 2.4 s. But 23 other traces were late.
+
 ### 2,000 hosts, six coordinators and twelve store nodes
 
 The storm of 75,000 traces/s was more than these machines could carry in either version. The likely limit is their virtual network: one thread in user space, which was 98% and 75% busy on the two
