@@ -1,6 +1,6 @@
 //! The seeds that run with every test, and the proof that they would catch a bug.
 
-use backtrail_sim::{Bug, Check, Load, Outcome, Routes, Scenario, Violation, run};
+use backtrail_sim::{Bug, Load, Outcome, Routes, Scenario, Violation, run};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 500;
