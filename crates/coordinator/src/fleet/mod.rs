@@ -106,7 +106,7 @@ impl Fleet {
     }
 
     /// Whether an answer that has been owed since then is overdue. When most hosts are slow the cause is more likely
-    /// here, so the wait grows with theirs, and this coordinator's own trouble is never blamed on a host.
+    /// here, so the wait grows with theirs. Trouble here that delays only a few links can still be blamed on their hosts.
     pub(crate) fn is_overdue(&self, owed_since: Time, now: Time) -> bool {
         now >= self.overdue_at(owed_since)
     }
