@@ -79,10 +79,17 @@ The timeout had cancelled the call, a cancelled call is no error, and so the cha
 points to an unanswered call that took half of its span's time or more and ended in the last tenth.
 
 The first version also spared the loser of a hedge, by asking whether another call was answered at that time. That depended on how the
-records were cut into pieces, since a reduction may drop the healthy winner. So a service that fails just after a hedge is put down to
-the replica that never answered.
+records were cut into pieces, since a reduction may drop the healthy winner. It was taken out, and a service that failed just after a hedge was put down to
+the replica that never answered. The rule is back with what it lacked: a reduction keeps a call that may have won a hedge, and marks a span once its
+reply is seen, since a call record that is sent again can outlive the reply. A timeout cancels every attempt, so a twin that succeeds as the call is given up shows a hedge.
 
 The same run showed two more wrong answers. The outage read as two kinds, of 90 and 30, because the thawed service got to some of its
 requests and those took its operation's name; the call now gives the name. And with only the agent of `rates` killed, a failure in `customs`
 behind it was put down to `rates`. A callee that answered was running, so the chain now goes on at a visit with no known parent that failed
 during the call. That compares two hosts' clocks; where they disagree, the cause stays at the gap.
+
+## A refused call has only an address
+
+A refused connection reaches no visit, so the trace cannot name the service, and an outage of twenty replicas read as twenty addresses. The coordinator now
+asks the roster when it seals. Learning names from the answered calls of earlier traces was rejected on paper: each coordinator would learn at another
+time, and one outage would be split into two kinds. The address stays where the roster has no single answer, as for a host with two services.

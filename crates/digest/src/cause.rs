@@ -121,7 +121,7 @@ impl<'a> Inquiry<'a> {
 
     /// The service that a span was still waiting for when it failed. A timeout that cancels a call leaves no error on the
     /// call's span. So the failure is put down to an unanswered call that took half of the span's time or more, and ended
-    /// in its last tenth.
+    /// in its last tenth. The loser of a hedge is no such call: its caller had an answer, and failed for another reason.
     fn abandoned_callee(&self, failed: &Node) -> Option<Site> {
         let was_awaited = |call: &&Node| {
             call.is(role::CALLS)
@@ -130,7 +130,9 @@ impl<'a> Inquiry<'a> {
                 && call.duration_ns >= failed.duration_ns / 2
                 && call.end_unix_ns() >= failed.end_unix_ns() - failed.duration_ns / 10
         };
-        let calls = self.nodes().iter().filter(was_awaited).filter(|_| !failed.is_running());
+        let was_outrun =
+            |call: &Node| self.nodes().iter().any(|twin| twin.may_have_outrun(call) && self.digest.is_answered(twin));
+        let calls = self.nodes().iter().filter(was_awaited).filter(|call| !failed.is_running() && !was_outrun(call));
         let abandoned = calls.filter_map(|call| Some((call, self.missing_callee(call)?)));
         let (call, callee) = abandoned.max_by_key(|(call, _)| call.duration_ns)?;
         // The call names the operation, so that an outage is of one kind whether or not the callee got to its requests.

@@ -18,7 +18,7 @@ pub use builder::Builder;
 pub use merger::Merger;
 use serde::{Deserialize, Serialize};
 
-use crate::node::Node;
+use crate::node::{Node, role};
 
 /// A digest with more nodes than this is reduced to [`WIDE`]. Up to this size, merging loses nothing.
 const MAX_NODES: usize = 256;
@@ -81,6 +81,11 @@ impl Digest {
 
     fn is_full(&self) -> bool {
         self.nodes.len().max(self.calls.len()).max(self.replies.len()) > MAX_NODES
+    }
+
+    /// A call record that is sent again can outlive its reply, so a reply that was once seen decides.
+    fn is_answered(&self, call: &Node) -> bool {
+        call.is(role::ANSWERED) || self.unanswered(call.id).next().is_none()
     }
 
     /// The requests from this span that have no reply.

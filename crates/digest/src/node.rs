@@ -3,6 +3,9 @@
 use backtrail_model::{Site, Text};
 use serde::{Deserialize, Serialize};
 
+/// The loser of a hedge ends no later than this fraction of its duration after the winner.
+const HEDGE_SLACK_DIVISOR: u64 = 50;
+
 /// The bits of [`Node::roles`].
 pub mod role {
     /// The span covers its visit, or is a stock SDK's span that may.
@@ -19,6 +22,8 @@ pub mod role {
     pub const CALLS: u8 = 32;
     /// A reduction found its parent.
     pub const PLACED: u8 = 64;
+    /// A reduction found the reply to its call.
+    pub const ANSWERED: u8 = 128;
 }
 
 /// One span, or one visit that has begun and whose own span has not been seen.
@@ -82,6 +87,17 @@ impl Node {
         self.shares_process_with(visit)
             && self.start_unix_ns >= visit.start_unix_ns
             && (visit.is_running() || self.end_unix_ns() <= visit.end_unix_ns())
+    }
+
+    /// Whether this call may have won a hedge against the other: it is the same call from the same process, it did not
+    /// fail, and the other was given up as it ended, or while its answer was still being read.
+    pub fn may_have_outrun(&self, other: &Self) -> bool {
+        self.is(role::CLIENT)
+            && self.failure.is_none()
+            && self.name == other.name
+            && self.shares_process_with(other)
+            && self.start_unix_ns <= other.end_unix_ns()
+            && self.end_unix_ns() >= other.end_unix_ns() - other.duration_ns / HEDGE_SLACK_DIVISOR
     }
 
     pub fn site(&self) -> Site {

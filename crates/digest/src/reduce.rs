@@ -31,6 +31,7 @@ impl Digest {
     /// Keeps about `width` nodes for each purpose.
     pub(crate) fn reduce(&mut self, width: usize) {
         node::settle(&mut self.nodes);
+        self.match_calls();
         let mut choice = Choice { nodes: &self.nodes, is_kept: vec![false; self.nodes.len()], ranked: Vec::new() };
 
         // For the title and the duration. Of spans that begin or end together, the longest says most.
@@ -58,6 +59,13 @@ impl Digest {
 
         // For the cause. A running visit may turn out to have crashed.
         choice.keep(width, |_, node| node.is_running().then_some(node.start_unix_ns));
+        // The winner of a hedge shows that the loser was given up on purpose. Either may come first, unless the visit is whole.
+        let losers: Vec<&Node> = self.nodes.iter().filter(|node| !self.is_answered(node)).collect();
+        choice.keep(width, |_, node| {
+            let has_loser = losers.iter().any(|loser| loser.id != node.id && node.may_have_outrun(loser));
+            let may_get_loser = width > 1 && node.is(role::CLIENT) && node.failure.is_none();
+            (has_loser || may_get_loser).then_some((!has_loser, !self.is_answered(node), Reverse(node.end_unix_ns())))
+        });
         if self.nodes.iter().any(|node| node.failure.is_some()) {
             let ranks = cause::failure_ranks(&self.nodes);
             choice.keep(width * CHAIN_PER_WIDTH, |place, _| ranks[place]);
@@ -72,20 +80,26 @@ impl Digest {
 
         let mut is_kept = choice.is_kept.into_iter();
         self.nodes.retain(|_| is_kept.next() == Some(true));
-        self.reduce_calls(width * CHAIN_PER_WIDTH);
+        self.limit_calls(width * CHAIN_PER_WIDTH);
     }
 
-    fn reduce_calls(&mut self, count: usize) {
+    /// Drops each call that has its reply, and marks its span. The reply stays for as long as the span is not here.
+    fn match_calls(&mut self) {
         self.replies.sort_unstable();
         self.replies.dedup();
         self.calls.sort_unstable();
         self.calls.dedup();
-        let answered: Vec<u32> = self
-            .calls
-            .extract_if(.., |call| self.replies.binary_search(&call.key).is_ok())
-            .map(|call| call.key)
-            .collect();
-        self.replies.retain(|key| answered.binary_search(key).is_err());
+        self.calls.retain(|call| {
+            let Ok(reply) = self.replies.binary_search(&call.key) else { return true };
+            if let Some(span) = self.nodes.iter_mut().find(|node| node.id == call.span) {
+                span.roles |= role::ANSWERED;
+                self.replies.remove(reply);
+            }
+            false
+        });
+    }
+
+    fn limit_calls(&mut self, count: usize) {
         if self.calls.len() > count {
             self.calls.sort_by_cached_key(|call| {
                 !self.nodes.iter().any(|node| node.id == call.span && node.failure.is_some())

@@ -10,10 +10,10 @@ mod rounds;
 
 use backtrail_model::fetch::fetch_end;
 use backtrail_model::tier::FULL_WEIGHT;
-use backtrail_model::{HostId, Text};
+use backtrail_model::{HostId, Site, Text};
 use backtrail_proof::Sent;
 use backtrail_wire::link::ToAgent;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 pub(crate) use self::absences::Absences;
 pub(crate) use self::clock::RemoteClock;
@@ -43,9 +43,11 @@ pub(crate) struct Fleet {
     by_id: HashMap<HostId, HostIndex>,
     /// `None` where several hosts claim the address.
     by_address: HashMap<Text, Option<HostIndex>>,
+    /// Those of every host.
+    services: HashSet<Text>,
     /// The longest that a stock SDK on any host may hold a span.
     export_delay: Time,
-    /// The last two are out of date.
+    /// The last three are out of date.
     has_changed: bool,
     /// Zero until the store's roster has been read. Before that no roll call proves anything.
     pub roster_version: u64,
@@ -73,6 +75,10 @@ impl std::ops::IndexMut<HostIndex> for Fleet {
     }
 }
 
+fn without_port(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+}
+
 impl Fleet {
     pub(crate) fn find(&self, id: HostId) -> Option<HostIndex> {
         self.by_id.get(&id).copied()
@@ -96,9 +102,29 @@ impl Fleet {
 
     /// The one host that a dialled `name`, `ip` or either with `:port` stands for.
     pub(crate) fn dialled_by(&self, sent: &Sent) -> Option<HostIndex> {
-        let dialled = &sent.target.as_ref()?.dialled;
-        let known = |address: &str| self.by_address.get(address).copied();
-        known(dialled).or_else(|| known(dialled.rsplit_once(':')?.0.trim_matches(['[', ']']))).flatten()
+        self.host_at(&sent.target.as_ref()?.dialled)
+    }
+
+    fn host_at(&self, address: &str) -> Option<HostIndex> {
+        self.by_address.get(address).or_else(|| self.by_address.get(without_port(address))).copied().flatten()
+    }
+
+    /// Names a site that is known only by the address that was dialled, if the roster tells what serves there: the
+    /// address is a service's own name, as in `rates:8000` and `rates.prod.svc:80`, or a host that has just one service.
+    pub(crate) fn name_callee(&self, site: &mut Site) {
+        if self.services.contains(&site.service) {
+            return;
+        }
+        let labels: Vec<&str> = without_port(&site.service).split('.').collect();
+        let named = if let [name] | [name, _, "svc", ..] = labels[..] { self.services.get(name) } else { None };
+        let host = self.host_at(&site.service).map(|index| &self[index].info);
+        let only = host.and_then(|host| host.services.first().filter(|_| host.services.len() == 1));
+        if let Some(host) = host {
+            site.host = host.name.clone();
+        }
+        if let Some(service) = named.or(only) {
+            site.service = service.clone();
+        }
     }
 
     pub(crate) fn export_delay(&self) -> Time {

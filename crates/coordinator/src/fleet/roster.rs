@@ -172,6 +172,7 @@ impl Fleet {
                 *owner = owner.filter(|&owner| owner == index || host.departure.is_some());
             }
         }
+        self.services = self.hosts.iter().flat_map(|host| &host.info.services).cloned().collect();
         let present = self.hosts.iter().filter(|host| host.departure.is_none());
         (self.export_delay, self.by_address) = (present.map(Host::export_delay).max().unwrap_or(0), by_address);
     }

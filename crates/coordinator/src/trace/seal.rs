@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use backtrail_model::{Class, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
+use backtrail_model::{Basis, Class, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
 use backtrail_proof::{Lead, Obligation, RollCall, Search, Verdict};
 use backtrail_store::shard::MAX_REVISIONS;
 use backtrail_wire::store::{Prior, StoreRequest};
@@ -135,7 +135,10 @@ impl Collection {
         let as_of_unix_us =
             common.store_clock.remote_us(as_of, now).max(self.base.as_ref().map_or(0, |base| base.as_of_unix_us));
         let digest = self.digest.merged();
-        let (headline, digest) = (digest.finish(&gaps, &self.triggers.notes), digest.compacted());
+        let (mut headline, digest) = (digest.finish(&gaps, &self.triggers.notes), digest.compacted());
+        if let Some(cause) = headline.cause.as_mut().filter(|cause| cause.basis == Basis::Missing) {
+            common.fleet.name_callee(&mut cause.site);
+        }
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),

@@ -178,6 +178,23 @@ fn a_timeout_that_cancels_a_call_names_the_service_that_was_called() {
 }
 
 #[test]
+fn a_failure_just_after_a_hedge_is_not_put_down_to_the_replica_that_lost_it() {
+    let loser = || client("call depots", 3, 40).unanswered_by("depots");
+    let winner = |from_ms, to_ms| call(server("depots", "capacity", from_ms, to_ms));
+    let routing = |calls: [_; 2]| {
+        let work = (0..12).map(|at| call(server("maps", "tile", 4 + at, 20 + at)));
+        let route = server("routing", "route", 2, 42).failed("no depot").over(work).over(calls);
+        failed_quote([call(route).http_500()]).counted_only()
+    };
+    // The winner ends as the loser is given up, or is still being read then.
+    for winner in [winner(39, 39), winner(30, 39), winner(30, 40)] {
+        routing([loser(), winner]).blames(Basis::Failure, "routing route: no depot");
+    }
+    // One shard answered long before the timeout that ended the wait for another.
+    routing([loser(), winner(6, 30)]).blames(Basis::Missing, "depots call depots: no depot");
+}
+
+#[test]
 fn a_failure_beyond_a_host_whose_spans_are_lost_is_still_the_cause() {
     let customs = server("customs", "duty", 10, 30).http_500().over([inner("load tariffs", 12, 28).failed("no table")]);
     let rates = server("rates", "lookup", 3, 40).http_500().over([call(customs).http_500()]).lost();

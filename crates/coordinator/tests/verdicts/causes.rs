@@ -1,0 +1,46 @@
+//! What the roster adds to a trace's cause.
+
+use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::{Body, Header, Record, flag};
+
+use crate::rig::{Rig, TRACE};
+
+/// The service and host that get the blame for a request that failed on a call to this address, which nobody took.
+fn blamed(dialled: &str) -> (String, String) {
+    let mut rig = Rig::new(4);
+    rig.describe(1, |info| info.addresses = vec!["10.0.0.1".into()]);
+    rig.describe(2, |info| {
+        info.addresses = vec!["10.0.0.2".into()];
+        info.services.push("service-9".into());
+    });
+    rig.run(1000);
+    let (mut span, mut records) = (Vec::new(), Vec::new());
+    write_field(&mut span, 2, Value::Bytes(&1_u64.to_be_bytes()));
+    write_field(&mut span, 15, Value::Bytes(&[0x18, 2]));
+    for (flags, body) in [
+        (0, Body::Begin { start_unix_ns: 1, parent_span: 0, start_boot_ms: 0, trail: b"", operation: b"op" }),
+        (0, Body::Call { span: 1, number: 0, dialled: dialled.as_bytes(), service: b"" }),
+        (flag::TOP | flag::FAILED, Body::Span(&span)),
+        (0, Body::End { records: 2 }),
+    ] {
+        Record { header: Header { trace: TRACE, visit: 1, source: 0, flags }, body }.append_to(&mut records);
+    }
+    rig.append(0, &records);
+    rig.collect(0, 7000);
+    let site = &rig.revisions[0].1.headline.cause.as_ref().unwrap().site;
+    (site.service.to_string(), site.host.to_string())
+}
+
+#[test]
+fn a_call_that_names_only_an_address_is_put_down_to_the_service_there() {
+    for (dialled, service, host) in [
+        ("10.0.0.1:8000", "service-1", "host-1"),
+        ("service-3:8000", "service-3", ""),
+        ("service-3.prod.svc.cluster.local:80", "service-3", ""),
+        // Either of two services may listen there, and another's domain may begin with any name.
+        ("10.0.0.2:8000", "10.0.0.2:8000", "host-2"),
+        ("service-3.example.com:443", "service-3.example.com:443", ""),
+    ] {
+        assert_eq!(blamed(dialled), (service.into(), host.into()));
+    }
+}
