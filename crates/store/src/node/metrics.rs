@@ -11,6 +11,7 @@ pub struct Metrics {
     pub traces: IntCounter,
     pub pack_bytes: IntCounter,
     pub body_bytes: IntCounter,
+    pub placed_traces: IntCounterVec,
     pub conflicts: IntCounter,
     pub refusals: IntCounterVec,
     pub commit_seconds: Histogram,
@@ -34,11 +35,13 @@ impl Metrics {
     pub fn new(metrics: &backtrail_node::Metrics) -> Self {
         let seconds = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0];
         let refusals = "Seals and chunks that this node refused as leader.";
+        let placed = "First revisions that this node committed as leader, whose spans are in this other shard.";
         Self {
             traces: metrics.counter("traces_total", "First revisions that this node committed as leader."),
             pack_bytes: metrics.counter("pack_bytes_total", "Bytes of packs that this node committed as leader."),
             body_bytes: metrics
                 .counter("placed_bytes_total", "Bytes of packs that this node committed for other shards."),
+            placed_traces: metrics.counter_vec("placed_traces_total", placed, &["shard"]),
             conflicts: metrics.counter("conflicts_total", "Seals that lost to another."),
             refusals: metrics.counter_vec("refused_writes_total", refusals, &["class", "reason"]),
             commit_seconds: metrics.histogram("commit_seconds", "From a pack's arrival to its commit.", &seconds),
@@ -63,15 +66,17 @@ impl Metrics {
 
 /// Where writes are waiting: in which group, and for which disk or follower.
 pub fn export_lags(metrics: &backtrail_node::Metrics, context: Weak<Context>) {
+    let applied = metrics.gauge_vec("applied_entries", "Log entries that this replica has applied.", &["group"]);
     let unapplied = metrics.gauge_vec("unapplied_entries", "Log entries that wait for their commit.", &["group"]);
     let unwritten = metrics.gauge_vec("unwritten_bytes", "Bytes that wait for this node's disk.", &["group"]);
     let help = "Log entries that a follower has yet to acknowledge to this node, its leader.";
     let lags = metrics.gauge_vec("follower_lag_entries", help, &["group", "follower"]);
     metrics.on_scrape(move || {
-        [&unapplied, &unwritten, &lags].into_iter().for_each(IntGaugeVec::reset);
+        [&applied, &unapplied, &unwritten, &lags].into_iter().for_each(IntGaugeVec::reset);
         let replicas = context.upgrade().map(|context| context.replicas()).unwrap_or_default();
         for replica in replicas.iter().filter(|replica| replica.is_member()) {
             let group = replica.group.to_string();
+            applied.with_label_values(&[&group]).set(replica.applied().next_index() as i64);
             let waiting = replica.log.last().next_index().saturating_sub(replica.applied().next_index());
             unapplied.with_label_values(&[&group]).set(waiting as i64);
             unwritten.with_label_values(&[&group]).set(replica.log.unwritten_bytes() as i64);

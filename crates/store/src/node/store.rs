@@ -215,6 +215,10 @@ impl Store for Context {
             let nodes: Vec<_> = holders.iter().map(|holders| holders.get(choice).or(holders.first())).collect();
             self.glance_at(&nodes, traces, &mut glances, patience).await;
         }
+        // A node that is too busy to hear its own polls is not among the holders, but may have the shard.
+        let lacking: Vec<_> = glances.iter_mut().zip(traces).filter(|(glance, _)| glance.is_none()).collect();
+        let own = self.glance_here(lacking.iter().map(|(_, trace)| **trace).collect()).await;
+        lacking.into_iter().zip(own).for_each(|((glance, _), own)| *glance = own);
         glances
     }
 

@@ -120,6 +120,9 @@ impl Replica {
             let (traces, bytes) = (decision.written.iter().filter(is_first).count(), pack.len());
             self.propose_as(leader, self.command(&self.note(decision.written, body)?, pack)?).await?;
             metrics.traces.inc_by(traces as u64);
+            if let Some(body) = body {
+                metrics.placed_traces.with_label_values(&[body.shard.to_string()]).inc_by(traces as u64);
+            }
             metrics.pack_bytes.inc_by(bytes as u64);
             metrics.commit_seconds.observe(started.elapsed().as_secs_f64());
         }

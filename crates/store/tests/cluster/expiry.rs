@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, Writer, until};
+use crate::harness::{Cluster, until};
+use crate::writer::Writer;
 
 const FOUR_DAYS: i64 = 4 * 86_400;
 /// A node that was going to delete a segment would have begun within this time.
@@ -38,13 +39,14 @@ async fn await_dissent(cluster: &Cluster, wrong: usize, subjects: &[&str]) {
 /// Every trace is whole on the disk of `node`, which is left as the only node, and is dated between `began` and now.
 async fn check_alone(cluster: &mut Cluster, node: usize, writer: &Writer, began: SystemTime) {
     cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.settle().await;
     for other in cluster.up().into_iter().filter(|other| *other != node) {
         cluster.crash(other).await;
     }
     cluster.check(&[node], &writer.stored).await;
     let slack = Duration::from_secs(60);
     for trace in writer.stored.keys() {
-        let body = cluster.get(node, &format!("/api/v1/traces/{trace}")).await.1;
+        let body = cluster.answer(node, &format!("/api/v1/traces/{trace}")).await.1;
         let stored_at = humantime::parse_rfc3339(body["stored_at"].as_str().unwrap()).unwrap();
         assert!((began - slack..SystemTime::now() + slack).contains(&stored_at), "{}", body["stored_at"]);
     }
@@ -134,12 +136,12 @@ async fn an_expiry_outlives_restarts_and_never_reaches_later_traces() {
     let mut cluster = Cluster::start(3, ten_minutes).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
-    (0..3).for_each(|node| set_clock(&cluster, node, FOUR_DAYS));
+    cluster.set_clocks(FOUR_DAYS);
     await_expiry(&cluster, &writer).await;
     for node in 0..3 {
         cluster.stop(node).await;
     }
-    (0..3).for_each(|node| set_clock(&cluster, node, 0));
+    cluster.set_clocks(0);
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
     for trace in std::mem::take(&mut writer.stored).into_keys() {

@@ -7,11 +7,13 @@ use std::time::Duration;
 use backtrail_model::Seal;
 use backtrail_store::admin::Action;
 use backtrail_wire::store::SealResult;
+use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, SHARDS, Writer, copy, files, spans, until};
+use crate::harness::{Cluster, SHARDS, copy, files, until};
+use crate::writer::{Writer, spans};
 
 fn flip(file: &Path, random: &mut StdRng) {
     let mut bytes = std::fs::read(file).unwrap();
@@ -93,12 +95,12 @@ async fn an_old_disk_and_a_stale_replica_never_outvote_the_one_that_has_the_trac
 
     cluster.check(&[1, 2], &early).await;
     let late = writer.stored.iter().filter(|(trace, _)| !early.contains_key(trace));
-    let reads = late.map(async |(&trace, name)| match cluster.read(1, trace, "1").await {
+    let reads = late.map(async |(&trace, name)| match cluster.try_read(1, trace).await {
         Ok(names) => assert_eq!(names, std::slice::from_ref(name)),
         Err((status, _)) => assert_eq!(status, 503),
     });
-    futures::future::join_all(reads).await;
-    assert_eq!(cluster.read(2, 1.into(), "1").await.unwrap_err().0, 503);
+    join_all(reads).await;
+    assert_eq!(cluster.try_read(2, 1.into()).await.unwrap_err().0, 503);
     cluster.run(0);
     writer.store(5).await;
     cluster.settle().await;
@@ -110,18 +112,20 @@ async fn status_and_reads_turn_to_a_live_replica_when_a_node_falls_silent() {
     let cluster = Cluster::start(4, |_| {}).await;
     let mut writer = cluster.writer();
     writer.store(30).await;
-    // Long enough for every follower to apply what is committed.
-    sleep(Duration::from_secs(2)).await;
     let traces: Vec<_> = writer.stored.keys().copied().chain([1.into()]).collect();
-    let expected = cluster.status(0, &traces).await;
-    assert!(expected.chunks(2).map(|pair| pair[0]).eq([1; 30].into_iter().chain([0])));
-    let leader = cluster.get(0, "/api/v1/cluster").await.1["groups"][0]["leader"].clone();
-    let (silent, live): (Vec<_>, Vec<_>) = (0..4).partition(|&node| leader == cluster.address(node));
-    cluster.cut(silent[0], true);
-    for &node in &live {
-        assert_eq!(cluster.status(node, &traces).await, expected, "from node {node}");
-    }
-    cluster.check(&live, &writer.stored).await;
+    let expected = [[1, 1].repeat(30), vec![0, 0]].concat();
+    // A busy machine may make the live replicas miss their turn too, so one round has to succeed at its first requests.
+    until("every live node gives every status at once", async || {
+        cluster.settle().await;
+        let silent = cluster.leader().await;
+        let live: Vec<_> = (0..4).filter(|&node| node != silent).collect();
+        cluster.cut(silent, true);
+        let statuses = join_all(live.iter().map(|&node| cluster.status(node, &traces))).await;
+        cluster.check(&live, &writer.stored).await;
+        cluster.cut(silent, false);
+        statuses.iter().all(|status| *status == expected)
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -132,7 +136,7 @@ async fn with_one_node_dead_another_can_restart_even_without_its_disk() {
     cluster.crash(0).await;
     writer.store(10).await;
     voters_without(&cluster, 0).await;
-    assert_eq!(cluster.metric(1, "missing_replicas").await, 4);
+    until("only its replicas are missing", async || cluster.metric(1, "missing_replicas").await == 4).await;
     cluster.crash(1).await;
     std::fs::remove_dir_all(cluster.data(1)).unwrap();
     cluster.run(1);
@@ -191,8 +195,6 @@ async fn a_bit_flipped_in_every_file_of_a_node_is_repaired_for_good() {
         cluster.stop(node).await;
     }
     cluster.run(0);
-    let (&first, _) = writer.stored.first_key_value().unwrap();
-    until("the node answers", async || cluster.read(0, first, "1").await.is_ok()).await;
     cluster.check(&[0], &writer.stored).await;
 }
 
@@ -254,7 +256,7 @@ async fn history(seed: u64) {
         }
         writer.collect(sent).await;
         for (&trace, name) in writer.stored.iter().rev().take(12) {
-            match cluster.read(node, trace, "1").await {
+            match cluster.try_read(node, trace).await {
                 Ok(names) => assert_eq!(names, std::slice::from_ref(name), "seed {seed}"),
                 Err((status, _)) => assert!(matches!(status, 0 | 503), "seed {seed}: {trace} got {status}"),
             }
@@ -271,6 +273,6 @@ async fn seeded_faults_lose_and_change_nothing() {
     let (first, end) = seeds.split_once("..").unwrap();
     let seeds: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap()).collect();
     for some in seeds.chunks(3) {
-        futures::future::join_all(some.iter().copied().map(history)).await;
+        join_all(some.iter().copied().map(history)).await;
     }
 }

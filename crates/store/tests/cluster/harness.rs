@@ -1,4 +1,4 @@
-//! Store nodes in this process, each with its own runtime, sockets and folder, and a client that records every answer.
+//! Store nodes in this process, each with its own runtime, sockets and folder.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -6,15 +6,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
-use backtrail_node::{Node, NodeConfig, Role};
-use backtrail_store::{Config, StoreClient, admin};
-use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
-use rand::rngs::StdRng;
-use rand::{RngCore, SeedableRng};
+use backtrail_model::TraceId;
+use backtrail_node::NodeConfig;
+use backtrail_store::{Config, admin};
+use futures::future::join_all;
 use serde_json::Value;
 use tokio::runtime::Runtime;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -23,7 +21,9 @@ use crate::relay::{Faults, relay};
 
 pub const SHARDS: u32 = 3;
 /// Only a hang reaches this.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(180);
+
+type Read = Result<Vec<String>, (u16, String)>;
 
 pub struct Store {
     pub config: Config,
@@ -211,26 +211,38 @@ impl Cluster {
 
     /// Summed over its labels.
     pub async fn metric(&self, node: usize, name: &str) -> u64 {
+        self.series(node, name).await.unwrap()
+    }
+
+    /// As `metric`, for one with labels that the node may not have used yet.
+    pub async fn series(&self, node: usize, name: &str) -> Option<u64> {
         let text = self.http.get(self.url(node, "/metrics")).send().await.unwrap().text().await.unwrap();
         sum_of_series(&text, &format!("backtrail_store_{name}"))
     }
 
-    /// The names of a trace's spans, or the status and state that came instead.
-    pub async fn read(&self, node: usize, trace: TraceId, revision: &str) -> Result<Vec<String>, (u16, String)> {
-        let (status, body) = self.get(node, &format!("/api/v1/traces/{trace}?revision={revision}")).await;
-        if status != 200 {
-            return Err((status, body["state"].as_str().unwrap_or_default().into()));
-        }
-        let each = |value: &Value, field: &str| value[field].as_array().unwrap().clone();
-        let scopes = each(&body, "resourceSpans").into_iter().flat_map(|resource| each(&resource, "scopeSpans"));
-        let spans = scopes.flat_map(|scope| each(&scope, "spans"));
-        let mut names: Vec<_> =
-            spans.map(|span| span["name"].as_str().unwrap().split(' ').next().unwrap().into()).collect();
-        names.sort();
-        Ok(names)
+    /// The first answer that the node does not call uncertain or cut short, as it may whenever the machine is busy.
+    pub async fn answer(&self, node: usize, path: &str) -> (u16, Value) {
+        let mut answer = (0, Value::Null);
+        until(&format!("node {node} answers {path}"), async || {
+            answer = self.get(node, path).await;
+            let is_whole = answer.1["unreachable_shards"][0].is_null() && answer.1["searched_back_to"].is_null();
+            !matches!(answer.0, 0 | 503) && is_whole
+        })
+        .await;
+        answer
     }
 
-    /// Waits until every running node is ready and every group is whole.
+    /// The names of a trace's spans, or the status and state that came instead, once the node knows.
+    pub async fn read(&self, node: usize, trace: TraceId, revision: &str) -> Read {
+        span_names(self.answer(node, &format!("/api/v1/traces/{trace}?revision={revision}")).await)
+    }
+
+    /// One read of the first revision, which may get 503.
+    pub async fn try_read(&self, node: usize, trace: TraceId) -> Read {
+        span_names(self.get(node, &format!("/api/v1/traces/{trace}")).await)
+    }
+
+    /// Waits until every running node is ready, every group is whole, and each replica has applied what any other had.
     pub async fn settle(&self) {
         for node in self.up() {
             until("the node is ready", async || self.get(node, "/ready").await.0 == 200).await;
@@ -240,6 +252,28 @@ impl Cluster {
             })
             .await;
         }
+        let groups = self.get(self.up()[0], "/api/v1/cluster").await.1["groups"].as_array().unwrap().len();
+        for series in (0..groups).map(|group| format!("applied_entries{{group=\"{group}\"}}")) {
+            let applied = async || join_all(self.up().into_iter().map(|node| self.series(node, &series))).await;
+            let most = applied().await.into_iter().max().flatten();
+            until("the replicas are level", async || applied().await.into_iter().flatten().min() >= most).await;
+        }
+    }
+
+    /// Moves every node's clock to this many seconds ahead.
+    pub fn set_clocks(&self, error_s: i64) {
+        self.stores.iter().for_each(|store| store.config.wall_clock.set_error(error_s));
+    }
+
+    /// The addresses of each group's nodes.
+    pub async fn places(&self) -> Vec<Vec<Value>> {
+        let groups = self.get(self.up()[0], "/api/v1/cluster").await.1["groups"].take();
+        groups.as_array().unwrap().iter().map(|group| group["nodes"].as_array().unwrap().clone()).collect()
+    }
+
+    /// Summed over the running nodes.
+    pub async fn total(&self, name: &str) -> u64 {
+        join_all(self.up().into_iter().map(|node| self.series(node, name))).await.into_iter().flatten().sum()
     }
 
     /// Every acknowledged trace reads the same from each of these nodes.
@@ -249,14 +283,6 @@ impl Cluster {
                 assert_eq!(self.read(node, trace, "1").await, Ok(vec![name.clone()]), "{trace} from node {node}");
             }
         }
-    }
-
-    pub fn writer(&self) -> Writer {
-        let nodes = [(); 2].map(|()| Node::new(&NodeConfig::default(), Role::Coordinator).unwrap());
-        let [(client, replies), (rival, rival_replies)] =
-            nodes.each_ref().map(|node| StoreClient::start(&self.addresses(), node));
-        let [node, _] = nodes;
-        Writer { node, client, replies, rival, rival_replies, unread: Vec::new(), next: 1, stored: BTreeMap::new() }
     }
 }
 
@@ -268,9 +294,22 @@ impl Drop for Cluster {
     }
 }
 
-fn sum_of_series(metrics: &str, name: &str) -> u64 {
+fn span_names((status, body): (u16, Value)) -> Read {
+    if status != 200 {
+        return Err((status, body["state"].as_str().unwrap_or_default().into()));
+    }
+    let each = |value: &Value, field: &str| value[field].as_array().unwrap().clone();
+    let scopes = each(&body, "resourceSpans").into_iter().flat_map(|resource| each(&resource, "scopeSpans"));
+    let spans = scopes.flat_map(|scope| each(&scope, "spans"));
+    let mut names: Vec<_> =
+        spans.map(|span| span["name"].as_str().unwrap().split(' ').next().unwrap().into()).collect();
+    names.sort();
+    Ok(names)
+}
+
+pub fn sum_of_series(metrics: &str, name: &str) -> Option<u64> {
     let series = metrics.lines().filter_map(|line| line.strip_prefix(name)).filter(|rest| rest.starts_with([' ', '{']));
-    series.map(|rest| rest.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).reduce(|a, b| a + b).unwrap()
+    series.map(|rest| rest.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).reduce(|a, b| a + b)
 }
 
 fn ports(config: &Config) -> [SocketAddr; 3] {
@@ -298,125 +337,5 @@ pub fn copy(from: &Path, to: &Path) {
         let copy = to.join(file.strip_prefix(from).unwrap());
         std::fs::create_dir_all(copy.parent().unwrap()).unwrap();
         std::fs::copy(file, copy).unwrap();
-    }
-}
-
-/// One span whose name starts with `name` and goes on with random hex.
-pub fn spans(name: &str, random_bytes: usize) -> Vec<SpanGroup> {
-    let mut random = StdRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
-    let id = random.next_u64() | 1;
-    let noise: String = (0..random_bytes / 8).map(|_| format!("{:016x}", random.next_u64())).collect();
-    // A length-delimited protobuf field is a tag and then what postcard writes for a slice.
-    let field = |number: u8, bytes: &[u8]| postcard::to_stdvec(&(number << 3 | 2, bytes)).unwrap();
-    let span = [field(2, &id.to_be_bytes()), field(5, format!("{name} {noise}").as_bytes())].concat();
-    let source = Arc::new(Source { host: "host".into(), service: "service".into(), ..Default::default() });
-    vec![SpanGroup { source, count: 1, bytes: field(2, &span).into(), compact: None }]
-}
-
-pub struct Writer {
-    node: Node,
-    pub client: StoreClient,
-    replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
-    /// A second coordinator, so that rival seals race in different packs.
-    rival: StoreClient,
-    rival_replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
-    unread: Vec<StoreReply>,
-    next: u64,
-    /// Each acknowledged trace, and the name of the span that won.
-    pub stored: BTreeMap<TraceId, String>,
-}
-
-impl Writer {
-    /// A first seal of a new trace, with one span named after its ticket.
-    pub fn seal(&mut self) -> Seal {
-        self.next += 1;
-        Seal {
-            trace: u128::from(self.next).into(),
-            attempt: Attempt { sealer: 1, ticket: Ticket(self.next) },
-            base: 0,
-            class: Class::Error,
-            chunks: 0,
-            spans: spans(&self.next.to_string(), 500),
-            gaps: Vec::new(),
-            triggers: Vec::new(),
-            as_of_unix_us: 0,
-            watched_until_unix_us: 0,
-            headline: Headline { spans: 1, ..Default::default() },
-            stored_by: None,
-            round: None,
-            skeleton: self.next.to_le_bytes().into(),
-        }
-    }
-
-    /// One of the first client's metrics.
-    pub fn metric(&self, name: &str) -> u64 {
-        sum_of_series(&self.node.metrics.render(), &format!("backtrail_coordinator_{name}"))
-    }
-
-    async fn batch(&mut self) -> Vec<StoreReply> {
-        tokio::select! {
-            batch = self.replies.recv() => batch.unwrap(),
-            batch = self.rival_replies.recv() => batch.unwrap(),
-        }
-    }
-
-    pub async fn reply(&mut self) -> StoreReply {
-        loop {
-            match self.unread.pop() {
-                Some(StoreReply::IsPending { .. }) => {}
-                Some(reply) => return reply,
-                None => self.unread = timeout(PATIENCE, self.batch()).await.expect("the store answers"),
-            }
-        }
-    }
-
-    pub async fn ask(&mut self, request: StoreRequest) -> StoreReply {
-        self.client.send(request);
-        self.reply().await
-    }
-
-    pub async fn commit(&mut self, seal: Seal) -> SealResult {
-        let StoreReply::Seal { result, .. } = self.ask(StoreRequest::Seal(seal.into())).await else { panic!() };
-        result
-    }
-
-    /// Sends two rival seals for each of `count` new traces.
-    pub fn send(&mut self, count: usize) -> BTreeMap<Ticket, TraceId> {
-        let mut sent = BTreeMap::new();
-        for _ in 0..count {
-            let first = self.seal();
-            for (seal, client) in [(Seal { trace: first.trace, ..self.seal() }, &self.rival), (first, &self.client)] {
-                sent.insert(seal.attempt.ticket, seal.trace);
-                client.send(StoreRequest::Seal(seal.into()));
-            }
-        }
-        sent
-    }
-
-    /// Takes the answers to what was sent: exactly one seal of each trace must have won.
-    pub async fn collect(&mut self, sent: BTreeMap<Ticket, TraceId>) {
-        for _ in 0..sent.len() {
-            match self.reply().await {
-                StoreReply::Seal { attempt: Attempt { ticket, .. }, result: SealResult::Committed } => {
-                    assert_eq!(self.stored.insert(sent[&ticket], ticket.0.to_string()), None, "two seals won");
-                }
-                StoreReply::Seal { result: SealResult::Conflict, .. } => {}
-                other => panic!("{other:?}"),
-            }
-        }
-        assert!(sent.values().all(|trace| self.stored.contains_key(trace)), "both seals lost");
-    }
-
-    pub async fn store(&mut self, count: usize) {
-        let sent = self.send(count);
-        self.collect(sent).await;
-    }
-
-    /// Answers the next question about a pending trace.
-    pub async fn answer_query(&mut self, pending: bool) {
-        for reply in timeout(PATIENCE, self.replies.recv()).await.unwrap().unwrap() {
-            let StoreReply::IsPending { query, .. } = reply else { panic!("{reply:?}") };
-            self.client.send(StoreRequest::Pending { query, pending });
-        }
     }
 }

@@ -10,3 +10,4 @@ mod service;
 mod slow;
 mod space;
 mod upgrade;
+mod writer;

@@ -1,6 +1,6 @@
 //! Founding a cluster, and nodes that come and go.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use backtrail_store::admin::Action;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -21,7 +21,7 @@ async fn empty_nodes_wait_to_be_bootstrapped_and_only_once() {
     (0..3).for_each(|node| cluster.run(node));
     for node in 0..3 {
         until("it says that it has no cluster", async || {
-            cluster.read(node, 1.into(), "1").await == Err((503, "".into()))
+            cluster.try_read(node, 1.into()).await == Err((503, "".into()))
         })
         .await;
     }
@@ -76,22 +76,25 @@ async fn founders_whose_bootstrap_requests_are_late_still_found_their_shards() {
 #[tokio::test]
 async fn no_replica_moves_when_nodes_come_back_one_by_one_from_an_outage_of_all() {
     let cluster = Cluster::start(4, |config| config.rebuild_after = Duration::from_secs(3)).await;
-    let places = async || {
-        let groups = cluster.get(0, "/api/v1/cluster").await.1["groups"].clone();
-        groups.as_array().unwrap().iter().map(|group| group["nodes"].clone()).collect::<Vec<_>>()
-    };
-    let before = places().await;
-    let keeps_layout =
-        |node: &usize| before[SHARDS as usize].as_array().unwrap().contains(&cluster.address(*node).into());
-    let (first, last): (Vec<_>, Vec<_>) = (0..4).partition(keeps_layout);
-    (0..4).for_each(|node| cluster.cut(node, true));
-    sleep(Duration::from_secs(4)).await;
-    first.iter().for_each(|&node| cluster.cut(node, false));
-    until("the fleet's group has a leader", async || cluster.get(first[0], "/api/v1/fleet").await.0 == 200).await;
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(places().await, before);
-    cluster.cut(last[0], false);
-    cluster.settle().await;
+    // The fleet's leader may give a node up once it has led for 5 s, so a round that took longer shows nothing.
+    until("a round is quick enough to judge", async || {
+        (0..4).for_each(|node| cluster.cut(node, true));
+        sleep(Duration::from_secs(4)).await;
+        let before = cluster.places().await;
+        let keeps_layout = |node: &usize| before[SHARDS as usize].contains(&cluster.address(*node).into());
+        let (first, last): (Vec<_>, Vec<_>) = (0..4).partition(keeps_layout);
+        let healed = Instant::now();
+        first.iter().for_each(|&node| cluster.cut(node, false));
+        cluster.answer(first[0], "/api/v1/fleet").await;
+        sleep(Duration::from_secs(1)).await;
+        let after = cluster.places().await;
+        let is_in_time = healed.elapsed() < Duration::from_secs(5);
+        assert!(after == before || !is_in_time, "{before:?} became {after:?}");
+        last.iter().for_each(|&node| cluster.cut(node, false));
+        cluster.settle().await;
+        is_in_time
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -130,7 +133,6 @@ async fn a_lost_nodes_replicas_are_rebuilt_on_the_others_without_an_operator() {
     writer.store(5).await;
     cluster.settle().await;
     until("nothing is missing", async || cluster.metric(0, "missing_replicas").await == 0).await;
-    tokio::time::sleep(Duration::from_secs(1)).await;
     cluster.crash(1).await;
     cluster.crash(2).await;
     cluster.check(&[0], &writer.stored).await;

@@ -26,17 +26,11 @@ async fn a_copy_from_when_a_node_was_alone_does_not_found_a_second_cluster() {
     cluster.run(0);
     until("it serves its API", async || cluster.get(0, "/api/v1/cluster").await.0 == 200).await;
     let (sent, (&trace, name)) = (writer.send(5), writer.stored.last_key_value().unwrap());
-    assert_eq!(cluster.read(0, trace, "1").await.map_err(|(status, _)| status), Err(503));
+    assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
     assert_eq!(cluster.metric(0, "led_groups").await, 0);
 
     (1..3).for_each(|node| cluster.run(node));
-    let mut read = Err((503, String::new()));
-    until("it answers", async || {
-        read = cluster.read(0, trace, "1").await;
-        !matches!(read, Err((503, _)))
-    })
-    .await;
-    assert_eq!(read, Ok(vec![name.clone()]));
+    assert_eq!(cluster.read(0, trace, "1").await, Ok(vec![name.clone()]));
     writer.collect(sent).await;
     cluster.settle().await;
     cluster.check(&cluster.up(), &writer.stored).await;

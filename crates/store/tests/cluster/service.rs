@@ -8,7 +8,8 @@ use backtrail_model::{
 };
 use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
 
-use crate::harness::{Cluster, files, spans, until};
+use crate::harness::{Cluster, files, until};
+use crate::writer::spans;
 
 #[tokio::test]
 async fn clusters_of_any_size_serve_every_trace_from_every_node_and_across_a_restart() {
@@ -94,7 +95,7 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
     std::fs::remove_dir_all(cluster.data(2)).unwrap();
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
-    assert_eq!(cluster.read(2, manual, "1").await, Err((404, "pending".into())));
+    until("it is pending", async || cluster.read(2, manual, "1").await == Err((404, "pending".into()))).await;
 
     let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
     assert_eq!((synced.roster.unwrap().1.len(), synced.manual.len(), synced.manual[0].trace), (600, 1, manual));
@@ -109,11 +110,11 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
         })
         .await;
     }
-    assert_eq!(cluster.get(2, "/api/v1/ledger").await.1["manual"]["merged"], 1);
+    assert_eq!(cluster.answer(2, "/api/v1/ledger").await.1["manual"]["merged"], 1);
     cluster.stop(1).await;
     cluster.run(1);
     cluster.settle().await;
-    assert_eq!(cluster.read(1, refused, "1").await, Err((404, "refused".into())), "the others remember it");
+    until("the others recall it", async || cluster.read(1, refused, "1").await == Err((404, "refused".into()))).await;
     let collecting = async {
         loop {
             writer.answer_query(true).await;
@@ -155,15 +156,14 @@ async fn every_node_gives_the_status_of_stored_and_absent_traces_with_a_node_dow
     let (mut ids, mut expected) = (Vec::new(), Vec::new());
     for absent in u128::MAX - 30..u128::MAX {
         let seal = writer.seal();
-        ids.extend([seal.trace.0, absent.to_be_bytes()].concat());
+        ids.extend([seal.trace, absent.into()]);
         expected.extend([1, seal.gaps.is_empty().into(), 0, 0]);
         assert_eq!(writer.commit(seal).await, SealResult::Committed);
     }
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    cluster.settle().await;
     for crashed in [2, 1] {
         for node in cluster.up() {
-            let answer = http.post(cluster.url(node, "/api/v1/bulk/status")).body(ids.clone()).send().await.unwrap();
-            assert_eq!(answer.bytes().await.unwrap(), expected);
+            assert_eq!(cluster.status(node, &ids).await, expected);
         }
         cluster.crash(crashed).await;
     }
@@ -171,7 +171,7 @@ async fn every_node_gives_the_status_of_stored_and_absent_traces_with_a_node_dow
 
 #[tokio::test]
 async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expired() {
-    let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(2)).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(80)).await;
     let mut writer = cluster.writer();
     let seal = Seal { spans: spans("old", 1 << 20), ..writer.seal() };
     assert_eq!(writer.commit(seal.clone()).await, SealResult::Committed);
@@ -181,6 +181,7 @@ async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expire
         let dir = cluster.data(node).join(&shard);
         until("the pack is written", async || files(&dir).iter().any(is_large)).await;
     }
+    cluster.set_clocks(100);
     for node in 0..3 {
         let dir = cluster.data(node).join(&shard);
         until("the pack is deleted", async || !files(&dir).iter().any(is_large)).await;

@@ -4,8 +4,11 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::harness::{Cluster, Writer, until};
+use futures::future::join_all;
+
+use crate::harness::{Cluster, until};
 use crate::relay::has_pack;
+use crate::writer::Writer;
 
 #[tokio::test]
 async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
@@ -22,7 +25,7 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     until("it passes reads on", async || {
         cluster.check(&[0], &writer.stored).await;
         assert_eq!(cluster.read(0, 1.into(), "1").await, Err((404, "unknown".into())));
-        let found = cluster.get(0, "/api/v1/traces?limit=3").await.1;
+        let found = cluster.answer(0, "/api/v1/traces?limit=3").await.1;
         assert_eq!(found["traces"].as_array().map(Vec::len), Some(3), "{found}");
         cluster.metric(0, "proxied_requests_total").await > 0
     })
@@ -34,18 +37,25 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     cluster.check(&cluster.up(), &writer.stored).await;
 }
 
-/// Writes rival seals until dozens have been placed apart from their heads. Only the winners among them are read.
-async fn store_apart(cluster: &Cluster, writer: &mut Writer) {
+/// Writes rival seals until dozens have won whose spans are in the shard that node 0 is not in, and says how many.
+///
+/// Bytes would not show that. A seal that is placed apart takes two commits, so it loses to a rival that went home, and
+/// on a busy machine another node may lag too, which sends bodies to node 0.
+async fn store_apart(cluster: &Cluster, writer: &mut Writer) -> usize {
+    let shard = cluster.places().await.iter().position(|nodes| !nodes.contains(&cluster.address(0).into())).unwrap();
+    let series = format!("placed_traces_total{{shard=\"{shard}\"}}");
+    let placed = async || cluster.total(&series).await;
     let faults = &cluster.stores[0].faults;
     let set_slow = |is_slow| [&faults.is_far, &faults.holds_packs].map(|fault| fault.store(is_slow, Relaxed));
     set_slow(true);
     until("packs go to the shard that the slow node is not in", async || {
         writer.store(8).await;
-        let placed = futures::future::join_all((1..4).map(|node| cluster.metric(node, "placed_bytes_total"))).await;
-        placed.iter().sum::<u64>() > 30_000
+        placed().await >= 24
     })
     .await;
     set_slow(false);
+    assert!(cluster.total("placed_bytes_total").await > 0);
+    placed().await as usize
 }
 
 #[tokio::test]
@@ -53,7 +63,7 @@ async fn packs_that_avoid_a_slow_node_are_found_and_read_after_restarts_and_a_lo
     let mut cluster = Cluster::plan(4, |_| {});
     cluster.found(4).await;
     let mut writer = cluster.writer();
-    store_apart(&cluster, &mut writer).await;
+    let placed = store_apart(&cluster, &mut writer).await;
     cluster.check(&[1], &writer.stored).await;
 
     cluster.settle().await;
@@ -66,7 +76,7 @@ async fn packs_that_avoid_a_slow_node_are_found_and_read_after_restarts_and_a_lo
     cluster.check(&cluster.up(), &writer.stored).await;
     let (mut found, mut page) = (Vec::new(), Some(String::new()));
     while let Some(query) = page {
-        let answer = cluster.get(1, &format!("/api/v1/traces?limit=1000{query}")).await.1;
+        let answer = cluster.answer(1, &format!("/api/v1/traces?limit=1000{query}")).await.1;
         let traces = answer["traces"].as_array().unwrap_or_else(|| panic!("{answer}"));
         found.extend(traces.iter().map(|trace| trace["trace_id"].as_str().unwrap().to_string()));
         page = answer["next"].as_str().map(|next| format!("&page={next}"));
@@ -80,7 +90,7 @@ async fn packs_that_avoid_a_slow_node_are_found_and_read_after_restarts_and_a_lo
     }
     let reads = writer.stored.iter().filter(|(trace, _)| !cluster.logs(0, trace.shard(4)).is_empty()).map(
         async |(&trace, name)| {
-            let read = cluster.read(0, trace, "1").await;
+            let read = cluster.try_read(0, trace).await;
             match &read {
                 Ok(names) => assert_eq!(names, std::slice::from_ref(name)),
                 Err((status, _)) => assert_eq!(*status, 503),
@@ -88,21 +98,22 @@ async fn packs_that_avoid_a_slow_node_are_found_and_read_after_restarts_and_a_lo
             read.is_err()
         },
     );
-    assert!(futures::future::join_all(reads).await.contains(&true));
+    let refused = join_all(reads).await.into_iter().filter(|is_refused| *is_refused).count();
+    assert!(refused >= placed, "{refused} reads were refused, and {placed} bodies are out of reach");
 }
 
 #[tokio::test]
 async fn packs_that_were_placed_apart_expire_and_free_their_disk() {
-    let mut cluster = Cluster::plan(4, |config| config.retention = Duration::from_secs(8));
+    let mut cluster = Cluster::plan(4, |config| config.retention = Duration::from_secs(80));
     cluster.found(4).await;
     let mut writer = cluster.writer();
     store_apart(&cluster, &mut writer).await;
     // Each read of an absent trace would wait for the writer to say whether it is collecting that trace.
     let stored = std::mem::take(&mut writer.stored);
     drop(writer);
+    cluster.set_clocks(100);
     for (trace, name) in stored {
         until("it expires", async || match cluster.read(1, trace, "1").await {
-            Err((503, _)) => false,
             Ok(names) if names == [name.as_str()] => false,
             answer => {
                 assert_eq!(answer, Err((404, "expired".into())));

@@ -7,7 +7,8 @@ use backtrail_model::{Class, Seal};
 use backtrail_store::admin::Action;
 use backtrail_wire::store::StoreRequest;
 
-use crate::harness::{Cluster, SHARDS, Writer, spans, until};
+use crate::harness::{Cluster, SHARDS, until};
+use crate::writer::{Writer, spans};
 
 /// Stores a slow trace in each shard at once. Slow traces are the first that a lack of room refuses.
 async fn store_slow_traces(writer: &mut Writer, shards: u32, bytes: u64) {
@@ -48,22 +49,39 @@ async fn one_full_node_of_three_refuses_nothing_and_catches_up_when_it_has_room(
     cluster.check(&[2], &writer.stored).await;
 }
 
+const DISK: u64 = 8 << 20;
+
+/// Four nodes that each hold three of four shards, and that the last would take past 80%.
+///
+/// On a busy machine a node may lag meanwhile. Its packs then go to other shards, and the cluster is made anew.
+async fn evenly_filled() -> (Cluster, Writer) {
+    loop {
+        let mut cluster = Cluster::plan(4, |config| config.max_disk = Some(DISK));
+        cluster.found(4).await;
+        let mut writer = cluster.writer();
+        store_slow_traces(&mut writer, 4, DISK * 21 / 100).await;
+        cluster.settle().await;
+        if cluster.total("placed_bytes_total").await == 0 {
+            return (cluster, writer);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
-    const DISK: u64 = 8 << 20;
-    let mut cluster = Cluster::plan(4, |config| {
-        (config.max_disk, config.rebuild_after) = (Some(DISK), Duration::from_secs(1));
-    });
-    cluster.found(4).await;
-    // Each node holds three of the four shards, and the last would take it past 80%.
-    let mut writer = cluster.writer();
-    store_slow_traces(&mut writer, 4, DISK * 21 / 100).await;
+    let (mut cluster, mut writer) = evenly_filled().await;
     for node in 0..4 {
         until("it is 62% full", async || cluster.metric(node, "disk_used_bytes").await > DISK * 62 / 100).await;
     }
     let refusal = cluster.admin(Action::Remove { address: cluster.address(3) }).await.unwrap_err();
     assert!(refusal.to_string().contains("no room"), "{refusal}");
 
+    for node in 0..4 {
+        cluster.stop(node).await;
+        cluster.stores[node].config.rebuild_after = Duration::from_secs(1);
+    }
+    (0..4).for_each(|node| cluster.run(node));
+    cluster.settle().await;
     cluster.crash(3).await;
     until("the node is given up", async || cluster.describe(3).await["standing"] == "lost").await;
     // The fleet's group is small enough to move, which it does once the leader has heard of a disk with room.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, until};
+use crate::harness::Cluster;
 
 /// Whether `new` says all that `old` did. A later version may add fields.
 fn covers(new: &Value, old: &Value) -> bool {
@@ -44,9 +44,7 @@ async fn opens_whole(version: &str) {
     }
     let check = async |cluster: &Cluster, node| {
         for (old, path) in &answers {
-            let url = format!("/api/v1/{path}");
-            until("the node answers", async || cluster.get(node, &url).await.0 != 503).await;
-            let new = cluster.get(node, &url).await.1;
+            let new = cluster.answer(node, &format!("/api/v1/{path}")).await.1;
             assert!(
                 covers(&new, old),
                 "{path} from node {node}:\n{:.3000}\nwas\n{:.3000}",
@@ -73,7 +71,7 @@ async fn opens_whole(version: &str) {
     cluster.settle().await;
     cluster.check(&[0], &writer.stored).await;
     for (old, path) in answers.iter().filter(|(_, path)| path.starts_with("traces/")) {
-        assert!(covers(&cluster.get(0, &format!("/api/v1/{path}")).await.1, old), "{path} after the rebuild");
+        assert!(covers(&cluster.answer(0, &format!("/api/v1/{path}")).await.1, old), "{path} after the rebuild");
     }
 }
 
