@@ -49,6 +49,26 @@ three nodes have no other shard to use, and because it replaces the four rules. 
 
 Reads have little slack. After the change under "Overload", three runs at once beside a build gave waits of 1.1 to 1.4 s and reads of 231 to 245 ms.
 
+## Reads through a lossy link
+
+On separate machines, a node whose packets were delayed by 50 ms and lost at 5% took the p99 of reads to 236 and 351 ms, against a gate of 200. The lab's relay had
+passed, because it charges a loss two round trips. TCP charges a lost packet that no other follows a round trip and 200 ms.
+
+So I ran `backtrail-lab machine` with 30 hosts in two network namespaces, one store node alone in the second, and a tunnel between them that delayed and dropped what that
+node sent. The MTU was 60,000, as on the separate machines. Every read was logged. A sixth of them are asked of the lossy node, and those were the whole tail. Each
+sends two packets that may be lost: the request that it passes on, and its answer.
+
+| one run each | p99 read, ms | over 200 ms, asked of the lossy node | asked of the others |
+| --- | --- | --- | --- |
+| Passed on to one node | 361 | 16 of 92 | 0 of 418 |
+| Passed on to two at once | 160 | 8 of 101 | 1 of 444 |
+| And `TCP_RTO_MIN_US` of 20 ms on the HTTP socket | 118 | 5 of 104 | 0 of 471 |
+
+The socket option was not kept. A lost answer still took 235 to 313 ms with it, in place of about 380, so its better count is luck. It also needs Linux 6.15.
+
+What is left is the answer itself, which the node cannot send twice: 5% of a sixth is 0.83% of the reads during the fault, and the p99 forgives 1%. So a run of a thousand reads
+can still miss the gate by chance. Only a client that avoids the node, or hedges too, does better.
+
 ## Choices
 
 - **The whole pack is the body.** Placing single seals would have changed the index, search and every reader. With the head at home, only the read of

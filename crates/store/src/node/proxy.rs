@@ -2,6 +2,9 @@
 //!
 //! A read is several calls to other nodes and a whole block of traces, and a search is dozens of calls. Through a
 //! proxy either crosses the slow node's link once, with only its compressed answer.
+//!
+//! TCP takes 200 ms or more to replace a lost packet that no other follows. So a read by ID, which costs little, is
+//! *hedged*: it goes to two nodes at once, and the first answer counts.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +16,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use backtrail_api::Unavailable;
 use bytes::Bytes;
+use futures::future::select_ok;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tower::ServiceExt;
@@ -24,6 +28,8 @@ use crate::unavailable;
 
 /// Every node gives the same answers under these paths.
 const PROXIED: [&str; 4] = ["/api/v1/traces", "/api/v1/kinds", "/jaeger/", "/tempo/"];
+/// Reads by ID have this in their paths, in each of those APIs.
+const BY_ID: &str = "/traces/";
 /// The slow node streams a longer answer itself.
 const MAX_BODY_BYTES: usize = 2 << 20;
 /// Longer than the API takes to give up on a search.
@@ -44,7 +50,8 @@ pub async fn while_slow(State(context): State<Arc<Context>>, request: Request, n
         request.method() == Method::GET && PROXIED.iter().any(|path| request.uri().path().starts_with(path));
     if is_shared && context.view.peer(&context.address).is_avoided() {
         let accept = request.headers().get_all(header::ACCEPT).iter().map(|value| value.as_bytes().into()).collect();
-        if let Some(response) = context.get_elsewhere(Get { uri: request.uri().to_string(), accept }).await {
+        let copies = if request.uri().path().contains(BY_ID) { 2 } else { 1 };
+        if let Some(response) = context.get_elsewhere(Get { uri: request.uri().to_string(), accept }, copies).await {
             context.metrics.proxied.inc();
             return response;
         }
@@ -53,11 +60,15 @@ pub async fn while_slow(State(context): State<Arc<Context>>, request: Request, n
 }
 
 impl Context {
-    async fn get_elsewhere(&self, get: Get) -> Option<Response> {
+    async fn get_elsewhere(&self, get: Get, copies: usize) -> Option<Response> {
         let quick = self.view.live().into_iter().filter(|(peer, status)| !peer.is_avoided() && !status.is_stopping);
-        let (peer, _) = quick.choose(&mut rand::rng())?;
+        let peers = Some(quick.choose_multiple(&mut rand::rng(), copies)).filter(|peers| !peers.is_empty())?;
         let request = Message::new(&protocol::Request::from(Inner::Get(get)), []);
-        let ((status, headers), parts) = peer.while_live(peer.extents.call::<Head>(request, PATIENCE)).await.ok()?;
+        let mut calls = Vec::new();
+        for (peer, _) in &peers {
+            calls.push(Box::pin(peer.while_live(peer.extents.call::<Head>(request.clone(), PATIENCE))));
+        }
+        let (((status, headers), parts), _) = select_ok(calls).await.ok()?;
         let body = zstd::bulk::decompress(parts.first()?, MAX_BODY_BYTES).ok()?;
         let response = headers.into_iter().fold(Response::builder(), |head, (name, value)| head.header(name, value));
         response.status(status).body(body.into()).ok()

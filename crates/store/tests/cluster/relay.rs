@@ -20,6 +20,8 @@ pub struct Faults {
     pub is_far: AtomicBool,
     /// Packs wait until this is cleared, so the node lags by more than any load could explain.
     pub holds_packs: AtomicBool,
+    /// Reads by ID that a slow node passes on wait until this is cleared.
+    pub holds_reads: AtomicBool,
     /// Each of the next this many connections to bring `STICKS_AFTER` more bytes then passes nothing more.
     pub sticky_connections: AtomicUsize,
 }
@@ -66,7 +68,8 @@ async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, faults:
         if faults.is_far.load(Relaxed) {
             sleep(DETOUR).await;
         }
-        while faults.holds_packs.load(Relaxed) && has_pack(&bytes) {
+        let has_read = || bytes.windows(8).any(|path| path == b"/traces/");
+        while faults.holds_packs.load(Relaxed) && has_pack(&bytes) || faults.holds_reads.load(Relaxed) && has_read() {
             sleep(DETOUR).await;
         }
         to.write_all(&bytes).await?;

@@ -31,6 +31,18 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     })
     .await;
 
+    cluster.stores[1].faults.holds_reads.store(true, Relaxed);
+    let (&trace, name) = writer.stored.first_key_value().unwrap();
+    until("the third node answers each read that is stuck on its way to the second", async || {
+        let before = cluster.metric(0, "proxied_requests_total").await;
+        for read in join_all((0..20).map(|_| cluster.read(0, trace, "1"))).await {
+            assert_eq!(read, Ok(vec![name.clone()]));
+        }
+        cluster.metric(0, "proxied_requests_total").await >= before + 20
+    })
+    .await;
+    cluster.stores[1].faults.holds_reads.store(false, Relaxed);
+
     cluster.stores[0].faults.is_far.store(false, Relaxed);
     until("it leads again", &leads).await;
     writer.store(3).await;
