@@ -123,6 +123,9 @@ async fn status_and_reads_turn_to_a_live_replica_when_a_node_falls_silent() {
         let statuses = join_all(live.iter().map(|&node| cluster.status(node, &traces))).await;
         cluster.check(&live, &writer.stored).await;
         cluster.cut(silent, false);
+        for (got, wanted) in statuses.iter().flat_map(|status| status.chunks(2).zip(expected.chunks(2))) {
+            assert!(got == wanted || got == [0, 0], "{got:?} is neither {wanted:?} nor the status of no answer");
+        }
         statuses.iter().all(|status| *status == expected)
     })
     .await;

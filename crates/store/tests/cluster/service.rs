@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use backtrail_model::{
-    Attempt, Chunk, Class, Epoch, HostId, HostInfo, Refusal, RefusalReason, Seal, StoredBy, Ticket, TriggerId,
+    Attempt, Chunk, Class, Epoch, HostId, HostInfo, Refusal, RefusalReason, Seal, StoredBy, Ticket, TraceId, TriggerId,
 };
 use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
 
@@ -74,6 +74,16 @@ async fn the_watched_seals_of_dead_processes_are_read_back_after_every_node_has_
     assert_eq!(found.collect::<BTreeSet<_>>(), expected);
 }
 
+/// A node says `unknown` if those that know better do not answer it in time. Any other answer is wrong.
+async fn await_state(cluster: &Cluster, node: usize, trace: TraceId, expected: &str) {
+    until(expected, async || {
+        let (status, state) = cluster.read(node, trace, "1").await.unwrap_err();
+        assert!(status == 404 && [expected, "unknown"].contains(&&*state), "{status} {state}");
+        state == expected
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_explained() {
     let mut cluster = Cluster::start(3, |_| {}).await;
@@ -95,7 +105,7 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
     std::fs::remove_dir_all(cluster.data(2)).unwrap();
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
-    until("it is pending", async || cluster.read(2, manual, "1").await == Err((404, "pending".into()))).await;
+    await_state(&cluster, 2, manual, "pending").await;
 
     let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
     assert_eq!((synced.roster.unwrap().1.len(), synced.manual.len(), synced.manual[0].trace), (600, 1, manual));
@@ -114,7 +124,8 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
     cluster.stop(1).await;
     cluster.run(1);
     cluster.settle().await;
-    until("the others recall it", async || cluster.read(1, refused, "1").await == Err((404, "refused".into()))).await;
+    // Only the others remember it.
+    await_state(&cluster, 1, refused, "refused").await;
     let collecting = async {
         loop {
             writer.answer_query(true).await;
