@@ -72,8 +72,8 @@ class Run:
             clients = [partial(load, share) for share in range(_CLIENTS)]
             join = self._fork([partial(probe.run, self._folder, stop), *clients])
             self._inject(injector)
-            if any([player.wait() for player in players]):
-                raise RuntimeError(f"the replay failed:\n{(self._folder / 'replay.log').read_text()}")
+            if any(statuses := [player.wait() for player in players]):
+                raise RuntimeError(f"the replays ended with {statuses}:\n{(self._folder / 'replay.log').read_text()}")
             for trigger in logs.new():
                 recorder.add(trigger)
             time.sleep(max(0, start + max(self._workload.manual)[0] - time.time()))
@@ -83,8 +83,8 @@ class Run:
             for node in cluster.nodes:
                 if not injector.note_exit(node) and not node.is_ready():
                     recorder.add(Mishap(node.name, "is not ready after the faults", time.time()))
-            self._fork([partial(read_back, share) for share in range(_CLIENTS)])()
             asyncio.run(sweep.list_all(Client(cluster, recorder, final=True), start))
+            self._fork([partial(read_back, share) for share in range(_CLIENTS)])()
 
     def _inject(self, injector: Injector) -> None:
         with ThreadPoolExecutor(len(self._profile.lanes) + 1) as pool:

@@ -37,17 +37,21 @@ async def read_back(client: Client, share: list[Request]) -> None:
                 continue
             for node in others:
                 await client.read(node, request.trace)
+            if read.latest and number % VIEWED_ONE_IN == 0:
+                await views.read_trace(client, first, request.trace, read.latest)
+                read = await client.read(first, request.trace)
             for revision in range(2, read.latest + 1):
                 for node in client.stores:
                     await client.read(node, request.trace, str(revision))
-            if read.latest and number % VIEWED_ONE_IN == 0:
-                await views.read_trace(client, first, request.trace, read.latest)
 
     await asyncio.gather(*(work() for _ in range(8)))
 
 
 async def list_all(client: Client, start: float) -> None:
-    """Lists every trace on every node, and then all that fit each of a few filters."""
+    """Lists every trace on every node, and then all that fit each of a few filters.
+
+    It comes before `read_back`, so that every revision that a search gives is also read.
+    """
     for node in client.stores:
         await client.ledger(node)
         await client.search(node, {"limit": "1000"}, "*")

@@ -13,6 +13,8 @@ from checks.judge.timeline import Timeline
 
 # How much later than the other visits of its request a visit that left no evidence may have run.
 UNSEEN_LAG_SECONDS = 1.0
+# A revision is dated as it is proposed. After the faults, it commits within this time.
+COMMIT_SECONDS = 1.0
 
 
 class Finding(NamedTuple):
@@ -71,6 +73,17 @@ class Case:
             if export.status == 200 and export.visit not in times and self.is_all_of_visit(export):
                 times[export.visit] = (export.received, export.received)
         return times
+
+    def latest_during(self, begin: float, end: float) -> list[Body]:
+        """The revisions that were the latest at some moment of a period after the faults."""
+        shown = (read.latest for read in self.reads if read.received < begin)
+        committed = (body.revision for body in self.revisions if body.stored_at < begin - COMMIT_SECONDS)
+        least = max([1, *shown, *committed])
+        return [
+            body
+            for body in self.revisions
+            if body.revision == least or (body.revision > least and body.stored_at <= end)
+        ]
 
     def is_all_of_visit(self, export: Export) -> bool:
         return len(export.digests) == self.request.visits[export.visit].spans

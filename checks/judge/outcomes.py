@@ -48,7 +48,7 @@ def _may_be_forgotten(facts: Facts, case: Case) -> bool:
     """Refused IDs are kept in memory only. The ledger must count them all the same."""
     timeline, end = facts.timeline, max(trigger.received for trigger in case.triggers) + REPORT_SECONDS
     holders = {"coordinator"} | {trigger.host for trigger in case.triggers}
-    may_be_refused = facts.setup.overloads or facts.setup.evicts or _may_be_gone(facts, case)
+    may_be_refused = facts.setup.overloads or facts.setup.evicts or may_find_nothing(facts, case, case.triggers)
     stores = {ledger.node for ledger in facts.ledgers if ledger.final}
     no_store_knows = all(
         timeline.of(node, case.fired, end) or timeline.restarted(node, end, math.inf) for node in stores
@@ -56,8 +56,18 @@ def _may_be_forgotten(facts: Facts, case: Case) -> bool:
     return may_be_refused and (no_store_knows or any(timeline.restarted(who, case.fired, end) for who in holders))
 
 
-def _may_be_gone(facts: Facts, case: Case) -> bool:
-    return facts.setup.evicts or all(facts.timeline.wiped(host, case.began, math.inf) for host in case.hosts)
+def may_find_nothing(facts: Facts, case: Case, triggers: list[Trigger], until: float = math.inf) -> bool:
+    """For one of the triggers, each host that had served the request by then may have lost its part before `until`."""
+
+    def may_have_lost(place: int, fired: float) -> bool:
+        host, is_stored = case.request.visits[place].host, bool(case.revisions) and place in case.ran
+        # What a later trigger stored had not been evicted, unless a coordinator that was away had the only copy.
+        may_be_evicted = facts.setup.evicts and (not is_stored or bool(facts.timeline.of("coordinator", fired, until)))
+        began_later = place in case.ran and case.ran[place][0] > fired
+        return began_later or may_be_evicted or facts.timeline.wiped(host, case.began, until)
+
+    places = range(len(case.request.visits))
+    return any(all(may_have_lost(place, trigger.sent) for place in places) for trigger in triggers)
 
 
 def _is_true(facts: Facts, case: Case, read: Read) -> bool:
@@ -70,7 +80,7 @@ def _is_true(facts: Facts, case: Case, read: Read) -> bool:
         case "origin_lost":
             return any(facts.timeline.wiped(trigger.host, trigger.sent, read.received) for trigger in fired)
         case "not_found":
-            return any(trigger.host == "api" for trigger in fired) and _may_be_gone(facts, case)
+            return may_find_nothing(facts, case, fired, read.received)
     return False
 
 

@@ -34,9 +34,10 @@ def _faults_of(facts: Facts, search: Search) -> Iterator[tuple[str, str, str]]:
             yield "search fails after the faults", "", ""
             return
         for trace, case in facts.cases.items():
-            for latest in case.revisions[-1:]:
-                if found.get(trace) != latest.revision and (trace in found or _fits(case, latest, search.query)):
-                    yield "search misses a trace", trace, f"it gave revision {found.get(trace)} of {latest.revision}"
+            latest = case.latest_during(search.sent, search.received)
+            right = {body.revision if _fits(case, body, search.query) else None for body in latest}
+            if latest and found.get(trace) not in right | {body.revision for body in latest}:
+                yield "search misses a trace", trace, f"it gave revision {found.get(trace)} of {latest[0].revision}"
     elif search.sought and search.whole and search.sought not in found:
         yield "search misses a trace", search.sought, "it had been read"
 

@@ -8,20 +8,21 @@ from checks.judge.facts import Facts, Finding
 
 def check(facts: Facts) -> Iterator[Finding]:
     for view in facts.views:
-        if view.items != (expected := _expected(facts, view)):
+        if view.items not in (expected := _expected(facts, view)):
             detail = f"{view.node}, revision {view.revision}: {view.items} against {expected}"
             yield Finding(f"reads disagree: {view.way}", view.trace, detail, view.at, view.at)
 
 
-def _expected(facts: Facts, view: View) -> list[str]:
+def _expected(facts: Facts, view: View) -> list[list[str]]:
+    """Each right answer. There are several only where a revision was made while the trace was being read."""
     if view.way == "kinds":
-        return [str(sum(bool(case.revisions) for case in facts.cases.values()))]
-    revisions = {body.revision: body for body in facts.cases[view.trace].revisions}
+        return [[str(sum(bool(case.revisions) for case in facts.cases.values()))]]
+    revisions = facts.cases[view.trace].revisions
+    latest = [body for body in revisions if view.revision <= body.revision and body.stored_at <= view.at]
     if view.way == "status":
-        return [str(body.complete) for body in revisions.values()]
+        return [[str(body.complete) for body in revisions if body.revision <= last.revision] for last in latest]
     if view.way == "binary status":
-        latest = facts.cases[view.trace].revisions[-1]
-        return [str(min(latest.revision, 255)), str(int(latest.complete))]
-    spans = revisions[view.revision].spans if view.revision in revisions else []
+        return [[str(min(last.revision, 255)), str(int(last.complete))] for last in latest]
+    spans = next((body.spans for body in revisions if body.revision == view.revision), [])
     head = [view.trace, str(view.revision)] if view.way == "bulk" else []
-    return head + [span.digest if view.way == "pages" else span.id for span in spans]
+    return [head + [span.digest if view.way == "pages" else span.id for span in spans]]

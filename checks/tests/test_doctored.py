@@ -215,6 +215,35 @@ class Doctored(unittest.TestCase):
         self.shows(upgraded, "higher class never stored")
         self.shows(upgraded.revised(SPANS))
 
+    def test_not_found_is_true_only_if_no_host_had_the_trace(self) -> None:
+        def refused(*faults: Fault, evicts: bool = False) -> Sample:
+            sample = Sample().unstored("refused", "not_found").change(Setup, overloads=False, evicts=evicts)
+            return sample.change(Ledger, refusals=[("error", "not_found", "host-0", 1)]).add(*faults)
+
+        wipes = [Fault(visit.host, "wipe", 100.7, 100.8) for visit in VISITS]
+        self.shows(refused(*wipes))
+        self.shows(refused(evicts=True))
+        self.shows(refused(*wipes[:2]), "untrue refusal: not_found", "untrue refusal in the ledger")
+        lookup = Read("store-0", FLAGGED, "", 101.1, 101.1, 404, state="refused", reason="not_found")
+        self.shows(Sample().change(Setup, evicts=True).add(lookup), "untrue refusal: not_found")
+
+    def test_a_higher_class_is_owed_unless_only_a_coordinator_had_the_trace(self) -> None:
+        def is_owed(sent: float, hosts_wiped: int) -> bool:
+            sample = Sample().add(Trigger(FLAGGED, "api", "manual", sent, sent, True))
+            sample.add(*(Fault(visit.host, "wipe", 101.05, 101.06) for visit in VISITS[:hosts_wiped]))
+            return "higher class never stored" in sample.findings()
+
+        self.assertEqual([is_owed(101.1, 3), is_owed(101.1, 2), is_owed(101.3, 3)], [False, True, True])
+
+    def test_a_search_gives_a_revision_that_was_the_latest_while_it_ran(self) -> None:
+        def searched(revision: int, second_stored_at: float) -> Sample:
+            sample = Sample().revised(SPANS, second_stored_at).change(Search, found=[(FLAGGED, revision)])
+            return sample.change(Read, lambda read: read.asked == "2", sent=END + 9, received=END + 9)
+
+        self.shows(searched(1, END + 5))
+        self.shows(searched(2, END + 5), "search misses a trace")
+        self.shows(searched(1, END - 5), "search misses a trace")
+
     def test_other_ways_to_read(self) -> None:
         names = [span.id for span in SPANS]
         ways = {"status": ["True"], "binary status": ["1", "1"], "kinds": ["1"], "bulk": [FLAGGED, "1", *names]}
