@@ -134,7 +134,7 @@ async fn check_kept(cluster: &Cluster, batch: &Batch, trace: u128) {
     let id = format!("{trace:032x}");
     let trigger = cluster::client().post(cluster.field("store-0", "http") + "/api/v1/triggers");
     assert_eq!(trigger.json(&serde_json::json!({"trace_id": id})).send().await.unwrap().status(), 202);
-    cluster.wait_for(&format!("/api/v1/traces/{id}"), cluster::PATIENCE, |_| true).await;
+    cluster.stored(&id).await;
     let stored = cluster.get("store-0", &format!("/api/v1/traces/{id}?format=protobuf")).await.bytes().await.unwrap();
     fn children(message: &[u8], wanted: u32) -> impl Iterator<Item = &[u8]> {
         Fields::new(message).filter_map(move |field| match field {

@@ -90,8 +90,10 @@ pub fn product() -> Result<PathBuf> {
     Ok(path)
 }
 
+/// It is on a loopback address of its own. On 127.0.0.1, any outgoing connection could take the port before it is bound.
 pub fn free_address() -> Result<String> {
-    Ok(std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string())
+    let host = std::net::Ipv4Addr::from(rand::random_range(0x7f01_0000..0x7fff_0000_u32));
+    Ok(std::net::TcpListener::bind((host, 0))?.local_addr()?.to_string())
 }
 
 /// The end of a node that the lab started.

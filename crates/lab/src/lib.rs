@@ -20,6 +20,8 @@ mod usage;
 mod verdict;
 mod watch;
 
+pub use cluster::free_address;
+
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }

@@ -36,8 +36,7 @@ fn a_rolling_restart_of_every_node_over_tls_loses_nothing() {
 #[test]
 fn a_cluster_from_init_stores_a_trace_that_nothing_on_an_agents_host_can_read() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    // A loopback address that no other test uses, so that the ports are free.
-    let host = format!("127.{}.{}.200", 1 + std::process::id() / 256 % 250, std::process::id() % 256);
+    let host = unused_host();
     let (store, coordinator) = (format!("{host}:15430"), format!("{host}:15420"));
     let command = |line: &str| {
         let mut command = backtrail(&line.split(' ').collect::<Vec<_>>());

@@ -1,6 +1,7 @@
 //! Starts the program and waits for things.
 
 use std::ffi::OsStr;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, MutexGuard};
@@ -17,6 +18,11 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub fn turn() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
     TURN.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+/// A loopback address that nothing else uses, so that its ports are free until the test binds them.
+pub fn unused_host() -> Ipv4Addr {
+    rand::random_range(0x7f01_0000..0x7fff_0000_u32).into()
 }
 
 pub fn backtrail(arguments: &[impl AsRef<OsStr>]) -> Command {

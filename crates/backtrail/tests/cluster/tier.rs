@@ -90,8 +90,7 @@ fn an_idle_link_that_goes_deaf_or_mute_is_relayed_over_tls_until_the_direct_way_
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let up = Up::start(dir.path(), &["--tls", "--hosts", "1", "--coordinators", "1", "--stores", "1"]);
     let (agent, first) = (up.named("host-0"), up.named("coordinator-0"));
-    // A loopback address that no other test uses, so that the ports are free.
-    let host = format!("127.{}.{}.201", 1 + std::process::id() / 256 % 250, std::process::id() % 256);
+    let host = unused_host();
     let (wire, advertised) = Wire::start(format!("{host}:15420"));
     let flags = [("--name", "added"), ("--advertise", &advertised), ("--listen", &format!("{host}:15420"))];
     let mut added = flags.iter().fold(first.clone(), |node, (name, value)| with_flag(&node, name, value));

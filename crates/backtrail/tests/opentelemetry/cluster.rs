@@ -11,9 +11,7 @@ use serde_json::Value;
 
 use support::Up;
 
-/// The promised time from a trigger to a readable trace.
-pub const PROMISE: Duration = Duration::from_secs(10);
-/// For what has no deadline of its own.
+/// Only a hang takes this long. The simulator holds the 10 s of the promise, on a clock that a busy machine cannot slow.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
@@ -46,22 +44,28 @@ impl Cluster {
     }
 
     /// Polls `path` on the first store node until its answer is a 200 that `holds`.
-    pub async fn wait_for(&self, path: &str, limit: Duration, holds: impl Fn(&Value) -> bool) -> Value {
-        let deadline = Instant::now() + limit;
+    pub async fn wait_for(&self, path: &str, holds: impl Fn(&Value) -> bool) -> Value {
+        let deadline = Instant::now() + PATIENCE;
         loop {
             let response = self.get("store-0", path).await;
             let (status, body) = (response.status(), response.json::<Value>().await.unwrap());
             if status == 200 && holds(&body) {
                 return body;
             }
-            assert!(Instant::now() < deadline, "{path} after {limit:?}: {status} {:.2000}", body.to_string());
+            assert!(Instant::now() < deadline, "{path} after {PATIENCE:?}: {status} {:.2000}", body.to_string());
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
 
     /// Revision 1 of a trace that has just been flagged.
     pub async fn stored(&self, id: &str) -> Value {
-        self.wait_for(&format!("/api/v1/traces/{id}"), PROMISE, |_| true).await
+        self.wait_for(&format!("/api/v1/traces/{id}"), |_| true).await
+    }
+
+    /// The latest revision, once it has so many spans.
+    pub async fn latest_with(&self, id: &str, count: usize) -> Value {
+        let path = format!("/api/v1/traces/{id}?revision=latest");
+        self.wait_for(&path, |trace| spans(trace).len() >= count).await
     }
 }
 

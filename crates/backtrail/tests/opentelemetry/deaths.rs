@@ -1,7 +1,7 @@
 //! Replicas that die or hang behind a real nginx, which retries on another. Stored spans are held against their logs.
 
 use std::collections::BTreeSet;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::Command;
 
 use axum::body::Bytes;
@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::cluster::support::{self, Process, eventually, holds};
-use crate::cluster::{Cluster, PATIENCE, client, gaps, list, span_ids_on};
+use crate::cluster::{Cluster, client, gaps, list, span_ids_on};
 use crate::services::{self, Language, Sdk, Service};
 
 const PAIRS: [(Language, Language); 2] = [(Language::Python, Language::Node), (Language::Node, Language::Python)];
@@ -29,7 +29,7 @@ struct Nginx {
 impl Nginx {
     /// It tries `first`, and then `second` if that fails or is silent for two seconds.
     fn start(first: &Service, second: &Service) -> Self {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let address = format!("{}:15480", support::unused_host());
         let (folder, first, second) = (tempfile::tempdir().unwrap(), &first.address, &second.address);
         let buffers = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path .;"));
         let config = format!(
@@ -176,7 +176,7 @@ async fn a_stock_replica_that_hangs_on_its_first_query_keeps_the_retried_request
     let (healthy, hangs) = (stock("500"), stock("hang"));
     // The agent learns of a stock SDK from its first export.
     let (id, _) = request(&healthy.address, &healthy).await;
-    cluster.wait_for(&format!("/api/v1/traces/{id}"), PATIENCE, |_| true).await;
+    cluster.wait_for(&format!("/api/v1/traces/{id}"), |_| true).await;
 
     let second = replica(&cluster, Language::Python, "host-1", "500");
     let nginx = Nginx::start(&hangs, &second);

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use backtrail_sdk::{Class, Inbound, Peer, Reason};
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, PATIENCE, client, gaps, list, spans};
+use crate::cluster::{Cluster, client, gaps, list, spans};
 use crate::services::recorder;
 
 const JSON: &str = "application/json";
@@ -64,19 +64,15 @@ impl Cluster {
         self.send("host-0", request("idle", &[span(&id, 1)])).await;
         self.stored(&id).await;
     }
-
-    async fn latest_with(&self, id: &str, count: usize) -> Value {
-        let path = format!("/api/v1/traces/{id}?revision=latest");
-        self.wait_for(&path, PATIENCE, |trace| spans(trace).len() >= count).await
-    }
 }
 
 #[tokio::test]
 async fn a_late_span_makes_a_revision_and_resent_spans_are_kept_once() {
     let (cluster, id) = (cluster(), new_id());
     let all = Vec::from_iter((1..=4).map(|number| span(&id, number)));
-    cluster.send("host-0", request("shop", &all[..2])).await;
+    // The root flags the trace, so it comes last.
     cluster.send("host-0", request("shop", &all[1..3])).await;
+    cluster.send("host-0", request("shop", &all[..2])).await;
     let first = cluster.stored(&id).await;
     assert_eq!((spans(&first).len(), &first["span_count"]), (3, &3.into()));
 
@@ -177,10 +173,10 @@ async fn an_id_is_found_however_it_is_typed_and_names_stay_text() {
     }
     let encoded = "shop%2F%3Cb%3Ecart%3C%2Fb%3E";
     let has_id = |answer: &Value| answer.to_string().contains(&id[18..]);
-    cluster.wait_for(&format!("/api/v1/traces?service={encoded}"), PATIENCE, has_id).await;
-    cluster.wait_for(&format!("/jaeger/api/traces?service={encoded}"), PATIENCE, has_id).await;
+    cluster.wait_for(&format!("/api/v1/traces?service={encoded}"), has_id).await;
+    cluster.wait_for(&format!("/jaeger/api/traces?service={encoded}"), has_id).await;
     let operations = format!("/jaeger/api/services/{encoded}/operations");
-    cluster.wait_for(&operations, PATIENCE, |answer| answer["data"] == json!([name])).await;
+    cluster.wait_for(&operations, |answer| answer["data"] == json!([name])).await;
 }
 
 #[tokio::test]
@@ -214,7 +210,7 @@ async fn only_a_slow_root_is_slow_whatever_its_detached_child_or_bad_timestamps_
         (0..100).flat_map(|_| [root(&new_id(), now, now - 1), root(&new_id(), now, 0), root(&new_id(), 0, now)]);
     cluster.send("host-0", request("timed", &Vec::from_iter(usual.chain(broken)))).await;
     let threshold = |answer: &Value| list(answer, "thresholds").find(|row| row["service"] == "timed").cloned();
-    let answer = cluster.wait_for("/api/v1/thresholds", PATIENCE, |answer| threshold(answer).is_some()).await;
+    let answer = cluster.wait_for("/api/v1/thresholds", |answer| threshold(answer).is_some()).await;
     assert!((19 * MS..21 * MS).contains(&threshold(&answer).unwrap()["slow_ns"].as_u64().unwrap()), "{answer}");
 
     let (quick, slow) = (new_id(), new_id());

@@ -59,7 +59,7 @@ fn manual_triggers_find_their_spans_after_a_coordinator_is_added() {
     let recorder = recorder(&cluster);
     let command: Vec<String> = serde_json::from_value(cluster.node("coordinator-0")["command"].clone()).unwrap();
     let flag = |name: &'static str| [name, command.iter().skip_while(|word| *word != name).nth(1).unwrap().as_str()];
-    let free = || std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let free = || backtrail_lab::free_address().unwrap();
     let mut added = std::process::Command::new(product());
     added.args(["coordinator", "--name", "added", "--listen", &free(), "--http", &free()]);
     let _added =
