@@ -9,6 +9,7 @@ use crate::admission::{Load, PERIOD};
 use crate::fleet::quantile;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
+use crate::stats::Stats;
 use crate::time::DELIVERY;
 use crate::trace::Common;
 
@@ -55,6 +56,9 @@ impl Coordinator {
         self.commits.clear();
         self.delay.note(&load, &self.stats, *now);
         self.limit.end_period(load);
+        let Stats { traces, backlog, rolled, held, .. } = self.stats;
+        let (limit, weight, stored) = (self.limit.bytes(), self.weight, self.stats.revisions());
+        tracing::debug!(?load, limit, weight, traces, backlog, stored, rolled, held, "reviewed the limit");
         fleet
             .set_congestion(self.limit.is_near_target(), if self.tier.version > 0 { self.weight } else { FULL_WEIGHT });
         rounds.trim(fleet, *now);
