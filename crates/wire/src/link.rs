@@ -65,6 +65,10 @@ pub enum ToCoordinator {
     GaveUp {
         trace: TraceId,
     },
+    /// The agent has offered the trace to another coordinator. One that has not begun it answers [`Outcome::Later`].
+    Withdrawn {
+        trace: TraceId,
+    },
     /// To one live coordinator: each second while it changes, otherwise every ten. Refusals are repeated until
     /// [`ToAgent::Counted`].
     Status {
@@ -253,6 +257,8 @@ pub enum ToAgent {
     },
     /// The coordinator is shutting down: it finishes what it has, and new offers go to the next one.
     Draining,
+    /// Whether the coordinator has been at its limit lately. A link begins with `false`.
+    Busy(bool),
     /// The coordinator will not work with this agent, for the reason given, and closes the link.
     Rejected(Text),
     Ping,
@@ -277,7 +283,7 @@ pub enum Outcome {
     /// Answers a `Late` offer: the trace is not stored or being collected here. The agent keeps the pin and offers
     /// again for half a minute, in case another coordinator was about to seal it.
     Unflagged,
-    /// Answers a `Late` offer: the coordinator is too busy. The agent keeps the pin and offers again in two seconds.
+    /// The coordinator has put the trace aside. The agent keeps the pin and offers it again: late work in two seconds.
     Later,
     /// The trace is stored and has reached its limit of revisions or size. Pending triggers are merged, and the pin
     /// and the watch end.

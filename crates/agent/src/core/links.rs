@@ -17,6 +17,8 @@ const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 pub const SILENT_AFTER_MS: u64 = 400;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
+/// Promise 2. A trace that has waited longer is pinned already, and moving a whole queue would only pin it all again.
+const PIN_WITHIN_MS: u64 = 2_000;
 
 /// An answer that never waits for an allowance, or for room on the link.
 #[derive(Debug)]
@@ -39,6 +41,8 @@ pub struct Link {
     /// Since when it has not answered a ping. It outlasts a reconnection, which a paused process also accepts.
     silent_ms: Option<u64>,
     pub draining: bool,
+    /// It has been at its limit lately.
+    pub is_busy: bool,
     /// Its socket is full, so no further records are queued ahead of answers.
     pub is_congested: bool,
     /// Until then, a large piece expects a further allowance.
@@ -122,16 +126,17 @@ impl Links {
         Some(self.started_ms + STARTING_MS).filter(|&until_ms| now_ms < until_ms)
     }
 
-    /// The best of the coordinators that are live or still connecting. A draining one comes last, after those that
-    /// have [lost](Self::has_lost) the trace. Among the rest, one that is collecting `pin` or has its offer comes first: a refusal from a second
-    /// would end the triggers that the first is storing.
+    /// The best of the coordinators that are live or still connecting. A draining one comes last, after those that the
+    /// trace [should leave](Self::should_leave). Among the rest, one that is collecting `pin` or has its offer comes first: a
+    /// refusal from a second would end the triggers that the first is storing.
     pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
         let usable = self.iter().enumerate().filter(|(_, link)| link.is_live() || starting && !link.has_ended);
         let rank = |&(place, link): &(usize, &Link)| {
             let is_collecting = pin.is_some_and(|pin| pin.subscription(place).is_some());
-            let is_offered = pin.and_then(|pin| pin.offered).is_some_and(|offered| usize::from(offered.link) == place);
-            (!link.draining, !self.has_lost(link, trace), is_collecting, is_offered, claim(trace, link.id, link.weight))
+            let offered = pin.and_then(|pin| pin.offered).filter(|offered| usize::from(offered.link) == place);
+            let is_left = self.should_leave(link, trace, offered.map_or(0, |offered| now_ms - offered.at_ms));
+            (!link.draining, !is_left, is_collecting, offered.is_some(), claim(trace, link.id, link.weight))
         };
         usable.max_by_key(rank).map(|(place, _)| place)
     }
@@ -141,12 +146,26 @@ impl Links {
         link.draining && self.iter().any(|other| other.is_live() && !other.draining)
     }
 
+    /// Whether a trace that was offered to it so long ago is better off with another coordinator.
+    pub fn should_leave(&self, link: &Link, trace: TraceId, offered_for_ms: u64) -> bool {
+        self.has_lost(link, trace) || offered_for_ms < PIN_WITHIN_MS && self.spills(link, trace)
+    }
+
     /// It has under half its weight, and the trace belongs to a coordinator with more. A smaller cut moves only new
     /// traces, since a coordinator that is a little slow finishes its own sooner than another could begin them.
     pub fn has_lost(&self, link: &Link, trace: TraceId) -> bool {
         let claim = |link: &Link| claim(trace, link.id, link.weight);
         let is_better = |other: &Link| other.weight > link.weight && claim(other) > claim(link);
         link.weight < FULL_WEIGHT / 2 && self.iter().any(|other| other.is_live() && !other.draining && is_better(other))
+    }
+
+    /// It is the trace's first choice and busy, and the second is not. Trying no third keeps a whole tier's traces from
+    /// falling on its one idle coordinator.
+    fn spills(&self, link: &Link, trace: TraceId) -> bool {
+        let claim = |link: &&Link| claim(trace, link.id, link.weight);
+        let others = || self.iter().filter(|other| other.id != link.id && other.is_live() && !other.draining);
+        let is_second_and_free = |next: &Link| !next.is_busy && next.weight > 0 && claim(&next) < claim(&link);
+        link.is_busy && others().max_by_key(claim).is_some_and(is_second_and_free)
     }
 
     pub fn live_subscriber(&self, pin: &Pin) -> Option<u16> {
@@ -289,7 +308,7 @@ impl Agent {
     /// roll and passing on tables, so those are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
         let link = &mut self.links[place];
-        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall(_) | ToAgent::Tier(_)) {
+        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall(_) | ToAgent::Tier(_) | ToAgent::Busy(_)) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
                 self.pins.touch_all();

@@ -238,6 +238,10 @@ impl Agent {
                 self.links[link].draining = true;
                 self.pins.touch_all();
             }
+            ToAgent::Busy(is_busy) => {
+                self.links[link].is_busy = is_busy;
+                self.pins.touch_all();
+            }
             ToAgent::Rejected(_) => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong => {}

@@ -10,9 +10,9 @@ use super::pin::Offered;
 /// behind. A repeat only adds to its queue, and the wait for the next doubles.
 const FIRST_RETRY_MS: u64 = 2_000;
 const MOST_DOUBLINGS: u8 = 3;
-/// A slow coordinator gets this long to finish a trace that it has lost, which is then offered to another as well. It
-/// is half of the 2 s in which a storm's traces should be stored.
-const MOVE_AFTER_MS: u64 = 1_000;
+/// A slow coordinator gets this long to finish a trace that should leave it, which is then offered to another. Nine
+/// traces in ten of a healthy storm are stored sooner, and the other has 1.3 s left to pin this one.
+const MOVE_AFTER_MS: u64 = 700;
 const ORPHAN_MS: u64 = 2_000;
 const LONGEST_LATE_MS: u64 = 15_000;
 
@@ -74,9 +74,10 @@ impl Agent {
             self.links.set_offered(pin, None, now_ms);
             return Some(since_ms);
         }
-        let moves_ms =
-            pin.offered.filter(|offered| self.links.has_lost(&self.links[usize::from(offered.link)], pin.trace));
-        let moves_ms = moves_ms.map(|offered| offered.at_ms + MOVE_AFTER_MS);
+        let leaving = pin.offered.filter(|offered| {
+            self.links.should_leave(&self.links[usize::from(offered.link)], pin.trace, now_ms - offered.at_ms)
+        });
+        let moves_ms = leaving.map(|offered| offered.at_ms + MOVE_AFTER_MS);
         let standing = pin.offered.filter(|offered| {
             let link = &self.links[usize::from(offered.link)];
             link.is_live()
@@ -98,6 +99,9 @@ impl Agent {
             self.links.set_offered(pin, None, now_ms);
             return self.links.starting_until_ms(now_ms);
         };
+        if let Some(former) = leaving.map(|offered| usize::from(offered.link)).filter(|&former| former != owner) {
+            self.links[former].out.push(ToCoordinator::Withdrawn { trace });
+        }
         let has_earlier = standing.is_some_and(|offered| usize::from(offered.link) == owner);
         pin.read_up(&mut self.pool, self.now);
         let mut offer = |reason, since_ms: u64| {

@@ -44,15 +44,16 @@ pub(crate) struct Load {
 struct Delay {
     latest: Time,
     least: Option<Time>,
+    /// In the last period.
+    queueing: Time,
 }
 
 impl Delay {
-    /// Returns the queueing. A delay that remains with almost nothing in hand is not this coordinator's to shorten.
-    fn note(&mut self, sample: Option<Time>, is_unloaded: bool) -> Time {
-        let Some(sample) = sample else { return 0 };
+    /// A delay that remains with almost nothing in hand is not this coordinator's to shorten.
+    fn note(&mut self, sample: Option<Time>, is_unloaded: bool) {
+        let Some(sample) = sample else { return self.queueing = 0 };
         let least = self.least.filter(|_| !is_unloaded).map_or(sample, |least| least.min(sample));
-        *self = Self { latest: sample, least: Some(least) };
-        sample - least
+        *self = Self { latest: sample, least: Some(least), queueing: sample - least };
     }
 }
 
@@ -62,14 +63,12 @@ pub(crate) struct Limit {
     memory: u64,
     round_trip: Delay,
     commit: Delay,
-    /// The greater of the two queueing delays, as a share of its target.
-    pressure: f64,
 }
 
 impl Limit {
     pub(crate) fn new(memory: u64) -> Self {
         let (round_trip, commit) = Default::default();
-        let limit = Self { bytes: 0, memory, round_trip, commit, pressure: 0.0 };
+        let limit = Self { bytes: 0, memory, round_trip, commit };
         Self { bytes: limit.resting_bytes(), ..limit }
     }
 
@@ -90,22 +89,32 @@ impl Limit {
         self.commit.latest
     }
 
+    /// The greater of the two queueing delays, as a share of its target.
+    fn pressure(&self) -> f64 {
+        let share = |delay: Delay, target: Time| delay.queueing as f64 / target as f64;
+        share(self.round_trip, ROUND_TRIP_TARGET).max(share(self.commit, COMMIT_TARGET))
+    }
+
     pub(crate) fn is_near_target(&self) -> bool {
-        self.pressure > 2.0 / 3.0
+        self.pressure() > 2.0 / 3.0
+    }
+
+    /// Whether the round trips to hosts are over their target. Unlike a slow store, that need not be so for its peers.
+    pub(crate) fn are_hosts_delayed(&self) -> bool {
+        self.round_trip.queueing > ROUND_TRIP_TARGET
     }
 
     pub(crate) fn end_period(&mut self, load: Load) {
         let least = LEAST_BYTES.min(self.resting_bytes());
         let is_unloaded = self.bytes == least && load.in_hand_bytes <= 2 * least;
-        let round_trip = self.round_trip.note(load.round_trip, is_unloaded) as f64 / ROUND_TRIP_TARGET as f64;
-        let commit = self.commit.note(load.commit, is_unloaded) as f64 / COMMIT_TARGET as f64;
-        self.pressure = round_trip.max(commit);
+        self.round_trip.note(load.round_trip, is_unloaded);
+        self.commit.note(load.commit, is_unloaded);
         let periods = trace_time(self.round_trip.latest, self.commit.latest).clamp(3 * PERIOD, 10 * PERIOD) as f64
             / PERIOD as f64;
         let scaled = |factor: f64| (self.bytes as f64 * factor.powf(1.0 / periods)) as u64;
-        self.bytes = if self.pressure > 1.0 {
+        self.bytes = if self.pressure() > 1.0 {
             // A limit that is far above the work in hand halves, since it has no effect until it is reached.
-            scaled((1.0 / self.pressure).clamp(SHRINK.0, SHRINK.1))
+            scaled((1.0 / self.pressure()).clamp(SHRINK.0, SHRINK.1))
                 .min(load.in_hand_bytes.max(self.bytes / 2))
                 .max(least)
         } else {

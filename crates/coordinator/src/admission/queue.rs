@@ -83,9 +83,10 @@ impl Queue {
         kinds.len -= 1;
     }
 
-    /// The trace whose turn it is. The caller removes it.
-    pub(crate) fn next(&mut self) -> Option<Ticket> {
-        let kinds = self.0.iter_mut().rfind(|kinds| kinds.len > 0)?;
+    /// The trace whose turn it is, unless its class is under `lowest`. The caller removes it.
+    pub(crate) fn next(&mut self, lowest: Class) -> Option<Ticket> {
+        let from = if lowest == Class::Slow { 0 } else { 1 + lowest as usize };
+        let kinds = self.0[from..].iter_mut().rfind(|kinds| kinds.len > 0)?;
         let (kind, queue) = kinds.in_turn_after(kinds.served).next()?;
         let &(_, ticket) = queue.last()?;
         kinds.served = kind;
@@ -143,7 +144,7 @@ mod tests {
                 }
             }
             for _ in 0..10 {
-                let Some(ticket) = queue.next() else { break };
+                let Some(ticket) = queue.next(Class::Slow) else { break };
                 let (place, source) = places[ticket.0 as usize];
                 queue.remove(place, ticket);
                 counts[source].0 += u64::from(place.since == since);

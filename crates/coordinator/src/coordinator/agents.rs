@@ -49,11 +49,7 @@ impl Coordinator {
                 (ToCoordinator::Hello(hello), Some(link), _) => {
                     let Common { settings, fleet, rounds, now, .. } = &mut self.common;
                     let new = self.links.hello(link, *hello, settings.cluster_key, (fleet, rounds), *now);
-                    let has_tier = self.tier.version > 0;
-                    new.filter(|_| has_tier)
-                        .into_iter()
-                        .for_each(|new| fleet.send(new, ToAgent::Tier(self.tier.clone())));
-                    new.filter(|_| self.is_draining).into_iter().for_each(|new| fleet.send(new, ToAgent::Draining));
+                    new.into_iter().for_each(|new| self.greet(new));
                     host = self.links.host(link);
                 }
                 (message, _, Some(host)) => self.handle_message(host, message),
@@ -67,6 +63,16 @@ impl Coordinator {
             fleet[host].link.iter_mut().for_each(|link| link.heard_at = *now);
         }
         Some(Sender { host, generation: fleet[host].generation, epoch_tag: fleet[host].info.epoch.tag() })
+    }
+
+    /// Tells a new link what the others have been told.
+    fn greet(&mut self, host: HostIndex) {
+        let news = [
+            (self.tier.version > 0).then(|| ToAgent::Tier(self.tier.clone())),
+            self.is_draining.then_some(ToAgent::Draining),
+            self.busy_until.map(|_| ToAgent::Busy(true)),
+        ];
+        news.into_iter().flatten().for_each(|message| self.common.fleet.send(host, message));
     }
 
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
@@ -103,7 +109,8 @@ impl Coordinator {
             | ToCoordinator::Source { .. }
             | ToCoordinator::Piece(_)
             | ToCoordinator::Offer(_)
-            | ToCoordinator::GaveUp { .. } => {}
+            | ToCoordinator::GaveUp { .. }
+            | ToCoordinator::Withdrawn { .. } => {}
         }
     }
 }

@@ -11,7 +11,7 @@ const AVERAGED_OVER: f64 = millis(500) as f64;
 pub(super) struct Delay {
     round_trip: Sample,
     commit: Sample,
-    /// Traces that have ended: in all, and lately in each microsecond.
+    /// Revisions stored: in all, and lately in each microsecond.
     ended: u64,
     rate: f64,
     backlog: u64,
@@ -36,7 +36,7 @@ impl Delay {
     pub(super) fn note(&mut self, load: &Load, stats: &Stats, now: Time) {
         self.round_trip.note(load.round_trip, now);
         self.commit.note(load.commit, now);
-        let ended = stats.revisions() + stats.refused.iter().sum::<u64>();
+        let ended = stats.revisions();
         let elapsed = (now - self.noted_at).max(1) as f64;
         let kept = (-elapsed / AVERAGED_OVER).exp();
         self.rate = self.rate * kept + (1.0 - kept) * ended.saturating_sub(self.ended) as f64 / elapsed;

@@ -45,6 +45,8 @@ pub struct Coordinator {
     tier: Arc<Tier>,
     /// Its own, in that table.
     weight: u8,
+    /// Set while agents have been told that it is busy.
+    busy_until: Option<Time>,
     absences: Absences,
     inherited: Inherited,
     report: Report,
@@ -74,6 +76,7 @@ impl Coordinator {
             delay: Delay::default(),
             tier: Arc::default(),
             weight: 0,
+            busy_until: None,
             absences: Absences::default(),
             inherited: Inherited::default(),
             report: Report::default(),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use backtrail_model::tier::FULL_WEIGHT;
+use backtrail_wire::link::ToAgent;
 
 use super::Coordinator;
 use crate::admission::{Load, PERIOD};
@@ -10,7 +11,7 @@ use crate::fleet::quantile;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
-use crate::time::DELIVERY;
+use crate::time::{DELIVERY, SILENCE};
 use crate::trace::Common;
 
 /// Stored traces that are judged again in one period, while nothing else waits: about a tenth of a core's work.
@@ -26,6 +27,7 @@ impl Coordinator {
         if now >= self.chores_at {
             self.chores_at = now + PERIOD;
             self.do_chores();
+            self.announce_load();
         }
         let mut woken = Vec::new();
         self.common.rounds.tick(&mut self.common.fleet, now, &mut woken);
@@ -69,6 +71,17 @@ impl Coordinator {
         let room = if has_room { REVISITS.min(settings.max_traces.div_ceil(16)) } else { 0 };
         for trace in self.absences.take_due(fleet, *now, room) {
             self.parts[part_of_trace(trace)].input.errands.push(Errand::Revisit(trace));
+        }
+    }
+
+    /// Agents send new traces past a busy coordinator, long before the store could cut its weight. It stays busy until it
+    /// has been under its limit for a while, so that no trace moves between two that are both near theirs.
+    fn announce_load(&mut self) {
+        let (was_busy, now) = (self.busy_until.is_some(), self.common.now);
+        let is_at_limit = self.stats.backlog > 0 || self.limit.are_hosts_delayed();
+        self.busy_until = if is_at_limit { Some(now + SILENCE) } else { self.busy_until.filter(|&until| now < until) };
+        if self.busy_until.is_some() != was_busy {
+            self.common.fleet.broadcast(&ToAgent::Busy(!was_busy));
         }
     }
 

@@ -76,6 +76,7 @@ pub(crate) enum Item {
     Piece(Arrival),
     Offer(Box<Offer>),
     GaveUp(TraceId),
+    Withdrawn(TraceId),
 }
 
 /// What the pieces of one [`Share`] held, end to end.

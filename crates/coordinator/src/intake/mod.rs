@@ -115,6 +115,7 @@ impl LinkIntake {
             }
             Received::Message(ToCoordinator::Offer(offer)) => (part_of_trace(offer.trace), Item::Offer(offer)),
             Received::Message(ToCoordinator::GaveUp { trace }) => (part_of_trace(trace), Item::GaveUp(trace)),
+            Received::Message(ToCoordinator::Withdrawn { trace }) => (part_of_trace(trace), Item::Withdrawn(trace)),
             Received::Message(ToCoordinator::Source { number, source }) => {
                 self.sources.insert(number, Arc::from(source));
                 return (self.sources.len() <= MAX_SOURCES).then_some(()).ok_or(IntakeError::TooManySources);

@@ -49,6 +49,7 @@ impl Turn<'_> {
                 }
                 Item::Offer(offer) => turn.handle_offer(host, *offer),
                 Item::GaveUp(trace) => turn.handle_gave_up(host, trace),
+                Item::Withdrawn(trace) => turn.handle_withdrawn(trace),
             }
         });
     }
@@ -61,6 +62,14 @@ impl Turn<'_> {
                 collection.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
             }
             _ => self.refuse(ticket, RefusalReason::PinSpace),
+        }
+    }
+
+    /// Any other host that has offered the trace offers it again, to whichever coordinator it would now choose.
+    fn handle_withdrawn(&mut self, trace: TraceId) {
+        let is_waiting = |found: &&Collection| matches!(found.phase, Phase::Queued(_)) && !found.is_recheck;
+        if let Some(ticket) = self.table.find(trace).filter(is_waiting).map(|found| found.attempt.ticket) {
+            self.finish(ticket, |_, _| Outcome::Later);
         }
     }
 

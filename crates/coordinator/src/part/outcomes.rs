@@ -122,7 +122,7 @@ impl Turn<'_> {
     }
 
     /// Ends a collection. `outcome` is given each host, and the bytes of its stream that are stored.
-    fn finish(&mut self, ticket: Ticket, outcome: impl Fn(HostId, u64) -> Outcome) {
+    pub(super) fn finish(&mut self, ticket: Ticket, outcome: impl Fn(HostId, u64) -> Outcome) {
         self.recharge(ticket, Charge::default());
         let Some(mut collection) = self.table.close(ticket) else { return };
         let (shared, trace) = (&mut self.shared, collection.trace);

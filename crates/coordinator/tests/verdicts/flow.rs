@@ -64,3 +64,27 @@ fn a_large_piece_gets_half_of_its_parts_limit_ahead_of_it() {
     assert!((32 << 20..33 << 20).contains(&rig.hosts[1].allowed), "{}", rig.hosts[1].allowed);
     assert_eq!(rig.core.progress(TRACE).unwrap().pulling_from, ["host-1"]);
 }
+
+#[test]
+fn an_error_starts_though_slow_traces_have_taken_the_whole_limit() {
+    let mut rig = finished_request(Settings { memory: 8 << 20, ..Settings::default() });
+    crowd(&mut rig, Class::Slow);
+    assert!(rig.core.stats().backlog > 0);
+    assert_eq!(rig.collect(0, 200), ["2 spans"]);
+}
+
+#[test]
+fn a_coordinator_is_busy_from_its_first_waiting_trace_until_a_second_after_its_last() {
+    let mut rig = finished_request(Settings { memory: 1 << 20, ..Settings::default() });
+    let busy_hosts = |rig: &Rig| rig.hosts.iter().filter(|host| host.is_told_busy).count();
+    crowd(&mut rig, Class::Slow);
+    rig.run(200);
+    assert_eq!(busy_hosts(&rig), 8);
+    (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::Withdrawn { trace: trace.into() }));
+    rig.run(800);
+    let stats = rig.core.stats();
+    assert_eq!((stats.backlog, stats.refused, busy_hosts(&rig)), (0, [0; 3], 8));
+    assert!(stats.traces > 0, "those that had begun go on");
+    rig.run(400);
+    assert_eq!(busy_hosts(&rig), 0);
+}

@@ -53,6 +53,7 @@ pub struct Host {
     /// And those from such a log that came as its watch ended.
     pub last_looks_heard: usize,
     pub holds_heard: usize,
+    pub is_told_busy: bool,
     pub released: Vec<Outcome>,
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
@@ -394,6 +395,7 @@ impl Rig {
             }
             ToAgent::Allow { allowance, .. } => host.allowed = allowance,
             ToAgent::Welcome | ToAgent::Ping => self.send(index, ToCoordinator::Pong { sent_at_ms: self.now_ms }),
+            ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
         }

@@ -36,6 +36,7 @@ impl World<'_> {
                 describe(piece, &self.applications.hosts[host])
             }
             ToCoordinator::GaveUp { trace } if *trace == follow.trace => "GaveUp".into(),
+            ToCoordinator::Withdrawn { trace } if *trace == follow.trace => "Withdrawn".into(),
             ToCoordinator::RollAnswer(answer) if follow.rounds.contains(&(coordinator, answer.round)) => {
                 format!("{answer:?}")
             }

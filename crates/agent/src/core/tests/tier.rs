@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use backtrail_model::tier::{Identity, Tier};
+use backtrail_model::tier::{Identity, Tier, claim};
 
 use super::*;
 
@@ -41,13 +41,13 @@ fn the_newest_table_on_an_open_link_decides_who_owns_a_trace() {
 }
 
 #[test]
-fn a_trace_leaves_a_coordinator_with_no_weight_that_has_not_finished_it_in_a_second() {
+fn a_trace_leaves_a_coordinator_with_no_weight_that_has_not_finished_it_in_700_ms() {
     let mut rig = rig();
     rig.receive(0, table(1, [100, 0, 0]));
     rig.fire(1, Class::Error);
     rig.ask(0, 1, Class::Error);
     rig.receive(1, table(2, [0, 100, 0]));
-    rig.wait(900);
+    rig.wait(600);
     assert_eq!(rig.offered_to(), [0]);
     rig.wait(200);
     assert_eq!(rig.offered_to(), [1]);
@@ -67,6 +67,49 @@ fn a_deep_cut_moves_the_waiting_traces_that_changed_owner_and_a_small_one_moves_
         rig.wait(1_100);
         let offered = rig.offered_to();
         assert!(moved.contains(&offered.len()) && offered.iter().all(|&link| link == 1), "{offered:?}");
+    }
+}
+
+/// The coordinators in the order of their claims on a trace.
+fn choices(trace: u64) -> [usize; LINKS] {
+    let mut links = std::array::from_fn(|link| link);
+    links.sort_by_key(|&link| std::cmp::Reverse(claim(id(trace), identity(link).id(), 100)));
+    links
+}
+
+#[test]
+fn a_new_trace_passes_a_busy_coordinator_for_its_second_choice_and_no_further() {
+    for (busy, chosen) in [(&[0][..], 1), (&[1], 0), (&[0, 1], 0), (&[0, 2], 1), (&[0, 1, 2], 0)] {
+        let mut rig = rig();
+        rig.receive(0, table(1, [100; LINKS]));
+        busy.iter().for_each(|&choice| rig.receive(choices(1)[choice], ToAgent::Busy(true)));
+        rig.fire(1, Class::Error);
+        assert_eq!(rig.offered_to(), [choices(1)[chosen]], "{busy:?}");
+    }
+}
+
+#[test]
+fn a_young_trace_is_withdrawn_from_a_busy_coordinator_once_and_an_old_one_stays() {
+    let [first, second, _] = choices(1);
+    for (age_ms, moved) in [(100, true), (1_500, true), (2_500, false)] {
+        let mut rig = rig();
+        rig.receive(0, table(1, [100; LINKS]));
+        rig.fire(1, Class::Error);
+        rig.ask(first, 1, Class::Error);
+        rig.wait(age_ms);
+        rig.receive(first, ToAgent::Busy(true));
+        rig.wait(700);
+        let withdrawn = rig.take(|link, message| matches!(message, ToCoordinator::Withdrawn { .. }).then_some(link));
+        assert_eq!(withdrawn, [first][..moved.into()]);
+        assert_eq!(rig.offered_to(), [first, second][..1 + usize::from(moved)]);
+        if moved {
+            rig.release(first, 1, Outcome::Later);
+            rig.ask(second, 1, Class::Error);
+            rig.receive(first, ToAgent::Busy(false));
+            rig.receive(second, ToAgent::Busy(true));
+            rig.wait(1_000);
+            assert!(rig.offered_to().is_empty() && rig.is_pinned(1));
+        }
     }
 }
 
