@@ -47,6 +47,10 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(i64::from(Topology::MIN_HOSTS)..=100_000))]
     pub hosts: u32,
 
+    /// The hosts on the first of those machines, so that a fault there strikes a chosen share [default: as many as on the others]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub hosts_on_first: Option<u32>,
+
     /// Play a scenario of `backtrail-lab run` in place of the three phases
     #[arg(long, value_name = "NAME", value_parser = scenario::parser(programme::can_play))]
     #[arg(conflicts_with_all = ["phases", "storm", "giant_spans"])]

@@ -84,7 +84,7 @@ impl Layout {
         addresses: Vec<Address>,
         (stores, stores_per_machine): (u32, u16),
         coordinators: u32,
-        hosts: u32,
+        (hosts, hosts_on_first): (u32, Option<u32>),
     ) -> Result<Self> {
         let players = 1 + stores + coordinators..addresses.len() as u32;
         ensure!(
@@ -92,22 +92,30 @@ impl Layout {
             "give more than {} addresses: a checker, the store nodes and the coordinators come first",
             players.start
         );
-        let count = players.len() as u32;
-        ensure!(count <= hosts, "there are {count} machines for {hosts} hosts: give more hosts or fewer addresses");
-        let last_port = u32::from(HTTP_PORT) + hosts.div_ceil(count).max(2 * u32::from(stores_per_machine));
+        let (apart, sharers) =
+            (hosts_on_first.unwrap_or(0), players.start + u32::from(hosts_on_first.is_some())..players.end);
+        let (count, shared) = (sharers.len() as u32, hosts.saturating_sub(apart));
+        ensure!(count > 0, "--hosts-on-first needs a second machine for hosts");
+        ensure!(count <= shared, "there are {count} machines for {shared} hosts: give more hosts or fewer addresses");
+        let last_port = u32::from(HTTP_PORT) + shared.div_ceil(count).max(apart).max(2 * u32::from(stores_per_machine));
         ensure!(
             addresses.iter().all(|at| u32::from(at.port) + last_port <= 65_535),
             "a port is too high for its nodes"
         );
-        // The busiest hosts first, each to the machine that has the fewest visits and still has room.
         let (topology, mut order) = (Topology::new(hosts), Vec::from_iter(0..hosts));
         order.sort_by(|&a, &b| topology.popularity(b).total_cmp(&topology.popularity(a)));
         let (mut placement, mut seats) = (vec![0; order.len()], vec![0; order.len()]);
-        let mut open: BinaryHeap<_> = players.clone().map(|machine| Reverse((0u64, machine, 0))).collect();
+        // The hosts that are set apart are a fair sample: the middle one of each so many, from the busiest down.
+        for seat in (0..apart as usize).rev() {
+            let host = order.remove((2 * seat + 1) * hosts as usize / (2 * apart as usize)) as usize;
+            (placement[host], seats[host]) = (players.start, seat as u16);
+        }
+        // The busiest hosts first, each to the machine that has the fewest visits and still has room.
+        let mut open: BinaryHeap<_> = sharers.map(|machine| Reverse((0u64, machine, 0))).collect();
         for host in order {
             let Reverse((visits, machine, seat)) = open.pop().expect("there is room for every host");
             (placement[host as usize], seats[host as usize]) = (machine, seat as u16);
-            let room = hosts / count + u32::from(players.end - machine <= hosts % count);
+            let room = shared / count + u32::from(players.end - machine <= shared % count);
             open.extend(
                 (seat + 1 < room)
                     .then(|| Reverse((visits + (1e9 * topology.popularity(host)) as u64, machine, seat + 1))),
@@ -161,12 +169,24 @@ mod tests {
 
     #[test]
     fn machines_get_equally_many_hosts_and_about_equally_many_visits() {
-        let layout = Layout::new(vec!["machine".parse().unwrap(); 102], (3, 1), 2, 2000).unwrap();
+        let layout = Layout::new(vec!["machine".parse().unwrap(); 102], (3, 1), 2, (2000, None)).unwrap();
         let topology = Topology::new(2000);
         for machine in layout.machines(Role::Agent) {
             let hosts: Vec<u32> = (0..2000).filter(|&host| layout.placement[host as usize] == machine).collect();
             let visits: f64 = hosts.iter().map(|&host| topology.popularity(host)).sum();
             assert!((20..=21).contains(&hosts.len()) && visits < 1.5 * 12.5 / 96.0, "{machine}: {visits} on {hosts:?}");
         }
+    }
+
+    #[test]
+    fn the_hosts_that_are_set_apart_have_about_their_share_of_the_visits() {
+        let layout = Layout::new(vec!["machine".parse().unwrap(); 17], (3, 1), 2, (500, Some(10))).unwrap();
+        let visits =
+            |hosts: &mut dyn Iterator<Item = u32>| hosts.map(|host| Topology::new(500).popularity(host)).sum::<f64>();
+        let placement = &layout.placement;
+        let on = |machine| (0..500).filter(move |&host| placement[host as usize] == machine);
+        assert_eq!((on(6).count(), on(7).count()), (10, 49));
+        let share = visits(&mut on(6)) / visits(&mut (0..500));
+        assert!((0.01..0.03).contains(&share), "{share}");
     }
 }

@@ -45,8 +45,12 @@ struct Machine {
 pub async fn run(args: Args) -> Result<bool> {
     let programme = Programme::new(&args)?;
     let seed = args.seed.unwrap_or(args.start.into());
-    let layout =
-        Layout::new(args.addresses.clone(), (args.stores, args.stores_per_machine), args.coordinators, args.hosts)?;
+    let layout = Layout::new(
+        args.addresses.clone(),
+        (args.stores, args.stores_per_machine),
+        args.coordinators,
+        (args.hosts, args.hosts_on_first),
+    )?;
     let Scenario { coordinators, stores, steps, .. } = programme.scenario;
     let has_spares = args.coordinators >= coordinators && layout.nodes(Role::Store).count() >= stores as usize;
     ensure!(has_spares || steps.is_empty(), "this scenario needs {coordinators} coordinators and {stores} store nodes");
