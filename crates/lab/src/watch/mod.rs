@@ -67,17 +67,28 @@ impl Stores {
         nodes.extend(is_member.then(|| (url.to_owned(), None)));
     }
 
-    /// Asks the next node in turn, and passes over those that failed lately.
+    /// The next node in turn, passing over those that failed lately and, if there is another, `except`.
+    fn next(&self, except: Option<&str>) -> anyhow::Result<String> {
+        let (nodes, turn) = (self.nodes(), self.turn.fetch_add(1, Ordering::Relaxed));
+        let order = nodes.iter().cycle().skip(turn % nodes.len().max(1)).take(nodes.len());
+        let faults = |(url, failed): &&(String, Option<Instant>)| {
+            (except == Some(url), failed.is_some_and(|at| at.elapsed() <= AVOID))
+        };
+        Ok(order.min_by_key(faults).ok_or_else(|| anyhow::anyhow!("no store node is left"))?.0.clone())
+    }
+
+    /// Asks the next node in turn.
     pub async fn ask<T, F>(&self, request: impl FnOnce(String) -> F) -> anyhow::Result<T>
     where
         F: Future<Output = anyhow::Result<T>>,
     {
-        let url = {
-            let (nodes, turn) = (self.nodes(), self.turn.fetch_add(1, Ordering::Relaxed));
-            let mut order = nodes.iter().cycle().skip(turn % nodes.len().max(1)).take(nodes.len());
-            let well = order.clone().find(|(_, failed)| failed.is_none_or(|at| at.elapsed() > AVOID));
-            well.or(order.next()).ok_or_else(|| anyhow::anyhow!("no store node is left"))?.0.clone()
-        };
+        self.ask_at(self.next(None)?, request).await
+    }
+
+    async fn ask_at<T, F>(&self, url: String, request: impl FnOnce(String) -> F) -> anyhow::Result<T>
+    where
+        F: Future<Output = anyhow::Result<T>>,
+    {
         let result = request(url.clone()).await;
         if result.is_err() {
             self.nodes().iter_mut().filter(|node| node.0 == url).for_each(|node| node.1 = Some(Instant::now()));
@@ -89,7 +100,11 @@ impl Stores {
 impl Subject {
     /// From any store node.
     pub async fn statuses(&self, traces: &[TraceId]) -> anyhow::Result<Vec<Status>> {
-        self.stores.ask(|store| async move { self.store_api.statuses(&store, traces).await }).await
+        self.statuses_at(self.stores.next(None)?, traces).await
+    }
+
+    async fn statuses_at(&self, store: String, traces: &[TraceId]) -> anyhow::Result<Vec<Status>> {
+        self.stores.ask_at(store, |store| async move { self.store_api.statuses(&store, traces).await }).await
     }
 
     pub async fn stamps(&self, traces: &[TraceId]) -> anyhow::Result<Vec<Option<Vec<Stamp>>>> {
@@ -123,4 +138,13 @@ impl Subject {
     pub async fn ledger(&self) -> anyhow::Result<(Ledger, Vec<Refused>)> {
         self.stores.ask(|store| async move { self.store_api.ledger(&store).await }).await
     }
+}
+
+#[test]
+fn a_second_poll_never_goes_to_the_node_that_has_not_answered_the_first() {
+    let stores = Stores::new(["a", "b"].map(String::from));
+    assert_eq!([(); 3].map(|()| stores.next(None).unwrap()), ["a", "b", "a"]);
+    assert_eq!([(); 3].map(|()| stores.next(Some("a")).unwrap()), ["b"; 3]);
+    stores.set_member("b", false);
+    assert_eq!(stores.next(Some("a")).unwrap(), "a");
 }

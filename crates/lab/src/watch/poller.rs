@@ -159,11 +159,12 @@ type News = (Vec<TriggerFact>, u32);
 /// A poll to a node that has just vanished would otherwise outlast its traces' deadlines. It still runs to its end, so
 /// that the node is passed over afterwards.
 async fn first_answer(subject: &Arc<Subject>, traces: Arc<[TraceId]>) -> Option<Vec<Status>> {
-    let (own_subject, own_traces) = (subject.clone(), traces.clone());
-    let first = tokio::spawn(async move { own_subject.statuses(&own_traces).await });
+    let store = subject.stores.next(None).ok()?;
+    let (own_subject, own_store, own_traces) = (subject.clone(), store.clone(), traces.clone());
+    let first = tokio::spawn(async move { own_subject.statuses_at(own_store, &own_traces).await });
     let second = async {
         tokio::time::sleep(HEDGE_AFTER).await;
-        subject.statuses(&traces).await
+        subject.statuses_at(subject.stores.next(Some(&store))?, &traces).await
     };
     tokio::select! {
         answer = first => answer.ok()?.ok(),
