@@ -266,6 +266,11 @@ pub enum ToAgent {
     Pong,
     /// Follows the `Welcome`, and is sent again when it changes.
     Tier(Arc<Tier>),
+    /// From now on the coordinator sends this link a frame at most this often. While frames keep coming, the agent
+    /// sends only in answer to them.
+    Beat {
+        interval_ms: u16,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

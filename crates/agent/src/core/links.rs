@@ -308,7 +308,8 @@ impl Agent {
     /// roll and passing on tables, so those are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
         let link = &mut self.links[place];
-        if link.up && !matches!(message, ToAgent::Ping | ToAgent::RollCall(_) | ToAgent::Tier(_) | ToAgent::Busy(_)) {
+        use ToAgent::{Beat, Busy, Ping, RollCall, Tier};
+        if link.up && !matches!(message, Ping | RollCall(_) | Tier(_) | Busy(_) | Beat { .. }) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
                 self.pins.touch_all();

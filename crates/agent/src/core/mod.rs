@@ -244,7 +244,7 @@ impl Agent {
             }
             ToAgent::Rejected(_) => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
-            ToAgent::Pong => {}
+            ToAgent::Pong | ToAgent::Beat { .. } => {}
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }

@@ -8,6 +8,7 @@ use backtrail_wire::frame::Codec;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::uplink::Sender;
 
+use super::beat::Beat;
 use super::drain::Drain;
 use super::mesh::{Event, Mesh};
 use super::rules_file::RulesFile;
@@ -102,13 +103,28 @@ impl Host {
         }
         self.agent.advance(now);
         self.send(now);
-        self.agent.deadline_ms().min(self.drain.due_ms())
+        let held = self.mesh.links.iter().filter_map(|link| {
+            let place = self.agent.link_to(link.id);
+            (!self.agent.output(place).is_empty()).then(|| link.beat.overdue_ms())
+        });
+        let due_ms = held.fold(self.drain.due_ms(), u64::min);
+        let deadline_ms = self.agent.deadline_ms();
+        // A turn between frames could send nothing, so timers and fresh records wait for the next.
+        let next_frame_ms = self.mesh.links.iter().map(|link| link.beat.overdue_ms()).min().unwrap_or(0);
+        if deadline_ms <= now.ms { deadline_ms } else { deadline_ms.min(due_ms).max(next_frame_ms) }
+    }
+
+    /// How long the turn that is due should wait for further frames.
+    pub fn gathering_ms(&self) -> u64 {
+        if self.agent.is_streaming() { 0 } else { Beat::gathering_ms(self.mesh.links.iter().map(|link| link.beat)) }
     }
 
     pub fn send(&mut self, now: Now) {
+        let is_streaming = self.agent.is_streaming();
         for link in &mut self.mesh.links {
             let place = self.agent.link_to(link.id);
-            self.link_bytes += link.send(&mut self.codec, &mut self.sender, self.agent.output(place), now.ms);
+            let messages = self.agent.output(place);
+            self.link_bytes += link.send(&mut self.codec, &mut self.sender, messages, is_streaming, now.ms);
         }
     }
 

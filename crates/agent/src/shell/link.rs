@@ -12,6 +12,7 @@ use backtrail_wire::uplink::{Sender, Shared};
 use tokio::io::AsyncWrite;
 use tokio_util::io::poll_read_buf;
 
+use super::beat::Beat;
 use super::dial::{Greeted, Way};
 use crate::core::SILENT_AFTER_MS;
 
@@ -34,6 +35,7 @@ pub struct Link {
     /// When the coordinator last showed that it hears this agent, and when it was asked to show it again.
     ponged_ms: u64,
     pinged_ms: Option<u64>,
+    pub beat: Beat,
     stream: Stream,
     shared: Shared,
     received: Vec<u8>,
@@ -53,6 +55,7 @@ impl Link {
             is_welcome: false,
             ponged_ms: now_ms,
             pinged_ms: None,
+            beat: Beat::default(),
             stream,
             shared: Shared::default(),
             received: Vec::new(),
@@ -67,12 +70,14 @@ impl Link {
         self.pinged_ms.is_some_and(|pinged_ms| now_ms >= pinged_ms + SILENT_AFTER_MS)
     }
 
-    /// Takes the messages, and a ping if one is due, for the next [`Link::poll`] to write. Returns their size.
+    /// Takes the messages, and a ping if one is due, for the next [`Link::poll`] to write, unless they wait for the beat.
+    /// Returns their size.
     pub fn send(
         &mut self,
         codec: &mut Codec,
         sender: &mut Sender,
         messages: &mut Vec<ToCoordinator>,
+        is_streaming: bool,
         now_ms: u64,
     ) -> u64 {
         if self.pinged_ms.is_none() && now_ms >= self.ponged_ms + HEARTBEAT_MS {
@@ -80,7 +85,7 @@ impl Link {
             messages.push(ToCoordinator::Ping);
         }
         let before = self.unsent.len();
-        if !messages.is_empty() {
+        if (self.beat.lets_out(messages, now_ms) || is_streaming) && !messages.is_empty() {
             sender.encode(codec, &mut self.shared, messages, &mut self.unsent);
             self.flushed = false;
         }
@@ -96,14 +101,19 @@ impl Link {
         now_ms: u64,
         mut each: impl FnMut(ToAgent),
     ) -> io::Result<()> {
-        let (written, mut is_welcome, mut has_pong) = (self.write(context), false, false);
+        let (written, mut beat, mut is_welcome, mut has_pong) = (self.write(context), self.beat, false, false);
         // What a coordinator sent before it closed still counts.
         let read = self.read(context, codec, total, |message| {
-            is_welcome |= matches!(message, ToAgent::Welcome);
-            has_pong |= matches!(message, ToAgent::Pong);
+            beat.hear(now_ms);
+            match message {
+                ToAgent::Welcome => is_welcome = true,
+                ToAgent::Pong => has_pong = true,
+                ToAgent::Beat { interval_ms } => beat.interval_ms = interval_ms.into(),
+                _ => {}
+            }
             each(message);
         });
-        self.is_welcome |= is_welcome;
+        (self.beat, self.is_welcome) = (beat, self.is_welcome || is_welcome);
         if has_pong {
             (self.ponged_ms, self.pinged_ms) = (now_ms, None);
         }

@@ -1,6 +1,7 @@
 //! The agent's I/O: rings, links, OTLP and HTTP around one [`Agent`], on one thread.
 
 mod alarm;
+mod beat;
 mod dial;
 mod drain;
 mod host;
@@ -171,24 +172,31 @@ struct Turns<'a> {
 impl Turns<'_> {
     /// Takes turns until `is_done` says so after one.
     async fn until(&mut self, mut is_done: impl FnMut(&mut Host, Now) -> bool) {
-        let mut next_ms = 0;
+        let (mut next_ms, mut has_rested) = (0, false);
         loop {
             poll_fn(|context| self.poll_work(context, next_ms)).await;
+            let gathering_ms = lock(self.shared).gathering_ms();
+            if gathering_ms > 0 && !has_rested {
+                self.rest(gathering_ms).await;
+                poll_fn(|context| self.poll_work(context, 0)).await;
+            }
             let turn = poll_fn(|context| Poll::Ready(self.turn(context, &mut is_done))).await;
             let Some((due_ms, rest_ms)) = turn else { return };
-            next_ms = due_ms;
-            if rest_ms > 0 {
-                let now_ms = now().ms;
-                self.rest_until_ms = now_ms + rest_ms;
-                if self.pace.may_sleep(now_ms) {
-                    self.sleep(self.rest_until_ms);
-                }
-            }
-            // Even when turns are due without a pause, other tasks must run and the runtime must look at the sockets.
-            if rest_ms > 0 || next_ms <= now().ms {
-                tokio::task::yield_now().await;
+            (next_ms, has_rested) = (due_ms, rest_ms > 0);
+            if has_rested || next_ms <= now().ms {
+                self.rest(rest_ms).await;
             }
         }
+    }
+
+    /// Even a rest of no time lets other tasks run, and the runtime look at the sockets.
+    async fn rest(&mut self, rest_ms: u64) {
+        let now_ms = now().ms;
+        self.rest_until_ms = now_ms + rest_ms;
+        if rest_ms > 0 && self.pace.may_sleep(now_ms) {
+            self.sleep(self.rest_until_ms);
+        }
+        tokio::task::yield_now().await;
     }
 
     fn poll_work(&mut self, context: &mut task::Context<'_>, next_ms: u64) -> Poll<()> {
@@ -200,18 +208,15 @@ impl Turns<'_> {
             self.has_exports = true;
         }
         let now = now();
-        if now.ms < self.rest_until_ms {
-            let Host { agent, drain, .. } = &mut *host;
-            if now.ms >= drain.due_ms() {
-                drain.run(agent, now);
-            }
-            self.alarm.wake_at(context, self.rest_until_ms.min(drain.due_ms()));
-            return Poll::Pending;
-        }
-        if host.poll_links(context, now) | std::mem::take(&mut self.has_exports) || now.ms >= next_ms {
+        let is_resting = now.ms < self.rest_until_ms;
+        if !is_resting && (host.poll_links(context, now) | std::mem::take(&mut self.has_exports) || now.ms >= next_ms) {
             return Poll::Ready(());
         }
-        self.alarm.wake_at(context, next_ms);
+        let (Host { agent, drain, .. }, turn_ms) = (&mut *host, if is_resting { self.rest_until_ms } else { next_ms });
+        if now.ms >= drain.due_ms() {
+            drain.run(agent, now);
+        }
+        self.alarm.wake_at(context, turn_ms.min(drain.due_ms()));
         Poll::Pending
     }
 

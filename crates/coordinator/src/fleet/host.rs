@@ -20,6 +20,8 @@ pub(crate) struct Link {
     pub outbox: Vec<ToAgent>,
     /// The outbox holds something that a walk is waiting for.
     pub is_urgent: bool,
+    /// The flush interval that the host was last told of.
+    pub interval_ms: u16,
     /// When each unanswered ping was sent.
     pub pings: VecDeque<Time>,
     pub heard_at: Time,
@@ -35,7 +37,18 @@ pub(crate) struct Link {
 impl Link {
     pub(super) fn new(id: LinkId, now: Time) -> Self {
         let (outbox, pings, rounds) = Default::default();
-        Self { id, outbox, is_urgent: false, pings, heard_at: now, traffic: 0, round_trip: 0, ponged_at: now, rounds }
+        Self {
+            id,
+            outbox,
+            is_urgent: false,
+            interval_ms: 0,
+            pings,
+            heard_at: now,
+            traffic: 0,
+            round_trip: 0,
+            ponged_at: now,
+            rounds,
+        }
     }
 }
 

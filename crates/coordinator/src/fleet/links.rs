@@ -36,6 +36,7 @@ pub(crate) struct Links {
     /// Some host has a new link since this was last cleared.
     pub has_news: bool,
     flushed_at: Time,
+    interval: Time,
 }
 
 impl Links {
@@ -121,6 +122,10 @@ impl Links {
         let wants_answer = |message: &ToAgent| {
             matches!(message, ToAgent::Ask { .. } | ToAgent::Allow { .. } | ToAgent::RollCall(_) | ToAgent::Ping)
         };
+        let interval_ms = (self.interval / millis(1)) as u16;
+        if std::mem::replace(&mut link.interval_ms, interval_ms) != interval_ms {
+            messages.push(ToAgent::Beat { interval_ms });
+        }
         if messages.iter().any(wants_answer) {
             messages.retain(|message| !matches!(message, ToAgent::Ping));
             messages.push(ToAgent::Ping);
@@ -135,6 +140,7 @@ impl Links {
         let before = std::mem::replace(&mut self.flushed_at, now);
         let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
         let interval = halved_to(MAX_FLUSH_INTERVAL, self.len() as Time * millis(1000) / per_s);
+        self.interval = interval;
         let lazy_interval = MAX_FLUSH_INTERVAL.max(Rounds::interval(fleet));
         for phase in 0..PHASES {
             let offset = phase as Time * PHASE_STEP % interval.max(PHASE_STEP);
