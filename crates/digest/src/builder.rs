@@ -1,5 +1,6 @@
 //! Makes the digest of one piece, on its agent.
 
+use backtrail_model::plain::append;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag};
 use backtrail_model::{Source, Text};
@@ -12,6 +13,19 @@ use crate::{Call, Digest, MAX_NODES, NARROW, WIDE};
 const INTERNAL: u8 = 1;
 const CLIENT: u8 = 3;
 const CONSUMER: u8 = 5;
+
+/// The name and kind of spans that cannot have failed.
+#[derive(Debug)]
+pub struct Outline {
+    name: Text,
+    kind: u8,
+}
+
+impl Outline {
+    pub fn new(span_name: &[u8], kind: u8) -> Self {
+        Self { name: name(span_name), kind }
+    }
+}
 
 /// Keep one for each thread: it reuses its buffers.
 #[derive(Debug, Default)]
@@ -38,15 +52,15 @@ impl Builder {
                 // An entry that a trail led to can only be a consumer.
                 let is_consumer = header.flags & flag::ENTRY != 0 && !trail.is_empty();
                 let kind = if is_consumer { CONSUMER } else { 0 };
-                let head =
-                    SpanHead { parent: parent_span, name: operation, kind, start_unix_ns, ..SpanHead::default() };
-                self.add_node(header.flags | flag::TOP, &head, source, None);
+                let head = SpanHead { parent: parent_span, start_unix_ns, ..SpanHead::default() };
+                self.add_node(header.flags | flag::TOP, &head, Outline::new(operation, kind), source, None);
             }
             Body::Span(span) => {
                 self.has_loose_spans |= header.visit == LOOSE_VISIT;
                 let head = SpanHead::scan_timing(span);
                 if head.id != 0 {
-                    self.add_node(header.flags, &head, source, failure_of(span, &head, header.flags, redactor));
+                    let failure = failure_of(span, &head, header.flags, redactor);
+                    self.add_node(header.flags, &head, Outline::new(head.name, head.kind), source, failure);
                 }
             }
             Body::Call { span, number, dialled, service, .. } if header.flags & flag::MESSAGE == 0 => {
@@ -59,23 +73,46 @@ impl Builder {
             Body::Reply { number, .. } => self.digest.replies.push(call_key(header.visit, number)),
             Body::End { .. } => self.ends += 1,
         }
+        self.keep_bounded();
+    }
+
+    /// Adds a span of a counted visit, given only its IDs and times.
+    #[inline]
+    pub fn add_outlined(&mut self, flags: u8, timing: &SpanHead<'_>, outline: &Outline, source: &Source) {
+        if timing.id != 0 {
+            self.add_node(flags, timing, Outline { name: outline.name.clone(), ..*outline }, source, None);
+            self.keep_bounded();
+        }
+    }
+
+    fn keep_bounded(&mut self) {
         if self.digest.is_full() || self.bare_replies.len() > MAX_NODES {
             self.reduce(WIDE);
         }
     }
 
-    /// The digest of the records added since the last call.
-    pub fn take(&mut self) -> Digest {
+    /// Appends the digest of the records added since the last call, for [`crate::Merger::add`].
+    pub fn finish(&mut self, out: &mut Vec<u8>) {
         // Other pieces can change the own time of a whole visit's spans only through its calls.
         let is_whole = self.begins == 1 && self.ends == 1 && !self.has_loose_spans;
         self.reduce(if is_whole { 1 } else { NARROW });
         (self.begins, self.ends, self.has_loose_spans) = (0, 0, false);
-        let Digest { nodes, calls, replies } = &mut self.digest;
-        Digest { nodes: drained(nodes), calls: drained(calls), replies: drained(replies) }
+        append(&self.digest, out);
+        self.digest.nodes.clear();
+        self.digest.calls.clear();
+        self.digest.replies.clear();
     }
 
-    fn add_node(&mut self, flags: u8, head: &SpanHead<'_>, source: &Source, failure: Option<Box<Failure>>) {
-        let mut roles = match head.kind {
+    #[inline]
+    fn add_node(
+        &mut self,
+        flags: u8,
+        head: &SpanHead<'_>,
+        outline: Outline,
+        source: &Source,
+        failure: Option<Box<Failure>>,
+    ) {
+        let mut roles = match outline.kind {
             CLIENT => role::CLIENT | role::CALLS,
             CONSUMER => role::CONSUMER | role::QUEUED,
             _ => 0,
@@ -89,7 +126,7 @@ impl Builder {
             parent: head.parent,
             host: source.host.clone(),
             service: name(source.service.as_bytes()),
-            name: name(head.name),
+            name: outline.name,
             roles,
             start_unix_ns: head.start_unix_ns,
             duration_ns,
@@ -130,11 +167,4 @@ fn failure_of(span: &[u8], head: &SpanHead<'_>, flags: u8, redactor: &Redactor) 
 
 fn call_key(visit: u64, number: u32) -> u32 {
     ((visit.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32).wrapping_add(number)
-}
-
-/// Moves the items to a vector of their exact size, and keeps the buffer.
-fn drained<T>(buffer: &mut Vec<T>) -> Vec<T> {
-    let mut items = Vec::with_capacity(buffer.len());
-    items.append(buffer);
-    items
 }

@@ -14,7 +14,7 @@ mod reduce;
 mod wire;
 
 use backtrail_model::Text;
-pub use builder::Builder;
+pub use builder::{Builder, Outline};
 pub use merger::Merger;
 use serde::{Deserialize, Serialize};
 

@@ -2,9 +2,13 @@
 
 use backtrail_model::{Site, Text};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// The loser of a hedge ends no later than this fraction of its duration after the winner.
 const HEDGE_SLACK_DIVISOR: u64 = 50;
+
+/// Lists about this many nodes need no allocation.
+pub const USUAL_NODES: usize = 32;
 
 /// The bits of [`Node::roles`].
 pub mod role {
@@ -149,9 +153,12 @@ pub fn settle(nodes: &mut Vec<Node>) {
             nodes.iter_mut().filter(|node| node.is_part_of(&task)).for_each(|node| node.roles |= role::QUEUED);
         }
     }
-    let mut stretches = Vec::new();
+    let mut stretches = SmallVec::<[_; USUAL_NODES]>::new();
     for place in 0..nodes.len() {
         let (parent, children) = (&nodes[place], children(nodes, nodes[place].id));
+        if children.is_empty() {
+            continue;
+        }
         let awaited = nodes[children.clone()].iter().filter(|child| !child.is(role::CONSUMER) && child.id != parent.id);
         stretches.clear();
         stretches.extend(awaited.map(|child| child.within(parent)));

@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use crate::node::{self, Node, role};
+use smallvec::{SmallVec, smallvec};
+
+use crate::node::{self, Node, USUAL_NODES, role};
 use crate::{Digest, cause};
 
 /// A failure or a wait is passed up a chain of spans, with about three for each service on its way.
@@ -11,19 +13,22 @@ const CHAIN_PER_WIDTH: usize = 8;
 /// The nodes, and which of them stay.
 struct Choice<'a> {
     nodes: &'a [Node],
-    is_kept: Vec<bool>,
-    ranked: Vec<usize>,
+    is_kept: SmallVec<[bool; USUAL_NODES]>,
 }
 
 impl Choice<'_> {
-    /// Keeps the `count` nodes of least rank, and returns the last of them if there were that many.
+    /// Keeps the `count` nodes of least rank, and returns the last of them if there were that many. Of equals, the
+    /// earlier is kept.
+    #[inline]
     fn keep<R: Ord>(&mut self, count: usize, rank: impl Fn(usize, &Node) -> Option<R>) -> Option<usize> {
-        let rank_of = |&place: &usize| rank(place, &self.nodes[place]);
-        self.ranked.clear();
-        self.ranked.extend((0..self.nodes.len()).filter(|place| rank_of(place).is_some()));
-        self.ranked.sort_by_key(rank_of);
-        self.ranked.iter().take(count).for_each(|&place| self.is_kept[place] = true);
-        self.ranked.get(count - 1).copied()
+        let ranked = self.nodes.iter().enumerate().filter_map(|(place, node)| Some((rank(place, node)?, place)));
+        if count == 1 {
+            return ranked.min().map(|(_, place)| place).inspect(|&place| self.is_kept[place] = true);
+        }
+        let mut ranked: SmallVec<[_; USUAL_NODES]> = ranked.collect();
+        let last = (ranked.len() >= count).then(|| ranked.select_nth_unstable(count - 1).1.1);
+        ranked.iter().take(count).for_each(|&(_, place)| self.is_kept[place] = true);
+        last
     }
 }
 
@@ -32,7 +37,7 @@ impl Digest {
     pub(crate) fn reduce(&mut self, width: usize) {
         node::settle(&mut self.nodes);
         self.match_calls();
-        let mut choice = Choice { nodes: &self.nodes, is_kept: vec![false; self.nodes.len()], ranked: Vec::new() };
+        let mut choice = Choice { nodes: &self.nodes, is_kept: smallvec![false; self.nodes.len()] };
 
         // For the title and the duration. Of spans that begin or end together, the longest says most.
         let timed = |node: &Node| (node.start_unix_ns != 0).then_some((Reverse(node.duration_ns), !node.is(role::TOP)));

@@ -1,10 +1,10 @@
 //! The compact form of a digest's nodes. Each one is written as its difference from the one before.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
 use backtrail_model::Text;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
-use crate::node::{Failure, Node};
+use crate::node::{Failure, Node, USUAL_NODES};
 
 /// `T` is text and `F` a failure: borrowed for writing, and owned for reading.
 #[derive(Serialize, Deserialize)]
@@ -25,7 +25,7 @@ struct Written<T, F> {
 
 pub fn serialize<S: Serializer>(nodes: &[Node], serializer: S) -> Result<S::Ok, S::Error> {
     // Reading sorts the nodes again. In order of their start, a parent usually comes just before its child.
-    let mut by_start: Vec<&Node> = nodes.iter().collect();
+    let mut by_start: SmallVec<[&Node; USUAL_NODES]> = nodes.iter().collect();
     by_start.sort_by_key(|node| node.start_unix_ns);
     let mut previous = &Node::default();
     serializer.collect_seq(by_start.into_iter().map(|node| {

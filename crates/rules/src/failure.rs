@@ -14,6 +14,10 @@ const HTTP: &str = "HTTP";
 const GRPC: &str = "gRPC";
 const STATUS_OK: u64 = 1;
 const STATUS_ERROR: u64 = 2;
+const HTTP_KEY: &[u8] = b"http.response.status_code";
+const OLD_HTTP_KEY: &[u8] = b"http.status_code";
+const GRPC_KEY: &[u8] = b"rpc.grpc.status_code";
+const RPC_KEY: &[u8] = b"rpc.response.status_code";
 
 /// The label of a span that failed, such as `KeyError`, `HTTP 503` or `gRPC 14`, and `None` for any other span.
 pub fn failure(span: &[u8], redactor: &Redactor) -> Option<Text> {
@@ -29,6 +33,11 @@ pub fn has_failed(span: &[u8]) -> bool {
 /// Whether the span records an HTTP response's status.
 pub fn has_http_status(span: &[u8]) -> bool {
     Outcome::scan(span).http.is_some()
+}
+
+/// Whether an attribute with this key can show that its span failed.
+pub fn is_status_key(key: &[u8]) -> bool {
+    matches!(key, HTTP_KEY | OLD_HTTP_KEY | GRPC_KEY | RPC_KEY)
 }
 
 /// A protocol's status code, and the attribute that gave it.
@@ -72,12 +81,10 @@ impl<'a> Outcome<'a> {
         let number = || attribute::whole_number(value())?.try_into().ok();
         let code = |number| Code { number, key };
         match key {
-            b"http.response.status_code" | b"http.status_code" => self.http = number().map(code),
-            b"rpc.grpc.status_code" => self.grpc = number().map(code),
+            HTTP_KEY | OLD_HTTP_KEY => self.http = number().map(code),
+            GRPC_KEY => self.grpc = number().map(code),
             // Every RPC system uses this key, and gRPC's values are the names of its codes.
-            b"rpc.response.status_code" => {
-                self.grpc = grpc::code_named(&attribute::text(value())).map(code).or(self.grpc)
-            }
+            RPC_KEY => self.grpc = grpc::code_named(&attribute::text(value())).map(code).or(self.grpc),
             _ => {}
         }
     }
@@ -139,6 +146,8 @@ pub fn failure_label(message: &[u8]) -> Text {
 
 /// At most `max_len` bytes of valid text. Shortening it again changes nothing.
 pub fn shortened(bytes: &[u8], max_len: usize) -> Text {
-    let text = String::from_utf8_lossy(&bytes[..bytes.len().min(max_len + 3)]);
+    let bytes = &bytes[..bytes.len().min(max_len + 3)];
+    // Checking alone is several times quicker than repairing.
+    let text = str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Into::into);
     text[..text.floor_char_boundary(max_len)].into()
 }

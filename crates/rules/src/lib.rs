@@ -17,7 +17,7 @@ mod redact;
 mod routine;
 
 pub use callee::Callee;
-pub use failure::{failure, failure_label, has_failed};
+pub use failure::{failure, failure_label, has_failed, is_status_key};
 pub use file::{Rules, RulesError};
 pub use judge::Judge;
 pub use links::{Link, links, received_links};

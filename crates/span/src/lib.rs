@@ -22,6 +22,7 @@ mod definition;
 mod field;
 pub mod group;
 mod learner;
+mod outline;
 mod pattern;
 mod shape;
 mod template;
@@ -29,6 +30,7 @@ mod text;
 
 pub use definition::Definer;
 pub use learner::Learner;
+pub use outline::timing;
 pub use template::Template;
 pub use text::hex_digits;
 

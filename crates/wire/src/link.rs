@@ -144,9 +144,9 @@ pub struct Piece {
     /// Whole records. They cross the network as a [`crate::uplink::Parcel`].
     #[serde(with = "serde_bytes")]
     pub records: Vec<u8>,
-    /// Those of its spans that are sent as the pool holds them.
+    /// The template of each templated record, in order. The numbers in those records mean nothing here.
     #[serde(skip)]
-    pub templated: Templated,
+    pub templates: SmallVec<[Arc<Template>; 4]>,
     /// About how many record bytes are still to be sent. It is zero exactly when there are none.
     pub left: u64,
     /// Where some are left: the hosts that they name, so that the walk never waits for bytes. Each is sent once.
@@ -161,12 +161,12 @@ pub struct Piece {
     pub is_stored: bool,
 }
 
-/// The compact form of some of a piece's spans.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Templated {
-    /// In order: where each span's record begins in [`Piece::records`], its template, and the length of its values.
-    pub spans: Vec<(usize, Arc<Template>, usize)>,
-    pub values: Vec<u8>,
+impl Piece {
+    /// Its *record bytes*, in which allowances and limits are counted. A span counts with its template, which makes about
+    /// its length as OTLP.
+    pub fn size(&self) -> usize {
+        self.records.len() + self.templates.iter().map(|template| template.as_bytes().len()).sum::<usize>()
+    }
 }
 
 /// Batches of [`backtrail_model::Fingerprint`]s, indexed by `Class as usize`. The host pins each trace that it holds.

@@ -1,8 +1,7 @@
 //! Answering a coordinator: subscriptions, and pieces within their allowance.
 
-use backtrail_model::record::Body;
 use backtrail_model::{Source, Ticket, TraceId, Trigger};
-use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, Templated, ToCoordinator};
+use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
 use super::links::{Link, Owed};
 use super::pin::{Offered, Subscription};
@@ -109,11 +108,9 @@ impl Agent {
         if !std::mem::take(&mut subscription.owed) && !has_records {
             return 0;
         }
-        let (mut records, mut templated, mut age_ms) = (Vec::new(), Templated::default(), None);
-        let mut newest_at_ms = None;
+        let (mut piece, mut size, mut age_ms, mut newest_at_ms) = (Piece::default(), 0, None, None);
         if has_records {
-            records.reserve(left.min(MAX_PIECE_BYTES as u64) as usize);
-            templated.values.reserve(records.capacity() / 4);
+            piece.records.reserve(pin.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
             let redactor = self.judge.redactor();
             'parts: while let Some(part) = pin.parts.get(subscription.part as usize) {
                 let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
@@ -126,27 +123,22 @@ impl Agent {
                     }
                     let number = record.header.source;
                     let source = record.body.has_source().then(|| self.sources.named(number, came_ms));
-                    let before = records.len();
+                    let before = (piece.records.len(), piece.templates.len());
                     // A record is evicted with its source.
                     let appended = (!matches!(source, Some(None)))
-                        .then(|| append_outbound(&self.templates, redactor, (record, bytes), &mut records));
-                    let Some(is_unchanged) = appended.flatten() else {
+                        .then(|| append_outbound(&self.templates, redactor, (record, bytes), &mut piece));
+                    let Some(added) = appended.flatten() else {
                         (pin.evicted, subscription.offset) = (true, offset);
                         continue;
                     };
-                    if records.len() > MAX_PIECE_BYTES && before > 0 {
-                        records.truncate(before);
+                    if size + added > MAX_PIECE_BYTES && size > 0 {
+                        piece.records.truncate(before.0);
+                        piece.templates.truncate(before.1);
                         break 'parts;
                     }
+                    size += added;
                     (subscription.offset, subscription.read) = (offset, subscription.read + bytes.len() as u64);
                     pin.linked.note(&record, &self.templates);
-                    if is_unchanged
-                        && let Body::Templated { template, values } = record.body
-                        && let Some(template) = self.templates.get(template)
-                    {
-                        templated.spans.push((before, template.clone(), values.len()));
-                        templated.values.extend_from_slice(values);
-                    }
                     if pin.unread {
                         age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
                     }
@@ -167,7 +159,7 @@ impl Agent {
                 (subscription.part, subscription.offset) = (subscription.part + 1, 0);
             }
         }
-        subscription.sent += records.len() as u64;
+        subscription.sent += size as u64;
         let more = subscription.caught_up != pin.version;
         if more && subscription.enqueue() {
             link.turns[pin.class as usize].push_back(hash);
@@ -181,21 +173,20 @@ impl Agent {
             pin.read_up(&mut self.pool, self.now);
         }
         let began_at_ms = pin.began_at_ms;
-        let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + records.len());
+        let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + size);
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
-        self.reports.sent_bytes += records.len() as u64;
+        self.reports.sent_bytes += size as u64;
         link.out.push(ToCoordinator::Piece(Piece {
             ticket: subscription.ticket,
             asks: subscription.asks,
-            records,
-            templated,
             left: if more { subscription.left(pin.bytes).max(1) } else { 0 },
             crumbs: if more { pin.crumbs[crumbs_sent.into()..].to_vec() } else { Vec::new() },
             began_at_ms,
             newest_at_ms,
             evicted: pin.evicted,
             is_stored,
+            ..piece
         }));
         self.follow_links(hash);
         work

@@ -7,7 +7,8 @@ use std::borrow::Cow;
 
 use backtrail_model::record::{Body, HEADER_LEN, Header, Record, kind};
 use backtrail_rules::Redactor;
-use backtrail_span::Learner;
+use backtrail_span::{FIXED_LEN, Learner};
+use backtrail_wire::link::Piece;
 
 use super::Agent;
 
@@ -43,30 +44,35 @@ pub fn span_of<'a>(templates: &Learner, body: Body<'a>) -> Option<Cow<'a, [u8]>>
     }
 }
 
-/// Appends a record of the pool as it may leave the host, with a span as OTLP. Returns `None` if it cannot be read, and
-/// otherwise whether redaction has left it alone: only then may its template leave too.
+/// Adds a record of the pool to a piece, as it may leave the host, and returns its [size](Piece::size). A span that
+/// redaction changes goes as OTLP, since its template may hold the secret. Returns `None` if the record cannot be read.
+#[inline]
 pub fn append_outbound(
     templates: &Learner,
     redactor: &Redactor,
     (record, bytes): (Record<'_>, &[u8]),
-    out: &mut Vec<u8>,
-) -> Option<bool> {
-    let start = out.len();
-    if let Body::Templated { template, values } = record.body {
-        let template = templates.get(template)?;
-        out.extend_from_slice(&[0; HEADER_LEN]);
-        template.decode(values, out).inspect_err(|_| out.truncate(start)).ok()?;
-        let header = record.header.to_bytes(kind::SPAN, out.len() - start);
-        out[start..][..HEADER_LEN].copy_from_slice(&header);
-    } else {
-        out.extend_from_slice(bytes);
+    piece: &mut Piece,
+) -> Option<usize> {
+    let (start, out) = (piece.records.len(), &mut piece.records);
+    let Body::Templated { template, values } = record.body else {
+        redactor.records(bytes, out);
+        return Some(out.len() - start);
+    };
+    let template = templates.get(template).filter(|_| values.len() >= FIXED_LEN)?;
+    if !redactor.is_empty() {
+        let mut unredacted = vec![0; HEADER_LEN];
+        template.decode(values, &mut unredacted).ok()?;
+        let header = record.header.to_bytes(kind::SPAN, unredacted.len());
+        unredacted[..HEADER_LEN].copy_from_slice(&header);
+        redactor.records(&unredacted, out);
+        if out[start..] != unredacted {
+            return Some(out.len() - start);
+        }
+        out.truncate(start);
     }
-    if redactor.is_empty() {
-        return Some(true);
-    }
-    let unredacted = out.split_off(start);
-    redactor.records(&unredacted, out);
-    Some(out[start..] == unredacted)
+    out.extend_from_slice(bytes);
+    piece.templates.push(template.clone());
+    Some(bytes.len() + template.as_bytes().len())
 }
 
 impl Agent {

@@ -195,7 +195,9 @@ impl Visit {
 pub fn piece(builder: &mut Builder, source: &Source, piece: &[Vec<u8>]) -> Vec<u8> {
     let redactor = Redactor::default();
     piece.iter().flat_map(|bytes| records(bytes)).for_each(|record| builder.add(&record.unwrap().0, source, &redactor));
-    postcard::to_stdvec(&builder.take()).unwrap()
+    let mut digest = Vec::new();
+    builder.finish(&mut digest);
+    digest
 }
 
 /// The merged digest. Seed zero gives one piece a visit. Other seeds cut the visits at random, send some records

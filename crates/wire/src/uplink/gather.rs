@@ -1,7 +1,7 @@
 //! Gathers the facts of one piece from its records, on its agent.
 
 use backtrail_model::proto::SpanHead;
-use backtrail_model::record::{self, Body, LOOSE_VISIT, Record, flag};
+use backtrail_model::record::{self, Body, Header, LOOSE_VISIT, Record, flag};
 use backtrail_model::trail::{self, Trail};
 use backtrail_model::{HostId, Text};
 use backtrail_proof::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Target, Visit, VisitId};
@@ -25,11 +25,15 @@ pub(super) struct Gatherer {
 }
 
 impl Gatherer {
+    /// Whether the record is known by its bytes, and not counted. Such a span must be added as OTLP.
+    pub(super) fn is_marked(header: &Header) -> bool {
+        header.visit == LOOSE_VISIT || header.flags & flag::REPEATABLE != 0
+    }
+
     /// `body` is the record's bytes after its header.
     pub(super) fn add(&mut self, record: &Record<'_>, kind: u8, body: &[u8]) {
         let (flags, visit) = (record.header.flags, VisitId { host: HostId(0), id: record.header.visit });
-        let is_loose = visit.id == LOOSE_VISIT;
-        let is_marked = is_loose || flags & flag::REPEATABLE != 0;
+        let (is_loose, is_marked) = (visit.id == LOOSE_VISIT, Self::is_marked(&record.header));
         let (mut head, call) = (SpanHead::default(), Call { visit, number: 0, layer: FRESH, sent: None, reply: None });
         match record.body {
             Body::Begin { parent_span, trail, .. } => {

@@ -28,7 +28,7 @@ pub struct Label {
     pub newest_at_ms: Option<u64>,
     pub evicted: bool,
     pub is_stored: bool,
-    /// The length of the piece's records, in which allowances are counted.
+    /// Its [size](crate::link::Piece::size).
     pub record_bytes: u32,
     /// Zero if it has no loose span.
     pub longest_loose_ms: u64,
@@ -68,7 +68,7 @@ pub struct Group<'a> {
     pub visit: u64,
     pub source: u32,
     pub count: u32,
-    /// Their length as OTLP.
+    /// About their length as OTLP.
     pub size: u32,
     /// A [`backtrail_span::group`].
     #[serde(with = "serde_bytes")]

@@ -1,13 +1,14 @@
 //! The agent's side of a link.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use backtrail_digest::Outline;
 use backtrail_model::Source;
 use backtrail_model::plain::append;
-use backtrail_model::proto::varint_len;
-use backtrail_model::record::{self, Body, HEADER_LEN};
-use backtrail_rules::Redactor;
-use backtrail_span::{Definer, Template, group};
+use backtrail_model::record::{self, Body, HEADER_LEN, Header, Record, kind};
+use backtrail_rules::{Redactor, is_status_key};
+use backtrail_span::{Definer, Template, group, timing};
 use foldhash::HashMap;
 
 use super::gather::Gatherer;
@@ -25,25 +26,66 @@ const WORTH_COMPRESSING: usize = 512;
 pub struct Shared {
     sources: HashMap<u32, Box<Source>>,
     /// By [`Template::id`].
-    numbers: HashMap<u64, (Arc<Template>, u32)>,
+    defined: HashMap<u64, Defined>,
     definer: Definer,
     template_bytes: usize,
 }
 
+#[derive(Debug)]
+struct Defined {
+    template: Arc<Template>,
+    number: u32,
+    /// `None` if the digest has to read each span.
+    outline: Option<Outline>,
+}
+
 impl Shared {
     /// Defines the template if the connection lacks it.
-    fn number(&mut self, template: &Arc<Template>, scratch: &mut Vec<u8>, batch: &mut Batch<'_>) -> u32 {
-        let is_it = |(sent, _): &&(Arc<Template>, u32)| sent == template;
-        if let Some(&(_, number)) = self.numbers.get(&template.id()).filter(is_it) {
-            return number;
-        }
+    #[inline]
+    fn define(&mut self, template: &Arc<Template>, scratch: &mut Vec<u8>, batch: &mut Batch<'_>) -> &Defined {
+        let entry = match self.defined.entry(template.id()) {
+            Entry::Occupied(entry) if entry.get().template == *template => return entry.into_mut(),
+            entry => entry,
+        };
         scratch.clear();
         let number = self.definer.define(template, scratch);
         batch.compress |= scratch.len() > WORTH_COMPRESSING;
         batch.push(&Received::Template(scratch));
-        self.numbers.insert(template.id(), (Arc::clone(template), number));
         self.template_bytes += template.as_bytes().len();
-        number
+        let outline = template.outline(is_status_key).map(|(name, kind)| Outline::new(name, kind));
+        entry.insert_entry(Defined { template: Arc::clone(template), number, outline }).into_mut()
+    }
+}
+
+/// Writes a piece's groups.
+#[derive(Debug, Default)]
+struct Groups {
+    closed: Vec<u8>,
+    open: Group<'static>,
+    writer: group::Writer,
+    spans: Vec<u8>,
+}
+
+impl Groups {
+    /// Adds the span that `write` appends. Returns whether it is worth compressing.
+    #[inline]
+    fn add(&mut self, header: &Header, size: usize, write: impl FnOnce(&mut group::Writer, &mut Vec<u8>)) -> bool {
+        if (self.open.visit, self.open.source) != (header.visit, header.source) {
+            self.close();
+            (self.open.visit, self.open.source) = (header.visit, header.source);
+        }
+        let before = self.spans.len();
+        write(&mut self.writer, &mut self.spans);
+        (self.open.count, self.open.size) = (self.open.count + 1, self.open.size + size as u32);
+        self.spans.len() - before > WORTH_COMPRESSING
+    }
+
+    fn close(&mut self) {
+        if self.open.count > 0 {
+            append(&Group { bytes: &self.spans, ..self.open }, &mut self.closed);
+        }
+        (self.open, self.writer) = Default::default();
+        self.spans.clear();
     }
 }
 
@@ -52,7 +94,10 @@ impl Shared {
 pub struct Sender {
     gatherer: Gatherer,
     digests: backtrail_digest::Builder,
-    buffers: [Vec<u8>; 5],
+    groups: Groups,
+    facts: Vec<u8>,
+    digest: Vec<u8>,
+    scratch: Vec<u8>,
 }
 
 impl Sender {
@@ -83,65 +128,78 @@ impl Sender {
             *shared = Shared { sources: std::mem::take(&mut shared.sources), ..Shared::default() };
             batch.push(&Received::NoTemplates);
         }
-        self.write_groups(&piece, shared, batch);
-        let Piece { ticket, asks, records, left, crumbs, began_at_ms, newest_at_ms, evicted, is_stored, .. } = piece;
-        let ([facts, digest, groups, ..], nowhere, unredacted) =
-            (&mut self.buffers, Source::default(), Redactor::default());
-        self.gatherer.crumbs.extend(crumbs);
-        for (record, bytes) in record::records(&records).flatten() {
-            self.gatherer.add(&record, bytes[3], &bytes[HEADER_LEN..]);
-            let source = shared.sources.get(&record.header.source).map_or(&nowhere, |source| source);
-            // The agent has redacted the record already.
-            self.digests.add(&record, source, &unredacted);
+        let (mut templates, nowhere) = (piece.templates.iter(), Source::default());
+        let sources = std::mem::take(&mut shared.sources);
+        for (record, bytes) in record::records(&piece.records).flatten() {
+            let source = record.body.has_source().then(|| sources.get(&record.header.source)).flatten();
+            let (source, header, body) =
+                (source.map_or(&nowhere, |source| source), &record.header, &bytes[HEADER_LEN..]);
+            match record.body {
+                Body::Templated { values, .. } => {
+                    let template = templates.next().expect("each templated record has its template");
+                    let defined = shared.define(template, &mut self.scratch, batch);
+                    batch.compress |= self.add_values(header, defined, values, source);
+                    continue;
+                }
+                Body::Span(span) => {
+                    self.groups.add(header, span.len(), |writer, out| writer.plain(span, out));
+                    batch.compress = true;
+                }
+                _ => {}
+            }
+            self.read(&record, (bytes[3], body), source);
         }
-        let (longest_loose_ms, record_bytes) = (self.gatherer.finish(facts), records.len() as u32);
-        if !records.is_empty() {
-            append(&self.digests.take(), digest);
+        shared.sources = sources;
+        self.finish(piece, batch);
+    }
+
+    /// Gives a record to the facts and the digest.
+    #[inline]
+    fn read(&mut self, record: &Record<'_>, (kind, body): (u8, &[u8]), source: &Source) {
+        self.gatherer.add(record, kind, body);
+        // The agent has redacted the record already.
+        self.digests.add(record, source, &Redactor::default());
+    }
+
+    /// A span is decoded only if its template leaves something in doubt. Returns whether it is worth compressing.
+    fn add_values(&mut self, header: &Header, defined: &Defined, values: &[u8], source: &Source) -> bool {
+        let Defined { template, number, outline } = defined;
+        let size = template.as_bytes().len() + values.len();
+        let is_long =
+            self.groups.add(header, size, |writer, out| writer.values(*number, values, &mut self.scratch, out));
+        match outline.as_ref().filter(|_| !Gatherer::is_marked(header)).zip(timing(values)) {
+            Some((outline, timing)) => {
+                self.gatherer.add(&Record { header: *header, body: Body::Span(&[]) }, kind::SPAN, &[]);
+                self.digests.add_outlined(header.flags, &timing, outline, source);
+            }
+            None => {
+                // Values that cannot be decoded count as an empty span, and readers report them as malformed.
+                let mut span = std::mem::take(&mut self.scratch);
+                span.clear();
+                template.decode(values, &mut span).ok();
+                self.read(&Record { header: *header, body: Body::Span(&span) }, (kind::SPAN, &span), source);
+                self.scratch = span;
+            }
         }
+        is_long
+    }
+
+    fn finish(&mut self, piece: Piece, batch: &mut Batch<'_>) {
+        let record_bytes = piece.size() as u32;
+        let Piece { ticket, asks, left, crumbs, began_at_ms, newest_at_ms, evicted, is_stored, .. } = piece;
+        let Self { gatherer, digests, groups, facts, digest, scratch } = self;
+        gatherer.crumbs.extend(crumbs);
+        let longest_loose_ms = gatherer.finish(facts);
+        if record_bytes > 0 {
+            digests.finish(digest);
+        }
+        groups.close();
         let label =
             Label { ticket, asks, left, began_at_ms, newest_at_ms, evicted, is_stored, record_bytes, longest_loose_ms };
-        batch.push(&Received::Piece(Parcel { label, facts, digest, groups }));
-        for buffer in &mut self.buffers {
+        batch.push(&Received::Piece(Parcel { label, facts, digest, groups: &groups.closed }));
+        for buffer in [facts, digest, scratch, &mut groups.closed, &mut groups.spans] {
             buffer.clear();
             buffer.shrink_to(KEPT_BYTES);
         }
-    }
-
-    fn write_groups(&mut self, piece: &Piece, shared: &mut Shared, batch: &mut Batch<'_>) {
-        let [_, _, groups, bytes, scratch] = &mut self.buffers;
-        let (mut templated, mut values) = (piece.templated.spans.iter().peekable(), &piece.templated.values[..]);
-        let (mut open, mut writer, mut offset) = (Group::default(), group::Writer::default(), 0);
-        let mut close = |open: Group<'_>, bytes: &mut Vec<u8>| {
-            if open.count > 0 {
-                append(&Group { bytes, ..open }, groups);
-            }
-            bytes.clear();
-        };
-        for (record, whole) in record::records(&piece.records).flatten() {
-            let start = offset;
-            offset += whole.len();
-            let (record::Header { visit, source, .. }, Body::Span(span)) = (record.header, record.body) else {
-                continue;
-            };
-            if (open.visit, open.source) != (visit, source) {
-                close(std::mem::replace(&mut open, Group { visit, source, ..Group::default() }), bytes);
-                writer = group::Writer::default();
-            }
-            let before = bytes.len();
-            match templated.next_if(|&&(place, ..)| place == start) {
-                Some((_, template, len)) => {
-                    let number = shared.number(template, scratch, batch);
-                    writer.values(number, values.split_off(..*len).expect("it has its values"), scratch, bytes);
-                }
-                None => {
-                    writer.plain(span, bytes);
-                    batch.compress = true;
-                }
-            }
-            batch.compress |= bytes.len() - before > WORTH_COMPRESSING;
-            open.count += 1;
-            open.size += (1 + varint_len(span.len() as u64) + span.len()) as u32;
-        }
-        close(open, bytes);
     }
 }

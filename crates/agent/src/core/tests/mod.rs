@@ -233,13 +233,14 @@ impl Rig {
         let pieces: Vec<_> = self.pieces().into_iter().filter(|piece| piece.ticket == Ticket(trace)).collect();
         let last = pieces.last().expect("every ask is answered");
         assert_eq!(last.left, 0);
-        (pieces.iter().flat_map(|piece| &piece.records).copied().collect(), last.evicted)
+        (pieces.iter().flat_map(as_otlp).collect(), last.evicted)
     }
 
     /// Collects a trace as its owner would.
     fn store(&mut self, trace: u64, class: Class, by: Option<TriggerId>) -> Vec<u8> {
+        let before = self.agent.sent_bytes();
         let (stream, _) = self.pull(owners(trace)[0], trace);
-        self.release(owners(trace)[0], trace, Outcome::Stored { class, by, taken: stream.len() as u64 });
+        self.release(owners(trace)[0], trace, Outcome::Stored { class, by, taken: self.agent.sent_bytes() - before });
         stream
     }
 
@@ -269,4 +270,21 @@ fn trigger_of(offer: &Offer) -> Trigger {
         OfferReason::Fired { trigger, .. } => trigger,
         _ => panic!("no trigger fired for {offer:?}"),
     }
+}
+
+/// A piece's records, with each span as OTLP.
+fn as_otlp(piece: &Piece) -> Vec<u8> {
+    let (mut templates, mut out) = (piece.templates.iter(), Vec::new());
+    for (record, _) in backtrail_model::record::records(&piece.records).map(Result::unwrap) {
+        let mut span = Vec::new();
+        let body = match record.body {
+            Body::Templated { values, .. } => {
+                templates.next().unwrap().decode(values, &mut span).unwrap();
+                Body::Span(&span)
+            }
+            body => body,
+        };
+        Record { body, ..record }.append_to(&mut out);
+    }
+    out
 }

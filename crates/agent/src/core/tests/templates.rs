@@ -97,12 +97,12 @@ fn a_secret_in_a_template_is_hidden_by_rules_that_come_later() {
     }
     let sent = postcard::to_stdvec(&rig.sent).unwrap();
     assert!(contains(&sent, b"[redacted]") && !contains(&sent, b"41111111"));
-    assert!(rig.pieces().iter().all(|piece| piece.templated.spans.is_empty()), "the template has left");
+    assert!(rig.pieces().iter().all(|piece| piece.templates.is_empty()), "the template has left");
     rig.agent.set_rules(Rules::default());
     assert!(rig.pull(0, 99) == (query(99, 1), false));
     rig.agent.set_rules(Rules::parse("redact = [\"password\"]").unwrap());
     rig.ask(0, 49, Class::Error);
-    assert_eq!(rig.pieces()[0].templated.spans.len(), 1);
+    assert_eq!(rig.pieces()[0].templates.len(), 1);
 }
 
 #[test]
