@@ -18,11 +18,12 @@ const CONSUMER: u8 = 5;
 #[derive(Debug)]
 pub struct Outline {
     name: Text,
-    kind: u8,
+    /// `None` where each span gives its own.
+    kind: Option<u8>,
 }
 
 impl Outline {
-    pub fn new(span_name: &[u8], kind: u8) -> Self {
+    pub fn new(span_name: &[u8], kind: Option<u8>) -> Self {
         Self { name: name(span_name), kind }
     }
 }
@@ -53,14 +54,14 @@ impl Builder {
                 let is_consumer = header.flags & flag::ENTRY != 0 && !trail.is_empty();
                 let kind = if is_consumer { CONSUMER } else { 0 };
                 let head = SpanHead { parent: parent_span, start_unix_ns, ..SpanHead::default() };
-                self.add_node(header.flags | flag::TOP, &head, Outline::new(operation, kind), source, None);
+                self.add_node(header.flags | flag::TOP, &head, Outline::new(operation, Some(kind)), source, None);
             }
             Body::Span(span) => {
                 self.has_loose_spans |= header.visit == LOOSE_VISIT;
                 let head = SpanHead::scan_timing(span);
                 if head.id != 0 {
                     let failure = failure_of(span, &head, header.flags, redactor);
-                    self.add_node(header.flags, &head, Outline::new(head.name, head.kind), source, failure);
+                    self.add_node(header.flags, &head, Outline::new(head.name, None), source, failure);
                 }
             }
             Body::Call { span, number, dialled, service, .. } if header.flags & flag::MESSAGE == 0 => {
@@ -112,7 +113,7 @@ impl Builder {
         source: &Source,
         failure: Option<Box<Failure>>,
     ) {
-        let mut roles = match outline.kind {
+        let mut roles = match outline.kind.unwrap_or(head.kind) {
             CLIENT => role::CLIENT | role::CALLS,
             CONSUMER => role::CONSUMER | role::QUEUED,
             _ => 0,

@@ -1,5 +1,6 @@
 //! Follows a failure down from the request to where it began.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use backtrail_model::{Basis, Class, Gap, GapReason, RootCause, Site, Text, TriggerNote};
@@ -10,22 +11,27 @@ use crate::node::{self, Failure, Node, role};
 /// The label that an agent's `crash` trigger has too.
 const DIED: &str = "the process died";
 
-/// A settled digest in which the visits that crashed count as failed.
+impl Digest {
+    /// The digest in which the visits that crashed count as failed.
+    pub(crate) fn with_crashes(&self, gaps: &[Gap]) -> Cow<'_, Self> {
+        let mut digest = Cow::Borrowed(self);
+        for (place, node) in self.nodes.iter().enumerate().filter(|(_, node)| node.is_running()) {
+            if gaps.iter().any(|gap| gap.reason == GapReason::Crashed && gap.host.as_ref() == Some(&node.host)) {
+                let failure = Failure { label: DIED.into(), callee: Text::default(), is_answered: None };
+                digest.to_mut().nodes[place].failure = Some(failure.into());
+            }
+        }
+        digest
+    }
+}
+
 pub struct Inquiry<'a> {
-    digest: &'a Digest,
-    gaps: &'a [Gap],
+    /// [With its crashes](Digest::with_crashes).
+    pub digest: &'a Digest,
+    pub gaps: &'a [Gap],
 }
 
 impl<'a> Inquiry<'a> {
-    pub fn new(digest: &'a mut Digest, gaps: &'a [Gap]) -> Self {
-        for node in digest.nodes.iter_mut().filter(|node| node.is_running()) {
-            if gaps.iter().any(|gap| gap.reason == GapReason::Crashed && gap.host.as_ref() == Some(&node.host)) {
-                node.failure = Some(Failure { label: DIED.into(), callee: Text::default(), is_answered: None }.into());
-            }
-        }
-        Self { digest, gaps }
-    }
-
     pub fn nodes(&self) -> &'a [Node] {
         &self.digest.nodes
     }

@@ -4,15 +4,14 @@ use backtrail_model::{Class, Gap, GapReason, Headline, TriggerNote, Wait};
 
 use crate::Digest;
 use crate::cause::Inquiry;
-use crate::node::{self, Node, role};
+use crate::node::{Node, role};
 
 impl Digest {
     /// The headline, without the counts of spans and hosts, which a digest does not keep.
     pub fn finish(&self, gaps: &[Gap], triggers: &[TriggerNote]) -> Headline {
         let trigger = TriggerNote::main(triggers);
-        let mut digest = self.clone();
-        node::settle(&mut digest.nodes);
-        let inquiry = Inquiry::new(&mut digest, gaps);
+        let digest = self.with_crashes(gaps);
+        let inquiry = Inquiry { digest: &digest, gaps };
         let nodes = inquiry.nodes();
         let Some(title) = nodes.iter().min_by_key(|node| node.title_rank()) else {
             return trigger.map(without_spans).unwrap_or_default();

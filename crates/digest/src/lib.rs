@@ -30,7 +30,7 @@ const NARROW: usize = 3;
 /// A sketch of a trace's span tree, or of one piece of it. Its size is bounded whatever the number of spans.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
-    /// Sorted by [`Node::key`], with no key twice.
+    /// Sorted by [`Node::key`], with no key twice, and [settled](node::settle).
     #[serde(with = "wire")]
     nodes: Vec<Node>,
     /// The requests whose piece had no reply to them.
@@ -67,9 +67,9 @@ impl Digest {
         compacted
     }
 
-    /// Sorts the nodes, and joins those of one span.
+    /// Sorts the nodes, joins those of one span, and settles them.
     fn tidy(&mut self) {
-        self.nodes.sort_unstable_by(|a, b| a.parent.cmp(&b.parent).then_with(|| a.key().cmp(&b.key())));
+        node::sort(&mut self.nodes);
         self.nodes.dedup_by(|repeat, kept| {
             let is_same = repeat.id == kept.id && repeat.key() == kept.key();
             if is_same {
@@ -77,6 +77,7 @@ impl Digest {
             }
             is_same
         });
+        node::settle(&mut self.nodes);
     }
 
     fn is_full(&self) -> bool {

@@ -3,7 +3,11 @@
 //! Pieces arrive far apart, so whatever a trace holds has left the cache each time. Appending a digest's 70 bytes touches
 //! one cache line, where placing its nodes among the others would touch dozens.
 
-use crate::{Digest, WIDE};
+use serde::Deserialize;
+use serde::de::DeserializeSeed;
+
+use crate::wire::Appended;
+use crate::{Call, Digest, WIDE};
 
 /// So many bytes hold about as many nodes as a digest may have.
 const MOST_UNREAD: usize = 8 << 10;
@@ -29,13 +33,14 @@ impl Merger {
 
     /// All that has been added.
     pub fn merged(&mut self) -> &mut Digest {
-        let (Digest { nodes, calls, replies }, mut rest) = (&mut self.merged, &self.unread[..]);
-        nodes.reserve(rest.len() / 32);
-        while let Ok((digest, after)) = postcard::take_from_bytes::<Digest>(rest) {
-            nodes.extend(digest.nodes);
-            calls.extend(digest.calls);
-            replies.extend(digest.replies);
-            rest = after;
+        let (Digest { nodes, calls, replies }, unread) =
+            (&mut self.merged, &mut postcard::Deserializer::from_bytes(&self.unread));
+        nodes.reserve(self.unread.len() / 32);
+        while Appended(nodes).deserialize(&mut *unread).is_ok()
+            && let Ok((its_calls, its_replies)) = <(Vec<Call>, Vec<u32>)>::deserialize(&mut *unread)
+        {
+            calls.extend(its_calls);
+            replies.extend(its_replies);
         }
         self.unread = Vec::new();
         self.merged.tidy();

@@ -127,6 +127,14 @@ impl Node {
     }
 }
 
+/// Sorts by key. Nodes are large, so many are first put in order by their IDs alone, which moves each once.
+pub fn sort(nodes: &mut [Node]) {
+    if nodes.len() > 8 {
+        nodes.sort_by_cached_key(|node| (node.parent, node.id));
+    }
+    nodes.sort_unstable_by(|a, b| (a.parent, a.id).cmp(&(b.parent, b.id)).then_with(|| a.key().cmp(&b.key())));
+}
+
 /// The places of a span's children among nodes that are sorted by key.
 pub fn children(nodes: &[Node], id: u64) -> std::ops::Range<usize> {
     let first = nodes.partition_point(|node| node.parent < id);

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::node::{self, Node, USUAL_NODES, role};
+use crate::node::{Node, USUAL_NODES, role};
 use crate::{Digest, cause};
 
 /// A failure or a wait is passed up a chain of spans, with about three for each service on its way.
@@ -35,7 +35,6 @@ impl Choice<'_> {
 impl Digest {
     /// Keeps about `width` nodes for each purpose.
     pub(crate) fn reduce(&mut self, width: usize) {
-        node::settle(&mut self.nodes);
         self.match_calls();
         let mut choice = Choice { nodes: &self.nodes, is_kept: smallvec![false; self.nodes.len()] };
 

@@ -103,8 +103,7 @@ impl Block {
 pub(crate) struct BlockWriter {
     lister: Lister,
     splitter: Splitter,
-    /// One entry's groups as OTLP, and the length of each.
-    otlp: Vec<u8>,
+    /// The length of each of one entry's groups as OTLP.
     lens: Vec<usize>,
     codes: Vec<u8>,
     listed: Vec<u8>,
@@ -125,13 +124,13 @@ impl BlockWriter {
     pub fn add(&mut self, item: Item<'_>, next: &[SpanGroup]) -> &mut Vec<u64> {
         self.lister.begin_entry(item);
         Templates::fetch_for(item.spans(), MOST_FETCHED);
-        self.otlp.clear();
-        for group in item.spans() {
-            let before = self.otlp.len();
-            append_otlp(group, &mut self.otlp);
-            self.lens.push(self.otlp.len() - before);
-        }
-        self.splitter.begin_entry(&self.otlp);
+        self.splitter.begin_entry(|otlp| {
+            for group in item.spans() {
+                let before = otlp.len();
+                append_otlp(group, otlp);
+                self.lens.push(otlp.len() - before);
+            }
+        });
         let mut ahead = next.iter().take(MOST_FETCHED);
         for (group, len) in item.spans().iter().zip(self.lens.drain(..)) {
             ahead.next().inspect(|group| fetch_group(group));

@@ -10,11 +10,14 @@
 
 use std::ops::Deref;
 
-use backtrail_model::proto::{self, Value, read_varint, write_varint};
+use backtrail_model::proto::{self, read_varint, write_varint};
 
 use crate::field::take_sized;
 use crate::template::{unzigzag, zigzag};
 use crate::{FIXED_LEN, Template};
+
+/// Field 2 of `ScopeSpans`.
+const SPAN_TAG: u8 = 2 << 3 | 2;
 
 mod link {
     pub const NONE: u64 = 0;
@@ -107,18 +110,28 @@ pub fn decode<T: Deref<Target = Template>>(
     mut template: impl FnMut(u32) -> Option<T>,
     out: &mut Vec<u8>,
 ) {
-    let (mut last, mut values, mut decoded) = (Fixed::default(), Vec::with_capacity(256), Vec::with_capacity(1024));
+    let (mut last, mut values) = (Fixed::default(), Vec::with_capacity(256));
     for span in spans(group) {
+        // Most spans take two bytes for their length.
+        out.extend_from_slice(&[SPAN_TAG, 0, 0]);
+        let start = out.len();
         let mut decode = || {
             let (number, rest);
             (number, (last, rest)) = (span.template?, span.unfold(last)?);
             values.clear();
             values.extend_from_slice(last.map(u64::to_le_bytes).as_flattened());
             values.extend_from_slice(rest);
-            decoded.clear();
-            template(number)?.decode(&values, &mut decoded).ok()
+            template(number)?.decode(&values, out).ok()
         };
-        let is_decoded = decode().is_some();
-        proto::write_field(out, 2, Value::Bytes(if is_decoded { &decoded } else { span.body }));
+        if decode().is_none() {
+            out.extend_from_slice(span.body);
+        }
+        match out.len() - start {
+            len @ 0x80..0x4000 => out[start - 2..start].copy_from_slice(&[len as u8 | 0x80, (len >> 7) as u8]),
+            _ => {
+                out.remove(start - 1);
+                proto::finish_length(out, start - 1);
+            }
+        }
     }
 }

@@ -7,18 +7,20 @@ use crate::template::unzigzag;
 use crate::{FIXED_LEN, Template};
 
 impl Template {
-    /// The name and kind that all its spans have. `None` if those differ, or if a span may tell how it ended: by a
-    /// status, or by an attribute whose key `is_outcome`.
-    pub fn outline(&self, is_outcome: impl Fn(&[u8]) -> bool) -> Option<(&[u8], u8)> {
-        let (mut name, mut kind) = (&[][..], 0);
+    /// The name that all its spans have, and their kind unless [`timing`] gives that. `None` if these have to be decoded,
+    /// or if a span may tell how it ended: by a status, or by an attribute whose key `is_outcome`.
+    pub fn outline(&self, is_outcome: impl Fn(&[u8]) -> bool) -> Option<(&[u8], Option<u8>)> {
+        let (mut name, mut kind) = (&[][..], Some(0));
+        let first_rest = self.slots.iter().find(|slot| slot.has_rest);
         for slot in self.slots.iter().filter(|slot| !slot.in_event) {
             let mut constant = self.part(&slot.constant);
             match (slot.role, slot.tag) {
                 (Role::Attribute, _) if is_outcome(self.part(&slot.key)) => return None,
                 (Role::Plain, tag::STATUS | tag::ATTRIBUTE) => return None,
+                (Role::Plain, tag::KIND) if first_rest.is_some_and(|first| std::ptr::eq(first, slot)) => kind = None,
                 (Role::Plain, tag::NAME | tag::KIND) if slot.has_rest => return None,
                 (Role::Plain, tag::NAME) => name = constant,
-                (Role::Plain, tag::KIND) => kind = read_varint(&mut constant)? as u8,
+                (Role::Plain, tag::KIND) => kind = Some(read_varint(&mut constant)? as u8),
                 _ => {}
             }
         }
@@ -26,12 +28,13 @@ impl Template {
     }
 }
 
-/// The IDs and times with which any template's values begin.
+/// The IDs and times with which any template's values begin. The number after them is taken for the kind.
 #[inline]
 pub fn timing(values: &[u8]) -> Option<SpanHead<'static>> {
     let (fixed, mut rest) = values.split_at_checked(FIXED_LEN)?;
     let &[id, parent, start] = fixed.as_chunks().0 else { return None };
     let (id, parent, start_unix_ns) = (u64::from_be_bytes(id), u64::from_be_bytes(parent), u64::from_le_bytes(start));
     let end_unix_ns = start_unix_ns.wrapping_add(unzigzag(read_varint(&mut rest)?));
-    Some(SpanHead { id, parent, start_unix_ns, end_unix_ns, ..SpanHead::default() })
+    let kind = read_varint(&mut rest).unwrap_or(0) as u8;
+    Some(SpanHead { id, parent, kind, start_unix_ns, end_unix_ns, ..SpanHead::default() })
 }

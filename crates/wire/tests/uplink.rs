@@ -122,7 +122,7 @@ fn values_give_the_facts_and_digest_that_their_spans_give() {
             write_field(&mut span, 2, Value::Bytes(&id.to_be_bytes()));
             write_field(&mut span, 4, Value::Bytes(&(id / 2).to_be_bytes()));
             write_field(&mut span, 5, Value::Bytes([&b"GET /orders"[..], b"SELECT"][id as usize % 2]));
-            write_field(&mut span, 6, Value::Varint(1 + id % 3));
+            write_field(&mut span, 6, Value::Varint([3, 1 + id][id as usize % 2]));
             write_field(&mut span, 7, Value::Fixed64(start));
             write_field(&mut span, 8, Value::Fixed64(start + random.random_range(0..1 << 30)));
             match random.random_range(0..8) {

@@ -92,11 +92,11 @@ impl Splitter {
         (self.len, self.out.start_time, self.stems.all[0], self.stems.count) = (0, 0, ROOT, 1);
     }
 
-    /// `spans` is the entry's groups end to end, and they must be added next.
-    pub fn begin_entry(&mut self, spans: &[u8]) {
-        let end = self.len as usize + spans.len();
-        self.bytes.resize(self.bytes.len().max(end + words::SLACK), 0);
-        self.bytes[self.len as usize..end].copy_from_slice(spans);
+    /// `append` writes the entry's groups end to end, and they must be added next.
+    pub fn begin_entry(&mut self, append: impl FnOnce(&mut Vec<u8>)) {
+        self.bytes.truncate(self.len as usize);
+        append(&mut self.bytes);
+        self.bytes.extend_from_slice(&[0; words::SLACK]);
         self.out.entry_start = self.len;
         self.out.terms.clear();
     }
