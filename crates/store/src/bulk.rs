@@ -3,6 +3,10 @@
 //! One connection can crawl for many seconds while the others are fast. But a late answer may as well mean a slow disk
 //! or a full network, where a second copy does harm. So a small probe follows a late call on its connection, and the
 //! call is sent again only if the probe is unanswered and later calls do better. A call may arrive more than once.
+//!
+//! A narrow link is shared evenly by the connections that have bytes to send, so dozens of them would starve polls and
+//! heartbeats. Only a few calls are therefore on their way to one node at a time. One that has arrived, as its answer
+//! or its probe's shows, no longer counts, so a slow disk does not limit the calls that share its syncs.
 
 use std::collections::VecDeque;
 use std::future::pending;
@@ -12,12 +16,16 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use crate::protocol::Request;
 use crate::rpc::{Dialer, Link, Message};
 
+/// The calls that may be on their way to one node. One fills a link, and the others cover its round trips and losses.
+const MOST_IN_TRANSIT: usize = 4;
+/// A call of about one packet adds nothing to a link's queue, and does not wait for its turn.
+const SMALL_BYTES: usize = 2 << 10;
 /// A call is probed after this long, and the time that its bytes take at `SLOWEST_BYTES_PER_S`.
 const PROBE_AFTER: Duration = Duration::from_millis(70);
 const SLOWEST_BYTES_PER_S: f64 = 40e6;
@@ -42,6 +50,7 @@ pub struct Bulk {
     dialer: Dialer,
     state: Mutex<State>,
     was_reset: Notify,
+    turns: Semaphore,
 }
 
 #[derive(Default)]
@@ -104,6 +113,7 @@ impl Bulk {
             dialer: dialer.dialling_at_most(MOST_DIALS),
             state: <_>::default(),
             was_reset: Notify::new(),
+            turns: Semaphore::new(MOST_IN_TRANSIT),
         }
     }
 
@@ -132,14 +142,16 @@ impl Bulk {
         let report_stuck = || may_resend().then(|| is_stuck.notify_one()).is_some();
         self.state.lock().repay();
         let racing = async {
-            let mut copies = FuturesUnordered::from_iter([self.send(&request, 1, patience, &report_stuck)]);
+            let turn = Mutex::new(if request.bytes() > SMALL_BYTES { self.turns.acquire().await.ok() } else { None });
+            let send = |copy: u32| self.send(&request, copy, patience, &report_stuck, || drop(turn.lock().take()));
+            let mut copies = FuturesUnordered::from_iter([send(1)]);
             loop {
                 tokio::select! {
                     biased;
                     Some(answer) = copies.next() => return answer,
                     () = is_stuck.notified(), if copies.len() < MOST_COPIES => {
                         self.state.lock().count_copy();
-                        copies.push(self.send(&request, copies.len() as u32 + 1, patience, &report_stuck));
+                        copies.push(send(copies.len() as u32 + 1));
                     }
                 }
             }
@@ -150,13 +162,15 @@ impl Bulk {
         }
     }
 
-    /// Calls `report_stuck` for as long as this copy is stuck, until it answers that another may be sent.
+    /// Calls `report_stuck` for as long as this copy is stuck, until it answers that another may be sent. Calls
+    /// `report_arrival` if a probe shows that it has arrived.
     async fn send(
         &self,
         request: &Message,
         copy: u32,
         patience: Duration,
         report_stuck: impl Fn() -> bool,
+        report_arrival: impl FnOnce(),
     ) -> io::Result<Message> {
         let link = self.state.lock().idle.pop().unwrap_or_else(|| Link::new(&self.address, &self.dialer));
         let journey = Journey { began: Instant::now(), took: Duration::ZERO, bytes: request.bytes() };
@@ -172,6 +186,7 @@ impl Bulk {
                 }
             }
             is_delivered = true;
+            report_arrival();
             self.note_delivery(journey);
             pending().await
         };
@@ -207,4 +222,64 @@ fn a_call_is_stuck_if_later_ones_outrun_it_and_not_if_all_are_slow() {
     assert!(!is_stuck(250, journey(0, 30, 1 << 20)), "the network may have filled since");
     assert!(is_stuck(700, journey(0, 30, 1 << 20)));
     assert!(!is_stuck(3000, journey(200, 2000, 1 << 20)));
+}
+
+#[cfg(test)]
+mod tests {
+    use backtrail_node::{Listener, Role, Security};
+    use futures::future::join_all;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::runtime::Handle;
+
+    use super::*;
+    use crate::rpc::serve;
+
+    const CALLS: usize = 3 * MOST_IN_TRANSIT;
+
+    /// A node to which `CALLS` packs are being sent, and then a call without one.
+    fn called_node() -> Listener {
+        let security = Security::new(None, Role::Store).unwrap();
+        let listener = security.listen("127.0.0.1:0".parse().unwrap(), &[Role::Store]).unwrap();
+        let bulk = Bulk::new(&listener.address().to_string(), &Dialer::new(security, <_>::default()));
+        let packs = std::iter::repeat_n(Some(vec![0; 2 * SMALL_BYTES].into()), CALLS).chain([None]);
+        tokio::spawn(async move {
+            join_all(packs.map(|pack| bulk.exchange(Message::new(&(), pack), Duration::from_secs(3600), || false)))
+                .await
+        });
+        listener
+    }
+
+    #[tokio::test]
+    async fn packs_wait_while_a_few_are_on_their_way_and_a_small_call_passes_them() {
+        let (listener, mut streams, mut parts) = (called_node(), Vec::new(), Vec::new());
+        for _ in 0..=MOST_IN_TRANSIT {
+            let (mut stream, mut greeting) = (listener.accept().await.handshake().await.unwrap().0, [0; 12]);
+            stream.read_exact(&mut greeting).await.unwrap();
+            stream.write_all(&greeting).await.unwrap();
+            // The connection's purpose and the call's number come before the number of its parts.
+            stream.read_exact(&mut [0; 9]).await.unwrap();
+            parts.push(stream.read_u32_le().await.unwrap());
+            streams.push(stream);
+        }
+        parts.sort_unstable();
+        assert_eq!(parts, [vec![1], vec![2; MOST_IN_TRANSIT]].concat());
+    }
+
+    #[tokio::test]
+    async fn packs_that_have_arrived_and_have_no_answer_hold_up_no_others() {
+        let (listener, (arrived, mut arrivals)) = (called_node(), tokio::sync::mpsc::unbounded_channel());
+        let answer = move |request: Message| {
+            let is_pack = request.bytes() > SMALL_BYTES && arrived.send(()).is_ok();
+            async move { if is_pack { pending().await } else { Ok(Message::answer((), [])) } }
+        };
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await.handshake().await {
+                let answer = answer.clone();
+                tokio::spawn(async move { serve(stream, <_>::default(), &Handle::current(), answer).await });
+            }
+        });
+        for _ in 0..CALLS {
+            timeout(Duration::from_secs(60), arrivals.recv()).await.expect("the next pack is sent");
+        }
+    }
 }
