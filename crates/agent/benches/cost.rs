@@ -32,6 +32,7 @@ const FLEET: usize = 2_000;
 const OPERATIONS: u64 = 30;
 /// Visits overlap, as on an async server.
 const IN_FLIGHT: usize = 32;
+const WARM_UP_BURST: u64 = 6_000;
 
 #[derive(Parser)]
 struct Options {
@@ -194,14 +195,12 @@ fn main() {
         begun: 0,
         flagged: 0,
     };
-    let mut bytes = 0.0;
     while load.begun < options.warm_up {
-        (0..6_000).for_each(|_| load.step(u64::MAX, 0));
-        bytes += 6_000.0 * 1_667.0;
-        support::eventually("the agent has caught up", || agent.metric("ring_bytes_total") >= bytes - 1e6);
-        bytes = bytes.max(agent.metric("ring_bytes_total"));
+        (0..WARM_UP_BURST).for_each(|_| load.step(WARM_UP_BURST, 0));
+        // A flagged visit is collected only once the agent has taken the records before it.
+        support::eventually("the agent has caught up", || checked[0].load(Relaxed) >= load.flagged);
     }
-    // The warm-up's bursts of 10 MB are not the load under test, so the peak is taken from here on.
+    // The warm-up's bursts are not the load under test, so the peak is taken from here on.
     std::thread::sleep(Duration::from_secs(2));
     std::fs::write(format!("/proc/{}/clear_refs", agent.child.id()), "5").unwrap();
 

@@ -7,7 +7,7 @@
 //!         8 trace ID: 16 bytes                24 visit: u64
 //! Begin   start_unix_ns: u64, parent span: u64, start_boot_ms: u32, trail length: u8, trail, operation
 //! Span    an OTLP `Span` message without its `trace_id` field
-//! Templated  template: u16, values: a Span as the agent keeps it, which an application never writes
+//! Templated  template: u16, values: a Span as the Rust SDK writes it and the agent keeps it
 //! Call    span: u64, number: u32, dialled length: u8, dialled, service
 //! Reply   number: u32, response trail
 //! End     the number of Span, Call and Reply records that the visit wrote or dropped: u32
@@ -106,7 +106,7 @@ pub enum Body<'a> {
         operation: &'a [u8],
     },
     Span(&'a [u8]),
-    /// A span as the values of one of its agent's templates; see `backtrail_span`. It has a Span's source and flags.
+    /// A span as the values of one of its ring's or its pool's templates; see `backtrail_span`. It has a Span's source and flags.
     Templated {
         template: u16,
         values: &'a [u8],

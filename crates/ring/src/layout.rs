@@ -1,12 +1,13 @@
-//! The ring file, version 2. Integers have the host's byte order.
+//! The ring file, version 3. Integers have the host's byte order.
 //!
 //! ```text
 //! 0        Header
-//! 16 KiB   sources: postcard `Source`s, one after another, up to `Header::sources_len`
+//! 16 KiB   sources: postcard `Source`s, one after another
 //! 64 KiB   chunks, in units of 1/128 of the ring:
 //!            3 trigger lanes of 1 unit, one a class
-//!           45 small chunks of 1 unit, where threads start
+//!           43 small chunks of 1 unit, where threads start
 //!            5 large chunks of 8, 8, 16, 16 and 32 units, for large spans and for bursts
+//!            2 units of templates: `backtrail_span` definitions, each after a u16 length
 //! ```
 //!
 //! A chunk holds whole records as in [`backtrail_model::record`], and trigger records as in `fired`. A record may
@@ -20,19 +21,19 @@ use backtrail_model::Class;
 use crate::cursor::Cursor;
 
 /// The last byte is the version.
-pub const MAGIC: u64 = u64::from_le_bytes(*b"BTRING\x00\x02");
+pub const MAGIC: u64 = u64::from_le_bytes(*b"BTRING\x00\x03");
 pub const MIN_RING_BYTES: usize = 64 << 10;
 pub const MAX_RING_BYTES: usize = 1 << 30;
 
-pub const SOURCES_OFFSET: usize = 16 << 10;
+const SOURCES_OFFSET: usize = 16 << 10;
 pub const CHUNKS_OFFSET: usize = 64 << 10;
-pub const SOURCES_CAPACITY: usize = CHUNKS_OFFSET - SOURCES_OFFSET;
 
 pub const LANES: usize = Class::ALL.len();
-pub const SMALL_CHUNKS: usize = 45;
+pub const SMALL_CHUNKS: usize = 43;
 const LARGE_UNITS: [usize; 5] = [8, 8, 16, 16, 32];
 pub const CHUNKS: usize = LANES + SMALL_CHUNKS + LARGE_UNITS.len();
 pub const ALL_CHUNKS: u64 = (1 << CHUNKS) - 1;
+const TEMPLATE_UNITS: usize = 2;
 const UNITS: usize = 128;
 
 /// The drop counters: one for each class of trigger, then one for records.
@@ -45,8 +46,8 @@ pub struct Line<T>(pub T);
 #[repr(C)]
 pub struct Header {
     pub magic: AtomicU64,
-    /// Writer.
-    pub sources_len: AtomicU64,
+    /// Writer: the length of each [`Table`].
+    pub table_lens: [AtomicU64; 2],
     /// Both sides, as `cursor` says: the chunks that the reader must look at.
     pub active: AtomicU64,
     /// Reader: the text of its crumb, stored after the rest of its greeting.
@@ -82,9 +83,16 @@ const PLACES: [(u8, u8); CHUNKS] = {
         places[chunk] = (start as u8, units as u8);
         (chunk, start) = (chunk + 1, start + units);
     }
-    assert!(start == UNITS);
+    assert!(start + TEMPLATE_UNITS == UNITS);
     places
 };
+
+/// What records name by number. A table only grows, and stays in the ring, so any agent that comes can read it.
+#[derive(Clone, Copy)]
+pub enum Table {
+    Sources,
+    Templates,
+}
 
 /// Where the chunks lie. It follows from the file's length alone, so a client cannot bend it afterwards.
 #[derive(Clone, Copy)]
@@ -105,6 +113,14 @@ impl Geometry {
 
     pub fn file_len(self) -> usize {
         CHUNKS_OFFSET + self.unit * UNITS
+    }
+
+    /// The table's offset in the file, and its capacity.
+    pub fn table(self, table: Table) -> (usize, usize) {
+        match table {
+            Table::Sources => (SOURCES_OFFSET, CHUNKS_OFFSET - SOURCES_OFFSET),
+            Table::Templates => (self.file_len() - TEMPLATE_UNITS * self.unit, TEMPLATE_UNITS * self.unit),
+        }
     }
 
     /// The chunk's offset in the file, and its capacity, which is a power of two.

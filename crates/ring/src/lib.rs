@@ -11,6 +11,7 @@ mod layout;
 mod mapping;
 mod reader;
 mod rings;
+mod tables;
 mod writer;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,6 +24,7 @@ pub use mapping::prefetch;
 pub use reader::{Batch, RingId, Unreadable};
 pub use rings::{Drained, Rings};
 use rustix::time::{ClockId, clock_gettime};
+pub use tables::MAX_TEMPLATE_BYTES;
 pub use writer::Writer;
 
 /// The folder, under the agent's data directory, that holds the rings.

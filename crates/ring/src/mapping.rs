@@ -13,7 +13,7 @@ use std::{io, ptr};
 use libc::{c_int, c_void};
 use memmap2::{MmapOptions, MmapRaw};
 
-use crate::layout::{CHUNKS_OFFSET, Geometry, Header, MAGIC, SOURCES_CAPACITY, SOURCES_OFFSET};
+use crate::layout::{CHUNKS_OFFSET, Geometry, Header, MAGIC, Table};
 
 pub struct Mapping {
     id: u64,
@@ -120,19 +120,27 @@ impl Mapping {
         }
     }
 
-    pub fn write_sources(&self, table: &[u8], from: usize) {
-        self.copy_in(SOURCES_OFFSET + from, &table[..table.len().min(SOURCES_CAPACITY)][from..]);
-        self.header().sources_len.store(table.len() as u64, Ordering::Release);
+    /// Publishes the table's `content`, of which the bytes before `from` are there already.
+    pub fn write_table(&self, table: Table, content: &[u8], from: usize) {
+        let (start, capacity) = self.geometry.table(table);
+        self.copy_in(start + from, &content[..content.len().min(capacity)][from..]);
+        self.header().table_lens[table as usize].store(content.len() as u64, Ordering::Release);
     }
 
-    pub fn read_sources(&self, from: usize, to: usize, out: &mut Vec<u8>) {
-        self.copy_out(SOURCES_OFFSET + from.min(SOURCES_CAPACITY), to.min(SOURCES_CAPACITY).saturating_sub(from), out);
+    /// The table's bytes from `from` on.
+    pub fn read_table(&self, table: Table, from: usize) -> Vec<u8> {
+        let ((start, capacity), mut out) = (self.geometry.table(table), Vec::new());
+        let len = self.header().table_lens[table as usize].load(Ordering::Acquire).min(capacity as u64) as usize;
+        if from < len {
+            self.copy_out(start + from, len - from, &mut out);
+        }
+        out
     }
 
     #[inline(always)]
     fn copy_in(&self, offset: usize, bytes: &[u8]) {
         debug_assert!(offset + bytes.len() <= self.map.len());
-        // SAFETY: each caller keeps the range inside one chunk or the source table, to which no reference exists.
+        // SAFETY: each caller keeps the range inside one chunk or table, to which no reference exists.
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.map.as_mut_ptr().add(offset), bytes.len()) }
     }
 

@@ -4,10 +4,12 @@ use std::sync::atomic::Ordering;
 
 use backtrail_model::record::Record;
 use backtrail_model::{Crumb, Epoch, HostId, Source};
+use backtrail_span::Template;
 
 use crate::fired::{self, Fired};
-use crate::layout::{ALL_CHUNKS, CHUNKS, COUNTERS, DROPPED_RECORDS, LANES, SOURCES_CAPACITY, chunks_in};
+use crate::layout::{ALL_CHUNKS, CHUNKS, COUNTERS, DROPPED_RECORDS, LANES, chunks_in};
 use crate::mapping::Mapping;
+use crate::tables::Tables;
 
 /// How often to look for two equal readings of the cursors before settling for the last.
 const SNAPSHOT_TRIES: usize = 4;
@@ -32,6 +34,8 @@ pub struct Batch<'a> {
     pub ring: RingId,
     /// All the ring's sources. The list only grows, and every record's `source` is a place in it.
     pub sources: &'a [Source],
+    /// All the ring's templates, which records number from 1. This list too only grows.
+    pub templates: &'a [Template],
     /// Whole records that parse, in no particular order between threads.
     pub records: &'a mut [u8],
     pub triggers: &'a [Fired],
@@ -70,10 +74,11 @@ impl Harvest {
         self.records.is_empty() && self.triggers.is_empty() && self.dropped == [0; COUNTERS] && !self.corrupt
     }
 
-    pub fn as_batch<'a>(&'a mut self, ring: RingId, sources: &'a [Source], closed: bool) -> Batch<'a> {
+    pub fn as_batch<'a>(&'a mut self, ring: RingId, tables: Option<&'a Tables>, closed: bool) -> Batch<'a> {
         Batch {
             ring,
-            sources,
+            sources: tables.map_or(&[], |tables| &tables.sources),
+            templates: tables.map_or(&[], |tables| &tables.templates),
             records: &mut self.records,
             triggers: &self.triggers,
             dropped_records: self.dropped[DROPPED_RECORDS],
@@ -109,8 +114,7 @@ impl Harvest {
 
 /// A reader's private copy of its place in a ring.
 pub struct Reader {
-    pub sources: Vec<Source>,
-    sources_len: usize,
+    pub tables: Tables,
     consumed: [u64; CHUNKS],
     /// The positions at the last snapshot, and the chunks that have not been read so far.
     ends: [u64; CHUNKS],
@@ -129,8 +133,7 @@ impl Reader {
         // The last reader may have been killed halfway through parking a chunk.
         header.active.fetch_or(ALL_CHUNKS, Ordering::Relaxed);
         Self {
-            sources: Vec::new(),
-            sources_len: 0,
+            tables: Tables::default(),
             consumed: std::array::from_fn(|chunk| header.cursors[chunk].consumed()),
             ends: [0; CHUNKS],
             unread: 0,
@@ -176,8 +179,8 @@ impl Reader {
             self.ends = self.consumed;
             let (moved, steady) = Self::snapshot(mapping, audit, &mut self.ends);
             (self.unread, self.lively, harvest.raced) = (moved, self.lively | moved, !steady);
-            // After the cursors: a source is published before any record that uses it.
-            self.read_sources(mapping, harvest);
+            // After the cursors: a source or template is published before any record that uses it.
+            harvest.corrupt |= !self.tables.update(mapping);
         }
         for chunk in chunks_in(self.unread & !LANE_BITS).chain(chunks_in(self.unread & LANE_BITS)) {
             if harvest.records.len() >= most_bytes || !self.read_chunk(mapping, chunk, most_bytes, harvest) {
@@ -213,7 +216,7 @@ impl Reader {
         let mut read = |len: usize| {
             let start = harvest.records.len();
             mapping.read(chunk, position, len, &mut harvest.records);
-            harvest.check(start, &self.sources) as u64
+            harvest.check(start, &self.tables.sources) as u64
         };
         let is_plausible = len <= mapping.capacity(chunk) as u64;
         // A cut that has no whole record before it is in a long record, or a malformed one.
@@ -247,24 +250,6 @@ impl Reader {
             }
         }
         (moved, false)
-    }
-
-    fn read_sources(&mut self, mapping: &Mapping, harvest: &mut Harvest) {
-        let len = mapping.header().sources_len.load(Ordering::Acquire).min(SOURCES_CAPACITY as u64) as usize;
-        if len <= self.sources_len {
-            return;
-        }
-        let mut table = Vec::new();
-        mapping.read_sources(std::mem::replace(&mut self.sources_len, len), len, &mut table);
-        let mut rest = table.as_slice();
-        while let Ok((source, after)) = postcard::take_from_bytes(rest) {
-            self.sources.push(source);
-            rest = after;
-        }
-        if !rest.is_empty() {
-            // Later sources would get the wrong numbers.
-            (harvest.corrupt, self.sources_len) = (true, SOURCES_CAPACITY);
-        }
     }
 
     fn audit(&mut self, mapping: &Mapping, harvest: &mut Harvest) {

@@ -185,23 +185,23 @@ impl Rings {
                     ring.uncommitted = true;
                 }
             }
-            let sources = match &ring.state {
-                State::Sound(_, reader) => reader.sources.as_slice(),
+            let tables = match &ring.state {
+                State::Sound(_, reader) => Some(&reader.tables),
                 State::Ruined(since) => {
                     harvest.clear();
                     harvest.corrupt = now.saturating_duration_since(*since) < RUIN_GRACE;
-                    &[]
+                    None
                 }
                 State::Unreadable(reason) => {
                     (harvest.corrupt, harvest.unreadable) = (true, Some(*reason));
-                    &[]
+                    None
                 }
             };
             drained.bytes += harvest.records.len();
             drained.again |= harvest.raced;
             drained.partway |= ring.is_partway();
             if ring.closed || !harvest.is_empty() {
-                take(harvest.as_batch(id, sources, ring.closed));
+                take(harvest.as_batch(id, tables, ring.closed));
             }
         }
         if audit && harvest.records.len() < harvest.records.capacity() / 4 {

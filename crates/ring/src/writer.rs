@@ -10,10 +10,11 @@ use std::{io, iter};
 
 use backtrail_model::trail::{CRUMB_LEN, UNKNOWN_CRUMB};
 use backtrail_model::{Source, record};
+use backtrail_span::Full;
 
 use crate::fired::{self, Firing};
 use crate::lane::Lane;
-use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, SOURCES_CAPACITY};
+use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, Table};
 use crate::mapping::{Mapping, lock_for_reading};
 use crate::reader::{Harvest, Reader, RingId};
 use crate::rings::{UNFINISHED_EXTENSION, make_folder, ring_path};
@@ -37,6 +38,7 @@ struct Upkeep {
     geometry: Geometry,
     sources: Vec<u8>,
     source_count: u32,
+    templates: Vec<u8>,
     /// The current ring's file; `None` once the writer is closed.
     file: Option<(File, PathBuf)>,
     retired: Vec<Retired>,
@@ -63,6 +65,7 @@ impl Writer {
             geometry,
             sources: Vec::new(),
             source_count: 0,
+            templates: Vec::new(),
             file: None,
             retired: Vec::new(),
             mappings: Vec::new(),
@@ -171,8 +174,20 @@ impl Writer {
         let mut upkeep = self.upkeep();
         let from = upkeep.sources.len();
         let number = upkeep.add_source(source)?;
-        self.ring().write_sources(&upkeep.sources, from);
+        self.ring().write_table(Table::Sources, &upkeep.sources, from);
         Ok(number)
+    }
+
+    /// Adds the definition of the next template, if a 64th of the ring has room for all of them. It may block.
+    pub fn add_template(&self, definition: &[u8]) -> Result<(), Full> {
+        let mut upkeep = self.upkeep();
+        let (from, len) = (upkeep.templates.len(), u16::try_from(definition.len()).map_err(|_| Full)?);
+        if from + 2 + definition.len() > upkeep.geometry.table(Table::Templates).1 {
+            return Err(Full);
+        }
+        upkeep.templates.extend(len.to_le_bytes().iter().chain(definition));
+        self.ring().write_table(Table::Templates, &upkeep.templates, from);
+        Ok(())
     }
 
     /// Replaces a ring that was removed or ruined, and moves over what no agent has read. Call it a few times a
@@ -252,7 +267,7 @@ impl Writer {
 impl Upkeep {
     fn add_source(&mut self, source: &Source) -> io::Result<u32> {
         let encoded = postcard::to_stdvec(source).map_err(io::Error::other)?;
-        if self.sources.len() + encoded.len() > SOURCES_CAPACITY {
+        if self.sources.len() + encoded.len() > self.geometry.table(Table::Sources).1 {
             return Err(io::Error::other("a ring's resource and scopes must fit in 48 KiB"));
         }
         self.sources.extend(encoded);
@@ -286,7 +301,8 @@ impl Upkeep {
             }
             file.lock()?;
             let mapping = Mapping::create(&file, self.geometry)?;
-            mapping.write_sources(&self.sources, 0);
+            mapping.write_table(Table::Sources, &self.sources, 0);
+            mapping.write_table(Table::Templates, &self.templates, 0);
             mapping.header().magic.store(MAGIC, Ordering::Release);
             fs::rename(&unfinished, &path)?;
             Ok((file, Arc::new(mapping)))

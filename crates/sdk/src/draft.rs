@@ -1,68 +1,47 @@
-//! A span's record while it is being written, which is OTLP protobuf from its first moment.
+//! A span while it is being written, and its way into the ring.
 
 use backtrail_model::Class;
-use backtrail_model::proto::SpanHead;
+use backtrail_model::proto::{SpanHead, varint_len};
 use backtrail_model::record::{HEADER_LEN, Header, flag, kind};
-use backtrail_ring::Lane;
+use backtrail_span::FIXED_LEN;
+use backtrail_span::inline::{self, Inline, NAME_AT, tag};
 
-use crate::encode::{Buffer, attributes_len, cut, field_len, key_of};
-use crate::local::Spare;
+use crate::encode::{attributes_len, cut, field_len};
+use crate::fields::{FIELD_OVERHEAD, Fields, attribute_len, is_attribute, is_status};
+use crate::local::{Local, Spare};
 use crate::quick;
 use crate::span::{Kind, Link};
-use crate::value::{Attributes, Value};
+use crate::value::Value;
 use crate::visit::Visit;
 
 /// Names and status messages are cut here.
 pub const MAX_NAME_LEN: usize = 2048;
-
-/// Field numbers of OTLP's `Span`.
-mod field {
-    pub const SPAN_ID: u8 = 2;
-    pub const TRACE_STATE: u8 = 3;
-    pub const PARENT: u8 = 4;
-    pub const NAME: u8 = 5;
-    pub const KIND: u8 = 6;
-    pub const START: u8 = 7;
-    pub const END: u8 = 8;
-    /// Each of these three is followed by the number of its kind that were dropped.
-    pub const ATTRIBUTES: u8 = 9;
-    pub const EVENTS: u8 = 11;
-    pub const LINKS: u8 = 13;
-    pub const STATUS: u8 = 15;
-}
-
-/// The field number of an `Event`'s attributes.
-pub const EVENT_ATTRIBUTES: u8 = 3;
-
-/// A span's record begins with its header and its two times, which go straight to the ring.
-const HEAD_LEN: usize = HEADER_LEN + 18;
-/// Where the values of the other fixed fields lie in a draft.
-const KIND_AT: usize = 1;
-const FLAGS_AT: usize = KIND_AT + 3;
-const ID_AT: usize = FLAGS_AT + 6;
-const PARENT_AT: usize = ID_AT + 10;
-const FIXED_LEN: usize = PARENT_AT + 8;
 /// Room that a full span keeps for a new name, a status, the dropped counts and an End record.
 pub const RESERVED_BYTES: usize = 2 * MAX_NAME_LEN + 1536;
+const FIRST_FIELDS_LEN: usize = size_of_val(&inline::FIRST_FIELDS);
 
-/// The fields that every span uses come first, and share a cache line.
+/// What a span can drop. The tag of each one's count is that of the next field number.
+const DROPPABLE: [u8; 3] = [tag::ATTRIBUTE, tag::EVENT, tag::LINK];
+
+/// What every span uses comes first.
 #[repr(C, align(64))]
 pub struct Draft {
     /// A Bloom filter of the attribute keys, so that setting a new key needs no search. A key clears its bits, which
     /// makes looking it up one instruction.
     keys: [u32; 8],
     next: Option<Box<Self>>,
-    start_unix_ns: u64,
+    /// The span's ID, parent and start, as in [`Inline::head`].
+    fixed: [u64; 3],
     /// The length at which the span is full.
     limit: u32,
     flags: u8,
-    /// It has more than attributes that all fitted. Without this, `has_status` and the last two fields are at their
-    /// defaults.
+    /// It has a status or a scope, or has dropped something. Without this, `has_status` and the last two fields are
+    /// at their defaults.
     eventful: bool,
     has_status: bool,
-    buffer: Buffer,
+    fields: Fields,
     source: u32,
-    /// Attributes, events and links that did not fit.
+    /// How many of each of [`DROPPABLE`] did not fit.
     dropped: [u32; 3],
 }
 
@@ -71,25 +50,30 @@ impl Spare for Draft {
     fn next(&mut self) -> &mut Option<Box<Self>> {
         &mut self.next
     }
+
+    #[inline(always)]
+    fn prefetch(&self) {
+        backtrail_ring::prefetch::<4>((&raw const *self).cast());
+        backtrail_ring::prefetch::<3>((&raw const self.fields.values).cast());
+    }
 }
 
 impl Draft {
-    /// The tag of the ID is written here, for every span that the draft will hold.
+    /// The start of the layout is written here, for every span that the draft will hold.
     pub fn new() -> Box<Self> {
         let mut draft = Box::new(Self {
             keys: [0; _],
             next: None,
-            start_unix_ns: 0,
+            fixed: [0; _],
             limit: 0,
             flags: 0,
             eventful: false,
             has_status: false,
             source: 0,
             dropped: [0; _],
-            buffer: Buffer::default(),
+            fields: Fields::default(),
         });
-        let fixed = draft.buffer.start::<FIXED_LEN>();
-        fixed[ID_AT - 2..ID_AT].copy_from_slice(&[field::SPAN_ID << 3 | 2, 8]);
+        draft.fields.layout.push(inline::FIRST_FIELDS.as_flattened());
         draft
     }
 
@@ -97,37 +81,28 @@ impl Draft {
     #[inline(always)]
     #[allow(clippy::too_many_arguments)]
     pub fn begin(&mut self, visit: &Visit, id: u64, parent: u64, name: &str, kind: Kind, flags: u8, start: u64) {
-        (self.keys, self.start_unix_ns, self.limit, self.flags) = ([!0; _], start, visit.span_limit, flags);
+        (self.keys, self.limit, self.flags) = ([!0; _], visit.span_limit, flags);
+        self.fixed = [id.swap_bytes(), parent.swap_bytes(), start];
         // In OTLP's span flags, bit 8 says that bit 9 is known, and bit 9 that the parent is remote.
         let remote = if kind != Kind::Internal && parent != 0 { 3 } else { 1 };
-        let fixed = self.buffer.start::<FIXED_LEN>();
-        let tags = u64::from_le_bytes([field::KIND << 3, kind as u8, 0x85, 1, 0, remote, 0, 0]);
-        fixed[..8].copy_from_slice(&(tags | u64::from(visit.trace_flags) << (8 * FLAGS_AT)).to_le_bytes());
-        fixed[ID_AT..][..8].copy_from_slice(&id.to_be_bytes());
-        fixed[PARENT_AT - 2..PARENT_AT].copy_from_slice(&[field::PARENT << 3 | 2, 8]);
-        fixed[PARENT_AT..].copy_from_slice(&parent.to_be_bytes());
-        self.buffer.restart(if kind != Kind::Internal && parent == 0 { PARENT_AT - 2 } else { FIXED_LEN });
-        if let Some((len, room)) = self.buffer.room()
-            && let Some(more) = quick::name(room, name)
-        {
-            self.buffer.restart(len + more);
-        } else {
-            self.buffer.bytes_field(field::NAME, cut(name, MAX_NAME_LEN));
+        let Fields { layout, values } = &mut self.fields;
+        *values.start() = (kind as u64 | u64::from(visit.trace_flags) << 8 | remote << 16).to_le_bytes();
+        layout.restart(FIRST_FIELDS_LEN);
+        values.restart(NAME_AT);
+        match values.room().and_then(|(_, room)| quick::text(room, name.as_bytes())) {
+            Some(len) => values.restart(NAME_AT + len),
+            None => self.fields.push_name(cut(name, MAX_NAME_LEN)),
         }
         if let [_comma, others @ ..] = visit.others.as_slice() {
             std::hint::cold_path();
-            self.buffer.bytes_field(field::TRACE_STATE, others);
+            self.fields.plain(tag::TRACE_STATE, others.len()).push(others);
         }
     }
 
     #[inline(always)]
     pub fn attribute(&mut self, key: &str, value: Value<'_>) {
         let (word, bits) = key_bits(key.as_bytes());
-        if self.keys[word] & bits != 0
-            && let Some((len, room)) = self.buffer.room()
-            && let Some(more) = quick::attribute(room, key, value)
-        {
-            self.buffer.restart(len + more);
+        if self.keys[word] & bits != 0 && self.fields.quick_attribute(key, value) {
             self.keys[word] &= !bits;
             return;
         }
@@ -144,67 +119,57 @@ impl Draft {
     fn slow_attribute<'a>(&mut self, key: &str, value: impl Into<Value<'a>>) {
         let (value, (word, bits)) = (value.into(), key_bits(key.as_bytes()));
         if self.keys[word] & bits == 0 {
-            self.buffer.remove_field(field::ATTRIBUTES, |pair| key_of(pair) == Some(key.as_bytes()));
+            self.fields.remove(is_attribute(key));
         }
         self.keys[word] &= !bits;
-        if self.has_room(field::ATTRIBUTES, attributes_len(&[(key, value)])) {
-            self.buffer.attributes(field::ATTRIBUTES, &[(key, value)]);
+        if self.has_room(tag::ATTRIBUTE, attribute_len(key, value)) {
+            self.fields.attribute(key, value);
         }
     }
 
     /// Counts the field as dropped if it has no room.
-    fn has_room(&mut self, number: u8, len: usize) -> bool {
-        let fits = self.buffer.len() + len <= self.limit as usize;
+    fn has_room(&mut self, tag: u8, len: usize) -> bool {
+        let fits = self.fields.len() + len <= self.limit as usize;
         self.eventful |= !fits;
-        let dropped = &mut self.dropped[usize::from(number - field::ATTRIBUTES) / 2];
-        *dropped = dropped.saturating_add(u32::from(!fits));
+        for (_, dropped) in DROPPABLE.into_iter().zip(&mut self.dropped).filter(|&(listed, _)| listed == tag) {
+            *dropped = dropped.saturating_add(u32::from(!fits));
+        }
         fits
     }
 
-    /// Returns the buffer for the event's attributes, which take `attributes_len` bytes, if it has room.
-    pub fn open_event(&mut self, unix_ns: u64, name: &str, attributes_len: usize) -> Option<&mut Buffer> {
-        let len = 9 + field_len(name.len()) + attributes_len;
-        self.has_room(field::EVENTS, len).then(|| {
-            self.buffer.open(field::EVENTS, len);
-            self.buffer.fixed64_field(1, unix_ns);
-            self.buffer.bytes_field(2, name.as_bytes());
-            &mut self.buffer
-        })
-    }
-
-    pub fn event(&mut self, unix_ns: u64, name: &str, attributes: Attributes<'_>) {
-        if let Some(buffer) = self.open_event(unix_ns, name, attributes_len(attributes)) {
-            buffer.attributes(EVENT_ATTRIBUTES, attributes);
+    /// `attributes` adds the event's own, which take at most `attributes_len` bytes.
+    pub fn event(&mut self, unix_ns: u64, name: &str, attributes_len: usize, attributes: impl FnOnce(&mut Fields)) {
+        if self.has_room(tag::EVENT, 2 * FIELD_OVERHEAD + name.len() + attributes_len) {
+            self.fields.event(unix_ns, name, attributes);
         }
     }
 
     pub fn link(&mut self, link: Link<'_>) {
         let len =
             field_len(16) + field_len(8) + field_len(link.trace_state.len()) + attributes_len(link.attributes) + 5;
-        if self.has_room(field::LINKS, len) {
+        if self.has_room(tag::LINK, FIELD_OVERHEAD + len) {
             self.flags |= flag::LINKS;
-            self.buffer.open(field::LINKS, len);
-            self.buffer.bytes_field(1, &link.trace.0);
-            self.buffer.bytes_field(2, &link.span.to_be_bytes());
-            self.buffer.bytes_field(3, link.trace_state.as_bytes());
-            self.buffer.attributes(4, link.attributes);
-            self.buffer.push(&[6 << 3 | 5]);
-            self.buffer.push(&link.flags.to_le_bytes());
+            let buffer = self.fields.plain(tag::LINK, len);
+            buffer.bytes_field(1, &link.trace.0);
+            buffer.bytes_field(2, &link.span.to_be_bytes());
+            buffer.bytes_field(3, link.trace_state.as_bytes());
+            buffer.attributes(4, link.attributes);
+            buffer.push(&[6 << 3 | 5]);
+            buffer.push(&link.flags.to_le_bytes());
         }
     }
 
     #[inline]
     pub fn set_kind(&mut self, kind: Kind) {
-        *self.buffer.at(KIND_AT) = [kind as u8];
+        *self.fields.values.at(0) = [kind as u8];
     }
 
     pub fn set_name(&mut self, name: &str) {
-        self.buffer.remove_field(field::NAME, |_| true);
-        self.buffer.bytes_field(field::NAME, cut(name, MAX_NAME_LEN));
+        self.fields.set_name(cut(name, MAX_NAME_LEN));
     }
 
     pub fn set_start(&mut self, unix_ns: u64) {
-        self.start_unix_ns = unix_ns;
+        self.fixed[2] = unix_ns;
     }
 
     pub fn set_source(&mut self, source: u32) {
@@ -213,18 +178,14 @@ impl Draft {
 
     #[cfg(feature = "tower")]
     pub fn has_attribute(&self, key: &str) -> bool {
-        use backtrail_model::proto::{Fields, Value};
-        Fields::new(self.buffer.as_bytes()).any(|(number, value)| {
-            number == u32::from(field::ATTRIBUTES)
-                && matches!(value, Value::Bytes(pair) if key_of(pair) == Some(key.as_bytes()))
-        })
+        self.fields.find(is_attribute(key)).is_some()
     }
 
     /// The span's name, if it is an entry's and has automatic triggers.
     #[cfg(feature = "tower")]
     pub fn name_at_entry(&self) -> Option<&[u8]> {
         const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
-        (self.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY).then(|| SpanHead::scan(self.buffer.as_bytes()).name)
+        (self.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY).then(|| self.fields.iter().name())
     }
 
     pub fn fail_unless_failed(&mut self, message: &str) {
@@ -236,66 +197,89 @@ impl Draft {
     pub fn status(&mut self, failed: bool, message: &str) {
         self.eventful = true;
         if std::mem::replace(&mut self.has_status, true) {
-            self.buffer.remove_field(field::STATUS, |_| true);
+            self.fields.remove(is_status);
         }
         let message = cut(message, MAX_NAME_LEN);
-        self.buffer.open(field::STATUS, field_len(message.len()) + 2);
-        self.buffer.bytes_field(2, message);
-        self.buffer.varint_field(3, if failed { 2 } else { 1 });
+        let buffer = self.fields.plain(tag::STATUS, field_len(message.len()) + 2);
+        buffer.bytes_field(2, message);
+        buffer.varint_field(3, if failed { 2 } else { 1 });
         self.flags = self.flags & !flag::FAILED | if failed { flag::FAILED } else { 0 };
     }
 
     /// Appends the span, and leaves the draft ready for another. `records` is the count for the visit's End record,
     /// if that is due.
     #[inline(always)]
-    pub fn finish(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
-        if self.eventful || !self.buffer.has_quick_room() {
-            return self.finish_eventful(visit, end_unix_ns, records, lane);
+    pub fn finish(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, local: &Local) {
+        if self.eventful || !(self.fields.layout.has_quick_room() & self.fields.values.has_quick_room()) {
+            return self.finish_eventful(visit, end_unix_ns, records, local);
         }
-        self.append(visit, 0, end_unix_ns, records, lane);
+        self.append(visit, 0, end_unix_ns, records, local);
     }
 
     /// Also fires for a span that failed at an entry.
     #[cold]
     #[inline(never)]
-    fn finish_eventful(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
+    fn finish_eventful(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, local: &Local) {
         if self.dropped != [0; 3] {
-            for (number, dropped) in [field::ATTRIBUTES, field::EVENTS, field::LINKS].into_iter().zip(self.dropped) {
-                self.buffer.varint_field(number + 1, dropped.into());
+            for (tag, dropped) in DROPPABLE.into_iter().zip(self.dropped.map(u64::from)) {
+                self.fields.plain((tag & !7) + 8, varint_len(dropped)).varint(dropped);
             }
         }
         const FIRES: u8 = flag::AUTOMATIC | flag::ENTRY | flag::FAILED;
-        let (fires, len) = (self.flags & FIRES == FIRES, self.buffer.len());
+        let fires = self.flags & FIRES == FIRES;
         self.flags |= if fires { flag::FIRED } else { 0 };
-        self.append(visit, self.source, end_unix_ns, records, lane);
+        self.append(visit, self.source, end_unix_ns, records, local);
         if fires {
-            let head = SpanHead::scan(&self.buffer.as_bytes()[..len]);
+            let mut head = SpanHead { name: self.fields.iter().name(), ..SpanHead::default() };
+            head.read_status(self.fields.find(is_status).map_or(&[], |(status, _)| status.content));
             visit.shared.fire(visit.trace, Class::Error, "failed", head.name, head.status_message);
         }
         (self.eventful, self.has_status, self.source, self.dropped) = (false, false, 0, [0; 3]);
-        self.buffer.clear();
+        self.fields.clear();
     }
 
+    /// The span goes as a template's values if a plan fits it, and otherwise inline.
     #[inline(always)]
-    fn append(&mut self, visit: &Visit, source: u32, end_unix_ns: u64, records: Option<u32>, lane: &Lane) {
-        let len = HEAD_LEN + self.buffer.len();
+    fn append(&mut self, visit: &Visit, source: u32, end_unix_ns: u64, records: Option<u32>, local: &Local) {
+        let (header, [id, parent, start]) = (Header { source, ..visit.header(self.flags) }, self.fixed);
+        // The End record follows the values, so that one append takes both.
+        let values_len = self.fields.values.len();
         if let Some(records) = records {
-            self.buffer.push(&visit.end_record(records));
+            self.fields.values.push(&visit.end_record(records));
         }
-        let head = || {
-            let (mut head, start_unix_ns) = ([0; HEAD_LEN], self.start_unix_ns);
-            let header = Header { source, ..visit.header(self.flags) };
-            head[..HEADER_LEN].copy_from_slice(&header.to_bytes(kind::SPAN, len));
-            head[HEADER_LEN] = field::START << 3 | 1;
-            head[HEADER_LEN + 1..][..8].copy_from_slice(&start_unix_ns.to_le_bytes());
-            head[HEADER_LEN + 9] = field::END << 3 | 1;
-            // Two cores' counters may differ by a little.
-            head[HEADER_LEN + 10..].copy_from_slice(&end_unix_ns.max(start_unix_ns).to_le_bytes());
-            head
+        let (inline::Fields { layout, values: with_end }, count) = (self.fields.iter(), 1 + u64::from(records.is_some()));
+        // Two cores' counters may differ by a little.
+        let head = [id, parent, start, end_unix_ns.max(start)];
+        let span = Inline { head, fields: inline::Fields { layout, values: &with_end[..values_len] } };
+        let (shared, room) = (&*visit.shared, &mut *local.room.borrow_mut());
+        let Some(planned) = shared.templates.plans.encode(&span, room) else {
+            shared.templates.offer(&span);
+            let head = || -> [u8; HEADER_LEN + 2 + inline::HEAD_LEN] {
+                record_head(header, inline::TEMPLATE, &span.head_bytes(), layout.len() + values_len)
+            };
+            shared.writer.append_parts::<8, _, _>(&local.lane, head, [layout, with_end], count);
+            return;
         };
-        let count = 1 + u64::from(records.is_some());
-        visit.shared.writer.append_parts::<9, _, _>(lane, head, [self.buffer.as_bytes()], count);
+        if !planned.is_named {
+            shared.templates.offer(&span);
+        }
+        let head = || -> [u8; HEADER_LEN + 2 + FIXED_LEN] {
+            let fixed = [id, parent, start].map(u64::to_le_bytes);
+            record_head(header, planned.template, fixed.as_flattened(), planned.written + planned.rest.len())
+        };
+        let parts = [&room[..planned.written], &with_end[values_len - planned.rest.len()..]];
+        shared.writer.append_parts::<6, _, _>(&local.lane, head, parts, count);
     }
+}
+
+/// The first `N` bytes of a span's record, which `tail_len` more follow.
+#[inline(always)]
+fn record_head<const N: usize>(header: Header, template: u16, start: &[u8], tail_len: usize) -> [u8; N] {
+    let mut head = [0; N];
+    head[..HEADER_LEN].copy_from_slice(&header.to_bytes(kind::TEMPLATED, N + tail_len));
+    head[HEADER_LEN..][..2].copy_from_slice(&template.to_le_bytes());
+    head[HEADER_LEN + 2..].copy_from_slice(start);
+    head
 }
 
 /// A word of the filter, and three bits in it. For a literal key the compiler works them out.

@@ -1,33 +1,33 @@
-//! Writing OTLP protobuf straight into a record.
+//! A buffer, and the protobuf for what has no simpler form: resources, links, statuses and nested values.
 
-use backtrail_model::proto::{self, Fields, Value as Field, varint_len};
+use std::ops::Range;
+
+use backtrail_model::proto::varint_len;
+use backtrail_span::inline::tag;
 
 use crate::quick::{self, copy};
 use crate::value::{Attributes, Value};
 
-/// The bytes that a buffer holds in itself, which is more than nearly any span takes.
-const NEAR_BYTES: usize = 2048;
 /// A buffer that grew past this shrinks again after use. It grows by doubling, so 8 KiB of content never takes more.
 const MAX_KEPT_BYTES: usize = 16 << 10;
-/// As `near_len`: the content has moved to `far`.
-const MOVED: usize = NEAR_BYTES + 1;
 
 /// Bytes that lie in the buffer itself until they outgrow it. A quick write then follows no pointer, and makes one
 /// comparison with a constant.
 #[repr(C)]
-pub struct Buffer {
+pub struct Buffer<const NEAR_BYTES: usize = 2048> {
+    /// Above `NEAR_BYTES`, the content has moved to `far`.
     near_len: usize,
     near: [u8; NEAR_BYTES],
     far: Vec<u8>,
 }
 
-impl Default for Buffer {
+impl<const NEAR_BYTES: usize> Default for Buffer<NEAR_BYTES> {
     fn default() -> Self {
         Self { far: Vec::new(), near_len: 0, near: [0; _] }
     }
 }
 
-impl Buffer {
+impl<const NEAR_BYTES: usize> Buffer<NEAR_BYTES> {
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.as_bytes().len()
@@ -99,12 +99,12 @@ impl Buffer {
     fn push_far(&mut self, bytes: &[u8]) {
         if let Some(near) = self.near.get(..self.near_len) {
             self.far.extend_from_slice(near);
-            self.near_len = MOVED;
+            self.near_len = NEAR_BYTES + 1;
         }
         self.far.extend_from_slice(bytes);
     }
 
-    fn varint(&mut self, mut value: u64) {
+    pub fn varint(&mut self, mut value: u64) {
         while value >= 0x80 {
             self.push(&[value as u8 | 0x80]);
             value >>= 7;
@@ -113,7 +113,7 @@ impl Buffer {
     }
 
     /// The tag and length of a field of bytes. `number` is below 16.
-    pub fn open(&mut self, number: u8, len: usize) {
+    fn open(&mut self, number: u8, len: usize) {
         if len < 0x80 {
             self.push(&[number << 3 | 2, len as u8]);
         } else {
@@ -133,11 +133,6 @@ impl Buffer {
         self.varint(value);
     }
 
-    pub fn fixed64_field(&mut self, number: u8, value: u64) {
-        self.push(&[number << 3 | 1]);
-        self.push(&value.to_le_bytes());
-    }
-
     /// Writes each attribute as a field `number`, in the [`attributes_len`] bytes that the shortest encoding takes.
     pub fn attributes(&mut self, number: u8, attributes: Attributes<'_>) {
         for &(key, value) in attributes {
@@ -149,46 +144,39 @@ impl Buffer {
 
     fn any_value(&mut self, number: u8, value: Value<'_>) {
         self.open(number, value_len(value));
+        let tag = value.tag();
+        if tag::has_length(tag) {
+            self.open(tag >> 3, content_len(value));
+        } else if tag != tag::NO_VALUE {
+            self.push(&[tag]);
+        }
+        self.content(value);
+    }
+
+    /// What follows a value's tag and any length, in [`content_len`] bytes.
+    pub fn content(&mut self, value: Value<'_>) {
         match value {
             Value::Empty => {}
-            Value::Text(text) => self.bytes_field(1, text.as_bytes()),
-            Value::Bool(value) => self.varint_field(2, value.into()),
-            Value::Int(value) => self.varint_field(3, value as u64),
-            Value::Double(value) => self.fixed64_field(4, value.to_bits()),
-            Value::Array(values) => {
-                self.open(5, array_len(values));
-                values.iter().for_each(|&value| self.any_value(1, value));
-            }
-            Value::Map(attributes) => {
-                self.open(6, attributes_len(attributes));
-                self.attributes(1, attributes);
-            }
-            Value::Bytes(bytes) => self.bytes_field(7, bytes),
+            Value::Text(text) => self.push(text.as_bytes()),
+            Value::Bool(value) => self.varint(value.into()),
+            Value::Int(value) => self.varint(value as u64),
+            Value::Double(value) => self.push(&value.to_le_bytes()),
+            Value::Array(values) => values.iter().for_each(|&value| self.any_value(1, value)),
+            Value::Map(attributes) => self.attributes(1, attributes),
+            Value::Bytes(bytes) => self.push(bytes),
         }
     }
 
-    /// Removes the first field `number` whose content is `wanted`.
-    #[cold]
-    pub fn remove_field(&mut self, number: u8, wanted: impl Fn(&[u8]) -> bool) {
-        let bytes = self.as_mut_bytes();
-        let (mut fields, mut from) = (Fields::new(bytes), 0);
-        while let Some(field) = fields.next() {
-            let to = bytes.len() - fields.rest().len();
-            if matches!(field, (found, Field::Bytes(content)) if found == u32::from(number) && wanted(content)) {
-                bytes.copy_within(to.., from);
-                let len = bytes.len() - (to - from);
-                return if self.has_moved() { self.far.truncate(len) } else { self.restart(len) };
-            }
-            from = to;
-        }
+    /// Takes out a range of the bytes.
+    pub fn remove(&mut self, range: Range<usize>) {
+        self.as_mut_bytes().copy_within(range.end.., range.start);
+        let len = self.len() - range.len();
+        if self.has_moved() { self.far.truncate(len) } else { self.restart(len) }
     }
-}
 
-/// The key of an encoded `KeyValue`.
-pub fn key_of(pair: &[u8]) -> Option<&[u8]> {
-    match proto::Fields::new(pair).next()? {
-        (1, Field::Bytes(key)) => Some(key),
-        _ => None,
+    /// Moves the bytes from `from` on to the earlier place `to`.
+    pub fn move_end(&mut self, from: usize, to: usize) {
+        self.as_mut_bytes()[to..].rotate_left(from - to);
     }
 }
 
@@ -201,24 +189,28 @@ pub fn attributes_len(attributes: Attributes<'_>) -> usize {
     attributes.iter().map(|&(key, value)| field_len(pair_len(key, value))).sum()
 }
 
-fn array_len(values: &[Value<'_>]) -> usize {
-    values.iter().map(|&value| field_len(value_len(value))).sum()
-}
-
 fn pair_len(key: &str, value: Value<'_>) -> usize {
     field_len(key.len()) + field_len(value_len(value))
 }
 
 fn value_len(value: Value<'_>) -> usize {
+    match value.tag() {
+        tag::NO_VALUE => 0,
+        tag if tag::has_length(tag) => field_len(content_len(value)),
+        _ => 1 + content_len(value),
+    }
+}
+
+pub fn content_len(value: Value<'_>) -> usize {
     match value {
         Value::Empty => 0,
-        Value::Text(text) => field_len(text.len()),
-        Value::Bool(_) => 2,
-        Value::Int(value) => 1 + varint_len(value as u64),
-        Value::Double(_) => 9,
-        Value::Bytes(bytes) => field_len(bytes.len()),
-        Value::Array(values) => field_len(array_len(values)),
-        Value::Map(attributes) => field_len(attributes_len(attributes)),
+        Value::Text(text) => text.len(),
+        Value::Bool(_) => 1,
+        Value::Int(value) => varint_len(value as u64),
+        Value::Double(_) => 8,
+        Value::Bytes(bytes) => bytes.len(),
+        Value::Array(values) => values.iter().map(|&value| field_len(value_len(value))).sum(),
+        Value::Map(attributes) => attributes_len(attributes),
     }
 }
 

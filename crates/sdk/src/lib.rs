@@ -26,12 +26,14 @@ mod clock;
 mod current;
 mod draft;
 mod encode;
+mod fields;
 mod handle;
 mod local;
 mod queue;
 mod quick;
 mod recorder;
 mod span;
+mod templates;
 mod text;
 #[cfg(feature = "tower")]
 pub mod tower;

@@ -3,7 +3,7 @@
 //! The state starts as a constant and has no destructor, so using it needs no check. Whatever must happen once, or at
 //! the thread's exit, happens where a list runs empty or full.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::mem::{self, ManuallyDrop};
 use std::sync::Mutex;
 
@@ -31,6 +31,8 @@ pub struct Local {
     random: Cell<u128>,
     pub drafts: Spares<Draft>,
     pub visits: Spares<Visit>,
+    /// Where a plan writes a span's values. A span that needs more goes inline.
+    pub room: RefCell<[u8; 2048]>,
 }
 
 /// Frees the spares when the thread exits.
@@ -43,6 +45,7 @@ thread_local! {
             random: Cell::new(0),
             drafts: Spares::new(&SPARE_DRAFTS),
             visits: Spares::new(&SPARE_VISITS),
+            room: RefCell::new([0; _]),
         })
     };
     static EXIT: Exit = const { Exit };

@@ -9,8 +9,9 @@ use backtrail_model::{Class, Source, TraceId};
 use backtrail_ring::{Firing, Writer};
 
 use crate::clock::{CLOCK, Clock};
-use crate::encode::{Buffer, key_of};
+use crate::encode::Buffer;
 use crate::span::Span;
+use crate::templates::Templates;
 use crate::value::{Attributes, Value};
 use crate::visit::{self, Inbound};
 
@@ -31,6 +32,7 @@ pub struct Recorder(Option<Arc<Owner>>);
 #[repr(align(64))]
 pub(crate) struct Shared {
     pub writer: Writer,
+    pub templates: Templates,
     pub clock: &'static Clock,
     pub automatic: bool,
 }
@@ -68,7 +70,7 @@ impl Recorder {
             data_dir: env::var_os("BACKTRAIL_DATA_DIR").map_or(DEFAULT_DATA_DIR.into(), PathBuf::from),
             ring_bytes: DEFAULT_RING_BYTES,
             automatic: true,
-            resource: Box::default(),
+            resource: Vec::new(),
             source: Source { scope: encode_scope("backtrail", env!("CARGO_PKG_VERSION"), &[]), ..Source::default() },
         };
         builder
@@ -144,7 +146,7 @@ impl Shared {
 }
 
 fn encode_scope(name: &str, version: &str, attributes: Attributes<'_>) -> Vec<u8> {
-    let mut scope = Buffer::default();
+    let mut scope: Buffer = Buffer::default();
     scope.bytes_field(1, name.as_bytes());
     scope.bytes_field(2, version.as_bytes());
     scope.attributes(3, attributes);
@@ -156,7 +158,8 @@ pub struct Builder {
     data_dir: PathBuf,
     ring_bytes: usize,
     automatic: bool,
-    resource: Box<Buffer>,
+    /// Each attribute's key, and its field of the `Resource`.
+    resource: Vec<(String, Vec<u8>)>,
     source: Source,
 }
 
@@ -185,8 +188,10 @@ impl Builder {
         if let ("service.name", Value::Text(service)) = (key, value) {
             self.source.service = service.into();
         }
-        self.resource.remove_field(1, |pair| key_of(pair) == Some(key.as_bytes()));
-        self.resource.attributes(1, &[(key, value)]);
+        let mut field: Buffer = Buffer::default();
+        field.attributes(1, &[(key, value)]);
+        self.resource.retain(|(earlier, _)| earlier != key);
+        self.resource.push((key.into(), field.as_bytes().into()));
         self
     }
 
@@ -198,9 +203,9 @@ impl Builder {
 
     /// Makes the ring. No agent needs to be running.
     pub fn build(self) -> io::Result<Recorder> {
-        let source = Source { resource: self.resource.as_bytes().to_vec(), ..self.source };
+        let source = Source { resource: self.resource.into_iter().flat_map(|(_, field)| field).collect(), ..self.source };
         let writer = Writer::create(&self.data_dir, self.ring_bytes, &source)?;
-        let shared = Arc::new(Shared { writer, clock: &CLOCK, automatic: self.automatic });
+        let shared = Arc::new(Shared { writer, templates: Templates::new(self.ring_bytes), clock: &CLOCK, automatic: self.automatic });
         let owner = Arc::new(Owner { shared, source });
         look_after(&owner.shared)?;
         Ok(Recorder(Some(owner)))
@@ -220,13 +225,14 @@ fn look_after(shared: &Arc<Shared>) -> io::Result<()> {
 }
 
 fn upkeep() {
-    let (mut live, mut was_failing) = (Vec::new(), false);
+    let (mut live, mut was_failing) = (Vec::<Arc<Shared>>::new(), false);
     loop {
         thread::sleep(UPKEEP_INTERVAL);
         CLOCK.follow_system_time();
         if let Some(recorders) = RECORDERS.lock().unwrap_or_else(PoisonError::into_inner).as_mut() {
             recorders.retain(|recorder| recorder.upgrade().map(|shared| live.push(shared)).is_some());
         }
+        live.iter().for_each(|shared| shared.templates.learn(&shared.writer));
         let failure = live.drain(..).filter_map(|shared| shared.writer.maintain(Instant::now()).err()).reduce(|a, _| a);
         if let Some(error) = failure.as_ref().filter(|_| !was_failing) {
             tracing::warn!(%error, "Backtrail's ring was removed or damaged, and cannot be replaced yet");

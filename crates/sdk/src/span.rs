@@ -10,6 +10,7 @@ use backtrail_model::{Class, TraceId};
 
 use crate::clock::unix_ns;
 use crate::draft::Draft;
+use crate::fields::{Fields, attribute_len};
 use crate::handle::Handle;
 use crate::local::{Local, Spare};
 use crate::recorder::{Reason, Scope};
@@ -147,21 +148,31 @@ impl Span {
     }
 
     pub fn event(&mut self, name: &str, attributes: Attributes<'_>) -> &mut Self {
-        let now = self.context.visit.as_ref().map_or(0, |visit| visit.now());
-        self.edit(|draft| draft.event(now, name, attributes))
-    }
-
-    #[cfg(feature = "tracing")]
-    pub(crate) fn encoded_event(&mut self, name: &str, attributes: &[u8]) {
-        if let (Some(visit), Some(draft)) = (&self.context.visit, &mut *self.draft)
-            && let Some(buffer) = draft.open_event(visit.now(), name, attributes.len())
-        {
-            buffer.push(attributes);
-        }
+        self.add_event(self.now(), name, attributes)
     }
 
     pub fn event_at(&mut self, time: SystemTime, name: &str, attributes: Attributes<'_>) -> &mut Self {
-        self.edit(|draft| draft.event(unix_ns(time), name, attributes))
+        self.add_event(unix_ns(time), name, attributes)
+    }
+
+    fn add_event(&mut self, unix_ns: u64, name: &str, attributes: Attributes<'_>) -> &mut Self {
+        let len = attributes.iter().map(|&(key, value)| attribute_len(key, value)).sum();
+        let add = |fields: &mut Fields| attributes.iter().for_each(|&(key, value)| fields.attribute(key, value));
+        self.edit(|draft| draft.event(unix_ns, name, len, add))
+    }
+
+    #[cfg(feature = "tracing")]
+    pub(crate) fn encoded_event(&mut self, name: &str, attributes: &Fields) {
+        let add = |fields: &mut Fields| {
+            fields.layout.push(attributes.layout.as_bytes());
+            fields.values.push(attributes.values.as_bytes());
+        };
+        let now = self.now();
+        self.edit(|draft| draft.event(now, name, attributes.len(), add));
+    }
+
+    fn now(&self) -> u64 {
+        self.context.visit.as_ref().map_or(0, |visit| visit.now())
     }
 
     pub fn link(&mut self, link: Link<'_>) -> &mut Self {
@@ -258,11 +269,11 @@ fn finish(handle: Handle, draft: Option<Box<Draft>>, end_unix_ns: impl FnOnce(&V
     Local::with(|local| {
         match handle.into_only() {
             Ok((visit, records)) => {
-                draft.finish(&visit, end_unix_ns, Some(records), &local.lane);
+                draft.finish(&visit, end_unix_ns, Some(records), local);
                 local.visits.put(visit);
             }
             Err(handle) => {
-                draft.finish(&handle, end_unix_ns, None, &local.lane);
+                draft.finish(&handle, end_unix_ns, None, local);
                 visit::release(handle, 0);
             }
         }

@@ -9,8 +9,7 @@ use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
 
-use crate::draft::EVENT_ATTRIBUTES;
-use crate::encode::Buffer;
+use crate::fields::Fields;
 use crate::{Inbound, Kind, Link, Recorder, Span, Value, current, with_current};
 
 /// Records `tracing` spans inside a visit as its spans, and events as theirs.
@@ -115,22 +114,22 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
                     if let ("error", Value::Text(text)) = (name, value) {
                         error.push_str(text);
                     }
-                    attributes.attributes(EVENT_ATTRIBUTES, &[(name, value)]);
+                    attributes.attribute(name, value);
                 }
             };
             event.record(&mut Values(text, note));
-            let origin = [("level", metadata.level().as_str().into()), ("target", metadata.target().into())];
-            attributes.attributes(EVENT_ATTRIBUTES, &origin);
+            attributes.attribute("level", metadata.level().as_str().into());
+            attributes.attribute("target", metadata.target().into());
             let name = [message, error].into_iter().find(|text| !text.is_empty()).map_or(metadata.name(), |text| text);
             match event.parent().cloned().or(entered.map(Id::from_u64)) {
                 Some(id) => edit_nearest(&registry, &id, |span| {
-                    span.encoded_event(name, attributes.as_bytes());
+                    span.encoded_event(name, attributes);
                     if *metadata.level() == Level::ERROR {
                         span.fail_unless_failed(name);
                     }
                 }),
                 // A logged error may have been handled: the response decides whether a server's own span failed.
-                None => with_current(|span| span.encoded_event(name, attributes.as_bytes())),
+                None => with_current(|span| span.encoded_event(name, attributes)),
             }
         });
     }
@@ -203,7 +202,7 @@ fn kind_of(text: &str) -> Option<Kind> {
 struct Scratch {
     text: String,
     kept: [String; 2],
-    attributes: Buffer,
+    attributes: Fields,
 }
 
 impl Scratch {

@@ -16,6 +16,23 @@ pub enum Value<'a> {
     Map(Attributes<'a>),
 }
 
+impl Value<'_> {
+    /// The protobuf tag of the `AnyValue`'s one field.
+    #[inline(always)]
+    pub(crate) fn tag(self) -> u8 {
+        match self {
+            Self::Empty => backtrail_span::inline::tag::NO_VALUE,
+            Self::Text(_) => 1 << 3 | 2,
+            Self::Bool(_) => 2 << 3,
+            Self::Int(_) => 3 << 3,
+            Self::Double(_) => 4 << 3 | 1,
+            Self::Array(_) => 5 << 3 | 2,
+            Self::Map(_) => 6 << 3 | 2,
+            Self::Bytes(_) => 7 << 3 | 2,
+        }
+    }
+}
+
 macro_rules! convert {
     ($($from:ty => |$value:ident| $to:expr;)*) => {$(
         impl<'a> From<$from> for Value<'a> {

@@ -133,6 +133,7 @@ impl Host {
             let batch = Batch {
                 feed: if ring.exported { Feed::Exporter { delay_ms } } else { Feed::Process(ring.id) },
                 sources: &[Source { service: service_name(ring.service).into(), ..Source::default() }],
+                templates: &[],
                 records: &arrival_order(std::mem::take(&mut ring.records), scenario),
                 triggers: &ring.triggers.drain(..).map(fired).collect::<Vec<_>>(),
                 dropped_records: std::mem::take(&mut ring.dropped_records),

@@ -12,6 +12,7 @@ pub const MOST_FIELDS: usize = 192;
 /// Protobuf tags: a field's number and its wire type.
 pub mod tag {
     pub const SPAN_ID: u8 = 2 << 3 | 2;
+    pub const TRACE_STATE: u8 = 3 << 3 | 2;
     pub const PARENT: u8 = 4 << 3 | 2;
     pub const NAME: u8 = 5 << 3 | 2;
     pub const KIND: u8 = 6 << 3;
@@ -19,11 +20,16 @@ pub mod tag {
     pub const END: u8 = 8 << 3 | 1;
     pub const ATTRIBUTE: u8 = 9 << 3 | 2;
     pub const EVENT: u8 = 11 << 3 | 2;
+    pub const LINK: u8 = 13 << 3 | 2;
     pub const STATUS: u8 = 15 << 3 | 2;
+    pub const FLAGS: u8 = 16 << 3 | 5;
     pub const EVENT_TIME: u8 = 1 << 3 | 1;
+    pub const EVENT_NAME: u8 = 2 << 3 | 2;
     pub const EVENT_ATTRIBUTE: u8 = 3 << 3 | 2;
     pub const KEY: u8 = 1 << 3 | 2;
     pub const VALUE: u8 = 2 << 3 | 2;
+    /// Stands for the tag of an inline attribute whose `AnyValue` is empty.
+    pub const NO_VALUE: u8 = 0;
 
     pub const fn has_length(tag: u8) -> bool {
         tag & 7 == 2

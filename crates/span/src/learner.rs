@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use crate::FIXED_LEN;
 use crate::field::{Scanned, find_name, hash, same};
 use crate::pattern::Choices;
-use crate::shape::Shape;
+use crate::shape::{Keep, Shape};
 use crate::template::Template;
 
 /// A shape or template is made for the span that is the third to need it.
@@ -51,6 +51,16 @@ struct Table {
     budget: usize,
     now: u64,
     changed: Vec<u16>,
+}
+
+/// What has been learnt about spans like a given one.
+pub(crate) struct Lesson {
+    pub template: Arc<Template>,
+    /// How much of each field its shape keeps, and that shape's [`Shape::seed`].
+    pub keeps: Vec<Keep>,
+    pub seed: u64,
+    /// The shape is for this name alone.
+    pub is_named: bool,
 }
 
 /// Counts how often each hash was seen lately. A slot has 14 bits of a hash and a count, and the newest takes it.
@@ -126,8 +136,8 @@ impl Learner {
     fn encode_slowly(&mut self, span: &[u8], guess_slot: usize, room: &mut [u8]) -> Option<(u16, usize)> {
         let mut scanned = Scanned::default();
         scanned.scan(span)?;
-        let named = hash(scanned.layout, scanned.name);
-        let key = self.find_shape(named, &scanned)?;
+        let [named, _] = shape_keys(&scanned);
+        let key = self.find_shape(&scanned)?;
         // A shape without a name is never guessed, or it would take the spans from which a named one is learnt.
         let guesses = &mut self.guesses[guess_slot];
         if key == named && !guesses.contains(&key) {
@@ -141,8 +151,8 @@ impl Learner {
 
     /// The key of the shape for a span, which is made if it recurs. Spans whose names do not recur share the shape of
     /// their layout, and named shapes leave a quarter of the budget for those.
-    fn find_shape(&mut self, named: u64, span: &Scanned<'_>) -> Option<u64> {
-        let (budget, nameless) = (self.table.budget, hash(!span.layout, &[]));
+    fn find_shape(&mut self, span: &Scanned<'_>) -> Option<u64> {
+        let (budget, [named, nameless]) = (self.table.budget, shape_keys(span));
         for (key, budget) in [(named, budget / 4 * 3), (nameless, budget)] {
             if self.shapes.contains_key(&key) {
                 return Some(key);
@@ -159,6 +169,30 @@ impl Learner {
         None
     }
 
+    /// The span's own template, if it has one other than its shape's general one. Nothing is learnt from this.
+    pub(crate) fn lesson(&mut self, span: &[u8], room: &mut [u8]) -> Option<Lesson> {
+        let mut scanned = Scanned::default();
+        scanned.scan(span)?;
+        let [named, nameless] = shape_keys(&scanned).map(|key| self.shapes.get(&key));
+        let shape = named.or(nameless).filter(|shape| shape.suits(&scanned.fields))?;
+        let (number, _) = self.table.encode(shape.templates.get(&shape.choice(&scanned.fields)).copied(), &scanned, room)?;
+        let template = Arc::clone(self.get(number)?);
+        Some(Lesson { template, keeps: shape.keeps(), seed: shape.seed, is_named: named.is_some() })
+    }
+
+    /// The number here of a template that was made elsewhere, if there is room for it. It counts as used now.
+    pub fn adopt(&mut self, template: &Template) -> Option<u16> {
+        self.table.intern(template.as_bytes(), false).inspect(|&number| self.touch(number))
+    }
+
+    /// The template counts as used now.
+    #[inline]
+    pub fn touch(&mut self, number: u16) {
+        if let Some(Some(held)) = self.table.held.get_mut(usize::from(number)) {
+            held.used_at = self.table.now;
+        }
+    }
+
     #[cold]
     fn sweep_shapes(&mut self) {
         let is_crowded = self.shape_bytes > self.table.budget / 2;
@@ -172,8 +206,8 @@ impl Learner {
         self.table.now = now;
     }
 
-    /// Frees the numbers and the room of the templates that were last used before `time`.
-    pub fn retire(&mut self, time: u64) {
+    /// Frees the numbers and the room of the templates that were last used before `time`. Returns whether there were any.
+    pub fn retire(&mut self, time: u64) -> bool {
         let changed = self.table.changed.len();
         for number in (0..=u16::MAX).take(self.table.held.len()) {
             if self.table.held[usize::from(number)].as_ref().is_some_and(|held| held.used_at < time) {
@@ -187,6 +221,7 @@ impl Learner {
                 .values_mut()
                 .for_each(|shape| shape.forget_templates(|number| held[usize::from(number)].is_some()));
         }
+        self.table.changed.len() > changed
     }
 
     /// The numbers that have gained or lost a template since the last call. Whoever retires templates must call it.
@@ -200,6 +235,11 @@ impl Learner {
         self.shapes.values_mut().for_each(|shape| shape.forget_templates(|other| other != number));
         (number != 0).then(|| self.table.set(number, template)).ok_or(Malformed)
     }
+}
+
+/// The keys of the shapes that a span may have: with its name, and without.
+fn shape_keys(span: &Scanned<'_>) -> [u64; 2] {
+    [hash(span.layout, span.name), hash(!span.layout, &[])]
 }
 
 /// For a span that did not fit the template of its choice, or whose choice has none.
@@ -256,13 +296,12 @@ impl Table {
         for (field, kept) in span.fields.iter().zip(shape.kept(&span.fields, is_general)) {
             Template::write_slot(field, kept, &mut bytes);
         }
-        let number = match self.by_id.get(&Template::id_of(&bytes)) {
-            Some(&number) if self.held[usize::from(number)].as_ref()?.template.as_bytes() == bytes => number,
-            Some(_) => return None,
-            None => self.insert(&bytes, is_general)?,
-        };
-        shape.adopt(&span.fields, is_general, number);
-        Some(number)
+        self.intern(&bytes, is_general).inspect(|&number| shape.adopt(&span.fields, is_general, number))
+    }
+
+    fn intern(&mut self, bytes: &[u8], is_general: bool) -> Option<u16> {
+        let Some(&number) = self.by_id.get(&Template::id_of(bytes)) else { return self.insert(bytes, is_general) };
+        (self.held[usize::from(number)].as_ref()?.template.as_bytes() == bytes).then_some(number)
     }
 
     /// A quarter of the budget is kept for general templates, each of which serves many more spans.

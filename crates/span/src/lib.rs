@@ -2,7 +2,7 @@
 //!
 //! A [`Learner`] turns an OTLP `Span` into the two, and [`Template::decode`] turns them back. Every field returns in
 //! its place with its content; only a length that was written with spare bytes comes back shorter. A span that fits no
-//! template stays OTLP.
+//! template stays OTLP. The Rust SDK skips OTLP: it drafts an [`inline`] span, which [`Plans`] turn into values.
 //!
 //! **A template holds only bytes that each of its spans has.** So whoever may see a span may see its template, and a
 //! template that leaves a host with a flagged span tells nothing about any other request.
@@ -21,9 +21,12 @@
 mod definition;
 mod field;
 pub mod group;
+pub mod inline;
 mod learner;
 mod outline;
 mod pattern;
+mod plan;
+mod planner;
 mod shape;
 mod template;
 mod text;
@@ -31,6 +34,8 @@ mod text;
 pub use definition::Definer;
 pub use learner::Learner;
 pub use outline::timing;
+pub use plan::{Planned, Plans};
+pub use planner::{Full, Planner};
 pub use template::Template;
 pub use text::hex_digits;
 

@@ -11,7 +11,7 @@ use wide::{bytemuck, u8x16};
 use crate::FIXED_LEN;
 use crate::field::{Field, Role, head_place, same, tag, take_number};
 use crate::shape::{Keep, Shape};
-use crate::template::{write_rest, write_time};
+use crate::template::{Filled, write_rest, write_time};
 
 /// A shape with more fields that choose its template has no pattern.
 const MOST_CHOOSERS: usize = 12;
@@ -49,7 +49,7 @@ impl Pattern {
             let (bytes, outer_tag) = (&mut pattern.bytes, if in_event { tag::EVENT_ATTRIBUTE } else { tag::ATTRIBUTE });
             match role {
                 Role::Plain | Role::Attribute if keep == Keep::Constant => {
-                    write_constant(field, outer_tag, bytes);
+                    Filled::whole(field, in_event).write(bytes);
                     continue;
                 }
                 Role::Attribute => bytes.push(outer_tag),
@@ -206,20 +206,4 @@ impl Reader<'_> {
             _ => (self.at == *event_end).then_some(()),
         }
     }
-}
-
-fn write_constant(field: &Field<'_>, outer_tag: u8, out: &mut Vec<u8>) {
-    let mut tagged = Vec::new();
-    write_varint(&mut tagged, field.tag.into());
-    if tag::has_length(field.tag) {
-        write_varint(&mut tagged, field.content.len() as u64);
-    }
-    tagged.extend_from_slice(field.content);
-    if field.role == Role::Plain {
-        return out.extend(tagged);
-    }
-    let mut pair = Vec::new();
-    write_field(&mut pair, (tag::KEY >> 3).into(), Value::Bytes(field.key));
-    write_field(&mut pair, (tag::VALUE >> 3).into(), Value::Bytes(&tagged));
-    write_field(out, (outer_tag >> 3).into(), Value::Bytes(&pair));
 }

@@ -42,6 +42,16 @@ impl Keep {
     pub fn chooses(self) -> bool {
         !matches!(self, Self::Constant | Self::Common)
     }
+
+    /// The part of a choosing field's content by which its template can be looked up.
+    #[inline(always)]
+    pub fn choosing_part(self, content: &[u8]) -> &[u8] {
+        match self {
+            Self::Start => &content[..start_len(content.len())],
+            Self::Family => &content[..content.len().min(FAMILY_LEN)],
+            _ => content,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -51,6 +61,8 @@ struct Habit {
     common: Vec<u8>,
     /// For [`Keep::Family`]: the same for each family, by a hash of its first bytes.
     families: Map<Vec<u8>>,
+    /// The length of the longest value that did not fit its template.
+    longest: usize,
     /// The values that were new since the last demotion.
     novelties: u32,
 }
@@ -84,7 +96,7 @@ fn start_len(len: usize) -> usize {
 }
 
 fn family_of(content: &[u8]) -> u64 {
-    hash(0, &content[..content.len().min(FAMILY_LEN)])
+    hash(0, Keep::Family.choosing_part(content))
 }
 
 fn common_len(one: &[u8], other: &[u8]) -> usize {
@@ -114,6 +126,7 @@ impl Habit {
         if field.role == Role::EventTime || self.keep == Keep::Constant && self.common == field.content {
             return false;
         }
+        self.longest = self.longest.max(field.content.len());
         let before = (self.keep, self.common.len());
         if self.keep == Keep::Constant {
             let may_recur = tag::has_length(field.tag)
@@ -147,7 +160,7 @@ impl Habit {
     fn demote(&mut self, field: &Field<'_>) {
         self.keep = match self.keep {
             Keep::Constant => Keep::Constant,
-            Keep::Whole if can_split(field) => Keep::Start,
+            Keep::Whole if can_split(field) && start_len(self.longest) > 0 => Keep::Start,
             Keep::Start => Keep::Family,
             _ => Keep::Common,
         };
@@ -164,7 +177,7 @@ impl Shape {
     pub fn new(seed: u64, fields: &[Field<'_>]) -> Self {
         let habit = |field: &Field<'_>| {
             let common = field.content[..field.content.len().min(LONGEST_KEPT)].to_vec();
-            Habit { keep: Keep::Constant, common, families: Map::default(), novelties: 0 }
+            Habit { keep: Keep::Constant, common, families: Map::default(), longest: field.content.len(), novelties: 0 }
         };
         let habits = fields.iter().map(habit).collect();
         let (choosers, templates) = Default::default();
@@ -213,6 +226,11 @@ impl Shape {
     #[inline(always)]
     pub fn choice_of<'a>(&self, chooser: usize, content: &'a [u8]) -> &'a [u8] {
         self.habits[usize::from(self.choosers[chooser])].choice(content)
+    }
+
+    /// How much of each field is kept.
+    pub fn keeps(&self) -> Vec<Keep> {
+        self.habits.iter().map(|habit| habit.keep).collect()
     }
 
     /// Notes the template that [`Shape::kept`] made of a span.

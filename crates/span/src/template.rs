@@ -29,8 +29,10 @@ pub(crate) struct Slot {
 }
 
 /// One field of a span, put together from its slot and the values.
-struct Filled<'a> {
-    slot: &'a Slot,
+pub(crate) struct Filled<'a> {
+    role: Role,
+    tag: u8,
+    in_event: bool,
     key: &'a [u8],
     constant: &'a [u8],
     rest: Text<'a>,
@@ -125,7 +127,8 @@ impl Template {
                 _ if tag::has_length(slot.tag) => rest = Text::take(&mut values).ok_or(Malformed)?,
                 _ => rest = Text::Raw(take_number(slot.tag, &mut values).ok_or(Malformed)?),
             }
-            each(Filled { slot, key: self.part(&slot.key), constant: self.part(&slot.constant), rest, word });
+            let (&Slot { role, tag, in_event, .. }, key) = (slot, self.part(&slot.key));
+            each(Filled { role, tag, in_event, key, constant: self.part(&slot.constant), rest, word });
         }
         values.is_empty().then_some(()).ok_or(Malformed)
     }
@@ -134,14 +137,9 @@ impl Template {
     pub fn decode(&self, values: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
         let (before, mut event_start) = (out.len(), 0);
         out.reserve(self.bytes.len() + 2 * values.len());
-        let filled = self.fill(values, |field| match field.slot.role {
-            Role::Plain => field.write_content(out),
-            Role::Attribute => field.write_attribute(out),
-            Role::Head | Role::EventTime => {
-                out.push(field.slot.tag);
-                out.extend(tag::has_length(field.slot.tag).then_some(8));
-                out.extend_from_slice(&field.word.to_le_bytes());
-            }
+        let filled = self.fill(values, |field| match field.role {
+            Role::Plain | Role::Attribute => field.write(out),
+            Role::Head | Role::EventTime => Filled::write_word(field.tag, field.word, out),
             Role::EventStart => {
                 out.extend_from_slice(&[tag::EVENT, 0]);
                 event_start = out.len();
@@ -154,8 +152,8 @@ impl Template {
     /// What [`SpanHead::scan`] gives for the decoded span.
     pub fn head<'a>(&'a self, values: &'a [u8]) -> Result<SpanHead<'a>, Malformed> {
         let mut head = SpanHead::default();
-        self.fill(values, |field| match (field.slot.role, field.slot.tag) {
-            _ if field.slot.in_event => {}
+        self.fill(values, |field| match (field.role, field.tag) {
+            _ if field.in_event => {}
             (Role::Head, tag::SPAN_ID) => head.id = field.word.swap_bytes(),
             (Role::Head, tag::PARENT) => head.parent = field.word.swap_bytes(),
             (Role::Head, tag::START) => head.start_unix_ns = field.word,
@@ -172,7 +170,7 @@ impl Template {
     pub fn attributes(&self, values: &[u8], mut each: impl FnMut(&[u8], (u32, Value<'_>))) -> Result<(), Malformed> {
         let mut any_value = Vec::new();
         self.fill(values, |field| {
-            if field.slot.role == Role::Attribute && !field.slot.in_event {
+            if field.role == Role::Attribute && !field.in_event {
                 any_value.clear();
                 field.write_content(&mut any_value);
                 Fields::new(&any_value).for_each(|value| each(field.key, value));
@@ -182,10 +180,30 @@ impl Template {
 }
 
 impl<'a> Filled<'a> {
+    /// A plain field or an attribute that has all its content in one piece.
+    #[inline(always)]
+    pub fn whole(&Field { role, tag, key, content }: &Field<'a>, in_event: bool) -> Self {
+        Self { role, tag, in_event, key, constant: content, rest: Text::Raw(&[]), word: 0 }
+    }
+
+    /// Appends a plain field or an attribute as OTLP.
+    #[inline(always)]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        if self.role == Role::Plain { self.write_content(out) } else { self.write_attribute(out) }
+    }
+
+    /// Appends an ID or a time as OTLP.
+    #[inline(always)]
+    pub fn write_word(tag: u8, word: u64, out: &mut Vec<u8>) {
+        out.push(tag);
+        out.extend(tag::has_length(tag).then_some(8));
+        out.extend_from_slice(&word.to_le_bytes());
+    }
+
     /// A plain field is all in the template or all in the values, so that it can be borrowed.
     fn plain_content(&self) -> &'a [u8] {
         match self.rest {
-            Text::Raw(rest) if self.slot.has_rest => rest,
+            Text::Raw(rest) if self.constant.is_empty() => rest,
             _ => self.constant,
         }
     }
@@ -194,14 +212,14 @@ impl<'a> Filled<'a> {
     #[inline(always)]
     fn tagged_len(&self) -> usize {
         let len = self.constant.len() + self.rest.len();
-        varint_len(self.slot.tag.into()) + if tag::has_length(self.slot.tag) { sized_len(len) } else { len }
+        varint_len(self.tag.into()) + if tag::has_length(self.tag) { sized_len(len) } else { len }
     }
 
     /// Appends the content, after its tag and any length.
     #[inline(always)]
     fn write_content(&self, out: &mut Vec<u8>) {
-        write_varint(out, self.slot.tag.into());
-        if tag::has_length(self.slot.tag) {
+        write_varint(out, self.tag.into());
+        if tag::has_length(self.tag) {
             write_varint(out, (self.constant.len() + self.rest.len()) as u64);
         }
         out.extend_from_slice(self.constant);
@@ -210,13 +228,15 @@ impl<'a> Filled<'a> {
 
     #[inline(always)]
     fn write_attribute(&self, out: &mut Vec<u8>) {
-        let value_len = self.tagged_len();
-        out.push(if self.slot.in_event { tag::EVENT_ATTRIBUTE } else { tag::ATTRIBUTE });
+        let value_len = if self.tag == tag::NO_VALUE { 0 } else { self.tagged_len() };
+        out.push(if self.in_event { tag::EVENT_ATTRIBUTE } else { tag::ATTRIBUTE });
         write_varint(out, (2 + sized_len(self.key.len()) + sized_len(value_len)) as u64);
         proto::write_field(out, (tag::KEY >> 3).into(), Value::Bytes(self.key));
         out.push(tag::VALUE);
         write_varint(out, value_len as u64);
-        self.write_content(out);
+        if value_len > 0 {
+            self.write_content(out);
+        }
     }
 }
 

@@ -1,13 +1,14 @@
 //! The way of a record into the pool.
 
-use backtrail_model::record::{Body, Header, Record, flag, kind};
+use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, Record, flag, kind};
 use backtrail_model::{Cause, RefusalReason, TraceId};
 use backtrail_otlp::LeftOut;
 use backtrail_ring::Fired;
+use backtrail_span::inline;
 
-use super::templates::templated;
+use super::templates::{FeedTemplates, templated};
 use super::{Agent, Batch, Feed, Now, related};
-use crate::pool::log::Surroundings;
+use crate::pool::log::{Numbers, Surroundings};
 
 /// Neighbouring records of one trace, which share their look-ups.
 #[derive(Clone, Copy, Default)]
@@ -33,7 +34,11 @@ impl Agent {
             }
         }
         let numbers = self.translate(batch.feed, batch.sources);
-        let (left_out, malformed) = self.take_records(process, &numbers, batch.records);
+        let mut adopted = process.and_then(|process| self.adopted.remove(&process)).unwrap_or_default();
+        adopted.resize(batch.templates.len(), 0);
+        let mut templates = FeedTemplates { templates: batch.templates, adopted };
+        let (left_out, malformed) = self.take_records(process, &numbers, &mut templates, batch.records);
+        self.adopted.extend(process.filter(|_| !batch.closed).zip(Some(templates.adopted)));
         // Nothing tells which traces these records were of.
         let dropped = batch.dropped_records.saturating_add(malformed.into());
         self.keep_translation(batch.feed, numbers);
@@ -69,35 +74,53 @@ impl Agent {
         &mut self,
         process: Option<u64>,
         numbers: &[Option<u32>],
+        templates: &mut FeedTemplates<'_>,
         bytes: &[u8],
     ) -> (LeftOut, bool) {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
         let (mut run, mut malformed, mut flagged) = (Run::default(), false, Vec::new());
         let (mut left_out, mut buffer, mut receipts) = (LeftOut::default(), Vec::new(), Vec::new());
+        let mut decoded = Vec::new();
         self.templates.set_time(now_ms);
         self.warm_watches(bytes);
         let mut rest = bytes;
-        while !rest.is_empty() {
-            // A template's number means something only in the pool.
-            let (Ok((record @ Record { header, body }, len)), false) =
-                (Record::parse(rest), rest.get(3) == Some(&kind::TEMPLATED))
-            else {
+        'records: while !rest.is_empty() {
+            let Ok((record @ Record { header, body }, len)) = Record::parse(rest) else {
                 malformed = true;
                 break;
             };
             let mut bytes;
             (bytes, rest) = rest.split_at(len);
-            let source = match body {
-                Body::Begin { .. } | Body::Span(_) => numbers.get(header.source as usize).copied().flatten(),
-                _ => Some(0),
-            };
+            let source = if body.has_source() { numbers.get(header.source as usize).copied().flatten() } else { Some(0) };
+            let mut template = None;
             match (body, source) {
                 (Body::Begin { .. }, Some(source)) => {
                     self.sources.mark_used(source, now_ms);
                     self.visits.begin(&header, process, now_ms);
                 }
-                (Body::Span(span), Some(source)) => {
+                (Body::Span(_) | Body::Templated { .. }, Some(source)) => 'span: {
                     self.sources.mark_used(source, now_ms);
+                    let span = match body {
+                        Body::Templated { template: number, values } => {
+                            template = templates.adopt(&mut self.templates, number, values);
+                            if template.is_some() && header.flags & flag::LINKS == 0 && !self.judge.wants(header.flags) {
+                                break 'span;
+                            }
+                            decoded.clear();
+                            decoded.resize(HEADER_LEN, 0);
+                            if inline::decode(templates.templates, number, values, &mut decoded).is_err() {
+                                self.note_left_out(header.trace);
+                                continue 'records;
+                            }
+                            if template.is_none() {
+                                let header = header.to_bytes(kind::SPAN, decoded.len());
+                                decoded[..HEADER_LEN].copy_from_slice(&header);
+                                bytes = &decoded;
+                            }
+                            &decoded[HEADER_LEN..]
+                        }
+                        _ => &bytes[HEADER_LEN..],
+                    };
                     if header.flags & flag::LINKS != 0 {
                         related::append_receipts(header, span, self.now, &mut receipts);
                     }
@@ -106,14 +129,16 @@ impl Agent {
                         let fired = self.judge.span(&Header { source, ..header }, span, &held.source, now_ms);
                         flagged.extend(fired.map(|fired| (header.trace, fired)));
                     }
-                    bytes = templated(&mut self.templates, header, span, &mut buffer).unwrap_or(bytes);
+                    if template.is_none() && bytes.len() <= MAX_LEN {
+                        bytes = templated(&mut self.templates, header, span, &mut buffer).unwrap_or(bytes);
+                    }
                 }
                 (Body::End { .. }, _) => self.visits.end(&header, now_ms),
                 _ => {}
             }
             let Some(source) = source.filter(|_| bytes.len() <= longest) else {
                 let spans = if source.is_some() { &mut left_out.too_large } else { &mut left_out.without_source };
-                *spans += u64::from(matches!(body, Body::Span(_)));
+                *spans += u64::from(matches!(body, Body::Span(_) | Body::Templated { .. }));
                 self.note_left_out(header.trace);
                 continue;
             };
@@ -123,7 +148,7 @@ impl Agent {
             let pool = &mut self.pool;
             let mut around =
                 Surroundings { memory: &mut pool.memory, evicted: &mut pool.evicted, keeper: &mut self.pins };
-            let new_extent = pool.log.append(&mut around, run.hash, bytes, source, now_ms);
+            let new_extent = pool.log.append(&mut around, run.hash, bytes, Numbers { source, template }, now_ms);
             if run.pinned {
                 self.pins.arrived(run.hash, &record, bytes.len(), new_extent, self.now);
             }
@@ -133,7 +158,7 @@ impl Agent {
             self.fire(trace, class, self.now.unix_us, cause);
         }
         if !receipts.is_empty() {
-            self.take_records(process, numbers, &receipts);
+            self.take_records(process, numbers, templates, &receipts);
         }
         (left_out, malformed)
     }

@@ -26,7 +26,7 @@ mod watch;
 use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, TraceId};
 use backtrail_ring::Fired;
 use backtrail_rules::{Judge, Rules};
-use backtrail_span::Learner;
+use backtrail_span::{Learner, Template};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 pub use links::SILENT_AFTER_MS;
 use links::{Links, Owed};
@@ -83,6 +83,8 @@ pub struct Batch<'a> {
     pub feed: Feed,
     /// What the records' `source` fields index.
     pub sources: &'a [Source],
+    /// What the records' template numbers name, from 1. A process's list only ever grows.
+    pub templates: &'a [Template],
     /// Whole records. A malformed one, and all after it, count as a loss.
     pub records: &'a [u8],
     pub triggers: &'a [Fired],
@@ -101,6 +103,7 @@ impl Batch<'_> {
         Self {
             feed,
             sources: &[],
+            templates: &[],
             records: &[],
             triggers: &[],
             dropped_records: 0,
@@ -122,6 +125,8 @@ pub struct Agent {
     changes: Changes,
     sources: Sources,
     templates: Learner,
+    /// For each live process, the pool's number for each of its templates, or zero where that is not known yet.
+    adopted: Map<u64, Vec<u16>>,
     visits: Visits,
     pins: Pins,
     links: Links,
@@ -165,6 +170,7 @@ impl Agent {
             // With the totals, the three budgets leave a tenth of the journal for changes between snapshots.
             sources: Sources::new(key, journal / 5),
             templates: Learner::new(journal / 10),
+            adopted: new_map(key),
             pins: Pins::new(key, journal / 5 * 3, pool.log.most_carried()),
             visits: Visits::new(key, (pool.memory.len() / 2048).max(1024)),
             links: Links::new(&settings.coordinators, now.ms),

@@ -1,5 +1,8 @@
 //! Spans in the pool are templates' values: making them on the way in, and redacting them on the way out.
 //!
+//! The Rust SDK makes most values itself. The pool then takes the template from the ring, and the record is copied with
+//! only its template's number changed.
+//!
 //! A template is saved in the same transaction as the first record that names it. It is retired only once the log has
 //! evicted every block that was open at its last use, so a record never outlives its template.
 
@@ -7,10 +10,34 @@ use std::borrow::Cow;
 
 use backtrail_model::record::{Body, HEADER_LEN, Header, Record, kind};
 use backtrail_rules::Redactor;
-use backtrail_span::{FIXED_LEN, Learner};
 use backtrail_wire::link::Piece;
+use backtrail_span::{FIXED_LEN, Learner, Template};
 
 use super::Agent;
+
+/// Longer values are decoded on the way in, which shows whether their span fits in a record.
+const LONGEST_COPIED: usize = 1 << 20;
+
+/// One feed's templates, and the pool's number for each.
+#[derive(Default)]
+pub struct FeedTemplates<'a> {
+    pub templates: &'a [Template],
+    pub adopted: Vec<u16>,
+}
+
+impl FeedTemplates<'_> {
+    /// The pool's number for a record's template, if the values can be copied as they are.
+    #[inline]
+    pub fn adopt(&mut self, pool: &mut Learner, number: u16, values: &[u8]) -> Option<u16> {
+        let place = usize::from(number).checked_sub(1).filter(|_| (FIXED_LEN..LONGEST_COPIED).contains(&values.len()))?;
+        let adopted = self.adopted.get_mut(place)?;
+        match *adopted {
+            0 => *adopted = pool.adopt(self.templates.get(place)?)?,
+            known => pool.touch(known),
+        }
+        Some(*adopted)
+    }
+}
 
 /// The span's record as values, if a template fits it. `buffer` only lends its room.
 #[inline]
@@ -77,8 +104,9 @@ pub fn append_outbound(
 
 impl Agent {
     pub(super) fn retire_templates(&mut self) {
-        if let Some(oldest_ms) = self.pool.log.oldest_ms() {
-            self.templates.retire(oldest_ms);
+        if self.pool.log.oldest_ms().is_some_and(|oldest_ms| self.templates.retire(oldest_ms)) {
+            // A retired number may go to another template.
+            self.adopted.clear();
         }
     }
 }

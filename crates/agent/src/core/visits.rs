@@ -4,7 +4,7 @@ use backtrail_model::record::{Body, Header, Record, flag};
 use backtrail_model::{Cause, Class, ClusterKey, TraceId};
 use smallvec::SmallVec;
 
-use super::templates::span_of;
+use super::templates::{FeedTemplates, span_of};
 use super::{Agent, Map, new_map};
 use crate::pool::Pool;
 use crate::pool::log::LONGEST_OPEN_MS;
@@ -168,7 +168,7 @@ impl Agent {
             } else {
                 let mut end = Vec::new();
                 Record { header, body: Body::End { records: 0 } }.append_to(&mut end);
-                self.take_records(Some(process), &[], &end);
+                self.take_records(Some(process), &[], &mut FeedTemplates::default(), &end);
             }
         }
     }

@@ -90,6 +90,7 @@ impl Drain {
             let batch = Batch {
                 feed: Feed::Process(batch.ring.0),
                 sources: batch.sources,
+                templates: batch.templates,
                 records: batch.records,
                 triggers: batch.triggers,
                 dropped_records: batch.dropped_records,

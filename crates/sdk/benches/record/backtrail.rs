@@ -12,6 +12,7 @@ use backtrail_model::record::{self, Body};
 use backtrail_ring::Rings;
 use backtrail_sdk::tower::{ClientLayer, ServerLayer};
 use backtrail_sdk::{Call, Inbound, Peer, REPLY_HEADER, Recorder, Route, Span, TracingLayer};
+use backtrail_span::inline;
 use tower::{Layer, Service, service_fn};
 use tracing::Dispatch;
 use tracing_subscriber::layer::SubscriberExt;
@@ -29,11 +30,13 @@ fn recorder(sized: bool) -> (Recorder, impl FnMut() -> usize) {
     let recorder = Recorder::builder("rates").data_dir(folder.path()).build().unwrap();
     let mut rings = Rings::open(folder.path(), "host-0", Epoch(1), 0).unwrap();
     let collect = move || {
-        let (_keep, mut spans, mut bytes) = (&folder, 0, 0);
+        let (_keep, mut spans, mut bytes, mut span) = (&folder, 0, 0, Vec::new());
         rings.drain(Instant::now(), 1, |batch| {
             assert!(!batch.corrupt && batch.dropped_records == 0);
             for (record, _) in record::records(batch.records).map(Result::unwrap) {
-                if let Body::Span(span) = record.body {
+                if let Body::Templated { template, values } = record.body {
+                    span.clear();
+                    inline::decode(batch.templates, template, values, &mut span).unwrap();
                     (spans, bytes) = (spans + 1, bytes + span.len() + TRACE_ID_BYTES);
                 }
             }

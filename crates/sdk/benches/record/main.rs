@@ -16,6 +16,7 @@ mod workload;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
+use std::time::Instant;
 
 use clap::Parser;
 use workload::Workload;
@@ -37,6 +38,9 @@ struct Arguments {
     /// Runs of each row. The rows take turns.
     #[arg(long, default_value_t = 5)]
     runs: usize,
+    /// How long each row runs first, untimed. With zero, most of Backtrail's spans have no template yet.
+    #[arg(long, default_value_t = 3)]
+    warm_seconds: u64,
     /// The shared library of Hindsight's client.
     #[arg(long)]
     hindsight: Option<PathBuf>,
@@ -139,6 +143,12 @@ fn main() {
     rows.retain(|row| row.name.contains(&arguments.only));
     rows.sort_by_key(|row| row.name.split(':').next());
 
+    for row in &mut rows {
+        let started = Instant::now();
+        while started.elapsed().as_secs() < arguments.warm_seconds {
+            row.run(&clock, 1, 0, false);
+        }
+    }
     println!("ns an operation: the median run's median burst (range of runs), and the 99.9th percentile of operations");
     for &threads in &arguments.threads {
         let mut runs = vec![Vec::new(); rows.len()];

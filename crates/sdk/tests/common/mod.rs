@@ -8,6 +8,7 @@ use backtrail_model::record::{self, Body, Record, flag};
 use backtrail_model::{Epoch, Source};
 use backtrail_ring::{Fired, Rings};
 use backtrail_sdk::{Builder, Recorder};
+use backtrail_span::inline;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
 use opentelemetry_proto::tonic::trace::v1::Span;
 use prost::Message;
@@ -22,6 +23,8 @@ pub struct Host {
     pub triggers: Vec<Fired>,
     pub dropped: u64,
     pub closed: bool,
+    /// The spans that came as a template's values.
+    pub planned: u64,
 }
 
 impl Host {
@@ -34,13 +37,28 @@ impl Host {
         let recorder =
             configure(Recorder::builder("rates").data_dir(folder.path()).ring_bytes(1 << 20)).build().unwrap();
         let rings = Rings::open(folder.path(), name, epoch, 0).unwrap();
-        Self { recorder, folder, rings, bytes: vec![], sources: vec![], triggers: vec![], dropped: 0, closed: false }
+        Self { recorder, folder, rings, bytes: vec![], sources: vec![], triggers: vec![], dropped: 0, closed: false, planned: 0 }
+    }
+
+    /// Stops the agent, and starts one that has lost its pool.
+    pub fn with_new_agent(self, epoch: Epoch) -> Self {
+        drop(self.rings);
+        Self { rings: Rings::open(self.folder.path(), "host-0", epoch, 0).unwrap(), ..self }
     }
 
     pub fn drain(&mut self) -> &mut Self {
         self.rings.drain(Instant::now(), 1, |batch| {
             assert!(!batch.corrupt);
-            self.bytes.extend_from_slice(batch.records);
+            for (record, _) in record::records(batch.records).map(Result::unwrap) {
+                let mut span = Vec::new();
+                let Body::Templated { template, values } = record.body else {
+                    record.append_to(&mut self.bytes);
+                    continue;
+                };
+                inline::decode(batch.templates, template, values, &mut span).unwrap();
+                self.planned += u64::from(template != inline::TEMPLATE);
+                Record { body: Body::Span(&span), ..record }.append_to(&mut self.bytes);
+            }
             self.sources = batch.sources.to_vec();
             self.triggers.extend_from_slice(batch.triggers);
             self.dropped += batch.dropped_records;

@@ -1,6 +1,7 @@
 //! A template's life on its host: it is learnt, survives kills, is retired, and takes no secret with it.
 
 use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::HEADER_LEN;
 
 use super::kills::copy_of;
 use super::*;
@@ -106,9 +107,89 @@ fn a_secret_in_a_template_is_hidden_by_rules_that_come_later() {
 }
 
 #[test]
-fn an_application_cannot_name_a_template() {
+fn an_application_cannot_name_a_template_of_the_pool() {
     let mut rig = Rig::new(1 << 20);
     record_queries(&mut rig, 1..100, 1);
-    rig.record(&[record(200, 1, 0, Body::Templated { template: 1, values: &[0; 25] })]);
-    assert_eq!((rig.pull(0, 200).0, rig.agent.status().dropped_records), (Vec::new(), 1));
+    for template in [0, 1] {
+        rig.record(&[record(200, 1, 0, Body::Templated { template, values: &[0; 25] })]);
+    }
+    assert_eq!((rig.pull(0, 200), rig.agent.status().dropped_records), ((Vec::new(), true), 2));
+}
+
+/// An application that makes its own values, and numbers its templates by when it first met them.
+struct Application {
+    process: u64,
+    learner: Learner,
+}
+
+impl Application {
+    fn new(process: u64) -> Self {
+        Self { process, learner: Learner::new(1 << 20) }
+    }
+
+    fn record(&mut self, rig: &mut Rig, traces: std::ops::Range<u64>, release: u64) {
+        let mut all = Vec::new();
+        for trace in traces {
+            let (span, mut values) = (&query(trace, release)[HEADER_LEN..], Vec::new());
+            let template = (0..9).find_map(|_| self.learner.encode(span, &mut values)).unwrap();
+            all.extend(record(trace, 1, 0, Body::Templated { template, values: &values }));
+        }
+        let templates = self.learner.numbers().map(|number| Template::clone(self.learner.get(number).unwrap()));
+        let (templates, sources) = (&Vec::from_iter(templates), &[source("rates")]);
+        let batch = Batch { sources, templates, records: &all, ..Batch::new(Feed::Process(self.process)) };
+        rig.agent.ingest(rig.now, &batch);
+        rig.agent.commit();
+    }
+}
+
+#[test]
+fn applications_templates_survive_restarts_of_either_side_and_a_lost_pool() {
+    let (mut rig, mut old, mut new) = (Rig::new(1 << 20), Application::new(1), Application::new(2));
+    old.record(&mut rig, 1..10, 1);
+    let mut rig = rig.restart();
+    // Its template has the same number as the other application's.
+    new.record(&mut rig, 10..20, 2);
+    old.record(&mut rig, 20..30, 1);
+    rig.agent.ingest(rig.now, &Batch { closed: true, ..Batch::new(Feed::Process(1)) });
+    new.record(&mut rig, 30..40, 1);
+    let mut rig = rig.restart();
+    assert_eq!(rig.agent.templates.numbers().count(), 2);
+    for (trace, release) in [(5, 1), (15, 2), (25, 1), (35, 1)] {
+        // Each application has a source of its own, which the header names.
+        assert!(rig.pull(0, trace).0[HEADER_LEN..] == query(trace, release)[HEADER_LEN..], "trace {trace}");
+    }
+    let mut empty = Rig::new(1 << 20);
+    new.record(&mut empty, 40..50, 1);
+    assert!(empty.pull(0, 45) == (query(45, 1), false));
+}
+
+#[test]
+fn an_applications_span_is_whole_when_its_template_was_retired_or_finds_no_room() {
+    let (mut rig, mut application) = (Rig::new(1 << 20), Application::new(1));
+    // The pool's table has room for nine of these templates.
+    for release in 1..=20 {
+        application.record(&mut rig, release..release + 1, release);
+        assert!(rig.pull(0, release) == (query(release, release), false), "release {release}");
+    }
+    assert!(rig.agent.templates.numbers().count() < 20);
+    let mut rig = Rig::new(1 << 20);
+    for release in 1..=8 {
+        application.record(&mut rig, release << 20..(release << 20) + 10_000, release);
+        rig.wait(2_000);
+    }
+    assert!(!has_template(&rig, &query(1, 1)[200..300]));
+    application.record(&mut rig, 100..101, 1);
+    assert!(rig.pull(0, 100) == (query(100, 1), false));
+}
+
+#[test]
+fn a_secret_in_an_applications_template_is_hidden() {
+    let mut rig = Rig::new(1 << 20);
+    Application::new(1).record(&mut rig, 1..100, 1);
+    assert!(has_template(&rig, b"4111111111111111"));
+    rig.agent.set_rules(Rules::parse("redact = [\"card\"]").unwrap());
+    rig.ask(0, 50, Class::Error);
+    let sent = postcard::to_stdvec(&rig.sent).unwrap();
+    assert!(contains(&sent, b"[redacted]") && !contains(&sent, b"41111111"));
+    assert!(rig.pieces().iter().all(|piece| piece.templated.spans.is_empty()), "the template has left");
 }

@@ -90,6 +90,21 @@ pub struct Surroundings<'a, K> {
     pub keeper: &'a mut K,
 }
 
+/// The pool's own numbers, which take the place of a feed's in a record.
+#[derive(Clone, Copy)]
+pub struct Numbers {
+    pub source: u32,
+    pub template: Option<u16>,
+}
+
+impl Numbers {
+    #[inline(always)]
+    fn write(self, mut write: impl FnMut(usize, &[u8])) {
+        write(4, &self.source.to_le_bytes()[..3]);
+        self.template.into_iter().for_each(|template| write(record::HEADER_LEN, &template.to_le_bytes()));
+    }
+}
+
 impl Log {
     pub fn new(control: usize, hot: Region, cold: Region) -> Self {
         Self {
@@ -152,7 +167,7 @@ impl Log {
         self.first_block.wrapping_add(self.blocks.len() as u32)
     }
 
-    /// Appends one well-formed record of at most [`Log::longest_record`], with `source` in place of its own. Returns
+    /// Appends one well-formed record of at most [`Log::longest_record`], with `numbers` in place of its own. Returns
     /// the number of its extent, if that is new.
     #[inline]
     pub fn append<K: Keeper>(
@@ -160,17 +175,17 @@ impl Log {
         around: &mut Surroundings<'_, K>,
         hash: u64,
         record: &[u8],
-        source: u32,
+        numbers: Numbers,
         now_ms: u64,
     ) -> Option<u64> {
-        let (source, structural) = (&source.to_le_bytes()[..3], !kind::is_span(record[3]));
+        let structural = !kind::is_span(record[3]);
         let fits = |block: &Block| {
             block.head.valid_len as usize + record.len() <= self.hot.room()
                 && now_ms < block.head.first_ms + LONGEST_OPEN_MS
         };
         if !(self.open && self.blocks.back().is_some_and(fits)) {
             if record.len() > self.hot.room() {
-                return Some(self.append_large(around, hash, record, source, now_ms));
+                return Some(self.append_large(around, hash, record, numbers, now_ms));
             }
             self.open_block(around, now_ms);
         }
@@ -185,7 +200,7 @@ impl Log {
         // The slot has left the cache since its last lap. The cold ring follows the last one, so this is in bounds.
         fetch(around.memory.read(*slot + HEADER_LEN + start + FETCHED_AHEAD, record.len().min(FETCHED_AHEAD / 2)));
         around.memory.write(*slot + HEADER_LEN + start, record);
-        around.memory.write(*slot + HEADER_LEN + start + 4, source);
+        numbers.write(|at, number| around.memory.write(*slot + HEADER_LEN + start + at, number));
         head.valid_len += record.len() as u32;
         head.last_ms = now_ms;
         self.unsynced = true;
@@ -259,7 +274,7 @@ impl Log {
         around: &mut Surroundings<'_, K>,
         hash: u64,
         record: &[u8],
-        source: &[u8],
+        numbers: Numbers,
         now_ms: u64,
     ) -> u64 {
         self.close_block(around.memory);
@@ -267,8 +282,9 @@ impl Log {
         if !self.hot_blocks.is_empty() {
             self.cool_oldest(around);
         }
-        let mut buffer = Vec::new();
-        let packed = segments::pack(&mut self.folder, &[&record[..4], source, &record[7..]].concat(), &mut buffer);
+        let (mut record, mut buffer) = (record.to_vec(), Vec::new());
+        numbers.write(|at, number| record[at..][..number.len()].copy_from_slice(number));
+        let packed = segments::pack(&mut self.folder, &record, &mut buffer);
         let len = record.len() as u32;
         let head = Head { stored_len: packed.len() as u32, raw_len: len, valid_len: len, ..self.new_head(now_ms) };
         self.make_room(around, head.cold_len());
