@@ -22,7 +22,8 @@ pub struct Tables {
 impl Tables {
     /// Reads what has been added. False if some of that is malformed.
     pub fn update(&mut self, mapping: &Mapping) -> bool {
-        self.read(mapping, Table::Sources, Self::take_source) & self.read(mapping, Table::Templates, Self::take_template)
+        self.read(mapping, Table::Sources, Self::take_source)
+            & self.read(mapping, Table::Templates, Self::take_template)
     }
 
     fn read(&mut self, mapping: &Mapping, table: Table, take: fn(&mut Self, &mut &[u8]) -> Option<()>) -> bool {

@@ -1,15 +1,18 @@
 //! A span while it is being written, and its way into the ring.
 
+use std::sync::Arc;
+
 use backtrail_model::Class;
 use backtrail_model::proto::{SpanHead, varint_len};
 use backtrail_model::record::{HEADER_LEN, Header, flag, kind};
-use backtrail_span::FIXED_LEN;
 use backtrail_span::inline::{self, Inline, NAME_AT, tag};
+use backtrail_span::{FIXED_LEN, Plan};
 
 use crate::encode::{attributes_len, cut, field_len};
-use crate::fields::{FIELD_OVERHEAD, Fields, attribute_len, is_attribute, is_status};
-use crate::local::{Local, Spare};
+use crate::fields::{FIELD_OVERHEAD, Fields, NEAR_VALUE_BYTES, attribute_len, is_attribute, is_status};
+use crate::local::{GUESSES, Local, Spare};
 use crate::quick;
+use crate::recorder::Shared;
 use crate::span::{Kind, Link};
 use crate::value::Value;
 use crate::visit::Visit;
@@ -18,22 +21,24 @@ use crate::visit::Visit;
 pub const MAX_NAME_LEN: usize = 2048;
 /// Room that a full span keeps for a new name, a status, the dropped counts and an End record.
 pub const RESERVED_BYTES: usize = 2 * MAX_NAME_LEN + 1536;
-const FIRST_FIELDS_LEN: usize = size_of_val(&inline::FIRST_FIELDS);
 
 /// What a span can drop. The tag of each one's count is that of the next field number.
 const DROPPABLE: [u8; 3] = [tag::ATTRIBUTE, tag::EVENT, tag::LINK];
 
 /// What every span uses comes first.
+#[derive(Default)]
 #[repr(C, align(64))]
 pub struct Draft {
-    /// A Bloom filter of the attribute keys, so that setting a new key needs no search. A key clears its bits, which
-    /// makes looking it up one instruction.
-    keys: [u32; 8],
     next: Option<Box<Self>>,
     /// The span's ID, parent and start, as in [`Inline::head`].
     fixed: [u64; 3],
     /// The length at which the span is full.
     limit: u32,
+    /// The span's entry in [`Local::guesses`], and the place that was in it.
+    guess_slot: u16,
+    guess: u16,
+    /// The guessed plan's [bare template](Plan::bare_template) and the end of the name, or zeros.
+    bare: [u16; 2],
     flags: u8,
     /// It has a status or a scope, or has dropped something. Without this, `has_status` and the last two fields are
     /// at their defaults.
@@ -59,35 +64,28 @@ impl Spare for Draft {
 }
 
 impl Draft {
-    /// The start of the layout is written here, for every span that the draft will hold.
     pub fn new() -> Box<Self> {
-        let mut draft = Box::new(Self {
-            keys: [0; _],
-            next: None,
-            fixed: [0; _],
-            limit: 0,
-            flags: 0,
-            eventful: false,
-            has_status: false,
-            source: 0,
-            dropped: [0; _],
-            fields: Fields::default(),
-        });
-        draft.fields.layout.push(inline::FIRST_FIELDS.as_flattened());
-        draft
+        Box::default()
     }
 
     /// A span begins as `Internal` unless it is its visit's own, which alone may have no `parent`.
     #[inline(always)]
     #[allow(clippy::too_many_arguments)]
     pub fn begin(&mut self, visit: &Visit, id: u64, parent: u64, name: &str, kind: Kind, flags: u8, start: u64) {
-        (self.keys, self.limit, self.flags) = ([!0; _], visit.span_limit, flags);
+        (self.limit, self.flags) = (visit.span_limit, flags);
+        let slot = guess_slot(name.as_bytes(), Arc::as_ptr(&visit.shared).addr());
+        (self.guess_slot, self.guess) = (slot as u16, Local::with(|local| local.guesses[slot].get()));
+        let plan = visit.shared.templates.plans.at(self.guess);
+        self.fields.begin(plan.map(Plan::layout));
         self.fixed = [id.swap_bytes(), parent.swap_bytes(), start];
         // In OTLP's span flags, bit 8 says that bit 9 is known, and bit 9 that the parent is remote.
         let remote = if kind != Kind::Internal && parent != 0 { 3 } else { 1 };
-        let Fields { layout, values } = &mut self.fields;
-        *values.start() = (kind as u64 | u64::from(visit.trace_flags) << 8 | remote << 16).to_le_bytes();
-        layout.restart(FIRST_FIELDS_LEN);
+        let values = &mut self.fields.values;
+        let first @ [kind_and_flags @ .., _, _, _] =
+            (kind as u64 | u64::from(visit.trace_flags) << 8 | remote << 16).to_le_bytes();
+        let bare = plan.and_then(|plan| plan.bare_template(parent != 0, kind_and_flags, name.as_bytes()));
+        (*values.start(), self.bare) =
+            (first, bare.map_or([0; 2], |template| [template, (NAME_AT + 1 + name.len()) as u16]));
         values.restart(NAME_AT);
         match values.room().and_then(|(_, room)| quick::text(room, name.as_bytes())) {
             Some(len) => values.restart(NAME_AT + len),
@@ -101,9 +99,7 @@ impl Draft {
 
     #[inline(always)]
     pub fn attribute(&mut self, key: &str, value: Value<'_>) {
-        let (word, bits) = key_bits(key.as_bytes());
-        if self.keys[word] & bits != 0 && self.fields.quick_attribute(key, value) {
-            self.keys[word] &= !bits;
+        if self.fields.expected_attribute(key, value) {
             return;
         }
         // A whole value would be written to the stack for this call even where the call is not made.
@@ -117,11 +113,10 @@ impl Draft {
     #[cold]
     #[inline(never)]
     fn slow_attribute<'a>(&mut self, key: &str, value: impl Into<Value<'a>>) {
-        let (value, (word, bits)) = (value.into(), key_bits(key.as_bytes()));
-        if self.keys[word] & bits == 0 {
+        let value = value.into();
+        if self.fields.may_have(key) {
             self.fields.remove(is_attribute(key));
         }
-        self.keys[word] &= !bits;
         if self.has_room(tag::ATTRIBUTE, attribute_len(key, value)) {
             self.fields.attribute(key, value);
         }
@@ -161,10 +156,11 @@ impl Draft {
 
     #[inline]
     pub fn set_kind(&mut self, kind: Kind) {
-        *self.fields.values.at(0) = [kind as u8];
+        (*self.fields.values.at(0), self.bare) = ([kind as u8], [0; 2]);
     }
 
     pub fn set_name(&mut self, name: &str) {
+        self.bare = [0; 2];
         self.fields.set_name(cut(name, MAX_NAME_LEN));
     }
 
@@ -210,10 +206,14 @@ impl Draft {
     /// if that is due.
     #[inline(always)]
     pub fn finish(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, local: &Local) {
-        if self.eventful || !(self.fields.layout.has_quick_room() & self.fields.values.has_quick_room()) {
-            return self.finish_eventful(visit, end_unix_ns, records, local);
+        // Two cores' counters may differ by a little.
+        let end_unix_ns = end_unix_ns.max(self.fixed[2]);
+        if self.append_bare(visit, end_unix_ns, records, local).is_none() {
+            match self.eventful || !self.fields.is_small() {
+                true => self.finish_eventful(visit, end_unix_ns, records, local),
+                false => self.append(visit, 0, end_unix_ns, records, local),
+            }
         }
-        self.append(visit, 0, end_unix_ns, records, local);
     }
 
     /// Also fires for a span that failed at an entry.
@@ -238,38 +238,58 @@ impl Draft {
         self.fields.clear();
     }
 
-    /// The span goes as a template's values if a plan fits it, and otherwise inline.
+    /// Sends the values from where they are, if the span has a bare template. The duration overwrites the name's end.
     #[inline(always)]
-    fn append(&mut self, visit: &Visit, source: u32, end_unix_ns: u64, records: Option<u32>, local: &Local) {
-        let (header, [id, parent, start]) = (Header { source, ..visit.header(self.flags) }, self.fixed);
+    fn append_bare(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, local: &Local) -> Option<()> {
+        let [template, name_end] = self.bare;
+        let (start, end) = (usize::from(name_end as u8).checked_sub(8)?, self.fields.values.near_len());
+        (!self.eventful && self.fields.is_as_guessed() && self.fields.values.has_quick_room()).then_some(())?;
+        let (duration, len) = quick::duration(end_unix_ns - self.fixed[2])?;
+        let values = self.fields.values.start::<NEAR_VALUE_BYTES>();
+        values[start..][..8].copy_from_slice(&duration);
         // The End record follows the values, so that one append takes both.
-        let values_len = self.fields.values.len();
+        let (start, mut with_end) = (start + 8 - len, end);
+        if let Some(records) = records {
+            with_end += size_of_val(&visit.end_record(records));
+            values[end..with_end].copy_from_slice(&visit.end_record(records));
+        }
+        let head = || values_head(visit.header(self.flags), template, self.fixed, end - start);
+        let count = 1 + u64::from(records.is_some());
+        visit.shared.writer.append_parts::<6, _, _>(&local.lane, head, [&values[start..with_end]], count);
+        Some(())
+    }
+
+    /// The span goes as a template's values if a plan fits it, and otherwise inline.
+    #[inline(never)]
+    fn append(&mut self, visit: &Visit, source: u32, end_unix_ns: u64, records: Option<u32>, local: &Local) {
+        let (values_len, count) = (self.fields.values.len(), 1 + u64::from(records.is_some()));
         if let Some(records) = records {
             self.fields.values.push(&visit.end_record(records));
         }
-        let (inline::Fields { layout, values: with_end }, count) = (self.fields.iter(), 1 + u64::from(records.is_some()));
-        // Two cores' counters may differ by a little.
-        let head = [id, parent, start, end_unix_ns.max(start)];
-        let span = Inline { head, fields: inline::Fields { layout, values: &with_end[..values_len] } };
-        let (shared, room) = (&*visit.shared, &mut *local.room.borrow_mut());
-        let Some(planned) = shared.templates.plans.encode(&span, room) else {
-            shared.templates.offer(&span);
+        let (header, [id, parent, start]) = (Header { source, ..visit.header(self.flags) }, self.fixed);
+        let (Shared { templates, writer, .. }, room) = (&*visit.shared, &mut *local.room.borrow_mut());
+        let inline::Fields { layout, values: with_end } = self.fields.iter();
+        let fields = inline::Fields { layout, values: &with_end[..values_len] };
+        let span = Inline { head: [id, parent, start, end_unix_ns], fields };
+        let followed = templates.plans.at(self.guess).filter(|plan| plan.is_named() && self.fields.is_as_guessed());
+        let guess = &local.guesses[usize::from(self.guess_slot) % GUESSES];
+        if let Some(planned) = templates.encode(&span, followed, guess, room) {
+            let head = || values_head(header, planned.template, self.fixed, planned.written + planned.rest.len());
+            let parts = [&room[..planned.written], &with_end[values_len - planned.rest.len()..]];
+            writer.append_parts::<4, _, _>(&local.lane, head, parts, count);
+        } else {
             let head = || -> [u8; HEADER_LEN + 2 + inline::HEAD_LEN] {
                 record_head(header, inline::TEMPLATE, &span.head_bytes(), layout.len() + values_len)
             };
-            shared.writer.append_parts::<8, _, _>(&local.lane, head, [layout, with_end], count);
-            return;
-        };
-        if !planned.is_named {
-            shared.templates.offer(&span);
+            writer.append_parts::<8, _, _>(&local.lane, head, [layout, with_end], count);
         }
-        let head = || -> [u8; HEADER_LEN + 2 + FIXED_LEN] {
-            let fixed = [id, parent, start].map(u64::to_le_bytes);
-            record_head(header, planned.template, fixed.as_flattened(), planned.written + planned.rest.len())
-        };
-        let parts = [&room[..planned.written], &with_end[values_len - planned.rest.len()..]];
-        shared.writer.append_parts::<6, _, _>(&local.lane, head, parts, count);
     }
+}
+
+/// A record up to the end of its values' fixed part, which `tail_len` more bytes follow.
+#[inline(always)]
+fn values_head(header: Header, template: u16, fixed: [u64; 3], tail_len: usize) -> [u8; HEADER_LEN + 2 + FIXED_LEN] {
+    record_head(header, template, fixed.map(u64::to_le_bytes).as_flattened(), tail_len)
 }
 
 /// The first `N` bytes of a span's record, which `tail_len` more follow.
@@ -282,15 +302,14 @@ fn record_head<const N: usize>(header: Header, template: u16, start: &[u8], tail
     head
 }
 
-/// A word of the filter, and three bits in it. For a literal key the compiler works them out.
+/// For a literal name, the compiler works out all but the recorder's part.
 #[inline(always)]
-fn key_bits(key: &[u8]) -> (usize, u32) {
-    let (first, last) = match (key.first_chunk(), key.last_chunk()) {
+fn guess_slot(name: &[u8], recorder: usize) -> usize {
+    let (first, last) = match (name.first_chunk(), name.last_chunk()) {
         (Some(&first), Some(&last)) => (u64::from_le_bytes(first), u64::from_le_bytes(last)),
-        _ => (key.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte)), 0),
+        _ => (name.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte)), 0),
     };
     let product =
-        u128::from(first ^ 0x243f_6a88_85a3_08d3) * u128::from(last ^ key.len() as u64 ^ 0x9e37_79b9_7f4a_7c15);
-    let hash = product as u64 ^ (product >> 64) as u64;
-    ((hash >> 61) as usize, 1 << (hash >> 20 & 31) | 1 << (hash >> 32 & 31) | 1 << (hash >> 44 & 31))
+        u128::from(first ^ 0x243f_6a88_85a3_08d3) * u128::from(last ^ name.len() as u64 ^ 0x9e37_79b9_7f4a_7c15);
+    ((product >> 64) as usize ^ (product >> 32) as usize ^ (recorder / align_of::<Shared>())) % GUESSES
 }

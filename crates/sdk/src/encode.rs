@@ -33,6 +33,12 @@ impl<const NEAR_BYTES: usize> Buffer<NEAR_BYTES> {
         self.as_bytes().len()
     }
 
+    /// The length, or a greater one than any that is near.
+    #[inline(always)]
+    pub fn near_len(&self) -> usize {
+        self.near_len
+    }
+
     #[inline(always)]
     pub fn as_bytes(&self) -> &[u8] {
         self.near.get(..self.near_len).unwrap_or(&self.far)

@@ -1,5 +1,6 @@
 //! The fields of a span or an event while they are being written, as the layout and values of an inline span.
 
+use backtrail_span::Layout;
 use backtrail_span::inline::{self, Field, Role, tag};
 
 use crate::encode::{Buffer, content_len};
@@ -9,11 +10,21 @@ use crate::value::Value;
 /// A field takes at most this many bytes more than its key and content, here or as OTLP.
 pub const FIELD_OVERHEAD: usize = 20;
 
+pub const NEAR_VALUE_BYTES: usize = 2048;
+const LONGEST_EXPECTED: usize = 1024;
+const NEAR_LAYOUT_BYTES: usize = LONGEST_EXPECTED + quick::ROOM + 2;
+
+/// Most spans have the same keys as an earlier one, so the layout's buffer starts with a whole *expected* layout in
+/// it. A span that follows that only compares its keys, and cannot have set one twice.
 #[derive(Default)]
 #[repr(C)]
 pub struct Fields {
-    pub layout: Buffer<1024>,
-    pub values: Buffer<2048>,
+    /// The length of the expected layout. It is zero once the span has departed from it.
+    expected_len: usize,
+    /// The [`Layout::id`] of the guess, while that is what is expected, and otherwise zero.
+    expected_id: u64,
+    layout: Buffer<NEAR_LAYOUT_BYTES>,
+    pub values: Buffer<NEAR_VALUE_BYTES>,
 }
 
 impl Fields {
@@ -27,53 +38,126 @@ impl Fields {
     }
 
     pub fn clear(&mut self) {
-        self.layout.clear();
+        self.depart().clear();
         self.values.clear();
     }
 
-    /// Adds a usual attribute. It does nothing and returns false for any other, and near the end of a buffer.
+    /// Begins a span's layout with its [first fields](inline::FIRST_FIELDS). Without a `guess`, the last span's is expected.
     #[inline(always)]
-    pub fn quick_attribute(&mut self, key: &str, value: Value<'_>) -> bool {
-        if let Some((layout_len, layout_room)) = self.layout.room()
-            && let Some((values_len, values_room)) = self.values.room()
-            && let Some(entry_len) = quick::entry(layout_room, key, value.tag())
-            && let Some(value_len) = quick::value(values_room, value)
+    pub fn begin(&mut self, guess: Option<&Layout>) {
+        match guess {
+            Some(guess) if guess.id == self.expected_id => {}
+            _ => self.expect(guess),
+        }
+        self.layout.restart(size_of_val(&inline::FIRST_FIELDS));
+    }
+
+    #[inline(never)]
+    fn expect(&mut self, guess: Option<&Layout>) {
+        let (bytes, id) = match guess.filter(|guess| guess.bytes.len() <= LONGEST_EXPECTED) {
+            Some(guess) => (&guess.bytes[..], guess.id),
+            None if self.layout.len() == 0 => (inline::FIRST_FIELDS.as_flattened(), 0),
+            None => return (self.expected_len, self.expected_id) = (self.expected_len.max(self.layout.len()), 0),
+        };
+        self.layout.start::<NEAR_LAYOUT_BYTES>()[..bytes.len()].copy_from_slice(bytes);
+        (self.expected_len, self.expected_id) = (bytes.len(), id);
+    }
+
+    /// Whether the span has exactly the layout that was guessed for it.
+    #[inline(always)]
+    pub fn is_as_guessed(&self) -> bool {
+        (self.expected_id != 0) & (self.layout.near_len() == self.expected_len)
+    }
+
+    /// The layout, for a change that the expected one may not have.
+    fn depart(&mut self) -> &mut Buffer<NEAR_LAYOUT_BYTES> {
+        (self.expected_len, self.expected_id) = (0, 0);
+        &mut self.layout
+    }
+
+    /// Adds a usual attribute, if it is the one that is expected next. For a literal key, the comparison is a few
+    /// instructions.
+    #[inline(always)]
+    pub fn expected_attribute(&mut self, key: &str, value: Value<'_>) -> bool {
+        let (start, entry) = (self.layout.near_len(), [Role::Attribute as u8, value.tag(), key.len() as u8, 0]);
+        let end = start + 3 + key.len();
+        // The mask shows the compiler that a short key is in bounds.
+        let expected = &self.layout.start::<NEAR_LAYOUT_BYTES>()[start & (LONGEST_EXPECTED - 1)..];
+        if key.len() < 0x80
+            && end <= self.expected_len
+            && expected
+                .first_chunk()
+                .is_some_and(|&four| u32::from_le_bytes(four) << 8 == u32::from_le_bytes(entry) << 8)
+            && expected[3..][..key.len()] == *key.as_bytes()
+            && self.quick_value(value)
         {
-            self.layout.restart(layout_len + entry_len);
-            self.values.restart(values_len + value_len);
+            self.layout.restart(end);
             return true;
         }
         false
     }
 
+    #[inline(always)]
+    fn quick_value(&mut self, value: Value<'_>) -> bool {
+        let Some((len, room)) = self.values.room() else { return false };
+        quick::value(room, value).map(|more| self.values.restart(len + more)).is_some()
+    }
+
+    #[inline]
     pub fn attribute(&mut self, key: &str, value: Value<'_>) {
-        if !self.quick_attribute(key, value) {
-            self.open(Role::Attribute, value.tag(), key.as_bytes(), content_len(value)).content(value);
+        self.push_entry(Role::Attribute, value.tag(), key.as_bytes());
+        if !self.quick_value(value) {
+            self.open_value(value.tag(), content_len(value)).content(value);
         }
+    }
+
+    #[cfg(feature = "tracing")]
+    pub fn extend(&mut self, other: &Self) {
+        self.depart().push(other.layout.as_bytes());
+        self.values.push(other.values.as_bytes());
     }
 
     /// Begins a plain field, and returns the buffer for the `len` bytes of its content.
     pub fn plain(&mut self, tag: u8, len: usize) -> &mut Buffer {
-        self.open(Role::Plain, tag, &[], len)
+        self.push_entry(Role::Plain, tag, &[]);
+        self.open_value(tag, len)
     }
 
     /// `attributes` adds the event's own.
     pub fn event(&mut self, unix_ns: u64, name: &str, attributes: impl FnOnce(&mut Self)) {
-        self.layout.push(&[Role::EventStart as u8, tag::EVENT, 0]);
+        self.push_entry(Role::EventStart, tag::EVENT, &[]);
         self.plain(tag::EVENT_TIME, 8).push(&unix_ns.to_le_bytes());
         self.plain(tag::EVENT_NAME, name.len()).push(name.as_bytes());
         attributes(self);
-        self.layout.push(&[Role::EventEnd as u8, tag::EVENT, 0]);
+        self.push_entry(Role::EventEnd, tag::EVENT, &[]);
     }
 
-    fn open(&mut self, role: Role, tag: u8, key: &[u8], len: usize) -> &mut Buffer {
-        self.layout.push(&[role as u8, tag]);
-        self.layout.varint(key.len() as u64);
-        self.layout.push(key);
+    #[inline(always)]
+    fn push_entry(&mut self, role: Role, tag: u8, key: &[u8]) {
+        let layout = self.depart();
+        layout.push(&[role as u8, tag]);
+        layout.varint(key.len() as u64);
+        if !key.is_empty() {
+            layout.push(key);
+        }
+    }
+
+    fn open_value(&mut self, tag: u8, len: usize) -> &mut Buffer {
         if tag::has_length(tag) {
             self.values.varint(2 * len as u64);
         }
         &mut self.values
+    }
+
+    /// It reads only the layout, and so is quicker than [`Fields::find`]. An event's attribute counts too.
+    pub fn may_have(&self, key: &str) -> bool {
+        inline::keys(self.layout.as_bytes()).any(|held| held.len() == key.len() && held == key.as_bytes())
+    }
+
+    /// Whether the buffers can take another span without being cleared.
+    #[inline(always)]
+    pub fn is_small(&self) -> bool {
+        (self.layout.near_len() <= LONGEST_EXPECTED) & self.values.has_quick_room()
     }
 
     /// The first field outside any event that is `wanted`, with what follows from its start and from its end.
@@ -94,7 +178,7 @@ impl Fields {
         let Some((_, edges)) = self.find(wanted) else { return };
         let [layout_start, layout_end] = edges.map(|rest| self.layout.len() - rest.layout.len());
         let [values_start, values_end] = edges.map(|rest| self.values.len() - rest.values.len());
-        self.layout.remove(layout_start..layout_end);
+        self.depart().remove(layout_start..layout_end);
         self.values.remove(values_start..values_end);
     }
 

@@ -19,6 +19,7 @@ use crate::visit::Visit;
 const BATCH: usize = 64;
 /// Spares beyond this are freed.
 const MAX_SHARED: usize = 8192;
+pub const GUESSES: usize = 1024;
 
 type SharedSpares<T> = Mutex<Vec<Box<T>>>;
 
@@ -31,6 +32,8 @@ pub struct Local {
     random: Cell<u128>,
     pub drafts: Spares<Draft>,
     pub visits: Spares<Visit>,
+    /// By a hash of a span's name and recorder, the place of the plan that such a span last had, or zero.
+    pub guesses: [Cell<u16>; GUESSES],
     /// Where a plan writes a span's values. A span that needs more goes inline.
     pub room: RefCell<[u8; 2048]>,
 }
@@ -45,6 +48,7 @@ thread_local! {
             random: Cell::new(0),
             drafts: Spares::new(&SPARE_DRAFTS),
             visits: Spares::new(&SPARE_VISITS),
+            guesses: [const { Cell::new(0) }; _],
             room: RefCell::new([0; _]),
         })
     };

@@ -1,7 +1,5 @@
-//! The usual attributes and names, written in as few instructions as possible. Everything here is inlined, so that for
-//! a literal key the compiler works out all that does not depend on the value.
+//! The usual values, written in as few instructions as possible.
 
-use backtrail_span::inline::Role;
 use bytemuck::{Pod, cast};
 use wide::{u8x16, u16x8};
 
@@ -12,16 +10,6 @@ pub const ROOM: usize = 128;
 /// Below these lengths, the varint before a text has one byte, and two.
 const SHORT_TEXT: usize = 1 << 6;
 const LONG_TEXT: usize = 1 << 13;
-
-/// Writes an attribute's entry at the start of a layout's `room`, and returns the bytes taken.
-#[inline(always)]
-pub fn entry(room: &mut [u8], key: &str, tag: u8) -> Option<usize> {
-    (3 + key.len() <= ROOM).then(|| {
-        put(room, 0, u32::from_le_bytes([Role::Attribute as u8, tag, key.len() as u8, 0]).to_le());
-        copy(&mut room[3..][..key.len()], key.as_bytes());
-        3 + key.len()
-    })
-}
 
 /// Writes a value at the start of `room`, and returns the bytes taken.
 #[inline(always)]
@@ -55,6 +43,23 @@ pub fn text(room: &mut [u8], text: &[u8]) -> Option<usize> {
     room.get_mut(2..2 + text.len()).filter(|_| text.len() < LONG_TEXT)?.copy_from_slice(text);
     put(room, 0, [(2 * text.len()) as u8 | 0x80, (text.len() >> 6) as u8]);
     Some(2 + text.len())
+}
+
+/// A duration of under 17 s as a zigzag varint at the end of eight bytes, and its length. The ring is claimed for that
+/// length, so it comes from branches, which the processor predicts without waiting for the clock.
+#[inline(always)]
+pub fn duration(nanoseconds: u64) -> Option<([u8; 8], usize)> {
+    let with_len = |len: usize| {
+        let groups = (0..len).fold(0, |groups, group| groups | (nanoseconds << 1 >> (7 * group) & 0x7f) << (8 * group));
+        Some((u64::to_le_bytes((groups | 0x0080_8080_8080_8080 >> (64 - 8 * len)) << (64 - 8 * len)), len))
+    };
+    match nanoseconds {
+        ..0x2000 => with_len(2),
+        0x2000..0x10_0000 => with_len(3),
+        0x10_0000..0x800_0000 => with_len(4),
+        0x800_0000..0x4_0000_0000 => with_len(5),
+        _ => None,
+    }
 }
 
 /// A number that may have over 56 bits, as every negative one does.

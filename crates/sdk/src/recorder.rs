@@ -203,9 +203,15 @@ impl Builder {
 
     /// Makes the ring. No agent needs to be running.
     pub fn build(self) -> io::Result<Recorder> {
-        let source = Source { resource: self.resource.into_iter().flat_map(|(_, field)| field).collect(), ..self.source };
+        let source =
+            Source { resource: self.resource.into_iter().flat_map(|(_, field)| field).collect(), ..self.source };
         let writer = Writer::create(&self.data_dir, self.ring_bytes, &source)?;
-        let shared = Arc::new(Shared { writer, templates: Templates::new(self.ring_bytes), clock: &CLOCK, automatic: self.automatic });
+        let shared = Arc::new(Shared {
+            writer,
+            templates: Templates::new(self.ring_bytes),
+            clock: &CLOCK,
+            automatic: self.automatic,
+        });
         let owner = Arc::new(Owner { shared, source });
         look_after(&owner.shared)?;
         Ok(Recorder(Some(owner)))

@@ -163,12 +163,8 @@ impl Span {
 
     #[cfg(feature = "tracing")]
     pub(crate) fn encoded_event(&mut self, name: &str, attributes: &Fields) {
-        let add = |fields: &mut Fields| {
-            fields.layout.push(attributes.layout.as_bytes());
-            fields.values.push(attributes.values.as_bytes());
-        };
         let now = self.now();
-        self.edit(|draft| draft.event(now, name, attributes.len(), add));
+        self.edit(|draft| draft.event(now, name, attributes.len(), |fields| fields.extend(attributes)));
     }
 
     fn now(&self) -> u64 {

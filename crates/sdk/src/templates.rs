@@ -4,12 +4,13 @@
 //! Nothing is retired here, since no request thread can be waited for. Once the room is used up, a span that no plan
 //! fits goes to the agent inline, and the agent finds its template as it does for OTLP.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::cell::Cell;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use backtrail_ring::{MAX_TEMPLATE_BYTES, Writer};
 use backtrail_span::inline::Inline;
-use backtrail_span::{Planner, Plans};
+use backtrail_span::{Plan, Planned, Planner, Plans};
 
 /// About what a plan takes.
 const PLAN_BYTES: usize = 512;
@@ -37,11 +38,27 @@ impl Templates {
         Self { plans: Plans::new(budget / PLAN_BYTES), wants_samples, learning }
     }
 
-    #[inline]
-    pub fn offer(&self, span: &Inline<'_>) {
-        if self.wants_samples.load(Ordering::Relaxed) {
+    /// As [`Plans::encode`], by the plan that the span has `followed`, or else by one that is looked up. That one
+    /// becomes the `guess` for the next such span.
+    #[inline(always)]
+    pub fn encode<'a>(
+        &self,
+        span: &Inline<'a>,
+        followed: Option<&Plan>,
+        guess: &Cell<u16>,
+        room: &mut [u8],
+    ) -> Option<Planned<'a>> {
+        followed.and_then(|plan| self.plans.encode(plan, span, room)).or_else(|| self.look_up(span, guess, room))
+    }
+
+    #[inline(never)]
+    fn look_up<'a>(&self, span: &Inline<'a>, guess: &Cell<u16>, room: &mut [u8]) -> Option<Planned<'a>> {
+        let found = self.plans.find(span).inspect(|&(place, _)| guess.set(place));
+        let planned = found.and_then(|(_, plan)| Some((self.plans.encode(plan, span, room)?, plan.is_named())));
+        if planned.is_none_or(|(_, is_named)| !is_named) && self.wants_samples.load(Ordering::Relaxed) {
             self.keep_sample(span);
         }
+        planned.map(|(planned, _)| planned)
     }
 
     #[cold]

@@ -91,7 +91,8 @@ fn teach(host: &mut Host, random: &mut SmallRng) {
 
 #[test]
 fn recurring_spans_get_templates_and_spans_that_nearly_fit_them_are_unchanged() {
-    let (mut host, random) = (Host::with("host-0", Epoch(1), |b| b.ring_bytes(16 << 20)), &mut SmallRng::seed_from_u64(1));
+    let (mut host, random) =
+        (Host::with("host-0", Epoch(1), |b| b.ring_bytes(16 << 20)), &mut SmallRng::seed_from_u64(1));
     teach(&mut host, random);
     for round in 0..20_000 {
         round_trip(&mut host, round % KINDS, random.random(), random);

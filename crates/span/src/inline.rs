@@ -75,6 +75,12 @@ impl<'a> Fields<'a> {
     }
 }
 
+/// The key of each field in a layout, which is empty for all but attributes.
+#[inline]
+pub fn keys(mut layout: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || take::<2>(&mut layout).and_then(|_| take_sized(&mut layout)))
+}
+
 #[inline(always)]
 pub(crate) fn take_content<'a>(tag: u8, values: &mut &'a [u8]) -> Option<&'a [u8]> {
     if tag::has_length(tag) { take_text(values) } else { take_number(tag, values) }

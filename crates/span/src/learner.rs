@@ -175,7 +175,8 @@ impl Learner {
         scanned.scan(span)?;
         let [named, nameless] = shape_keys(&scanned).map(|key| self.shapes.get(&key));
         let shape = named.or(nameless).filter(|shape| shape.suits(&scanned.fields))?;
-        let (number, _) = self.table.encode(shape.templates.get(&shape.choice(&scanned.fields)).copied(), &scanned, room)?;
+        let (number, _) =
+            self.table.encode(shape.templates.get(&shape.choice(&scanned.fields)).copied(), &scanned, room)?;
         let template = Arc::clone(self.get(number)?);
         Some(Lesson { template, keeps: shape.keeps(), seed: shape.seed, is_named: named.is_some() })
     }

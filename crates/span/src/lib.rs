@@ -34,7 +34,7 @@ mod text;
 pub use definition::Definer;
 pub use learner::Learner;
 pub use outline::timing;
-pub use plan::{Planned, Plans};
+pub use plan::{Layout, Plan, Planned, Plans};
 pub use planner::{Full, Planner};
 pub use template::Template;
 pub use text::hex_digits;

@@ -1,22 +1,22 @@
 //! *Plans*: the way from an [`Inline`] span to a template's values, quick enough for a request thread.
 //!
 //! A hash of a span's layout and name finds its plan. Where some fields choose between templates, that plan only
-//! hashes those, which finds a second one. Hashes merely propose: the last plan compares the layout and every constant
-//! of its template with the span's own bytes.
+//! hashes those, which finds a second one. Hashes merely propose: the layout, and every constant of the template, is
+//! compared with the span's own bytes.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use backtrail_model::cursor::Cursor;
 use backtrail_model::proto::write_varint;
 
 use crate::field::{Role, hash, same, tag, take_number};
-use crate::inline::{Inline, take_content, take_text};
+use crate::inline::{Inline, NAME_AT, take_content, take_text};
 use crate::shape::Keep;
 use crate::template::{Template, write_time};
 use crate::text;
 
-/// The low bits of an index entry are its plan's place plus one, and the others are those of its hash.
+/// The low bits of an index entry are its plan's place, and the others are those of its hash.
 const PLACE_BITS: u64 = 0xffff;
 
 /// The plans of one ring. Any thread reads them without waiting, while one [`crate::Planner`] adds to them.
@@ -34,14 +34,31 @@ pub struct Planned<'a> {
     pub template: u16,
     pub written: usize,
     pub rest: &'a [u8],
-    /// False if the template serves spans of any name, and so a better one may still be learnt.
-    pub is_named: bool,
+}
+
+/// For the spans of one layout.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub(crate) layout: Layout,
+    pub(crate) is_named: bool,
+    pub(crate) action: Action,
+}
+
+/// The layout of some inline spans.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// Never zero. No other layout in this process has it.
+    pub id: u64,
+    pub bytes: Arc<[u8]>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Plan {
+pub(crate) enum Action {
     /// The tag and habit of each field that has a value, up to the last that chooses.
-    Choose { seed: u64, fields: Box<[(u8, Keep)]> },
+    Choose {
+        seed: u64,
+        fields: Box<[(u8, Keep)]>,
+    },
     Fill(Fill),
 }
 
@@ -49,10 +66,11 @@ pub(crate) enum Plan {
 pub(crate) struct Fill {
     pub template: u16,
     has_parent: bool,
-    layout_len: u32,
-    /// The values after the last step stay as they are.
+    /// The bytes of the first fields that are wholly in the template.
+    lead: u16,
+    /// For the fields after those. The values after the last step stay as they are.
     steps: Box<[Step]>,
-    /// The layout, and then what each step compares.
+    /// The lead, and then what each step compares.
     bytes: Box<[u8]>,
 }
 
@@ -63,7 +81,10 @@ enum Step {
     /// A number with this tag.
     Number(u8),
     /// Text of which the template has the first `common` bytes. The rest is packed, if it `may_pack` and is an ID.
-    Text { common: u16, may_pack: bool },
+    Text {
+        common: u16,
+        may_pack: bool,
+    },
     EventTime,
 }
 
@@ -82,20 +103,37 @@ impl Plans {
         [hash(nameless, span.fields.name()), nameless]
     }
 
-    /// Writes to `room` what follows the [fixed part](crate::FIXED_LEN) of the span's values, if a plan fits it.
+    /// The plan for spans of this layout, and of this name if there is one for it, with its place.
+    pub fn find(&self, span: &Inline<'_>) -> Option<(u16, &Plan)> {
+        let place = Self::hashes(span).into_iter().map(|hash| self.place_of(hash)).find(|&place| place != 0)?;
+        Some((place, self.at(place).filter(|plan| *plan.layout.bytes == *span.fields.layout)?))
+    }
+
+    /// Places count from 1.
     #[inline(always)]
-    pub fn encode<'a>(&self, span: &Inline<'a>, room: &mut [u8]) -> Option<Planned<'a>> {
-        let [named, nameless] = Self::hashes(span);
-        let (mut plan, is_named) = match self.get(named) {
-            Some(plan) => (plan, true),
-            None => (self.get(nameless)?, false),
+    pub fn at(&self, place: u16) -> Option<&Plan> {
+        self.plans.get(usize::from(place).wrapping_sub(1))?.get()
+    }
+
+    /// Writes to `room` what follows the [fixed part](crate::FIXED_LEN) of the span's values, if it fits a template
+    /// of the plan. The span must have the plan's layout.
+    #[inline(always)]
+    pub fn encode<'a>(&self, plan: &Plan, span: &Inline<'a>, room: &mut [u8]) -> Option<Planned<'a>> {
+        debug_assert_eq!(*plan.layout.bytes, *span.fields.layout);
+        let fill = match &plan.action {
+            Action::Fill(fill) => fill,
+            Action::Choose { seed, fields } => self.chosen(plan, choice(*seed, fields, span.fields.values)?)?,
         };
-        if let Plan::Choose { seed, fields } = plan {
-            plan = self.get(choice(*seed, fields, span.fields.values)?)?;
+        let (written, rest) = fill.run(span, room)?;
+        Some(Planned { template: fill.template, written, rest })
+    }
+
+    #[inline]
+    fn chosen(&self, first: &Plan, choice: u64) -> Option<&Fill> {
+        match self.get(choice)? {
+            Plan { layout, action: Action::Fill(fill), .. } if layout.id == first.layout.id => Some(fill),
+            _ => None,
         }
-        let (Plan::Fill(fill), mut out) = (plan, Cursor::new(room)) else { return None };
-        let rest = fill.run(span, &mut out)?;
-        Some(Planned { template: fill.template, written: out.len(), rest, is_named })
     }
 
     /// The index entry that has this hash, or else the empty one where it belongs, and its content.
@@ -114,13 +152,19 @@ impl Plans {
 
     #[inline(always)]
     pub(crate) fn get(&self, hash: u64) -> Option<&Plan> {
-        self.plans.get(((self.entry(hash).1 & PLACE_BITS) as usize).wrapping_sub(1))?.get()
+        self.at(self.place_of(hash))
+    }
+
+    /// Zero if the hash has no plan.
+    #[inline(always)]
+    fn place_of(&self, hash: u64) -> u16 {
+        self.entry(hash).1 as u16
     }
 
     /// Puts a plan at a place that is still empty, and makes it the one for its hash. `None` if there is no such place.
-    pub(crate) fn put(&self, place: usize, hash: u64, plan: Plan) -> Option<()> {
-        self.plans.get(place)?.set(plan).ok()?;
-        self.entry(hash).0.store(hash & !PLACE_BITS | (place as u64 + 1), Ordering::Release);
+    pub(crate) fn put(&self, place: u16, hash: u64, plan: Plan) -> Option<()> {
+        self.plans.get(usize::from(place) - 1)?.set(plan).ok()?;
+        self.entry(hash).0.store(hash & !PLACE_BITS | u64::from(place), Ordering::Release);
         Some(())
     }
 }
@@ -138,12 +182,36 @@ pub(crate) fn choice(mut seed: u64, fields: &[(u8, Keep)], mut values: &[u8]) ->
 }
 
 impl Plan {
-    /// The memory that it takes.
-    pub fn weight(&self) -> usize {
-        match self {
-            Self::Choose { fields, .. } => size_of_val(&**fields),
-            Self::Fill(fill) => size_of_val(&*fill.steps) + fill.bytes.len(),
-        }
+    #[inline(always)]
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// False if it serves spans of any name, and so a better one may still be learnt.
+    #[inline(always)]
+    pub fn is_named(&self) -> bool {
+        self.is_named
+    }
+
+    /// The template for spans of the plan's layout that begin with this kind, flags and name, if it has nothing else of
+    /// them. Their values are then their duration and their other fields as they are.
+    #[inline(always)]
+    pub fn bare_template(&self, has_parent: bool, kind_and_flags: [u8; NAME_AT], name: &[u8]) -> Option<u16> {
+        let Action::Fill(fill) = &self.action else { return None };
+        let (first, rest) = fill.bytes.split_first_chunk()?;
+        let (&header, own_name) = rest.split_first()?;
+        let is_same =
+            own_name == name && usize::from(header) == 2 * name.len() && header < 0x80 && *first == kind_and_flags;
+        (is_same && fill.steps.is_empty() && fill.has_parent == has_parent).then_some(fill.template)
+    }
+
+    /// At least the memory that it takes.
+    pub(crate) fn weight(&self) -> usize {
+        self.layout.bytes.len()
+            + match &self.action {
+                Action::Choose { fields, .. } => size_of_val(&**fields),
+                Action::Fill(fill) => size_of_val(&*fill.steps) + fill.bytes.len(),
+            }
     }
 }
 
@@ -154,7 +222,7 @@ impl Fill {
         let heads = 3 + usize::from(sample.has_parent());
         let (heads, slots) = template.slots.split_at_checked(heads)?;
         (heads.iter().all(|slot| slot.role == Role::Head) && slots.len() == sample.fields.count()).then_some(())?;
-        let (mut steps, mut bytes) = (Vec::new(), sample.fields.layout.to_vec());
+        let (mut steps, mut bytes) = (Vec::new(), Vec::new());
         for (slot, field) in slots.iter().zip(sample.fields) {
             let role = if slot.role == Role::EventTime { Role::Plain } else { slot.role };
             ((role, slot.tag, template.part(&slot.key)) == (field.role, field.tag, field.key)).then_some(())?;
@@ -179,17 +247,22 @@ impl Fill {
             bytes.extend_from_slice(constant);
             steps.push(step);
         }
-        while steps.pop_if(|step| matches!(step, Step::Number(_) | Step::Text { common: 0, may_pack: false })).is_some() {}
-        let (has_parent, layout_len) = (sample.has_parent(), sample.fields.layout.len() as u32);
-        Some(Self { template: 0, has_parent, layout_len, steps: steps.into(), bytes: bytes.into() })
+        while steps.pop_if(|step| matches!(step, Step::Number(_) | Step::Text { common: 0, may_pack: false })).is_some()
+        {
+        }
+        let lead = if let Some(&Step::Constant(len)) = steps.first() { len } else { 0 };
+        let steps = steps[usize::from(lead > 0)..].into();
+        Some(Self { template: 0, has_parent: sample.has_parent(), lead, steps, bytes: bytes.into() })
     }
 
-    /// Returns the values that follow those written.
+    /// Returns the length written, and the values that follow.
     #[inline(always)]
-    fn run<'a>(&self, span: &Inline<'a>, out: &mut Cursor<'_>) -> Option<&'a [u8]> {
+    fn run<'a>(&self, span: &Inline<'a>, room: &mut [u8]) -> Option<(usize, &'a [u8])> {
         let ([.., start, end], mut values) = (span.head, span.fields.values);
-        let (layout, mut wanted) = self.bytes.split_at_checked(self.layout_len as usize)?;
-        (layout == span.fields.layout && self.has_parent == span.has_parent()).then_some(())?;
+        let (out, mut wanted) = (&mut Cursor::new(room), &self.bytes[..]);
+        let lead = ..usize::from(self.lead);
+        (same(wanted.split_off(lead)?, values.split_off(lead)?) && self.has_parent == span.has_parent())
+            .then_some(())?;
         write_time(end, start, out)?;
         for &step in &self.steps {
             let ample = values;
@@ -206,6 +279,6 @@ impl Fill {
                 Step::EventTime => write_time(u64::from_le_bytes(*values.split_off(..8)?.first_chunk()?), start, out),
             }?;
         }
-        Some(values)
+        Some((out.len(), values))
     }
 }

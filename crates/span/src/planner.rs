@@ -1,11 +1,14 @@
 //! Making [`Plans`] from samples of the spans that had none, away from the request thread.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::HashMap;
 
 use crate::field::Role;
 use crate::inline::Inline;
 use crate::learner::{Lesson, Map};
-use crate::plan::{Fill, Plan, Plans, choice};
+use crate::plan::{Action, Fill, Layout, Plan, Plans, choice};
 use crate::{Definer, Learner, Template};
 
 /// The plans, or the table that the definitions go to, have no room left. The plans that were made stay good.
@@ -19,15 +22,17 @@ pub struct Planner {
     definer: Definer,
     /// By [`Template::id`], which the learner keeps unique.
     numbers: Map<u16>,
-    plans: usize,
+    /// The ID of each layout that has a plan.
+    layouts: HashMap<Arc<[u8]>, u64>,
+    plans: u16,
     room: usize,
 }
 
 impl Planner {
     /// Its templates, its shapes and its plans each take at most `budget_bytes` of memory.
     pub fn new(budget_bytes: usize) -> Self {
-        let (definer, numbers) = Default::default();
-        Self { learner: Learner::new(budget_bytes), definer, numbers, plans: 0, room: budget_bytes }
+        let (definer, numbers, layouts) = Default::default();
+        Self { learner: Learner::new(budget_bytes), definer, numbers, layouts, plans: 0, room: budget_bytes }
     }
 
     /// Learns from the samples, and then adds a plan for each that has a template. `define` must make a definition
@@ -48,9 +53,9 @@ impl Planner {
             }
         }
         for sample in samples {
-            let planned = plans.encode(sample, &mut room);
+            let planned = plans.find(sample).filter(|(_, plan)| plans.encode(plan, sample, &mut room).is_some());
             span.clear();
-            if planned.is_none_or(|planned| !planned.is_named)
+            if planned.is_none_or(|(_, plan)| !plan.is_named)
                 && sample.decode(&mut span).is_ok()
                 && let Some(lesson) = self.learner.lesson(&span, &mut room)
                 && (planned.is_none() || lesson.is_named)
@@ -63,7 +68,11 @@ impl Planner {
         Ok(())
     }
 
-    fn number(&mut self, template: &Arc<Template>, mut define: impl FnMut(&[u8]) -> Result<(), Full>) -> Result<u16, Full> {
+    fn number(
+        &mut self,
+        template: &Arc<Template>,
+        mut define: impl FnMut(&[u8]) -> Result<(), Full>,
+    ) -> Result<u16, Full> {
         if let Some(&number) = self.numbers.get(&template.id()) {
             return Ok(number);
         }
@@ -80,18 +89,26 @@ impl Planner {
         let valued = slots.filter(|(slot, _)| matches!(slot.role, Role::Plain | Role::Attribute | Role::EventTime));
         let mut fields: Vec<_> = valued.map(|(slot, &keep)| (slot.tag, keep)).collect();
         while fields.pop_if(|(_, keep)| !keep.chooses()).is_some() {}
+        let layout = self.layout(sample.fields.layout);
+        let plan = |action| Plan { layout: layout.clone(), is_named: lesson.is_named, action };
         if fields.is_empty() {
-            return self.put(plans, first, Plan::Fill(fill));
+            return self.put(plans, first, plan(Action::Fill(fill)));
         }
         let Some(second) = choice(lesson.seed, &fields, sample.fields.values) else { return Ok(()) };
-        self.put(plans, second, Plan::Fill(fill))?;
-        self.put(plans, first, Plan::Choose { seed: lesson.seed, fields: fields.into() })
+        self.put(plans, second, plan(Action::Fill(fill)))?;
+        self.put(plans, first, plan(Action::Choose { seed: lesson.seed, fields: fields.into() }))
+    }
+
+    fn layout(&mut self, bytes: &[u8]) -> Layout {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        let entry = self.layouts.entry(bytes.into());
+        Layout { bytes: entry.key().clone(), id: *entry.or_insert_with(|| NEXT_ID.fetch_add(1, Ordering::Relaxed)) }
     }
 
     fn put(&mut self, plans: &Plans, hash: u64, plan: Plan) -> Result<(), Full> {
         if plans.get(hash) != Some(&plan) {
             self.room = self.room.checked_sub(plan.weight()).ok_or(Full)?;
-            plans.put(self.plans, hash, plan).ok_or(Full)?;
+            plans.put(self.plans + 1, hash, plan).ok_or(Full)?;
             self.plans += 1;
         }
         Ok(())

@@ -91,7 +91,8 @@ impl Agent {
             };
             let mut bytes;
             (bytes, rest) = rest.split_at(len);
-            let source = if body.has_source() { numbers.get(header.source as usize).copied().flatten() } else { Some(0) };
+            let source =
+                if body.has_source() { numbers.get(header.source as usize).copied().flatten() } else { Some(0) };
             let mut template = None;
             match (body, source) {
                 (Body::Begin { .. }, Some(source)) => {
@@ -103,7 +104,8 @@ impl Agent {
                     let span = match body {
                         Body::Templated { template: number, values } => {
                             template = templates.adopt(&mut self.templates, number, values);
-                            if template.is_some() && header.flags & flag::LINKS == 0 && !self.judge.wants(header.flags) {
+                            if template.is_some() && header.flags & flag::LINKS == 0 && !self.judge.wants(header.flags)
+                            {
                                 break 'span;
                             }
                             decoded.clear();

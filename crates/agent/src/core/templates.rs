@@ -10,8 +10,8 @@ use std::borrow::Cow;
 
 use backtrail_model::record::{Body, HEADER_LEN, Header, Record, kind};
 use backtrail_rules::Redactor;
-use backtrail_wire::link::Piece;
 use backtrail_span::{FIXED_LEN, Learner, Template};
+use backtrail_wire::link::Piece;
 
 use super::Agent;
 
@@ -29,7 +29,8 @@ impl FeedTemplates<'_> {
     /// The pool's number for a record's template, if the values can be copied as they are.
     #[inline]
     pub fn adopt(&mut self, pool: &mut Learner, number: u16, values: &[u8]) -> Option<u16> {
-        let place = usize::from(number).checked_sub(1).filter(|_| (FIXED_LEN..LONGEST_COPIED).contains(&values.len()))?;
+        let place =
+            usize::from(number).checked_sub(1).filter(|_| (FIXED_LEN..LONGEST_COPIED).contains(&values.len()))?;
         let adopted = self.adopted.get_mut(place)?;
         match *adopted {
             0 => *adopted = pool.adopt(self.templates.get(place)?)?,

@@ -37,7 +37,17 @@ impl Host {
         let recorder =
             configure(Recorder::builder("rates").data_dir(folder.path()).ring_bytes(1 << 20)).build().unwrap();
         let rings = Rings::open(folder.path(), name, epoch, 0).unwrap();
-        Self { recorder, folder, rings, bytes: vec![], sources: vec![], triggers: vec![], dropped: 0, closed: false, planned: 0 }
+        Self {
+            recorder,
+            folder,
+            rings,
+            bytes: vec![],
+            sources: vec![],
+            triggers: vec![],
+            dropped: 0,
+            closed: false,
+            planned: 0,
+        }
     }
 
     /// Stops the agent, and starts one that has lost its pool.

@@ -191,5 +191,5 @@ fn a_secret_in_an_applications_template_is_hidden() {
     rig.ask(0, 50, Class::Error);
     let sent = postcard::to_stdvec(&rig.sent).unwrap();
     assert!(contains(&sent, b"[redacted]") && !contains(&sent, b"41111111"));
-    assert!(rig.pieces().iter().all(|piece| piece.templated.spans.is_empty()), "the template has left");
+    assert!(rig.pieces().iter().all(|piece| piece.templates.is_empty()), "the template has left");
 }
