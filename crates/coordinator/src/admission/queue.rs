@@ -1,15 +1,15 @@
-//! The traces that wait their turn, in one order: by class, then in turns between kinds, then newest first. Related
-//! traces come after every class.
+//! The traces that wait their turn, in one order: those that can still be in time, then by class, then in turns between
+//! kinds, then newest first. Related traces come after every class.
 //!
-//! Newest first keeps fresh traces within their 10 s, and the older ones take the room that is left. Refusal follows the
-//! same order from its other end: the lowest class, a kind with at least its share of that class, then the ID's hash.
+//! So fresh traces keep their 10 s, and the older ones take the room that is left. Refusal starts from the other end:
+//! the lowest class, a kind with at least its share of that class, then the ID's hash.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use backtrail_model::{Class, Ticket, TraceId, Trigger};
 
-use crate::time::Time;
+use crate::time::{DEADLINE, LONG_AGO, Time};
 
 /// The last tenth of the room is shared out by the hash of the ID. Most refusals are then of new offers, which cost
 /// nothing, and few are of traces that hosts have already pinned.
@@ -53,6 +53,15 @@ impl Kinds {
         later.chain(self.queues.range(..=kind)).map(|(&kind, queue)| (kind, queue))
     }
 
+    /// The newest trace of the next kind that has one from after `time`.
+    fn next_newer_than(&mut self, time: Time) -> Option<Ticket> {
+        let newest = |(kind, queue): (u32, &BTreeSet<(Time, Ticket)>)| Some((kind, *queue.last()?));
+        let (kind, (_, ticket)) =
+            self.in_turn_after(self.served).filter_map(newest).find(|&(_, (since, _))| since > time)?;
+        self.served = kind;
+        Some(ticket)
+    }
+
     fn has_its_share(&self, kind: u32) -> bool {
         self.queues.get(&kind).is_some_and(|queue| queue.len() >= self.len / self.queues.len())
     }
@@ -84,13 +93,10 @@ impl Queue {
     }
 
     /// The trace whose turn it is, unless its class is under `lowest`. The caller removes it.
-    pub(crate) fn next(&mut self, lowest: Class) -> Option<Ticket> {
+    pub(crate) fn next(&mut self, lowest: Class, now: Time) -> Option<Ticket> {
         let from = if lowest == Class::Slow { 0 } else { 1 + lowest as usize };
-        let kinds = self.0[from..].iter_mut().rfind(|kinds| kinds.len > 0)?;
-        let (kind, queue) = kinds.in_turn_after(kinds.served).next()?;
-        let &(_, ticket) = queue.last()?;
-        kinds.served = kind;
-        Some(ticket)
+        let mut newer_than = |time| self.0[from..].iter_mut().rev().find_map(|kinds| kinds.next_newer_than(time));
+        newer_than(now - DEADLINE).or_else(|| newer_than(LONG_AGO))
     }
 
     /// Decides on a new trace, when `free` of `room` places are left.
@@ -144,7 +150,7 @@ mod tests {
                 }
             }
             for _ in 0..10 {
-                let Some(ticket) = queue.next(Class::Slow) else { break };
+                let Some(ticket) = queue.next(Class::Slow, since) else { break };
                 let (place, source) = places[ticket.0 as usize];
                 queue.remove(place, ticket);
                 counts[source].0 += u64::from(place.since == since);
@@ -172,6 +178,17 @@ mod tests {
         let counts = run(&[(Class::Error, 1, 100), (Class::Error, 2, 1), (Class::Slow, 3, 5)]);
         assert_eq!(counts[1], (2000, 0));
         assert_eq!(counts[2].0, 0);
+    }
+
+    #[test]
+    fn a_slow_trace_that_can_still_be_in_time_goes_before_an_error_that_cannot() {
+        for (now, first) in [(DEADLINE - 1, Ticket(0)), (DEADLINE, Ticket(1)), (3 * DEADLINE, Ticket(0))] {
+            let mut queue = Queue::default();
+            queue.push(Place { class: Class::Error, kind: 1, since: 0 }, Ticket(0));
+            queue.push(Place { class: Class::Slow, kind: 1, since: DEADLINE / 2 }, Ticket(1));
+            assert_eq!(queue.next(Class::Slow, now), Some(first));
+            assert_eq!(queue.next(Class::Error, now), Some(Ticket(0)));
+        }
     }
 
     #[test]

@@ -29,7 +29,7 @@ impl Turn<'_> {
         while let Some(lowest) = self.lowest_class_to_start()
             && self.shared.stats.held_bytes < self.memory()
             && self.table.len() - self.budget.queue.len() < most_started
-            && let Some(ticket) = self.budget.queue.next(lowest)
+            && let Some(ticket) = self.budget.queue.next(lowest, self.shared.now)
         {
             let collection = self.table.touch(ticket).expect("a queued trace has a collection");
             let Phase::Queued(place) = collection.phase else { unreachable!("only a waiting trace is queued") };

@@ -54,7 +54,7 @@ pub(crate) struct Collection {
     pub(super) born_at: Time,
     pub triggers: Triggers,
     pub walk: Walk,
-    /// Crumbs that named no known host, before the roster was read.
+    /// Crumbs that came while it waited its turn, or that named no known host before the roster was read.
     pub(super) unplaced_crumbs: Vec<Crumb>,
     pub(super) facts: Facts,
     /// The facts' weight when they were last judged, and when it last grew.
@@ -149,6 +149,7 @@ impl Collection {
     pub(crate) fn start(&mut self, shared: &mut Shared) {
         assert!(matches!(self.phase, Phase::Queued(_)), "a collection starts once");
         (self.phase, self.started_at) = (Phase::Collecting, shared.now);
+        self.walk.reserve_usual();
         self.facts.visits.reserve(USUAL);
         self.facts.calls.reserve(USUAL);
         if self.is_known_stored || self.triggers.first.is_none() {
@@ -162,9 +163,11 @@ impl Collection {
     }
 
     pub(crate) fn add_trigger(&mut self, trigger: Trigger, cause: Cause, shared: &mut Shared) {
-        self.triggers.first.get_or_insert(trigger);
-        self.triggers.class = self.triggers.class.max(trigger.class);
-        self.triggers.unplaced.push((trigger, cause));
+        // Its pins were made for a lower class, which hosts give up first.
+        if trigger.class > self.triggers.class {
+            self.hold_at = self.hold_at.min(shared.now);
+        }
+        self.triggers.add(trigger, cause);
         self.place_triggers(shared);
     }
 
@@ -259,6 +262,10 @@ impl Collection {
     }
 
     pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
+        if matches!(self.phase, Phase::Queued(_)) {
+            let known = &mut self.unplaced_crumbs;
+            return crumbs.iter().for_each(|crumb| known.extend((!known.contains(crumb)).then_some(crumb)));
+        }
         for &crumb in crumbs {
             if self.walk.has_followed(crumb) {
                 continue;

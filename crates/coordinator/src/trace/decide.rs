@@ -20,7 +20,9 @@ use super::{Common, Effect, Shared};
 use crate::admission::RENEW_HOLDS_EVERY;
 use crate::fleet::{Entrant, Round};
 use crate::ids::HostIndex;
-use crate::time::{DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, Time, WALK_LIMIT};
+use crate::time::{
+    DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, Time, WALK_LIMIT, next_beat,
+};
 
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
 const HOLD_AFTER: Time = WALK_LIMIT / 2;
@@ -39,7 +41,7 @@ impl Collection {
     pub(crate) fn decide(&mut self, shared: &mut Shared) -> Next {
         self.was_pulling = false;
         self.place_triggers(shared);
-        if shared.fleet.roster_version != 0 {
+        if !matches!(self.phase, Phase::Queued(_)) {
             let crumbs = std::mem::take(&mut self.unplaced_crumbs);
             self.follow(&crumbs, shared);
         }
@@ -74,7 +76,8 @@ impl Collection {
         let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
         shared.defer(Effect::Roll(Entrant { fingerprint, class: self.triggers.class, ticket: None }));
         (shared.stats.held, self.is_held) = (shared.stats.held + 1, true);
-        self.hold_at = now + (8 * (now - self.fired_at)).min(RENEW_HOLDS_EVERY);
+        // On a beat, so that a long queue needs few timers.
+        self.hold_at = next_beat(now + (8 * (now - self.fired_at)).min(RENEW_HOLDS_EVERY), LONGEST_ROUND_INTERVAL);
         self.hold_at
     }
 

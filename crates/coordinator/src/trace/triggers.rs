@@ -9,8 +9,10 @@ const MOST_LISTED: usize = 32;
 
 #[derive(Debug)]
 pub(crate) struct Triggers {
-    /// The one that stores the trace, and that asks carry. `None` until the trace is known to be flagged.
+    /// The one that stores the trace. `None` until the trace is known to be flagged.
     pub first: Option<Trigger>,
+    /// The first of the highest class.
+    highest: Option<Trigger>,
     pub class: Class,
     pub notes: Vec<TriggerNote>,
     /// Those whose origin has yet to be found in the roster, and put in the walk.
@@ -21,12 +23,28 @@ pub(crate) struct Triggers {
 
 impl Triggers {
     pub(crate) fn new() -> Self {
-        Self { first: None, class: Class::Slow, notes: Vec::new(), unplaced: Vec::new(), manual: Vec::new() }
+        Self {
+            first: None,
+            highest: None,
+            class: Class::Slow,
+            notes: Vec::new(),
+            unplaced: Vec::new(),
+            manual: Vec::new(),
+        }
     }
 
-    /// The first trigger. Hosts follow no links for a related one, so it loses that kind once the trace is itself flagged.
+    pub(crate) fn add(&mut self, trigger: Trigger, cause: Cause) {
+        self.first.get_or_insert(trigger);
+        self.highest = self.highest.filter(|highest| highest.class >= trigger.class).or(Some(trigger));
+        self.class = self.class.max(trigger.class);
+        self.unplaced.push((trigger, cause));
+    }
+
+    /// A host that is short of room judges a pin by this trigger's class. Hosts follow no links for a related trigger, so
+    /// it loses that kind once the trace is itself flagged.
     pub(crate) fn for_asks(&self) -> Option<Trigger> {
         let first = self.first?;
+        let first = self.highest.filter(|highest| highest.class > first.class).unwrap_or(first);
         let is_own = |note: &TriggerNote| note.cause.related_to.is_none() && !note.cause.rule.is_empty();
         Some(if first.is_related() && self.notes.iter().any(is_own) { Trigger { kind: 0, ..first } } else { first })
     }

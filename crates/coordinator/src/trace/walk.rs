@@ -152,12 +152,16 @@ impl Walk {
         self.place(host).map(|place| &mut self.streams[place])
     }
 
+    /// A trace that only waits its turn has a stream for each origin, and needs no more room than that.
+    pub(crate) fn reserve_usual(&mut self) {
+        self.streams.reserve(USUAL.saturating_sub(self.streams.len()));
+    }
+
     pub(crate) fn entry(&mut self, index: HostIndex, id: HostId) -> &mut Stream {
         let place = self.place(index).unwrap_or_else(|| {
             if !(self.first.push(index) && self.first_ids.push(id.0 as u32)) {
                 self.later.insert(index, self.streams.len() as u32);
             }
-            self.streams.reserve(USUAL.saturating_sub(self.streams.len()));
             self.streams.push(Stream::new(index, id));
             self.streams.len() - 1
         });

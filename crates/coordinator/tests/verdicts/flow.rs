@@ -88,3 +88,13 @@ fn a_coordinator_is_busy_from_its_first_waiting_trace_until_a_second_after_its_l
     rig.run(400);
     assert_eq!(busy_hosts(&rig), 0);
 }
+
+#[test]
+fn a_slow_trace_that_turns_out_to_have_failed_is_asked_for_as_an_error() {
+    let mut rig = finished_request(Settings { memory: 8 << 20, ..Settings::default() });
+    rig.fire(0, Class::Slow);
+    crowd(&mut rig, Class::Slow);
+    assert_eq!(rig.core.progress(TRACE).unwrap().state, "queued");
+    assert_eq!(rig.collect(0, 200), ["2 spans"]);
+    assert_eq!(rig.hosts[1].asked_as, Some(Class::Error));
+}

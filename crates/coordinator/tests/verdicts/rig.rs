@@ -54,6 +54,7 @@ pub struct Host {
     pub last_looks_heard: usize,
     pub holds_heard: usize,
     pub is_told_busy: bool,
+    pub asked_as: Option<Class>,
     pub released: Vec<Outcome>,
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
@@ -356,7 +357,8 @@ impl Rig {
         let host = &mut self.hosts[index];
         match message {
             ToAgent::Ask { trace, .. } | ToAgent::Release { trace, .. } if trace != TRACE => {}
-            ToAgent::Ask { ticket, .. } => {
+            ToAgent::Ask { ticket, trigger, .. } => {
+                host.asked_as = Some(trigger.class);
                 let (_, asks, sent) = host.stream.filter(|stream| stream.0 == ticket).unwrap_or_default();
                 host.stream = Some((ticket, asks + 1, sent));
                 self.send_piece(index);
