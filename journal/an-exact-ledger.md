@@ -20,7 +20,7 @@ Only the last was built. The others were dropped on paper, each for a fault that
 | Origins remember refusals, and correct them at a later release | It needs the origin alive and reached, which is the case that was failing. |
 | Count commits, and derive `refused` by subtraction | Counts cannot say which trigger was stored. One that fired after the last report and was stored would hide a pending one that was lost. |
 | Each shard keeps counts in its own state | A shard's snapshot stands for its expired entries, and its index is rebuilt from the log, so the counts would be needed at two positions. |
-| Refusals are written to the trace's shard | It is exact without a window, but puts an index write for each refusal on disks that are overloaded or full. |
+| Refusals are written to the trace's shard | It is exact without a window, but puts an index write for each refusal on disks that are overloaded or full. [Adopted later](#refusals-moved-to-the-shards). |
 | Match commits with the refusals that every node keeps for lookups | Those are sent once without acknowledgement, and two leaders could each overturn the same one. |
 | **The fleet's leader follows each shard's log** | Chosen. |
 
@@ -57,9 +57,28 @@ It leaves out Raft, the network and the shards' lookups, and takes one snapshot 
 I had guessed a tenth of a core for the B-trees. They took three quarters of one, under the lock that every sync needs, and were replaced in the commit
 "Keep refusals in a queue with a hash index".
 
+## Refusals moved to the shards
+
+That table held the latest 1.8 million refusals, 24 s of a storm that is refused whole, and only 65,536 after a restart. On-call who triggered a refused
+trace a minute later left it counted as refused for good. No window is enough, since a quiet host holds a piece for hours.
+
+| Option | Why not |
+| --- | --- |
+| Rows of 30 bytes instead of 155 | The window is five times as long, and a restart still empties it. |
+| The origin announces a refusal again when its piece is collected | It needs the origin's pool, and a second record of which refusals were already overturned. |
+| Each replica of the fleet's group spills old rows to a file | A snapshot does not carry the file, so a rebuilt replica has none. |
+| **The shard keeps them in its log and index** | Chosen. Replication, rebuilding and retention need nothing new. |
+
+The question that looked a refusal up in its shard now also files it there, unless the trace is stored. Filing takes the same claim on the trace as a seal,
+so each refusal is either after the first revision and overturned by the question, or before it and overturned by the commit. A filed refusal carries its
+number in the fleet's queue, so a question that is asked twice counts nothing twice. The fleet keeps only the rows that a shard has yet to take.
+
+The first objection to this design was its cost, and that was not measured. It is one small commit for each shard and round while there are refusals, an index
+write for each refusal, and one more index lookup for each stored trace, on its shard's leader.
+
 ## What is left
 
-- A `lane_full` trigger cannot be overturned. The application had no room to write its trace ID, and may not wait for any.
-- A refusal is overturned only while it is among the latest 1.8 million, or the latest 65,536 on a replica that has restarted. A status names 16,384 pending
+- A `lane_full` trigger cannot be overturned. The application had no room to write its trace ID, and may not wait for any. A larger or denser lane only moves that point.
+- While a shard has no leader or no room at all, 1.8 million refusals can wait for it, or 65,536 on a replica that has restarted. A status names 16,384 pending
   triggers, and as many refusals of each class. Past these, `stored` is still exact.
 - A commit is missed if the fleet's group has no leader for longer than retention. Holding back expiry for it would keep data past its time.

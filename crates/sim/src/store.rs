@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_model::proto::{Fields, SpanHead, Value};
-use backtrail_model::{Attempt, Class, HostId, Seal, SpanGroup, StoredBy, TraceId};
+use backtrail_model::{Attempt, Class, HostId, Seal, SpanGroup, TraceId};
 use backtrail_pack::{Entry, Part};
-use backtrail_store::fleet::{Answer, Dispatcher, EXPIRE_MS, Fleet};
+use backtrail_store::fleet::{Dispatcher, EXPIRE_MS, Fleet, MemoryShard};
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
 use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest, Watched};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,8 +26,7 @@ pub struct Store {
     pub catalog: MemoryCatalog,
     chunks: BTreeMap<(Attempt, u32), Spans>,
     latest: BTreeMap<TraceId, (Time, Prior)>,
-    /// The first revisions, in the order of their commits.
-    first_revisions: Vec<(TraceId, StoredBy)>,
+    shard: MemoryShard,
     watched: Vec<(Time, Watched)>,
 }
 
@@ -64,13 +63,8 @@ impl Store {
     /// One round of what the fleet's leader does several times a second.
     fn tally(&mut self) {
         let questions = self.fleet.questions(1);
-        let question = &questions.by_shard[0];
-        let answer = Answer {
-            through: self.first_revisions.len() as u64,
-            commits: self.first_revisions[question.after as usize..].into(),
-            stored: question.refused.iter().copied().filter(|trace| self.latest.contains_key(trace)).collect(),
-        };
-        if let Some(tally) = self.fleet.draw_up(questions, vec![Some(answer)]) {
+        let answer = self.shard.answer(&questions.by_shard[0], |trace| self.latest.contains_key(&trace));
+        if let Some(tally) = questions.draw_up(vec![Some(answer)]) {
             self.fleet.tally(tally);
         }
     }
@@ -100,7 +94,7 @@ impl Store {
                     skeletons.splice(..skeletons.len() + 1 - Prior::chain(revision).count(), [skeleton.into()]);
                     let prior = Prior { revision, age_ms: 0, triggers, gaps, headline, skeletons };
                     self.latest.insert(seal.trace, (now, prior));
-                    self.first_revisions.extend(seal.stored_by.map(|by| (seal.trace, by)));
+                    self.shard.commits.extend(seal.stored_by.map(|by| (seal.trace, by)));
                     let (trace, class, sealer) = (seal.trace, seal.class, seal.attempt.sealer);
                     self.watched.extend(seal.watch().map(|watch| (now, Watched { trace, class, sealer, watch })));
                     commit = Some(Commit { seal, spans });

@@ -25,10 +25,11 @@ use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
 
 use self::books::{API, Books};
-pub use self::books::{Answer, Question, Questions, Tally};
+pub use self::books::{Answer, MemoryShard, Question, Questions, Tally};
 pub use self::dispatcher::Dispatcher;
 pub use self::format_3::FormerSync;
 use self::refused::Origin;
+pub use self::refused::{Filed, Refusals, Row, Sifted, sift};
 
 /// A host that is silent for this long has departed, and its pending triggers count as `origin_lost`.
 pub const EXPIRE_MS: u64 = 5 * 60_000;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{FormerSync, Tally};
+use crate::fleet::{Filed, FormerSync, Tally};
 use crate::layout::Layout;
 use crate::placement::Body;
 use crate::shard::Horizon;
@@ -55,7 +55,7 @@ impl fmt::Display for Command {
     }
 }
 
-/// What a command does. `Written`, `Forwarded` and `Expire` go to a shard, and the rest to the fleet's group. Logs hold
+/// What a command does. Syncs, triggers, tallies and layouts go to the fleet's group, and the rest to a shard. Logs hold
 /// each variant by its place in this list, so a new one goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
@@ -81,6 +81,8 @@ pub enum Note {
         sequence: u64,
         related: Vec<TraceId>,
     },
+    /// All the refusals of these traces, which are not stored.
+    Refusals(BTreeMap<TraceId, Filed>),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -1,12 +1,14 @@
-//! A shard's index: from a revision or a chunk to its place in the log.
+//! A shard's index: from a revision or a chunk to its place in the log, and from a trace to its refusals.
 //!
 //! It is an LSM tree with no journal of its own. The log is its journal, and an index that is damaged is deleted and
 //! built again from the log.
 
+use std::hash::Hash;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use backtrail_model::TraceId;
 use foldhash::HashMap;
 use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
@@ -16,6 +18,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::fleet::Filed;
 use crate::shard::{Catalog, Horizon, Key, Placed};
 
 /// Longer than every other key, and after them all.
@@ -34,14 +37,56 @@ pub struct Index {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
     forget: Forget,
-    unsaved: RwLock<Unsaved>,
+    placed: Unsaved<Key, Placed>,
+    /// Each with the position of its entry. The key in the tree is the trace's ID alone.
+    refusals: Unsaved<TraceId, (u64, Filed)>,
 }
 
 /// New keys wait in hash maps and enter the tree as whole sorted tables, which costs less than its own skip list.
-#[derive(Default)]
-struct Unsaved {
-    newest: HashMap<Key, Placed>,
-    saving: Arc<HashMap<Key, Placed>>,
+struct Unsaved<K, V>(RwLock<Generations<K, V>>);
+
+struct Generations<K, V> {
+    newest: HashMap<K, V>,
+    saving: Arc<HashMap<K, V>>,
+}
+
+impl<K: Clone + Eq + Hash, V: Clone> Unsaved<K, V> {
+    fn new() -> Self {
+        Self(RwLock::new(Generations { newest: <_>::default(), saving: <_>::default() }))
+    }
+
+    fn insert(&self, items: impl IntoIterator<Item = (K, V)>) {
+        self.0.write().newest.extend(items);
+    }
+
+    fn get(&self, key: &K) -> Option<V> {
+        let Generations { newest, saving } = &*self.0.read();
+        newest.get(key).or_else(|| saving.get(key)).cloned()
+    }
+
+    fn len(&self) -> usize {
+        let Generations { newest, saving } = &*self.0.read();
+        newest.len() + saving.len()
+    }
+
+    /// All that there is to save, which can still be read until [`Self::end_save`].
+    fn begin_save(&self) -> Arc<HashMap<K, V>> {
+        let Generations { newest, saving } = &mut *self.0.write();
+        // Keys are left over in `saving` only if the last save failed.
+        let saving_now = Arc::make_mut(saving);
+        if saving_now.is_empty() {
+            // As many will come again, and growing to that would move every key.
+            let next = HashMap::with_capacity_and_hasher(newest.len(), <_>::default());
+            *saving_now = std::mem::replace(newest, next)
+        } else {
+            saving_now.extend(newest.drain())
+        }
+        saving.clone()
+    }
+
+    fn end_save(&self) {
+        self.0.write().saving = Arc::default();
+    }
 }
 
 impl Index {
@@ -58,44 +103,45 @@ impl Index {
         // Versions before 0.4.0 wrote no horizon. Two zeros after their value are the default one, and are otherwise unread.
         let padded = |value: Slice| Slice::from([&value[..], &[0, 0]].concat());
         let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
-        Ok((Self { tree, sequence, forget, unsaved: RwLock::default() }, progress))
+        Ok((Self { tree, sequence, forget, placed: Unsaved::new(), refusals: Unsaved::new() }, progress))
     }
 
     pub fn insert(&self, placed: impl IntoIterator<Item = (Key, Placed)>) {
-        self.unsaved.write().newest.extend(placed);
+        self.placed.insert(placed);
+    }
+
+    pub fn insert_refusals(&self, position: u64, filed: impl IntoIterator<Item = (TraceId, Filed)>) {
+        self.refusals.insert(filed.into_iter().map(|(trace, filed)| (trace, (position, filed))));
+    }
+
+    /// Those that have not expired.
+    pub fn refusals(&self, trace: TraceId, horizon: Horizon) -> io::Result<Option<Filed>> {
+        let saved = || decode(self.tree.get(trace.0, SeqNo::MAX));
+        let found = self.refusals.get(&trace).map_or_else(saved, |unsaved| Ok(Some(unsaved)))?;
+        Ok(found.filter(|(position, _)| *position > horizon.position).map(|(_, filed)| filed))
     }
 
     pub fn unsaved_keys(&self) -> usize {
-        let unsaved = self.unsaved.read();
-        unsaved.newest.len() + unsaved.saving.len()
+        self.placed.len() + self.refusals.len()
     }
 
     /// Writes what is in memory, and merges tables. Merging drops the keys that the horizon lets go.
     pub fn save(&self, progress: Progress) -> io::Result<()> {
         *self.forget.0.lock().expect("no holder panics") = progress.horizon;
-        let saving = {
-            let Unsaved { newest, saving } = &mut *self.unsaved.write();
-            // Keys are left over in `saving` only if the last save failed.
-            let saving_now = Arc::make_mut(saving);
-            if saving_now.is_empty() {
-                // As many will come again, and growing to that would move every key.
-                let next = HashMap::with_capacity_and_hasher(newest.len(), <_>::default());
-                *saving_now = std::mem::replace(newest, next)
-            } else {
-                saving_now.extend(newest.drain())
-            }
-            saving.clone()
-        };
-        let mut sorted: Vec<_> = saving.iter().map(|(key, placed)| (encode_key(*key), *placed)).collect();
+        let (placed, refusals, mut value) = (self.placed.begin_save(), self.refusals.begin_save(), [0; 96]);
+        let placed = placed.iter().map(|(key, placed)| {
+            (encode_key(*key), Slice::from(&*postcard::to_slice(placed, &mut value).expect("the longest value fits")))
+        });
+        let refusals = refusals.iter().map(|(trace, filed)| (trace.0[..].into(), crate::encode(filed).into()));
+        let mut sorted: Vec<(Slice, Slice)> = placed.chain(refusals).collect();
         sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
-        let (mut table, mut value) = (self.tree.ingestion().map_err(damage)?, [0; 96]);
-        for (key, placed) in sorted {
-            table
-                .write(key, &*postcard::to_slice(&placed, &mut value).expect("the longest value fits"))
-                .map_err(damage)?;
+        let mut table = self.tree.ingestion().map_err(damage)?;
+        for (key, value) in sorted {
+            table.write(key, value).map_err(damage)?;
         }
         table.write(PROGRESS_KEY, crate::encode(&progress)).and_then(|()| table.finish()).map_err(damage)?;
-        self.unsaved.write().saving = Arc::default();
+        self.placed.end_save();
+        self.refusals.end_save();
 
         let strategy = Arc::new(Leveled::default().with_l0_threshold(8).with_table_target_size(8 << 20));
         loop {
@@ -112,12 +158,7 @@ impl Catalog for Index {
     type Error = io::Error;
 
     fn get(&self, key: Key) -> io::Result<Option<Placed>> {
-        let unsaved = self.unsaved.read();
-        if let Some(placed) = unsaved.newest.get(&key).or_else(|| unsaved.saving.get(&key)) {
-            return Ok(Some(*placed));
-        }
-        drop(unsaved);
-        decode(self.tree.get(encode_key(key), SeqNo::MAX))
+        self.placed.get(&key).map_or_else(|| decode(self.tree.get(encode_key(key), SeqNo::MAX)), |it| Ok(Some(it)))
     }
 }
 
@@ -172,8 +213,12 @@ impl Factory for Forget {
 
 impl CompactionFilter for Forget {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let is_old = |placed: Placed| self.0.lock().expect("no holder panics").forgets(&placed);
-        let is_old = item.key() != &PROGRESS_KEY && postcard::from_bytes(&item.value()?).is_ok_and(is_old);
+        let (horizon, value) = (*self.0.lock().expect("no holder panics"), item.value()?);
+        let is_old = if item.key().len() == size_of::<TraceId>() {
+            postcard::take_from_bytes::<u64>(&value).is_ok_and(|(position, _)| position <= horizon.position)
+        } else {
+            item.key() != &PROGRESS_KEY && postcard::from_bytes(&value).is_ok_and(|placed| horizon.forgets(&placed))
+        };
         Ok(if is_old { Verdict::Destroy } else { Verdict::Keep })
     }
 }
@@ -221,6 +266,22 @@ mod tests {
                 assert_eq!(index.get(key).unwrap(), Some(placed).filter(|placed| placed.unix_us >= 5));
             }
         }
+    }
+
+    #[test]
+    fn refusals_survive_merges_and_restarts_until_they_expire() {
+        let (dir, horizon) = (tempfile::tempdir().unwrap(), Horizon { position: 4, forget_before_us: 0 });
+        let dir = dir.path().join("index");
+        for position in 1..30 {
+            let (index, _) = open(&dir).unwrap();
+            index.insert([(Key::Revision(5.into(), 1), placed(position))]);
+            index.insert_refusals(position, [(u128::from(position).into(), Filed::default())]);
+            index.save(Progress { horizon, ..Progress::default() }).unwrap();
+        }
+        let (index, _) = open(&dir).unwrap();
+        let has =
+            |trace: u128, position| index.refusals(trace.into(), Horizon { position, ..horizon }).unwrap().is_some();
+        assert_eq!([has(4, 0), has(5, 4), has(5, 5)], [false, true, false]);
     }
 
     #[test]

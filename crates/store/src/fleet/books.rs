@@ -5,10 +5,11 @@
 //!
 //! - Each first revision counts as stored for the trigger that it names. The position reached in each shard is in the
 //!   same entry, so no commit is counted twice or left out, whichever node leads.
-//! - A refused trigger whose trace is stored is overturned. Either may come first: each new refusal is looked up in its
-//!   shard once, and each new commit is looked up among the refusals.
+//! - A refused trigger whose trace is stored is overturned. Either may come first, so each refusal goes to its trace's
+//!   shard, which either has the trace or keeps the refusal for its commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 
 use backtrail_api::Stretch;
 use backtrail_model::{
@@ -18,12 +19,12 @@ use backtrail_wire::store::ManualOutcome;
 use serde::{Deserialize, Serialize};
 
 use super::account::{Account, End};
-use super::refused::{Origin, Refused, RefusedTable, Row};
+use super::refused::{Filed, Origin, Queue, Refusals, Refused, Row, Sifted, sift};
 use super::{Fleet, close};
 
 pub(super) const API: Origin = (HostId::API, Epoch(0));
-/// The refusals that one tally looks up.
-const MOST_LOOKUPS: usize = 100_000;
+/// The refusals that one tally hands to the shards, in equal shares.
+const MOST_HANDED: usize = 100_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Books {
@@ -32,23 +33,27 @@ pub struct Books {
     pub(super) accounts: BTreeMap<Origin, Account>,
     /// Of the API's pending triggers, by sequence number. Those from a snapshot of 0.3.0 have none.
     pub(super) causes: BTreeMap<u64, Cause>,
-    refused: RefusedTable,
+    refused: Queue,
     progress: Progress,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Progress {
-    /// For each shard, the position up to which its commits are counted.
-    positions: BTreeMap<u32, u64>,
-    /// The refusals numbered below this have been looked up in their shards.
-    looked_up: u64,
+/// By shard.
+type Progress = BTreeMap<u32, Cursor>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Cursor {
+    /// The shard's commits are counted up to this position.
+    position: u64,
+    /// It has taken its refusals that are numbered below this.
+    taken: u64,
 }
 
 /// What the fleet's leader asks of a shard's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Question {
     pub after: u64,
-    pub refused: Vec<TraceId>,
+    /// For the shard to [sift], each with its number.
+    pub refused: Vec<(u64, Row)>,
 }
 
 /// It must come from a replica that has applied [`Question::after`].
@@ -57,8 +62,10 @@ pub struct Answer {
     /// `commits` are the first revisions after the question's position, up to this one.
     pub through: u64,
     pub commits: Vec<(TraceId, StoredBy)>,
-    /// Those of the question's traces that are stored.
-    pub stored: Vec<TraceId>,
+    /// The refusals that were filed for those traces.
+    pub overturned: Refusals,
+    /// The question's refusals whose trace was stored already. `None` if the shard could not file the others.
+    pub sifted: Option<Refusals>,
 }
 
 /// One question for each shard.
@@ -66,7 +73,8 @@ pub struct Answer {
 pub struct Questions {
     pub by_shard: Vec<Question>,
     asked_at: Progress,
-    looked_up: u64,
+    /// For each shard, the number of the first refusal that was not considered for its question.
+    ends: Vec<u64>,
 }
 
 /// A change to the books, which applies only to the state that it was made from.
@@ -76,11 +84,31 @@ pub struct Tally {
     to: Progress,
     /// The sequence number and class of each trigger that stored a trace.
     stored: BTreeMap<Origin, Vec<(u64, Class)>>,
-    /// How many refused triggers of each sort turned out to have a stored trace.
-    overturned: BTreeMap<(Origin, Refused), u64>,
-    /// Those traces, and the number of refusals that there had been when they were looked up.
-    cleared: BTreeSet<TraceId>,
-    refusals: u64,
+    /// The refused triggers that turned out to have a stored trace.
+    overturned: Refusals,
+}
+
+impl Questions {
+    /// Makes a tally of each shard's answer, if it gave one. `None` if nothing would change.
+    pub fn draw_up(self, answers: Vec<Option<Answer>>) -> Option<Tally> {
+        let Questions { asked_at: from, ends, .. } = self;
+        let (mut to, mut stored, mut overturned) = (from.clone(), BTreeMap::<_, Vec<_>>::new(), Refusals::default());
+        for ((shard, end), answer) in (0..).zip(ends).zip(answers) {
+            let cursor = to.entry(shard).or_default();
+            let Some(answer) = answer else { continue };
+            cursor.position = answer.through;
+            for (_, StoredBy { id, class }) in answer.commits {
+                stored.entry((id.host, id.epoch)).or_default().push((id.sequence, class));
+            }
+            overturned.merge(answer.overturned);
+            if let Some(sifted) = answer.sifted {
+                overturned.merge(sifted);
+                cursor.taken = end;
+            }
+        }
+        // A tally that moves no cursor could be applied twice.
+        (to != from).then_some(Tally { from, to, stored, overturned })
+    }
 }
 
 impl Books {
@@ -152,42 +180,19 @@ impl Fleet {
     }
 
     pub fn questions(&self, shards: u32) -> Questions {
-        let asked_at = self.books.progress.clone();
-        let after = |shard| asked_at.positions.get(&shard).copied().unwrap_or(0);
-        let mut by_shard: Vec<_> = (0..shards).map(|shard| Question { after: after(shard), refused: vec![] }).collect();
-        let mut looked_up = asked_at.looked_up;
-        for (number, Row { trace, .. }) in self.books.refused.since(asked_at.looked_up).take(MOST_LOOKUPS) {
-            by_shard[trace.shard(shards) as usize].refused.push(trace);
-            looked_up = number + 1;
-        }
-        Questions { by_shard, asked_at, looked_up }
-    }
-
-    /// Makes a tally of each shard's answer, if it gave one. `None` if nothing would change.
-    pub fn draw_up(&self, questions: Questions, answers: Vec<Option<Answer>>) -> Option<Tally> {
-        let Questions { by_shard, asked_at: from, looked_up } = questions;
-        let (mut to, mut stored) = (Progress { looked_up, ..from.clone() }, BTreeMap::<_, Vec<_>>::new());
-        let (refused, mut overturned, mut cleared) = (&self.books.refused, BTreeMap::new(), BTreeSet::new());
-        for ((shard, question), answer) in (0..).zip(by_shard).zip(answers) {
-            let Some(answer) = answer else {
-                to.looked_up = if question.refused.is_empty() { to.looked_up } else { from.looked_up };
-                continue;
-            };
-            to.positions.insert(shard, answer.through);
-            for (_, StoredBy { id, class }) in &answer.commits {
-                stored.entry((id.host, id.epoch)).or_default().push((id.sequence, *class));
-            }
-            let traces = answer.commits.iter().map(|(trace, _)| *trace).chain(answer.stored);
-            for trace in traces.filter(|&trace| refused.of(trace).next().is_some()) {
-                if cleared.insert(trace) {
-                    refused.of(trace).for_each(|row| {
-                        *overturned.entry((row.origin, row.refused)).or_default() += u64::from(row.count);
-                    });
-                }
+        let (asked_at, queue) = (self.books.progress.clone(), &self.books.refused);
+        let cursors: Vec<Cursor> = (0..shards).map(|shard| asked_at.get(&shard).copied().unwrap_or_default()).collect();
+        let mut by_shard: Vec<_> = cursors.iter().map(|at| Question { after: at.position, refused: vec![] }).collect();
+        let (mut ends, share) = (vec![queue.next_number(); by_shard.len()], MOST_HANDED.div_ceil(by_shard.len()));
+        for (number, row) in queue.since(0) {
+            let shard = row.trace.shard(shards) as usize;
+            if by_shard[shard].refused.len() == share {
+                ends[shard] = ends[shard].min(number);
+            } else if number >= cursors[shard].taken {
+                by_shard[shard].refused.push((number, row));
             }
         }
-        // A tally that moves no cursor could be applied twice.
-        (to != from).then_some(Tally { from, to, stored, overturned, cleared, refusals: refused.next_number() })
+        Questions { by_shard, asked_at, ends }
     }
 
     pub fn tally(&mut self, tally: Tally) {
@@ -203,12 +208,32 @@ impl Fleet {
                 triggers.iter().for_each(|&(sequence, _)| self.settle(sequence, ManualOutcome::Stored));
             }
         }
-        tally.cleared.into_iter().for_each(|trace| self.books.refused.overturn(trace, tally.refusals));
-        for ((origin, refused), count) in tally.overturned {
+        self.books.refused.drop_before(self.books.progress.values().map(|cursor| cursor.taken).min().unwrap_or(0));
+        for ((origin, refused), count) in tally.overturned.0 {
             self.books.accounts.entry(origin).and_modify(|account| match refused {
                 Refused::Reported(class, reason) => account.overturn(class, reason, count),
                 Refused::WithOrigin(sequence) => account.cover(sequence),
             });
         }
+    }
+}
+
+/// A shard's part in the books, for a store that is kept in memory.
+#[derive(Debug, Default)]
+pub struct MemoryShard {
+    /// The first revisions, in the order of their commits.
+    pub commits: Vec<(TraceId, StoredBy)>,
+    filed: BTreeMap<TraceId, Filed>,
+}
+
+impl MemoryShard {
+    pub fn answer(&mut self, question: &Question, is_stored: impl Fn(TraceId) -> bool) -> Answer {
+        let look_up = |trace| Ok::<_, Infallible>((is_stored(trace), self.filed.get(&trace).cloned()));
+        let Ok(Sifted { overturned: sifted, filed }) = sift(&question.refused, look_up);
+        self.filed.extend(filed);
+        let (commits, mut overturned) = (self.commits[question.after as usize..].to_vec(), Refusals::default());
+        let filed = commits.iter().filter_map(|(trace, _)| self.filed.get(trace));
+        filed.for_each(|filed| overturned.merge(filed.refusals.clone()));
+        Answer { through: self.commits.len() as u64, commits, overturned, sifted: Some(sifted) }
     }
 }

@@ -11,7 +11,8 @@ const OVERLOAD: RefusalReason = RefusalReason::Overload;
 struct Rig {
     fleet: Fleet,
     unix_ms: u64,
-    commits: Vec<(TraceId, StoredBy)>,
+    shard: MemoryShard,
+    stored: BTreeSet<TraceId>,
 }
 
 fn trace(number: u64) -> TraceId {
@@ -59,17 +60,19 @@ impl Rig {
     fn commit(&mut self, number: u64, host: &str) {
         let id = TriggerId { host: HostId::of(host), epoch: Epoch(1), sequence: number };
         let class = if host == "host" { Class::Slow } else { Class::Error };
-        self.commits.push((trace(number), StoredBy { id, class }));
+        self.shard.commits.push((trace(number), StoredBy { id, class }));
+        self.stored.insert(trace(number));
+    }
+
+    fn ask(&mut self) -> Option<Tally> {
+        let questions = self.fleet.questions(1);
+        let answer = self.shard.answer(&questions.by_shard[0], |trace| self.stored.contains(&trace));
+        questions.draw_up(vec![Some(answer)])
     }
 
     /// The slow class's fired, merged, stored, refused and pending, after a tally that is applied twice.
     fn counts(&mut self) -> [u64; 5] {
-        let questions = self.fleet.questions(1);
-        let Question { after, refused } = questions.by_shard[0].clone();
-        let stored = refused.into_iter().filter(|&trace| self.commits.iter().any(|commit| commit.0 == trace)).collect();
-        let answer =
-            Answer { through: self.commits.len() as u64, commits: self.commits[after as usize..].into(), stored };
-        if let Some(tally) = self.fleet.draw_up(questions, vec![Some(answer)]) {
+        if let Some(tally) = self.ask() {
             self.fleet.tally(tally.clone());
             self.fleet.tally(tally);
         }
@@ -139,6 +142,31 @@ fn a_shard_that_does_not_answer_is_asked_about_the_same_refusals_again() {
     rig.commit(0, "other");
     rig.counts();
     rig.report(1, &[], &[0]);
-    assert!(rig.fleet.draw_up(rig.fleet.questions(1), vec![None]).is_none());
+    assert!(rig.fleet.questions(1).draw_up(vec![None]).is_none());
     assert_eq!(rig.counts(), [1, 1, 0, 0, 0]);
+}
+
+#[test]
+fn a_refusal_that_is_filed_by_a_tally_that_never_commits_is_overturned_once() {
+    let mut rig = Rig::new();
+    rig.report(3, &[], &[0, 1, 2]);
+    rig.ask();
+    rig.commit(0, "other");
+    rig.ask();
+    assert_eq!(rig.counts(), [3, 1, 0, 2, 0]);
+    rig.commit(1, "other");
+    assert_eq!(rig.counts(), [3, 2, 0, 1, 0]);
+}
+
+#[test]
+fn a_refusal_is_overturned_however_many_have_come_since() {
+    let (mut rig, refused) = (Rig::new(), Vec::from_iter(0..150_000));
+    rig.report(150_000, &[], &refused);
+    while let Some(tally) = rig.ask() {
+        rig.fleet.tally(tally);
+    }
+    assert!(crate::encode(&rig.fleet.books).len() < 1000, "the fleet still holds what the shard has taken");
+    assert_eq!(rig.counts(), [150_000, 0, 0, 150_000, 0]);
+    [0, 149_999].into_iter().for_each(|number| rig.commit(number, "other"));
+    assert_eq!(rig.counts(), [150_000, 2, 0, 149_998, 0]);
 }

@@ -1,14 +1,15 @@
-//! The latest triggers that count as refused, kept by trace so that a commit can overturn them.
+//! The triggers that count as refused, on their way from the fleet's [`Queue`] to their traces' shards.
+//!
+//! A shard keeps them as [`Filed`] beside its traces, and for as long, so that a commit overturns them however late it is.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
 use backtrail_model::{Class, Epoch, HostId, RefusalReason, TraceId};
-use foldhash::HashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// About half a minute of a storm in which every trigger is refused.
-const MOST_KEPT: usize = 1_800_000;
+/// The refusals that can wait for a shard: about half a minute of a storm in which every trigger is refused.
+const MOST_QUEUED: usize = 1_800_000;
 /// A snapshot holds this many of the newest, in about 3 MB.
 const MOST_SAVED: usize = 65_536;
 
@@ -22,104 +23,122 @@ pub(super) enum Refused {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Row {
+pub struct Row {
     pub trace: TraceId,
-    pub origin: Origin,
-    pub refused: Refused,
-    /// The number of triggers, or zero once the row is overturned.
-    pub count: u32,
+    pub(super) origin: Origin,
+    pub(super) refused: Refused,
+    pub(super) count: u32,
 }
 
-/// A queue of rows, numbered in the order in which they were added, alike on every replica.
+/// How many refused triggers there are of each sort.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusals(pub(super) BTreeMap<(Origin, Refused), u64>);
+
+impl Refusals {
+    fn add(&mut self, row: &Row) {
+        *self.0.entry((row.origin, row.refused)).or_default() += u64::from(row.count);
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(sort, count)| *self.0.entry(sort).or_default() += count);
+    }
+}
+
+/// The refusals of one trace that came before its first revision.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filed {
+    /// They include every row of the trace that is numbered below this.
+    next_number: u64,
+    pub refusals: Refusals,
+}
+
+/// What a shard makes of some rows.
+#[derive(Debug, Default)]
+pub struct Sifted {
+    /// Those whose trace was stored first.
+    pub overturned: Refusals,
+    /// What to keep for each other trace, in place of what it had.
+    pub filed: BTreeMap<TraceId, Filed>,
+}
+
+/// `look_up` says whether a trace is stored, and what is filed for it. No seal of these traces may commit until the
+/// result is filed, so that each row is overturned either here or by the commit, even if it is asked about again.
+pub fn sift<E>(
+    rows: &[(u64, Row)],
+    look_up: impl Fn(TraceId) -> Result<(bool, Option<Filed>), E>,
+) -> Result<Sifted, E> {
+    let mut sifted = Sifted::default();
+    for (number, row) in rows {
+        let filed = match sifted.filed.entry(row.trace) {
+            Entry::Occupied(filed) => filed.into_mut(),
+            Entry::Vacant(vacant) => match look_up(row.trace)? {
+                (_, Some(filed)) if *number < filed.next_number => continue,
+                (true, _) => {
+                    sifted.overturned.add(row);
+                    continue;
+                }
+                (false, filed) => vacant.insert(filed.unwrap_or_default()),
+            },
+        };
+        filed.refusals.add(row);
+        filed.next_number = number + 1;
+    }
+    Ok(sifted)
+}
+
+/// The rows that some shard has yet to take, numbered in the order in which they were added, alike on every replica.
 ///
-/// A replica that has restarted holds fewer rows than the others. That cannot make their counts differ, because only
-/// the leader looks rows up, and its entry in the log carries the counts that it found.
+/// A replica that has restarted may hold fewer rows than the others. That cannot make their counts differ, because only
+/// the leader reads rows, and its entry in the log carries the counts that the shards found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct RefusedTable {
+pub(super) struct Queue {
     first_number: u64,
-    /// Each with the number of its trace's previous row.
-    rows: VecDeque<(Row, Option<u64>)>,
-    /// The number of each trace's newest row.
-    newest: HashMap<TraceId, u64>,
+    rows: VecDeque<Row>,
 }
 
-impl RefusedTable {
+impl Queue {
     pub fn next_number(&self) -> u64 {
         self.first_number + self.rows.len() as u64
     }
 
     pub fn add(&mut self, row: Row) {
-        if self.rows.len() == MOST_KEPT
-            && let Some((oldest, _)) = self.rows.pop_front()
-        {
-            if let Entry::Occupied(newest) = self.newest.entry(oldest.trace)
-                && *newest.get() == self.first_number
-            {
-                newest.remove();
-            }
-            self.first_number += 1;
-        }
-        let previous = self.newest.insert(row.trace, self.next_number());
-        self.rows.push_back((row, previous));
+        self.rows.push_back(row);
+        self.drop_before(self.next_number().saturating_sub(MOST_QUEUED as u64));
     }
 
-    /// The places of the trace's standing rows, newest first. Whatever is older than an overturned row is overturned.
-    fn places(&self, trace: TraceId) -> impl Iterator<Item = usize> + '_ {
-        let place = |number: u64| {
-            let place = number.checked_sub(self.first_number)? as usize;
-            (self.rows[place].0.count > 0).then_some(place)
-        };
-        let newest = self.newest.get(&trace).and_then(|&number| place(number));
-        std::iter::successors(newest, move |&later| place(self.rows[later].1?))
-    }
-
-    pub fn of(&self, trace: TraceId) -> impl Iterator<Item = Row> + '_ {
-        self.places(trace).map(|place| self.rows[place].0)
-    }
-
-    /// Overturns the trace's rows that are numbered below `end`.
-    pub fn overturn(&mut self, trace: TraceId, end: u64) {
-        let places: Vec<_> = self.places(trace).filter(|&place| self.first_number + (place as u64) < end).collect();
-        places.into_iter().for_each(|place| self.rows[place].0.count = 0);
+    pub fn drop_before(&mut self, number: u64) {
+        let first = number.clamp(self.first_number, self.next_number());
+        self.rows.drain(..(first - self.first_number) as usize);
+        self.first_number = first;
     }
 
     /// Each row from this number on, with its number.
     pub fn since(&self, number: u64) -> impl Iterator<Item = (u64, Row)> + '_ {
         let first = number.clamp(self.first_number, self.next_number());
-        (first..).zip(self.rows.range((first - self.first_number) as usize..).map(|(row, _)| *row))
+        (first..).zip(self.rows.range((first - self.first_number) as usize..).copied())
     }
 }
 
-impl Serialize for RefusedTable {
+impl Serialize for Queue {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let first_number = self.next_number() - self.rows.len().min(MOST_SAVED) as u64;
         (first_number, self.since(first_number).map(|(_, row)| row).collect::<Vec<_>>()).serialize(serializer)
     }
 }
 
-impl<'de> Deserialize<'de> for RefusedTable {
+impl<'de> Deserialize<'de> for Queue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (first_number, rows) = <(u64, Vec<Row>)>::deserialize(deserializer)?;
-        let mut table = Self { first_number, ..Self::default() };
-        rows.into_iter().for_each(|row| table.add(row));
-        Ok(table)
+        let (first_number, rows) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { first_number, rows })
     }
 }
 
 #[test]
-fn a_full_table_forgets_its_oldest_rows_and_a_later_row_survives_an_overturning() {
-    let row = |trace: usize| Row {
-        trace: (trace as u128).into(),
-        origin: (HostId(1), Epoch(1)),
-        refused: Refused::WithOrigin(0),
-        count: 1,
-    };
-    let mut table = RefusedTable::default();
-    [0, 1, 1, 1].into_iter().chain(2..MOST_KEPT).for_each(|trace| table.add(row(trace)));
-    let standing = |table: &RefusedTable| [0, 1, 2].map(|trace| table.of(row(trace).trace).count());
-    assert_eq!((standing(&table), table.newest.len()), ([0, 2, 1], MOST_KEPT - 1));
-    table.overturn(row(1).trace, 3);
-    assert_eq!(standing(&table), [0, 1, 1]);
-    let restored: RefusedTable = postcard::from_bytes(&crate::encode(&table)).unwrap();
-    assert_eq!((restored.next_number(), restored.rows.len()), (table.next_number(), MOST_SAVED));
+fn a_full_queue_forgets_its_oldest_rows_and_a_snapshot_keeps_their_numbers() {
+    let row = Row { trace: 1.into(), origin: (HostId(1), Epoch(1)), refused: Refused::WithOrigin(0), count: 1 };
+    let mut queue = Queue::default();
+    (0..MOST_QUEUED + 2).for_each(|_| queue.add(row));
+    assert_eq!((queue.since(0).next(), queue.rows.len()), (Some((2, row)), MOST_QUEUED));
+    let restored: Queue = postcard::from_bytes(&crate::encode(&queue)).unwrap();
+    assert_eq!((restored.next_number(), restored.rows.len()), (queue.next_number(), MOST_SAVED));
 }

@@ -40,7 +40,7 @@ impl Context {
             self.view.call_leader(shard, &request, None, PATIENCE).await.ok()
         };
         let answers = join_all((0..).zip(&questions.by_shard).map(ask)).await;
-        let Some(tally) = replica.fleet.lock().fleet.draw_up(questions, answers) else { return Ok(()) };
+        let Some(tally) = questions.draw_up(answers) else { return Ok(()) };
         timeout(PATIENCE, replica.propose(&Note::Tally(Box::new(tally)))).await.map_err(unavailable)?
     }
 
@@ -51,7 +51,8 @@ impl Context {
             return Err(unavailable(format!("shard {shard} on {} is behind", self.name)));
         }
         let after = if question.after == 0 { last_of_older_format(&replica).await? } else { question.after };
-        let mut answer = Answer { through: after, ..Answer::default() };
+        let sifted = replica.file_refusals(question.refused).await.ok();
+        let mut answer = Answer { through: after, sifted, ..Answer::default() };
         for commit in replica.commits(after, MOST_PACKS).await? {
             let Directory { entries, stored_by, .. } = directory(&commit)?;
             let first_revision = |&place: &u32| {
@@ -62,9 +63,7 @@ impl Context {
             answer.commits.extend(commit.sealed.iter().filter_map(first_revision));
             answer.through = commit.position;
         }
-        let histories = replica.histories(question.refused.clone()).await?;
-        let is_stored = histories.into_iter().map(|history| !history.revisions().is_empty());
-        answer.stored = is_stored.zip(question.refused).filter_map(|(is, trace)| is.then_some(trace)).collect();
+        answer.overturned = replica.refusals_of(answer.commits.iter().map(|(trace, _)| *trace).collect()).await?;
         Ok(answer)
     }
 }

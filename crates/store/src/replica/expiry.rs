@@ -65,7 +65,7 @@ impl Expiring {
         }
     }
 
-    /// Moves the horizon over an entry without a pack, if that is the next one. There is nothing in it to keep, and it
+    /// Moves the horizon over an entry without a pack or refusals, if that is the next one. There is nothing in it to keep, and it
     /// would hold back the deletion of its segment.
     pub fn pass_over(&self, position: u64) {
         let committed = self.0.lock().committed;

@@ -28,14 +28,14 @@ const GATHERED_BYTES: usize = 1 << 20;
 /// Packs' entries, which are decided together.
 pub type Gathering = crate::gathering::Gathering<Vec<Entry>, (Decision, Vec<Entry>)>;
 
-/// The traces with a seal that is decided and not yet applied.
+/// The traces with a seal or a refusal that is decided and not yet applied.
 #[derive(Default)]
 pub struct Claims {
     traces: Mutex<HashSet<TraceId>>,
     released: Notify,
 }
 
-struct Claim<'a>(&'a Claims, Vec<TraceId>);
+pub(super) struct Claim<'a>(&'a Claims, Vec<TraceId>);
 
 impl Claims {
     /// Takes all of the traces at once, when all are free.
@@ -102,8 +102,7 @@ impl Replica {
         let started = Instant::now();
         let entries = self.accept(&pack, body.is_some())?.entries;
         let seals = entries.iter().filter(|entry| matches!(entry.part, Part::Seal { .. }));
-        let claim = timeout(CLAIM_PATIENCE, self.claims.take(seals.map(|entry| entry.trace).collect())).await;
-        let _claim = claim.map_err(|_| self.problem("is still committing an earlier seal"))?;
+        let _claim = self.claim(seals.map(|entry| entry.trace).collect()).await?;
 
         // The decision holds only in this term, in which everything earlier is applied.
         let leader = self.leadership()?;
@@ -134,6 +133,11 @@ impl Replica {
             }
         }
         Ok(decision.results)
+    }
+
+    pub(super) async fn claim(&self, traces: Vec<TraceId>) -> Result<Claim<'_>, Unavailable> {
+        let claim = timeout(CLAIM_PATIENCE, self.claims.take(traces)).await;
+        claim.map_err(|_| self.problem("is still committing an earlier seal"))
     }
 
     /// Nothing if the index fails. The packs' claims keep any two from sealing the same trace.

@@ -9,6 +9,7 @@ mod lead;
 mod life;
 mod network;
 mod pipeline;
+mod refusals;
 mod storage;
 #[cfg(test)]
 mod storage_tests;
@@ -138,12 +139,15 @@ impl Replica {
     }
 
     fn apply(&self, entry: &Entry) -> io::Result<()> {
+        let mut is_kept = false;
         if let Some(command) = Command::of(entry) {
-            self.apply_command(command, entry.log_id.index)?;
+            let note = postcard::from_bytes(&command.note).map_err(io::Error::other)?;
+            is_kept = !command.pack.is_empty() || matches!(note, Note::Refusals(_));
+            self.apply_command(note, command, entry.log_id.index)?;
         } else if let Some(membership) = membership_of(entry) {
             *self.applied_membership.lock() = membership;
         }
-        if Command::of(entry).is_none_or(|command| command.pack.is_empty()) {
+        if !is_kept {
             self.expiring.pass_over(entry.log_id.index);
         }
         self.log.set_committed(Some(entry.log_id));
@@ -151,8 +155,8 @@ impl Replica {
         Ok(())
     }
 
-    fn apply_command(&self, command: &Command, position: u64) -> io::Result<()> {
-        match postcard::from_bytes(&command.note).map_err(io::Error::other)? {
+    fn apply_command(&self, note: Note, command: &Command, position: u64) -> io::Result<()> {
+        match note {
             Note::Written(places) | Note::WrittenHead(places, _) => {
                 let index = self.index.as_ref().ok_or_else(|| io::Error::other("a pack is in the fleet's log"))?;
                 let directory = Directory::parse(&command.pack).map_err(io::Error::other)?;
@@ -160,6 +164,11 @@ impl Replica {
                 index.insert(written.map(|entry| (Key::of(entry), Placed::of(entry, position, command.unix_us))));
                 self.unsaved_bytes.fetch_add(directory.head_len() as u64, Relaxed);
                 self.heads.lock().push(heads::commit(command, position, places, &directory));
+            }
+            Note::Refusals(filed) => {
+                let index = self.index.as_ref().ok_or_else(|| io::Error::other("refusals are in the fleet's log"))?;
+                index.insert_refusals(position, filed);
+                self.unsaved_bytes.fetch_add(command.note.len() as u64, Relaxed);
             }
             Note::Body => self.expiring.may_hold_body(position),
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),

@@ -3,6 +3,7 @@
 mod expiry;
 mod faults;
 mod harness;
+mod ledger;
 mod membership;
 mod old_disks;
 mod relay;

@@ -1,0 +1,44 @@
+//! Refusals that the shards keep for the ledger.
+
+use backtrail_model::{Class, Epoch, HostId, RefusalReason, Seal, StoredBy, TraceId, TriggerId};
+use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
+
+use crate::harness::{Cluster, SHARDS, files, until};
+
+#[tokio::test]
+async fn a_refusal_outlives_restarts_and_a_lost_disk_until_its_trace_is_stored() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let (mut writer, trace) = (cluster.writer(), TraceId::from(0x5f0c_1e7a_9b3d_4c2e_8a6f_0b1d_2c3e_4f50));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let trigger =
+        http.post(cluster.url(0, "/api/v1/triggers")).json(&serde_json::json!({ "trace_id": trace.to_string() }));
+    assert_eq!(trigger.send().await.unwrap().status(), 202);
+    let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
+    let manual_outcomes = vec![(synced.manual[0].trigger.id, ManualOutcome::Refused(RefusalReason::NotFound))];
+    writer.ask(StoreRequest::Sync(Sync { manual_outcomes, ..Default::default() }.into())).await;
+    // Nothing else in the shard has the trace's ID.
+    let has_trace = |file: &std::path::PathBuf| {
+        std::fs::read(file).is_ok_and(|bytes| bytes.windows(16).any(|window| window == trace.0))
+    };
+    for node in 0..3 {
+        let dir = cluster.data(node).join(format!("group-{}", trace.shard(SHARDS)));
+        until("the shard has the refusal", async || files(&dir).iter().any(has_trace)).await;
+    }
+    cluster.settle().await;
+
+    cluster.stop(0).await;
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    let counts = async || {
+        let manual = cluster.answer(0, "/api/v1/ledger").await.1["manual"].clone();
+        ["refused", "merged"].map(|outcome| manual[outcome].as_u64().unwrap())
+    };
+    assert_eq!(counts().await, [1, 0]);
+    let stored_by = StoredBy { id: TriggerId { host: HostId(1), epoch: Epoch(1), sequence: 0 }, class: Class::Error };
+    let seal = Seal { trace, stored_by: Some(stored_by), ..writer.seal() };
+    assert_eq!(writer.commit(seal).await, SealResult::Committed);
+    until("the refusal is overturned", async || counts().await == [0, 1]).await;
+}
