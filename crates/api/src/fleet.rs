@@ -114,17 +114,37 @@ pub(crate) async fn history(api: State<Api>) -> Json<Value> {
     Json(json!({"samples": samples}))
 }
 
+fn state(host: &FleetHost) -> &'static str {
+    match host.report_age_ms {
+        _ if host.entry.departed && !host.entry.may_be_serving => "departed",
+        Some(..=SILENT_AFTER_MS) => "up",
+        _ => "silent",
+    }
+}
+
+#[derive(serde::Deserialize)]
+struct Removal {
+    host: String,
+}
+
+/// Takes the operator's word that a silent host is gone. The body is read as JSON whatever its content type.
+pub(crate) async fn remove(api: State<Api>, body: bytes::Bytes) -> Result<Json<Value>, Failure> {
+    let Removal { host: name } =
+        serde_json::from_slice(&body).map_err(|error| Failure::bad(format!("send {{\"host\": \"…\"}}: {error}")))?;
+    match api.store.fleet().await?.hosts.iter().find(|host| host.entry.info.name == name).map(state) {
+        None => return Err(Failure::bad(format!("the fleet has no host named {name}"))),
+        Some("up") => return Err(Failure::bad(format!("{name} is up: shut it down, or ask its agent to leave"))),
+        Some(_) => api.store.remove_host(backtrail_model::HostId::of(&name)).await?,
+    }
+    Ok(Json(json!({"host": name, "state": "departed"})))
+}
+
 pub(crate) async fn hosts(api: State<Api>) -> Result<Json<Value>, Failure> {
     let show = |host: &FleetHost| {
         let (info, status, ledger) = (&host.entry.info, &host.status, host_ledger(host));
-        let state = match host.report_age_ms {
-            _ if host.entry.departed => "departed",
-            Some(..=SILENT_AFTER_MS) => "up",
-            _ => "silent",
-        };
         let count = |of: fn(&Counts) -> u64| ledger.iter().map(of).sum::<u64>();
         json!({
-            "name": info.name, "state": state, "report_age_ms": host.report_age_ms,
+            "name": info.name, "state": state(host), "report_age_ms": host.report_age_ms,
             "epoch": format!("{:016x}", info.epoch.0), "lost_pools": host.abrupt_losses,
             "addresses": info.addresses, "services": info.services,
             "history_ms": status.history_ms, "evicting": status.evicting,

@@ -89,6 +89,7 @@ impl Api {
             .route("/api/v1/ledger", get(fleet::ledger))
             .route("/api/v1/ledger/history", get(fleet::history))
             .route("/api/v1/fleet", get(fleet::hosts))
+            .route("/api/v1/fleet/removals", post(fleet::remove))
             .route("/api/v1/thresholds", get(fleet::thresholds))
             .route("/api/v1/cluster", get(fleet::cluster))
             .route("/api/v1/forwarding", get(forward::status))

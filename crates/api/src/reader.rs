@@ -222,6 +222,10 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
     match absence {
         Absence::Unknown => Failure::absent(trace, "unknown", "no trigger for it is known", json!({})),
         Absence::Pending => Failure::absent(trace, "pending", "it is still being collected", json!({})),
+        Absence::Awaiting(hosts) => {
+            let why = format!("no host that answers has it, but a silent one may ({})", hosts.join(", "));
+            Failure::absent(trace, "pending", &why, json!({"awaited_hosts": hosts}))
+        }
         Absence::Expired => Failure::absent(trace, "expired", "it is past retention", json!({})),
         Absence::Refused(refusal) => {
             let why = format!("its trigger was refused ({})", refusal.reason.name());

@@ -64,6 +64,8 @@ pub enum Absence {
     Pending,
     Refused(Refusal),
     Expired,
+    /// It is pending. No host that answers has it, and these silent ones may.
+    Awaiting(Vec<Text>),
 }
 
 /// One committed pack.
@@ -169,6 +171,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// Commits a manual trigger, and one for each related trace.
     async fn trigger(&self, trace: TraceId, related: Vec<TraceId>) -> Result<(), Unavailable>;
+
+    /// Commits that a host has left the fleet. It joins again if its agent is heard.
+    async fn remove_host(&self, host: HostId) -> Result<(), Unavailable>;
 
     /// At most a few seconds stale.
     async fn fleet(&self) -> Result<Fleet, Unavailable>;

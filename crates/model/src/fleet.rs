@@ -40,10 +40,17 @@ pub struct RosterEntry {
     pub info: HostInfo,
     /// The last few epochs that this host lost.
     pub lost_epochs: Vec<Epoch>,
-    /// It deregistered or expired. It can still be named, but roll calls do not wait for it.
+    /// It left, was removed or has been silent for long. It can still be named, but roll calls are not sent to it.
     pub departed: bool,
     /// Where it has departed: at most how long before the roster was read.
     pub departed_ms_ago: u64,
+    /// It has departed only by its silence, so its applications may still be serving requests.
+    pub may_be_serving: bool,
+}
+
+impl RosterEntry {
+    /// The name of the entry that stands for the silent hosts that a coordinator is not told of one by one.
+    pub const OTHERS: &str = "(other silent hosts)";
 }
 
 /// The durations of one operation's requests on one host since its last report.

@@ -28,7 +28,8 @@ pub const LOOSE_VISIT: u64 = 0;
 /// The attribute of a link to a request that was ahead in a queue. No message came from that request.
 pub const AHEAD_KEY: &str = "backtrail.ahead_in_queue";
 /// The Rust SDK makes a span's ID by adding a small multiple of this to its visit's, which lets a pool keep it in a byte.
-pub const SPAN_ID_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
+/// No `u32` times this reaches bit 47, so the sum keeps the [mark](crate::trail::mark_span_id) of the visit's ID.
+pub const SPAN_ID_STEP: u64 = 0x4f1b;
 
 /// The `kind` byte.
 pub mod kind {

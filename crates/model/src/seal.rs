@@ -252,7 +252,7 @@ pub struct Seal {
 pub struct Watch {
     pub round: u64,
     pub until_unix_s: u64,
-    /// The revision has a gap for a silent host, and is to be judged again when that host is back.
+    /// The revision has a gap that may close with no new record, such as a silent host's, and is to be judged again.
     pub awaits_host: bool,
 }
 
@@ -261,7 +261,7 @@ impl Seal {
         Some(Watch {
             round: self.round?,
             until_unix_s: self.watched_until_unix_us.div_ceil(1_000_000),
-            awaits_host: self.gaps.iter().any(Gap::awaits_host),
+            awaits_host: self.gaps.iter().any(|gap| gap.awaits_host() || gap.reason == GapReason::Running),
         })
     }
 }

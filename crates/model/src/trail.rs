@@ -18,6 +18,19 @@ pub const CRUMB_LEN: usize = 12;
 pub const UNKNOWN_CRUMB: [u8; CRUMB_LEN] = [b'A'; CRUMB_LEN];
 /// The most crumbs in either direction. It keeps the `tracestate` entry under 128 characters.
 pub const MAX_CRUMBS: usize = 8;
+/// The first 16 bits of every span ID that the Rust SDK or a plug-in makes. A proxy that strips a trail passes on
+/// `traceparent`, so its parent ID still shows that the caller is inside the fleet.
+const SPAN_ID_MARK: u64 = 0xb7ac;
+
+/// A marked span ID with the low 47 of these random bits. Bit 47 is room for a carry.
+#[inline(always)]
+pub const fn mark_span_id(random: u64) -> u64 {
+    SPAN_ID_MARK << 48 | random & ((1 << 47) - 1)
+}
+
+pub const fn is_marked(span_id: u64) -> bool {
+    span_id >> 48 == SPAN_ID_MARK
+}
 
 const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 const NOT_A_DIGIT: u8 = 0x80;

@@ -7,7 +7,7 @@ use crate::facts::{Facts, Sent};
 use crate::lead::Lead;
 use crate::obligation::Obligation;
 use crate::roll_call::{RollCall, Since};
-use crate::search::Search;
+use crate::search::{MOST_LISTED, Search};
 use crate::shape::{Edge, Shape};
 
 /// Everything that a verdict depends on.
@@ -19,8 +19,9 @@ pub struct Case<'a> {
     pub changed_at: Moment,
     /// No later than the oldest record among them was written.
     pub born_at: Moment,
-    /// How far back to look where the request may have begun before that record. The shorter look at what hosts have
-    /// forgotten serves only where a parent from outside is all that is missing.
+    /// How long before that record a loss counts where the request has no root here. The shorter look at what hosts have
+    /// forgotten serves only where a parent from outside is all that is missing. If a part inside the fleet is missing
+    /// too, nothing dates the request, and the search goes back for ever.
     pub before_birth: Since,
     /// The search of the revision that this one builds on.
     pub earlier: Option<&'a Search>,
@@ -36,6 +37,8 @@ pub struct Verdict {
     pub open: Vec<Obligation>,
     /// `None` where crumbs close every edge, so that no other host can have had a part.
     pub search: Option<Search>,
+    /// The losses that can explain what a named host lacks. The search may reach further back.
+    pub since: Option<Since>,
 }
 
 impl Case<'_> {
@@ -60,6 +63,7 @@ impl Case<'_> {
 
         let absent = leads.clone().flat_map(Lead::named).filter(|crumb| !self.facts.has_host(crumb.host));
         let callers = shape.orphans.iter().filter_map(|begin| begin.caller);
+        open.extend(shape.unknown_callers().map(Obligation::UnknownCaller));
         let is_from_outside =
             !shape.outside_parents.is_empty() && callers.clone().chain(absent.clone()).next().is_none();
         let since = match (shape.has_root, is_from_outside && open.is_empty()) {
@@ -68,7 +72,12 @@ impl Case<'_> {
             (false, false) => Since::at(self.before_birth.lost),
         };
         let fresh_roll = self.roll.filter(|roll| roll.asked_at() >= self.changed_at);
-        let is_owned = |&crumb: &_| !fresh_roll.is_some_and(|roll| roll.disowns(crumb, since));
+        let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
+        // An answer leaves out the evictions that its host remembers, since a piece tells of those.
+        let is_evicting =
+            |host| evicting.clone().any(|it| it == host) || self.earlier.is_some_and(|it| it.evicting.contains(&host));
+        let is_owned =
+            |&crumb: &Crumb| !fresh_roll.is_some_and(|roll| roll.disowns(crumb, since)) || is_evicting(crumb.host);
         open.extend(shape.edges.iter().filter_map(missing_receiver));
         // A request that began here can have had a live pool's crumb only from that pool's own host.
         let is_live = |crumb: &Crumb| {
@@ -90,14 +99,19 @@ impl Case<'_> {
         stock_hosts.dedup();
         open.extend(stock_hosts.into_iter().map(Obligation::Counts));
 
-        let mut search = self.search(since, leads.filter(|lead| lead.may_have_evicted).map(Lead::host));
+        // A stock SDK marks no span, so a parent that seems to be from outside may be one that it dropped.
+        let has_stock_sdks = self.roll.is_some_and(|roll| roll.stock_hosts().next().is_some());
+        let is_undated = !shape.has_root && (has_stock_sdks || open.iter().any(Obligation::may_hide_entry));
+        let lists_all = is_undated && self.roll.is_none_or(|roll| roll.losses() <= MOST_LISTED);
+        open.extend((is_undated && !lists_all).then_some(Obligation::NoMoreFromThePast));
+        let mut search = self.search(if lists_all { Since::EVER } else { since }, evicting);
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
-        Verdict { open, search: Some(search) }
+        Verdict { open, search: Some(search), since: Some(since) }
     }
 
     fn search(&self, since: Since, evicting: impl Iterator<Item = HostId>) -> Search {
@@ -139,6 +153,7 @@ fn missing_receiver(edge: &Edge<'_>) -> Option<Obligation> {
         caller: edge.call.visit.host,
         sent: edge.sent.clone(),
         is_answered: edge.call.reply.is_some(),
+        is_ambiguous: edge.is_ambiguous,
         replier: edge.missing_replier,
     })
 }

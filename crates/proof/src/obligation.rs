@@ -10,10 +10,13 @@ pub enum Obligation {
     Entry,
     /// Show the rest of this visit.
     Visit(Visit),
-    /// Show the visit that received this call from `caller`: on the `replier`, if the reply named one.
-    Receiver { caller: HostId, sent: Sent, is_answered: bool, replier: Option<Crumb> },
+    /// Show the visit that received this call from `caller`: on the `replier`, if the reply named one. Where it
+    /// `is_ambiguous`, that visit may be here, and have no trail to say so.
+    Receiver { caller: HostId, sent: Sent, is_answered: bool, is_ambiguous: bool, replier: Option<Crumb> },
     /// Show the call, made on this host, that a visit's trail names.
     Caller(Crumb),
+    /// Show the call that this span made inside the fleet, on a host that nothing names.
+    UnknownCaller(u64),
     /// Show this span, which lies inside the request.
     Span(u64),
     /// Show a visit on this host, which a trail or a trigger names.
@@ -30,9 +33,19 @@ pub enum Obligation {
     NoMore(HostId, Doubt),
     /// The same from every host with a stock SDK, where they are too many to list.
     NoMoreFromStockSdks,
+    /// The entry is missing, so hear the same from every host that has ever lost a record. They are too many to list.
+    NoMoreFromThePast,
 }
 
 impl Obligation {
+    /// Whether what is owed may come before every record that is here.
+    pub(crate) fn may_hide_entry(&self) -> bool {
+        match self {
+            Self::Visit(visit) => visit.begin.is_none(),
+            other => matches!(other, Self::Caller(_) | Self::UnknownCaller(_) | Self::Named(_) | Self::Evicted(_)),
+        }
+    }
+
     /// The host that the evidence says has, or had, what is owed.
     pub fn named_host(&self) -> Option<HostId> {
         match *self {
@@ -41,11 +54,13 @@ impl Obligation {
             Self::Caller(crumb) | Self::Named(crumb) | Self::Unread(crumb) => Some(crumb.host),
             Self::Evicted(host) => Some(host),
             Self::Entry
+            | Self::UnknownCaller(_)
             | Self::Span(_)
             | Self::Counts(_)
             | Self::RollCall
             | Self::NoMore(..)
-            | Self::NoMoreFromStockSdks => None,
+            | Self::NoMoreFromStockSdks
+            | Self::NoMoreFromThePast => None,
         }
     }
 }

@@ -40,6 +40,9 @@ pub struct Since {
 }
 
 impl Since {
+    /// Every loss counts.
+    pub const EVER: Self = Self { lost: Moment::MIN, forgot: Moment::MIN };
+
     pub fn at(moment: Moment) -> Self {
         Self { lost: moment, forgot: moment }
     }
@@ -119,6 +122,11 @@ impl RollCall {
     /// The hosts that have answered, and have a stock SDK.
     pub fn stock_hosts(&self) -> impl Iterator<Item = HostId> + '_ {
         self.stock_hosts.iter().copied()
+    }
+
+    /// The losses of any age that its hosts have told of: up to two for each.
+    pub(crate) fn losses(&self) -> usize {
+        self.lost.len() + self.forgot.len()
     }
 
     /// The hosts that are silent or have lost records. One may come twice.

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use backtrail_model::trail::is_marked;
 use backtrail_model::{Crumb, HostId};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -17,6 +18,8 @@ pub(crate) struct Edge<'a> {
     pub is_matched: bool,
     /// The host that replied has no visit from this call.
     pub missing_replier: Option<Crumb>,
+    /// It is not matched, but the receiver that another call of its span was given may be its own.
+    pub is_ambiguous: bool,
     /// Crumbs prove that the call had exactly one receiver, and that its visit is here.
     pub is_closed: bool,
 }
@@ -33,7 +36,7 @@ pub(crate) struct Shape<'a> {
     pub edges: SmallVec<[Edge<'a>; 16]>,
     /// The visits whose trail names no call that is here. A root has no caller, and is not among them.
     pub orphans: Vec<Begin>,
-    /// The parents of orphans and loose spans that nothing here accounts for.
+    /// The parents of orphans and loose spans that nothing here accounts for. Sorted.
     pub outside_parents: Vec<u64>,
     /// Spans that lie between a call and the visit that its trail reached, and are not here.
     pub missing_hops: Vec<u64>,
@@ -44,7 +47,8 @@ impl<'a> Shape<'a> {
     pub(crate) fn of(facts: &'a Facts) -> Self {
         let edge = |call: &'a Call| {
             let missing_replier = call.reply.and_then(|reply| reply.replier);
-            Some(Edge { call, sent: call.sent.as_ref()?, is_matched: false, missing_replier, is_closed: false })
+            let sent = call.sent.as_ref()?;
+            Some(Edge { call, sent, is_matched: false, is_ambiguous: false, missing_replier, is_closed: false })
         };
         let mut edges: SmallVec<_> = facts.calls.iter().filter_map(edge).collect();
         edges.sort_unstable_by_key(Edge::id);
@@ -57,6 +61,16 @@ impl<'a> Shape<'a> {
         }
         shape.match_receipts();
         shape
+    }
+
+    /// The spans that are known to have made a call from inside the fleet, on a host that no crumb names: the callee's
+    /// trail has no crumb, or its parent's ID is marked.
+    pub(crate) fn unknown_callers(&self) -> impl Iterator<Item = u64> + '_ {
+        let unsigned = self.orphans.iter().filter(|begin| begin.caller.is_none());
+        unsigned.filter_map(|&Begin { parent_span, call, .. }| {
+            let is_missing = || self.outside_parents.binary_search(&parent_span).is_ok();
+            call.map(|call| call.span).or_else(|| (is_marked(parent_span) && is_missing()).then_some(parent_span))
+        })
     }
 
     /// Matches messages to the consumers that link to them: by the link's trail, or else one for each link to their span.
@@ -133,14 +147,18 @@ impl<'a> Shape<'a> {
             let first = self.edges.partition_point(|edge| edge.sent.span < parent);
             let count = self.edges[first..].partition_point(|edge| edge.sent.span == parent);
             let siblings = &mut self.edges[first..first + count];
-            // Answered calls take the receivers first: they are known to have had one.
+            // Calls with a plain reply take the receivers first, so that one which is still on its way is waited for. A reply
+            // with a trail comes last, since only a visit that got a trail sends one.
             let is_elsewhere = |replier: Crumb| run.binary_search(&(parent, replier.host)).is_err();
-            siblings.sort_by_key(|edge| (edge.call.reply.is_none(), edge.missing_replier.is_some_and(is_elsewhere)));
-            for edge in siblings.iter_mut().filter(|edge| !edge.is_matched).take(run.len()) {
-                edge.is_matched = true;
+            let turn = |edge: &Edge| edge.call.reply.map_or(1, |reply| if reply.has_trail { 2 } else { 0 });
+            siblings.sort_by_key(|edge| (turn(edge), edge.missing_replier.is_some_and(is_elsewhere)));
+            let (mut unmatched, mut is_ambiguous) = (siblings.iter_mut().filter(|edge| !edge.is_matched), false);
+            for edge in unmatched.by_ref().take(run.len()) {
+                (edge.is_matched, is_ambiguous) = (true, is_ambiguous || edge.call.reply.is_some());
                 edge.missing_replier
                     .take_if(|replier| take_visit((Some(parent), replier.host)) || take_visit((None, replier.host)));
             }
+            unmatched.for_each(|edge| edge.is_ambiguous = is_ambiguous && edge.call.reply.is_none());
             if count == 0 && spans.binary_search(&parent).is_err() {
                 self.outside_parents.push(parent);
             }

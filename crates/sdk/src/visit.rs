@@ -131,7 +131,7 @@ impl Visit {
     /// so IDs always differ within a visit, and between two visits as random ones do.
     #[inline(always)]
     pub fn span_id(&self, number: u32) -> u64 {
-        self.id.wrapping_add(u64::from(number).wrapping_mul(SPAN_ID_STEP)).max(1)
+        self.id.wrapping_add(u64::from(number).wrapping_mul(SPAN_ID_STEP))
     }
 
     /// Joins or begins a trace. Returns the parent span, and the trail or nothing.
@@ -199,7 +199,8 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
     let mut visit = Local::with(|local| local.visits.take(|| Box::new(Visit::new(shared))));
     visit.reuse(shared);
     let (parent_span, trail) = visit.read(inbound);
-    (visit.id, visit.watch, visit.has_trail) = (Local::with(Local::random_id), shared.clock.watch(), !trail.is_empty());
+    let id = backtrail_model::trail::mark_span_id(Local::with(Local::random_id));
+    (visit.id, visit.watch, visit.has_trail) = (id, shared.clock.watch(), !trail.is_empty());
     let flags = visit.automatic_flag | if inbound.consumer || trail.is_empty() { flag::ENTRY } else { 0 };
     let kind = if inbound.consumer { Kind::Consumer } else { Kind::Server };
     let (id, start_unix_ns, name) = (visit.id, visit.now(), cut(operation, MAX_NAME_LEN));

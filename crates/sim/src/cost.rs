@@ -1,17 +1,18 @@
-//! Measures the traffic between agents and coordinators in a fleet of any size, with no faults. Nodes take no
+//! Measures the traffic between agents and coordinators in a fleet of any size, and the verdicts that it gets. Nodes take no
 //! simulated time to compute, so the figures are counts, not capacities.
 
 use std::fmt;
 
-use backtrail_model::Fingerprint;
+use backtrail_model::{Fingerprint, GapReason};
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 
-use crate::Check;
-use crate::agenda::{MS, SECOND, Time};
-use crate::scenario::{START, Scenario};
+use crate::agenda::{MS, NEVER, SECOND, Time};
+use crate::scenario::{Fault, FaultKind, START, Scenario};
+use crate::truth::Visit;
 use crate::workload::{Hop, Workload};
 use crate::world::World;
+use crate::{Check, Violation};
 
 /// Long enough for the slowest queue and for a seal's deadline.
 const SETTLING: Time = 12 * SECOND;
@@ -41,6 +42,15 @@ pub struct Load {
     pub seconds: u32,
     #[arg(long, default_value = "mixed")]
     pub routes: Routes,
+    /// The share of the services that have a stock SDK.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub stock_percent: u8,
+    /// Tells the coordinators that only calls which name a stock service reach it.
+    #[arg(long)]
+    pub declare_routes: bool,
+    /// Host 0 falls silent before the first request. The shares leave out the requests that it serves.
+    #[arg(long)]
+    pub silent_host: bool,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -96,19 +106,26 @@ pub struct Cost {
     /// Shares of the traces: some revision says `complete` wrongly; the last revision lacks a span.
     pub falsely_complete: f64,
     pub never_whole: f64,
+    /// Shares of the requests that lost no record on its way to an agent. Revision 1 has every span and no gap but
+    /// `unverified`; it has no gap at all.
+    pub whole: f64,
+    pub complete: f64,
     /// From the trigger to the first revision.
     pub median_ms: u64,
     pub p99_ms: u64,
-    pub violations: usize,
+    pub violations: Vec<Violation>,
 }
 
 impl Load {
     fn scenario(&self) -> Scenario {
         let rare = [Hop::Timeout, Hop::Hedge, Hop::Queue, Hop::Retried, Hop::Mirrored, Hop::Proxied];
+        let services = (self.hosts as usize).div_ceil(5);
         let workload = Workload {
             requests: self.traces_per_s as usize * self.seconds as usize,
             period: Time::from(self.seconds) * SECOND,
-            services: (self.hosts as usize).div_ceil(5),
+            services,
+            loose_services: (services * usize::from(self.stock_percent)).div_ceil(100),
+            is_warm: true,
             visits: (12, 12),
             work: 20 * MS,
             spans_per_visit: (1, 1),
@@ -121,6 +138,7 @@ impl Load {
             flagged: 1.0,
             ..Workload::default()
         };
+        let silence = Fault { at: START - SECOND, lasts: NEVER, kind: FaultKind::KillAgent, host: 0, coordinator: 0 };
         Scenario {
             seed: self.seed,
             hosts: self.hosts as usize,
@@ -131,7 +149,8 @@ impl Load {
             store_delay: 20 * MS,
             skew: 1,
             workload,
-            faults: Vec::new(),
+            declares_routes: self.declare_routes,
+            faults: self.silent_host.then_some(silence).into_iter().collect(),
         }
     }
 
@@ -140,14 +159,30 @@ impl Load {
         let (mut world, period) = (World::new(&scenario, None, None), scenario.workload.period);
         world.run_until(START);
         world.meter = Some(Meter { steady: START + period / 2..START + period, ..Meter::default() });
+        // A stock SDK has no way to fire a trigger, so the query API flags the requests that have none.
+        for time in (START..START + period + SECOND).step_by(100 * MS as usize) {
+            world.run_until(time);
+            for place in (0..world.truth.traces.len()).filter(|_| self.stock_percent > 0) {
+                let trace = &world.truth.traces[place];
+                if trace.flagged == NEVER && trace.begun() + 500 * MS < time {
+                    world.trigger_by_api(place);
+                }
+            }
+        }
         world.run_until(START + period + SETTLING);
 
         let (meter, seconds) = (world.meter.take().unwrap_or_default(), f64::from(self.seconds));
         let (mut waits, mut never_whole) = (Vec::new(), 0);
-        for trace in &world.truth.traces {
+        let (mut whole, mut complete) = (0, 0);
+        let is_harmed = |visit: &Visit| visit.dropped < NEVER || (self.silent_host && visit.host == 0);
+        for trace in world.truth.traces.iter().filter(|trace| !trace.visits.iter().any(is_harmed)) {
             let revisions = world.oracle.revisions.get(&trace.id).map_or(&[][..], Vec::as_slice);
             let spans: usize = trace.visits.iter().map(|visit| visit.spans.len()).sum();
             never_whole += usize::from(revisions.last().is_none_or(|last| last.spans.len() < spans));
+            if let Some(first) = revisions.first().filter(|first| first.spans.len() == spans) {
+                whole += usize::from(first.gaps.iter().all(|gap| gap.reason == GapReason::Unverified));
+                complete += usize::from(first.gaps.is_empty());
+            }
             waits.push(revisions.first().map_or(u64::MAX, |first| (first.committed - trace.flagged) / MS));
         }
         waits.sort_unstable();
@@ -162,9 +197,11 @@ impl Load {
             fingerprints_per_s: meter.fingerprints as f64 / seconds,
             falsely_complete: wrong.len() as f64 / waits.len() as f64,
             never_whole: never_whole as f64 / waits.len() as f64,
-            median_ms: waits[waits.len() / 2],
-            p99_ms: waits[waits.len() * 99 / 100],
-            violations: violations.len(),
+            whole: whole as f64 / waits.len() as f64,
+            complete: complete as f64 / waits.len() as f64,
+            median_ms: waits.get(waits.len() / 2).copied().unwrap_or_default(),
+            p99_ms: waits.get(waits.len() * 99 / 100).copied().unwrap_or_default(),
+            violations: violations.clone(),
         }
     }
 }
@@ -183,12 +220,14 @@ impl fmt::Display for Cost {
                 "{name}, each second: {frames:.0} frames, {messages:.0} messages, {kilobytes:.1} kB of control, {fingerprints:.0} fingerprints"
             )?;
         }
+        writeln!(f, "revision 1: {:.1}% whole, {:.1}% complete", 100.0 * self.whole, 100.0 * self.complete)?;
         let (wrong, short) = (100.0 * self.falsely_complete, 100.0 * self.never_whole);
         write!(
             f,
             "stored after {} ms, p99 {} ms; {wrong:.2}% falsely complete, {short:.2}% never whole; ",
             self.median_ms, self.p99_ms
         )?;
-        write!(f, "{} violations", self.violations)
+        write!(f, "{} violations", self.violations.len())?;
+        self.violations.iter().take(1).try_for_each(|first| write!(f, "\n{first}"))
     }
 }

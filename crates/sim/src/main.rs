@@ -7,6 +7,9 @@ use backtrail_sim::{Bug, Check, Load, Outcome, Scenario, Violation, run};
 use clap::Parser;
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SHOWN: usize = 5;
 
 #[derive(Parser)]
@@ -76,7 +79,7 @@ fn main() -> ExitCode {
         Command::Cost(load) => {
             let cost = load.measure();
             println!("{cost}");
-            cost.violations == 0
+            cost.violations.is_empty()
         }
         Command::Explain { seed, trace, check, bug, mix } => {
             let scenario = mix.scenario(seed);

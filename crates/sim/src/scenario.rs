@@ -28,6 +28,8 @@ pub struct Scenario {
     pub store_delay: Time,
     /// Wall clocks differ by up to this much.
     pub skew: Time,
+    /// Coordinators are told that only calls which name a stock service reach it.
+    pub declares_routes: bool,
     pub workload: Workload,
     pub faults: Vec<Fault>,
 }
@@ -276,6 +278,7 @@ impl Scenario {
             let (at, host) = (START + rng.random_range(0..workload.period), rng.random_range(0..hosts));
             faults.push(Fault { at, lasts: NEVER, kind: FaultKind::Leave, host, coordinator: 0 });
         }
+        workload.hops.extend(rng.random_bool(0.1).then_some(Hop::StrippedMessage));
         Self {
             seed,
             hosts,
@@ -285,6 +288,7 @@ impl Scenario {
             link_delay,
             store_delay,
             skew,
+            declares_routes: false,
             workload,
             faults,
         }

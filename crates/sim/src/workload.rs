@@ -36,11 +36,17 @@ pub enum Hop {
     Canary,
     /// A message that is delivered again up to 55 s later.
     RedeliveredLate,
+    /// A queue removes the trail, and holds the message for up to 40 s.
+    StrippedMessage,
 }
 
 impl Hop {
     pub fn is_message(self) -> bool {
-        matches!(self, Self::Queue | Self::Redelivered | Self::RedeliveredLate)
+        matches!(self, Self::Queue | Self::Redelivered | Self::RedeliveredLate | Self::StrippedMessage)
+    }
+
+    pub fn is_stripped(self) -> bool {
+        matches!(self, Self::Stripped | Self::StrippedMessage)
     }
 
     pub const RARE: [Self; 2] = [Self::Canary, Self::RedeliveredLate];

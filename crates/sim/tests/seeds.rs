@@ -82,12 +82,43 @@ fn every_planted_bug_is_caught() {
     }));
 }
 
+fn load(routes: Routes) -> Load {
+    let (stock_percent, declare_routes, silent_host) = Default::default();
+    Load {
+        hosts: 40,
+        coordinators: 2,
+        traces_per_s: 100,
+        seconds: 1,
+        routes,
+        stock_percent,
+        declare_routes,
+        silent_host,
+        seed: 1,
+    }
+}
+
+#[test]
+fn revision_1_is_whole_in_every_kind_of_fleet_and_complete_where_every_host_can_say_no() {
+    let mesh = Load { hosts: 60, ..load(Routes::Mesh) };
+    let fleets = [
+        (mesh.clone(), 1.0..=1.0),
+        (Load { stock_percent: 100, ..mesh.clone() }, 0.0..=0.0),
+        (Load { stock_percent: 5, ..mesh.clone() }, 0.0..=0.0),
+        (Load { stock_percent: 5, declare_routes: true, ..mesh.clone() }, 0.2..=0.5),
+        (Load { silent_host: true, ..mesh.clone() }, 0.0..=0.0),
+        (Load { silent_host: true, routes: Routes::Direct, ..mesh }, 1.0..=1.0),
+    ];
+    for (load, complete) in fleets {
+        let cost = load.measure();
+        assert!(cost.violations.is_empty() && cost.whole == 1.0 && complete.contains(&cost.complete), "{cost}");
+    }
+}
+
 #[test]
 fn a_roll_call_finds_every_host_and_direct_calls_need_none() {
-    let cost = |routes| Load { hosts: 40, coordinators: 2, traces_per_s: 100, seconds: 1, routes, seed: 1 }.measure();
     for routes in [Routes::Direct, Routes::Mixed, Routes::Mesh, Routes::BlindMesh] {
-        let cost = cost(routes);
-        assert_eq!((cost.violations, cost.never_whole), (0, 0.0), "{cost}");
+        let cost = load(routes).measure();
+        assert_eq!((cost.violations.len(), cost.never_whole), (0, 0.0), "{cost}");
         assert_eq!(cost.fingerprints_per_s == 0.0, matches!(routes, Routes::Direct), "{cost}");
     }
 }

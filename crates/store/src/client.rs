@@ -9,7 +9,7 @@ use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
 use backtrail_pack::{Directory, Effort, Packer};
-use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync, Synced, Watched};
+use backtrail_wire::store::{AwaitedHosts, SealResult, StoreReply, StoreRequest, Sync, Synced, Watched};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::future::OptionFuture;
@@ -327,7 +327,7 @@ impl Shared {
         self.spawn(async move { drop(peer.control.exchange(message, Duration::from_secs(2)).await) });
     }
 
-    fn answer(&self, answers: Vec<(u64, bool)>) {
+    fn answer(&self, answers: Vec<(u64, Option<AwaitedHosts>)>) {
         let mut batches = HashMap::<String, (Arc<Peer>, Vec<_>)>::default();
         for (query, pending) in answers {
             if let Some(peer) = self.askers.lock().remove(&query) {

@@ -31,10 +31,13 @@ pub use self::format_3::FormerSync;
 use self::refused::Origin;
 pub use self::refused::{Filed, Refusals, Row, Sifted, sift};
 
-/// A host that is silent for this long has departed, and its pending triggers count as `origin_lost`.
+/// A host that is silent for this long has expired: roll calls are no longer kept for it, and its pending triggers count as
+/// `origin_lost`. Silence does not show that it has stopped serving, so verdicts still list it.
 pub const EXPIRE_MS: u64 = 5 * 60_000;
-/// After this long it leaves the roster too.
+/// After this long it is removed, if no operator has done so.
 const FORGET_MS: u64 = 7 * 24 * 3_600_000;
+/// Each expired host costs every roll call and every open trace a little, so one entry stands for any beyond these.
+const MOST_EXPIRED_LISTED: usize = 64;
 /// A full roster makes room by forgetting departed hosts. Only live ones can keep a new host out.
 const MAX_HOSTS: usize = 100_000;
 /// Further manual triggers are not accepted.
@@ -82,7 +85,12 @@ struct Host {
 impl Host {
     fn entry(&self) -> RosterEntry {
         let lost_epochs = self.lost.iter().map(|(epoch, _)| *epoch).collect();
-        RosterEntry { info: self.info.clone(), lost_epochs, departed: self.has_departed(), departed_ms_ago: 0 }
+        let (departed, may_be_serving) = (self.has_departed(), self.may_be_serving());
+        RosterEntry { info: self.info.clone(), lost_epochs, departed, departed_ms_ago: 0, may_be_serving }
+    }
+
+    fn may_be_serving(&self) -> bool {
+        self.expired && !self.deregistered
     }
 
     fn has_departed(&self) -> bool {
@@ -139,12 +147,20 @@ impl Fleet {
     /// The hosts that can have a part in a trace that is still being collected.
     fn roster(&self) -> Vec<RosterEntry> {
         let dated = |host: &Host| {
-            // A host is heard as it leaves, and one that expired may have served until it did.
-            let heard_for_ms = if host.deregistered { LONGEST_STEP_MS } else { EXPIRE_MS };
-            let departed_ms_ago = self.clock_ms.saturating_sub(host.heard_clock_ms + heard_for_ms);
+            // A host is heard as it leaves.
+            let departed_ms_ago = self.clock_ms.saturating_sub(host.heard_clock_ms + LONGEST_STEP_MS);
             (departed_ms_ago < DEPARTED_LISTED_MS).then(|| RosterEntry { departed_ms_ago, ..host.entry() })
         };
-        self.hosts.values().filter_map(dated).collect()
+        let (mut expired, others): (Vec<&Host>, Vec<&Host>) = self.hosts.values().partition(|it| it.may_be_serving());
+        expired.sort_by_key(|host| Reverse(host.heard_clock_ms));
+        let unlisted = (expired.len() > MOST_EXPIRED_LISTED).then(|| RosterEntry {
+            info: HostInfo { name: RosterEntry::OTHERS.into(), ..HostInfo::default() },
+            departed: true,
+            may_be_serving: true,
+            ..RosterEntry::default()
+        });
+        let listed = expired.into_iter().take(MOST_EXPIRED_LISTED).map(Host::entry);
+        others.into_iter().filter_map(dated).chain(listed).chain(unlisted).collect()
     }
 
     /// Never zero.
@@ -210,14 +226,15 @@ impl Fleet {
         over.into_iter().for_each(|id| self.forget(id));
     }
 
-    /// Forgets as many departed hosts as the arriving ones need places, those silent for longest first.
+    /// Forgets as many departed hosts as the arriving ones need places: those that left, then those silent for longest.
     fn make_room(&mut self, arriving: &[HostInfo]) {
         let arriving: BTreeSet<HostId> = arriving.iter().map(|info| HostId::of(&info.name)).collect();
         let new = arriving.iter().filter(|id| !self.hosts.contains_key(id)).count();
         let Some(lacking @ 1..) = (self.hosts.len() + new).checked_sub(MAX_HOSTS) else { return };
         let departed = self.hosts.iter().filter(|(id, host)| host.has_departed() && !arriving.contains(id));
-        let mut departed: BinaryHeap<_> = departed.map(|(id, host)| Reverse((host.heard_clock_ms, *id))).collect();
-        std::iter::from_fn(|| departed.pop()).take(lacking).for_each(|Reverse((_, id))| self.forget(id));
+        let turn = |(id, host): (&HostId, &Host)| Reverse((host.may_be_serving(), host.heard_clock_ms, *id));
+        let mut departed: BinaryHeap<_> = departed.map(turn).collect();
+        std::iter::from_fn(|| departed.pop()).take(lacking).for_each(|Reverse((.., id))| self.forget(id));
     }
 
     /// Takes a host off the roster. Its counts stay in the ledger.
@@ -411,6 +428,26 @@ mod tests {
         fleet.sync(&report(1, 2, 2, 2), 0);
         assert!(!fleet.view(0).hosts[0].entry.departed);
         assert_eq!(counts(&fleet), [2, 2, 0, 0]);
+    }
+
+    #[test]
+    fn silent_hosts_stay_in_a_roster_of_bounded_length_until_they_are_removed() {
+        let names = (0..=MOST_EXPIRED_LISTED + 1).map(|number| Text::from(number.to_string()));
+        let registered: Vec<_> = names.map(|name| HostInfo { name, ..Default::default() }).collect();
+        let mut departed: Vec<_> = registered.iter().map(|info| HostId::of(&info.name)).collect();
+        let (mut fleet, hour_ms) = (Fleet::default(), 3_600_000);
+        fleet.sync(&Sync { registered, ..Default::default() }, 0);
+        (0..hour_ms).step_by(2000).for_each(|ms| fleet.sync(&Sync::default(), ms));
+        let in_doubt = |fleet: &Fleet| -> Vec<Text> {
+            fleet.roster().into_iter().filter(|entry| entry.may_be_serving).map(|entry| entry.info.name).collect()
+        };
+        assert_eq!(in_doubt(&fleet)[MOST_EXPIRED_LISTED..], [RosterEntry::OTHERS]);
+        departed.remove(0);
+        fleet.sync(&Sync { departed, ..Default::default() }, hour_ms);
+        assert_eq!(in_doubt(&fleet), ["0"]);
+        fleet.clock_ms += FORGET_MS;
+        fleet.sync(&Sync::default(), hour_ms + 1000);
+        assert_eq!(fleet.roster(), []);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use backtrail_model::{Class, HostId, Refusal, Text, Threshold, TraceId};
 use backtrail_pack::Extent;
-use backtrail_wire::store::{Sync, Vitals};
+use backtrail_wire::store::{AwaitedHosts, Sync, Vitals};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
@@ -40,7 +40,7 @@ pub enum Request {
     /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
     AwaitQueries { client: u64, name: Text, weight: u8 },
     /// Nothing. Each is (query, whether the trace is being collected). An empty list probes a connection.
-    Answers(Vec<(u64, bool)>),
+    Answers(Vec<(u64, Option<AwaitedHosts>)>),
     /// With another request and its pack: the answer of the group's leader, which the caller does not reach.
     Relay(Group),
     /// Only a store node's certificate may ask these.
@@ -101,6 +101,7 @@ pub enum Inner {
     Abandon(String),
     /// A `fleet::Answer`, from the shard's leader.
     Tally(Group, Question),
+    RemoveHost(HostId),
 }
 
 impl From<Inner> for Request {

@@ -204,8 +204,10 @@ pub struct RollAnswer {
     /// It leaves out those that are wholly in a stored revision, or that this link subscribes to and has been sent.
     pub hits: Vec<u32>,
     pub losses: Losses,
-    /// How long the host can watch a trace: its horizon, or less if its table of watches overflows.
+    /// How long the host will watch these traces: its horizon, or zero if its table of watches has no room for them.
     pub watch_ms: u64,
+    /// It has had room for every round of the last horizon, so it needs no [last look](RollCall::is_last_look).
+    pub has_kept_watches: bool,
     /// Given only for a round that is [inherited](RollCall::INHERITED).
     pub cursors: Vec<Cursor>,
 }

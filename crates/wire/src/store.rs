@@ -31,9 +31,12 @@ pub enum StoreRequest {
     /// Answers [`StoreReply::IsPending`]. It has no reply.
     Pending {
         query: u64,
-        pending: bool,
+        pending: Option<AwaitedHosts>,
     },
 }
+
+/// For a trace that no host which answers has: some of the silent hosts that may. Empty while it is being collected.
+pub type AwaitedHosts = Vec<Text>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreReply {

@@ -8,8 +8,11 @@ const { Link } = require("./link.js");
 const otlp = require("./otlp.js");
 const { Processor, W3C_PARENT } = require("./processor.js");
 const { Streams } = require("./streams.js");
+const { SPAN_ID_MARK } = require("./trail.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
+/** @typedef {import("@opentelemetry/sdk-trace-base").Sampler} Sampler */
+/** @typedef {import("@opentelemetry/sdk-trace-base").IdGenerator} IdGenerator */
 /** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
 
 /**
@@ -23,7 +26,7 @@ const { Streams } = require("./streams.js");
  * @typedef {object} Provider
  * @property {{_spanProcessors: Exporting[]}} [_activeSpanProcessor]
  * @property {ReadableSpan["resource"]} _resource
- * @property {(name: string) => {_sampler: import("@opentelemetry/sdk-trace-base").Sampler}} getTracer
+ * @property {(name: string) => {_sampler: Sampler, _idGenerator: IdGenerator}} getTracer
  */
 
 const API_GLOBALS = Symbol.for("opentelemetry.js.api.1");
@@ -82,7 +85,7 @@ function countCalls(call) {
 
 /**
  * Records every span. The application's sampler still decides which ones its exporters get.
- * @param {import("@opentelemetry/sdk-trace-base").Sampler} sampler The one that all the provider's tracers share.
+ * @param {Sampler} sampler The one that all the provider's tracers share.
  */
 function recordAll(sampler) {
   const stockDecide = sampler.shouldSample.bind(sampler);
@@ -90,6 +93,12 @@ function recordAll(sampler) {
     const result = stockDecide(...question);
     return { ...result, decision: Math.max(result.decision, SamplingDecision.RECORD) };
   };
+}
+
+/** @param {IdGenerator} generator The one that the provider's tracers share. */
+function markSpanIds(generator) {
+  const stockGenerate = generator.generateSpanId.bind(generator);
+  generator.generateSpanId = () => SPAN_ID_MARK + stockGenerate().slice(SPAN_ID_MARK.length);
 }
 
 /**
@@ -139,6 +148,7 @@ function install(provider) {
   });
   active._spanProcessors.push(processor);
   recordAll(provider.getTracer("backtrail")._sampler);
+  markSpanIds(provider.getTracer("backtrail")._idGenerator);
   resource.waitForAsyncAttributes?.().catch(diag.warn);
 
   // The propagator must be patched before it extracts the first request, whether it is set before or after this.

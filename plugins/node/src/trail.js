@@ -7,6 +7,9 @@ const REPLY_HEADER = "backtrail-trail";
 const PROXY_HEADERS = ["via", "x-envoy-upstream-service-time"];
 const UNKNOWN_CRUMB = "A".repeat(12);
 
+// The start of every span ID, which shows a parent to be inside the fleet when its trail has been stripped.
+const SPAN_ID_MARK = "b7ac";
+
 const MAX_OTHER_CRUMBS = 7;
 const HOST_LEN = 8;
 const MAX_MEMBERS = 32;
@@ -106,6 +109,7 @@ module.exports = {
   REPLY_HEADER,
   TRACESTATE_KEY,
   UNKNOWN_CRUMB,
+  SPAN_ID_MARK,
   addServed,
   parseBack,
   parseDown,

@@ -222,3 +222,11 @@ test("a span with every field equals the SDK's export", () => {
   });
   assert.deepEqual(ours, theirs);
 });
+
+test("span IDs are marked, and differ", () => {
+  const spans = [tracer.startSpan("first"), tracer.startSpan("second")];
+  const [first, second] = spans.map((span) => span.spanContext().spanId);
+  for (const span of spans) span.end();
+  assert.match(first, /^b7ac[0-9a-f]{12}$/);
+  assert.notEqual(first, second);
+});

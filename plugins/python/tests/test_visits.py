@@ -24,6 +24,14 @@ def stamps(sdk):
     return [span["attributes"][-1]["value"]["stringValue"] for span in sdk.spooled()]
 
 
+def test_span_ids_are_marked_and_differ(sdk):
+    spans = [sdk.tracer.start_span("work") for _ in range(2)]
+    first, second = (f"{span.get_span_context().span_id:016x}" for span in spans)
+    for span in spans:
+        span.end()
+    assert first[:4] == second[:4] == "b7ac" and first != second
+
+
 def outline(stamp):
     """The role, then the first two words of each record."""
     head, *lines, last = stamp.split("\n")

@@ -15,6 +15,7 @@ impl Agent {
     /// Returns its work, in bytes.
     pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
         let (mut hits, mut before) = (Vec::new(), 0);
+        let is_watched = !call.is_last_look && self.has_room_to_watch(&call.asked);
         for (class, batch) in Class::ALL.into_iter().zip(&call.asked).filter(|(_, batch)| !batch.is_empty()) {
             for (place, called) in self.pool.sift(batch) {
                 if self.has_news(link, called) && (!call.is_last_look || self.came_within_horizon(called)) {
@@ -22,21 +23,22 @@ impl Agent {
                     self.pin_hit(called, class, call.is_last_look);
                 }
             }
-            if !call.is_last_look {
+            if is_watched {
                 self.watch(link, batch);
             }
             before += (batch.len() / Fingerprint::BYTES) as u32;
         }
-        let oldest_watch_ms = self.pool.called.forgotten_ms(&self.pool.memory);
-        let watch_ms =
-            oldest_watch_ms.map_or(u64::MAX, |ms| self.now.ms.saturating_sub(ms)).min(self.settings.horizon_ms);
+        let horizon_ms = self.settings.horizon_ms;
+        let watch_ms = if is_watched || call.is_last_look { horizon_ms } else { 0 };
+        let unwatched_ms = self.pool.called.forgotten_ms(&self.pool.memory);
+        let has_kept_watches = unwatched_ms.is_none_or(|ms| ms + horizon_ms <= self.now.ms);
         if let Some(cursor) = call.cursor {
             self.cursors.retain(|known| known.sealer != cursor.sealer);
             self.cursors.push(cursor);
             self.cursors.drain(..self.cursors.len().saturating_sub(MOST_CURSORS));
         }
         let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
-        let answer = RollAnswer { round: call.round, hits, losses: self.losses(), watch_ms, cursors };
+        let answer = RollAnswer { round: call.round, hits, losses: self.losses(), watch_ms, has_kept_watches, cursors };
         self.links[link].out.push(ToCoordinator::RollAnswer(answer));
         before as usize * Fingerprint::BYTES
     }

@@ -2,6 +2,7 @@
 
 use backtrail_model::record::Record;
 use backtrail_model::{Class, Fingerprint, TraceId};
+use bytes::Bytes;
 
 use super::Agent;
 use super::links::Link;
@@ -58,6 +59,18 @@ impl Agent {
         if let Some(Ending::Stored(_)) = self.ending(hash) {
             self.note_ending(hash, Ending::Unsure);
         }
+    }
+
+    /// Revisions have stated the watches that the table holds, so none makes way for a new one. A round that finds no
+    /// room is not watched, its revisions say so, and only the last look finds its late work.
+    pub(super) fn has_room_to_watch(&mut self, batches: &[Bytes]) -> bool {
+        let count = batches.iter().map(|batch| batch.len() / Fingerprint::BYTES).sum();
+        self.expire_watches();
+        let has_room = self.pool.called.has_room(count);
+        if !has_room {
+            self.pool.called.leave_out(&mut self.pool.memory, self.now.ms);
+        }
+        has_room
     }
 
     /// Watches a batch of fingerprints for the coordinator on this link.

@@ -104,6 +104,17 @@ impl Hashes {
         head / self.entries.per_segment()
     }
 
+    /// Whether it can take this many more hashes without forgetting any.
+    pub fn has_room(&self, count: usize) -> bool {
+        let end = (self.chains.end() + count as u64).next_multiple_of(self.entries.per_segment());
+        end - self.chains.first() <= self.entries.capacity
+    }
+
+    /// Notes that hashes of this time were left out, as if they had been forgotten.
+    pub fn leave_out(&self, memory: &mut Memory, time_ms: u64) {
+        memory.store(self.control + FORGOTTEN, time_ms);
+    }
+
     /// Adds hashes that all have one time.
     pub fn extend(&mut self, memory: &mut Memory, hashes: impl IntoIterator<Item = u64>, time_ms: u64) {
         let entries = self.entries;
@@ -144,7 +155,7 @@ impl Hashes {
 
     /// The latest time of anything that was forgotten.
     pub fn forgotten_ms(&self, memory: &Memory) -> Option<u64> {
-        (self.chains.first() > 0).then(|| memory.load(self.control + FORGOTTEN))
+        Some(memory.load(self.control + FORGOTTEN)).filter(|&time_ms| time_ms > 0 || self.chains.first() > 0)
     }
 
     /// The hashes with this fingerprint, newest first.

@@ -27,7 +27,7 @@ use sieve::Sieve;
 pub const MIN_POOL_BYTES: usize = 128 << 10;
 
 /// "BTPOOL" and the format's version.
-const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL09");
+const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL10");
 const MAGIC_AT: usize = 0;
 const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;
@@ -40,9 +40,9 @@ const HASHES_CONTROL_AT: usize = 256;
 const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
 
 /// The room for watches. In the default pool they hold a storm in which every trace has an open edge: 75,000 a second
-/// for a minute, at 8 bytes each. A pool of a few MiB needs its room for records.
+/// for a minute, at 8 bytes each, and the segment that is expiring. A pool of a few MiB needs its room for records.
 fn watch_bytes(pool_bytes: usize) -> usize {
-    (pool_bytes.saturating_sub(8 << 20) / 7).min((35 << 20).max(pool_bytes / 12)).max(pool_bytes / 64)
+    (pool_bytes.saturating_sub(8 << 20) / 7).min((36 << 20).max(pool_bytes / 12)).max(pool_bytes / 64).max(16 << 10)
 }
 
 /// Why an agent did not keep the pool that it found.

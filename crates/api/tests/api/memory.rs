@@ -195,6 +195,11 @@ impl Store for Memory {
         Ok(())
     }
 
+    async fn remove_host(&self, id: backtrail_model::HostId) -> Result<(), Unavailable> {
+        self.reach(0)?.fleet.hosts.retain(|host| backtrail_model::HostId::of(&host.entry.info.name) != id);
+        Ok(())
+    }
+
     async fn fleet(&self) -> Result<Fleet, Unavailable> {
         Ok(self.reach(0)?.fleet.clone())
     }

@@ -19,9 +19,10 @@ export const REFUSALS = new Map([
  * @param {Absence} absence
  * @returns {[string, string]}
  */
-function explain({ state, reason = "", host, class: kind, latest_revision: latest }) {
+function explain({ state, reason = "", host, class: kind, latest_revision: latest, awaited_hosts: awaited }) {
   switch (state) {
     case "pending":
+      if (awaited) return ["On no host that answers", `A silent host may have it: ${awaited.join(", ")}.`];
       return ["Being collected", "It opens here as soon as it is stored."];
     case "refused":
       return [

@@ -73,7 +73,10 @@
 /** @typedef {{fired: number, merged: number, stored: number, refused: number, pending: number}} Counts */
 /** @typedef {Record<"manual" | "error" | "slow", Counts>} Classes */
 /** @typedef {Classes & {time: string}} Sample */
-/** @typedef {{state: string, reason?: string, class?: string, host?: string, latest_revision?: number}} Absence */
+/**
+ * @typedef {{state: string, reason?: string, class?: string, host?: string, latest_revision?: number,
+ *   awaited_hosts?: string[]}} Absence
+ */
 
 /** @type {["manual", "error", "slow"]} */
 export const CLASSES = ["manual", "error", "slow"];

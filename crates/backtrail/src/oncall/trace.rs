@@ -156,6 +156,10 @@ pub async fn fetch(
 fn explain(id: TraceId, absence: &Value) -> String {
     let field = |name: &str| harmless(absence[name].as_str().unwrap_or("unknown"));
     match &*field("state") {
+        "pending" if let Some(hosts) = absence["awaited_hosts"].as_array() => {
+            let hosts: Vec<String> = hosts.iter().filter_map(Value::as_str).map(harmless).collect();
+            format!("is on no host that answers, but a silent one may have it: {}", hosts.join(", "))
+        }
         "pending" => "is still being collected".into(),
         "refused" if field("reason") == "not_found" => "was triggered, but no host holds any of it".into(),
         "refused" => {

@@ -160,4 +160,11 @@ fn a_stopped_agent_leaves_only_if_no_application_uses_it_or_its_machine_shuts_do
         departed.sort_unstable();
         holds(departed == ["host-2", "host-3"], &hosts)
     });
+
+    assert!(up.ask(&["remove-host", "host-9"]).unwrap_err().contains("no host named host-9"));
+    eventually(|| up.ask(&["remove-host", "host-0"]));
+    eventually(|| {
+        let status = up.ask(&["status"])?;
+        holds(status.contains("1 host, 1 silent") && !status.contains("host-0 "), status)
+    });
 }

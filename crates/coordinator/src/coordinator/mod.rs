@@ -163,6 +163,7 @@ impl Coordinator {
         if let Some((version, roster)) = roster {
             fleet.load_roster(version, roster, *now);
         }
+        fleet.stalled_at.take_if(|stalled_at| self.report.sent_at() >= *stalled_at);
         self.report.acknowledge(fleet);
         for manual in self.report.synced(manual) {
             self.parts[part_of_trace(manual.trace)].input.errands.push(Errand::Manual(manual));
@@ -180,6 +181,9 @@ impl Coordinator {
     fn set_time(&mut self, now: Duration) {
         let now = now.as_micros() as Time;
         assert!(now >= self.common.now, "time does not go back");
+        if now - self.common.now > SILENCE / 2 {
+            self.common.fleet.stalled_at = Some(now);
+        }
         // No host is blamed for the time in which this process could not hear it.
         if now - self.ticked_at > SILENCE / 2 {
             self.common.fleet.listening_since = self.common.fleet.listening_since.max(now);

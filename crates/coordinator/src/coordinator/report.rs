@@ -103,7 +103,7 @@ impl Report {
             self.uncounted.push((*host, *epoch, open.refusals_made));
             self.refusals.extend(open.refused.iter().map(|refused| refused.on(*host)));
         }
-        let hosts = fleet.iter().filter(|(_, host)| host.link.is_some() && !fleet.is_silent(host, common.now)).count();
+        let hosts = fleet.answering(common.now);
         let identity = common.settings.identity.clone();
         let vitals = Vitals {
             identity,

@@ -55,6 +55,7 @@ impl Link {
 /// How a host left the roster.
 #[derive(Clone, Debug)]
 pub(crate) struct Departure {
+    /// [`NEVER`](crate::time::NEVER) while nothing but silence says that it has left, so that every request is in doubt.
     pub at: Time,
     /// From its goodbye, if this coordinator had one.
     pub farewell: Option<(Bytes, Losses)>,

@@ -51,6 +51,8 @@ pub(crate) struct Fleet {
     has_changed: bool,
     /// Zero until the store's roster has been read. Before that no roll call proves anything.
     pub roster_version: u64,
+    /// The end of this process's last stall, until the roster has been read again. Hosts may have joined during it.
+    pub stalled_at: Option<Time>,
     /// Silence counts only from then, since before that this coordinator was stalled, cut off or just started.
     pub listening_since: Time,
     /// How long the quickest quarter of the hosts take to answer.
@@ -86,6 +88,11 @@ impl Fleet {
 
     pub(crate) fn get(&self, id: HostId) -> Option<&Host> {
         self.find(id).map(|index| &self[index])
+    }
+
+    /// Whether a roll call of these hosts is one of the whole fleet.
+    pub(crate) fn has_roster(&self) -> bool {
+        self.roster_version != 0 && self.stalled_at.is_none()
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -141,6 +148,11 @@ impl Fleet {
         self.after_waits(owed_since, 1 + self.further_waits)
     }
 
+    /// When a sound host will have answered what was asked then, if none of its packets was lost.
+    pub(crate) fn prompt_by(&self, asked_at: Time) -> Time {
+        asked_at.max(self.listening_since) + (1 + self.further_waits) * self.usual_wait() / OUTLIER
+    }
+
     /// On a narrow link the busiest hosts queue behind their own bytes, and lose packets, while the others are still
     /// quick. So a coordinator that is near its limit or slower than its peers suspects itself first. The fewer traces
     /// it owns, the longer it can afford to wait.
@@ -148,6 +160,12 @@ impl Fleet {
         let (least, most) = CONGESTED_PATIENCE;
         let waits = Time::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
         self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
+    }
+
+    /// Whether the host's answer may be held up by this coordinator's own congestion, if a wait from `since` is allowed.
+    pub(crate) fn may_be_queued(&self, id: HostId, since: Time) -> bool {
+        let is_connected = |host: &Host| host.link.is_some() && host.quiet_since().is_none_or(|quiet| quiet > since);
+        self.further_waits > 0 && self.get(id).is_some_and(is_connected)
     }
 
     /// When so many of the usual waits for an answer will have passed.
@@ -161,6 +179,13 @@ impl Fleet {
 
     pub(crate) fn is_silent(&self, host: &Host, now: Time) -> bool {
         host.quiet_since().is_some_and(|since| self.is_overdue(since, now))
+    }
+
+    /// The hosts that have a link and are not late. Coordinators are weighed by it, so it leaves out the patience that a low
+    /// weight brings: that would keep dead hosts in one's count, and take the weight from the others.
+    pub(crate) fn answering(&self, now: Time) -> usize {
+        let is_late = |host: &Host| host.quiet_since().is_some_and(|since| now >= self.after_waits(since, 1));
+        self.iter().filter(|(_, host)| host.link.is_some() && !is_late(host)).count()
     }
 
     /// Queues a message, unless the host has no link.
@@ -194,7 +219,10 @@ impl Fleet {
             all.push(if is_idle { 0 } else { round_trip });
             // A link that has not been pinged lately has only an old round trip to show.
             let is_in_use = (now - link.ponged_at <= SILENCE || owed.is_some()) && !self.is_silent(host, now);
-            in_use.extend(is_in_use.then_some((round_trip, link.traffic.max(1))));
+            // A host that has sent nothing since its ping may be dead, so it shows no more delay here than the others do.
+            let is_mute = link.pings.front().is_some_and(|&sent| sent >= link.heard_at);
+            let most = if is_mute { link.round_trip.max(OUTLIER * self.quick_round_trip) } else { round_trip };
+            in_use.extend(is_in_use.then_some((round_trip.min(most), link.traffic.max(1))));
             is_any_late |= owed > Some(SILENCE / OUTLIER);
         }
         if is_any_late {

@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use super::clock::RemoteClock;
 use super::{Departure, Fleet, Host};
 use crate::ids::HostIndex;
-use crate::time::{HORIZON, Time, millis};
+use crate::time::{HORIZON, NEVER, Time, millis};
 
 /// How long agents may take to dial a coordinator that has just started: their keep-alive probes take this long to find
 /// that an old link is dead.
@@ -79,7 +79,8 @@ impl Fleet {
         for host in self.hosts.iter_mut().filter(|host| host.id != HostId::API && !listed.contains(&host.id)) {
             let was_listed = std::mem::take(&mut host.is_registered);
             if host.link.is_none() && (was_listed || now - host.down_since > HORIZON) {
-                host.departure.get_or_insert(Departure { at: now, farewell: None });
+                let departure = host.departure.get_or_insert(Departure { at: now, farewell: None });
+                departure.at = departure.at.min(now);
                 host.is_forgotten = true;
             }
         }
@@ -102,9 +103,11 @@ impl Fleet {
         let is_replaced = host.stored_epoch.replace(stored_epoch) != Some(stored_epoch);
         host.barred_epochs.clone_from(&entry.lost_epochs);
         host.is_forgotten = false;
-        // A pool that went away before it could register expires with the stored one.
-        let has_expired = entry.departed && host.pongs_wanted > 0;
         let has_said_goodbye = host.departure.as_ref().is_some_and(|departure| departure.farewell.is_some());
+        // A pool that went away before it could register expires with the stored one. Its goodbye speaks only for itself,
+        // and stands until another pool registers.
+        let has_expired =
+            if has_said_goodbye { is_replaced && !entry.departed } else { entry.departed && host.pongs_wanted > 0 };
         let is_ours_newer = host.link.is_some() || (!host.is_registered && host.generation > 0 && !has_expired);
         // A link can outlast its pool, and then the store's epoch is the live one.
         let is_ours_lost = entry.lost_epochs.contains(&host.info.epoch);
@@ -114,8 +117,12 @@ impl Fleet {
         } else if host.link.is_none() {
             // For a moment, the roster may be older than the goodbye.
             let stays = entry.departed || (has_said_goodbye && !is_replaced && now - host.down_since < REDIAL);
-            let departure = Departure { at: now - millis(entry.departed_ms_ago), farewell: None };
-            host.departure = stays.then(|| host.departure.take().filter(|_| !is_ours_lost).unwrap_or(departure));
+            let at = if entry.may_be_serving { NEVER } else { now - millis(entry.departed_ms_ago) };
+            let known = host.departure.take().filter(|known| !is_ours_lost && known.at != NEVER);
+            let known = known.filter(|_| !entry.may_be_serving || has_said_goodbye && !is_replaced);
+            host.departure = stays.then(|| known.unwrap_or(Departure { at, farewell: None }));
+            // It is sent no rounds from now on, so its next link must get all that are still watched.
+            host.linked_epoch.take_if(|_| stays);
             host.is_registered = true;
             self.describe(index, entry.info);
         }

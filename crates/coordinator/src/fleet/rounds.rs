@@ -114,7 +114,7 @@ impl Rounds {
             fingerprint.append_to(&mut if ticket.is_some() { &mut asked } else { &mut held }[class as usize]);
             tickets.extend(ticket);
         }
-        let has_tally = fleet.roster_version != 0 && !tickets.is_empty();
+        let has_tally = fleet.has_roster() && !tickets.is_empty();
         let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
         let call = RollCall {
             round: number,
@@ -180,7 +180,7 @@ impl Rounds {
         }
     }
 
-    /// A host's table of watches can overflow after a revision has promised a whole horizon. So when a round's watch
+    /// A host's table of watches may have had no room for a round. So when a round's watch
     /// ends, each host that has not just vouched for its table is asked once more, and pins what has come meanwhile.
     fn end_watches(&mut self, fleet: &mut Fleet, now: Time) {
         let from = self.watched_from.max(self.first);
@@ -252,7 +252,7 @@ impl Rounds {
         if link.rounds.pop_front_if(|(number, _)| *number == answer.round).is_none() {
             return;
         }
-        if Some(millis(answer.watch_ms)) >= host.horizon {
+        if answer.has_kept_watches {
             host.watch_vouched_at = now;
         }
         if let Some(round) = answer.round.checked_sub(self.first).and_then(|place| self.log.get_mut(place as usize)) {

@@ -57,9 +57,9 @@ impl Turn<'_> {
     fn handle_gave_up(&mut self, host: HostIndex, trace: TraceId) {
         let Some(ticket) = self.table.ticket_of(trace) else { return };
         match self.table.get(ticket) {
-            Some(collection) if collection.phase == Phase::Sealing => {
-                collection.has_lost_pin = true;
-                collection.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
+            Some(collection) if collection.outlives_a_pin() => {
+                collection.lose_pin(host);
+                self.table.touch(ticket);
             }
             _ => self.refuse(ticket, RefusalReason::PinSpace),
         }

@@ -151,6 +151,7 @@ impl Part {
         let (limit_bytes, shared) = (limit_bytes / PARTS as u64, Shared::new(common, stats, output));
         let mut turn = Turn { table, recently, budget, limit_bytes, shared };
         input.items = 0;
+        input.errands.retain(|errand| !turn.take_early_hit(errand));
         let mut shares = input.shares.drain(..);
         while let Some((share, senders)) = shares.next() {
             shares.as_slice().first().inspect(|(next, _)| next.fetch());
@@ -191,6 +192,14 @@ impl Turn<'_> {
             self.table.fetch(&items.as_slice()[..items.len().min(FETCHED_AT_ONCE)], &ticket, &fetch);
             items.by_ref().take(FETCHED_AT_ONCE).for_each(|item| handle(self, item));
         }
+    }
+
+    /// A hit from a host that owes a piece goes ahead of this turn's pieces. Otherwise the piece that followed the hit would
+    /// not answer it. A host that has more after that piece says so in another, before any further hit.
+    fn take_early_hit(&mut self, errand: &Errand) -> bool {
+        let &Errand::Hit { host, epoch_tag, ticket } = errand else { return false };
+        let is_asked = |found: &&mut Collection| found.walk.get(host).is_some_and(|stream| stream.asks_open() > 0);
+        self.table.touch(ticket).filter(is_asked).map(|found| found.hit(host, epoch_tag, &mut self.shared)).is_some()
     }
 
     fn run_errand(&mut self, errand: Errand) {

@@ -24,7 +24,8 @@ impl Turn<'_> {
             StoreReply::Prior { ticket, prior } => self.handle_prior(ticket, prior),
             StoreReply::Sync(_) | StoreReply::Watched(_) => {}
             StoreReply::IsPending { query, trace } => {
-                let pending = self.table.find(trace).is_some_and(|collection| collection.triggers.first.is_some());
+                let collection = self.table.find(trace).filter(|collection| collection.triggers.first.is_some());
+                let pending = collection.map(|collection| collection.awaited_hosts.clone());
                 shared.output.to_store.push(StoreRequest::Pending { query, pending });
             }
         }

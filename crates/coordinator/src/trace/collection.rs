@@ -6,7 +6,7 @@ use backtrail_model::{Attempt, Cause, Class, Crumb, Epoch, HostId, TraceId, Trig
 use backtrail_proof::{Facts, VisitId};
 use backtrail_wire::facts;
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::store::StoreRequest;
+use backtrail_wire::store::{AwaitedHosts, StoreRequest};
 
 use super::grants::FIRST_ALLOWANCE;
 use super::seal::Sealed;
@@ -74,17 +74,17 @@ pub(crate) struct Collection {
     /// Judge the trace again even if nothing new has arrived.
     pub is_recheck: bool,
     pub is_over_limit: bool,
-    /// A host gave up its pin while the seal was in flight. Its stream has ended, so no further seal can be made.
+    /// A host gave up its pin. Its stream has ended, so at most one more seal is made, of what is here.
     pub has_lost_pin: bool,
-    /// The last round that the trace was asked about in.
+    /// The last round that the trace was asked about in, and an earlier one to use until that has settled.
     pub(super) round: Option<u64>,
     pub(super) round_before: Option<u64>,
     /// When the last call was made.
     pub(super) closing: Option<Time>,
-    /// Records that were due have taken it past its deadline, so no roll call has followed them.
-    pub(super) has_overrun: bool,
-    /// No host that answered has any of it, and it stays open for those that are silent.
-    pub(super) is_stranded: bool,
+    /// A request may go on for ever, so only one roll call begins after the deadline.
+    pub(super) has_called_past_deadline: bool,
+    /// Where no host that answered has any of it: the first of the silent hosts for which it stays open.
+    pub awaited_hosts: AwaitedHosts,
     /// When its pins must next be made or renewed, if it is still waiting then.
     pub(super) hold_at: Time,
     pub(super) is_held: bool,
@@ -130,8 +130,8 @@ impl Collection {
             round: None,
             round_before: None,
             closing: None,
-            has_overrun: false,
-            is_stranded: false,
+            has_called_past_deadline: false,
+            awaited_hosts: Vec::new(),
             hold_at: fired_at,
             is_held: false,
             awaited: None,
@@ -199,9 +199,11 @@ impl Collection {
     /// An offer is answered with an ask, at the next decision, even while the trace waits. Otherwise it would be repeated.
     pub(crate) fn offered_by(&mut self, index: HostIndex, holds_records: bool, shared: &mut Shared) {
         let host = &shared.common().fleet[index];
+        let is_closing = self.closing.is_some();
         let stream = self.stream(index, shared);
-        // An open stream brings what is new unasked, so an offer on it says nothing more.
-        if holds_records && !stream.is_subscribed(host) {
+        // An open stream brings what is new unasked, so an offer on it says nothing more. A host repeats its offers on each
+        // new link, and after the last call its answer to that says whether it has more.
+        if holds_records && !stream.is_subscribed(host) && !(is_closing && stream.generation != 0) {
             stream.lead.claim(host.info.epoch.tag());
         }
         // An ask that is still on its way will do. Another would keep a slow host owing for ever.
@@ -225,6 +227,16 @@ impl Collection {
     /// A trace that waited past its deadline with nothing to store needs a last call for what has now turned up.
     fn renew_last_call(&mut self, Common { fleet, now, .. }: &Common) {
         self.closing.take_if(|since| self.last_records.is_none() && fleet.is_overdue(*since + SILENCE, *now));
+    }
+
+    /// A first revision is refused whole. Late work that has arrived may be lost from its host next, so that is kept.
+    pub(crate) fn outlives_a_pin(&self) -> bool {
+        self.phase == Phase::Sealing || (self.phase == Phase::Collecting && self.base.is_some())
+    }
+
+    pub(crate) fn lose_pin(&mut self, index: HostIndex) {
+        self.has_lost_pin = true;
+        self.walk.get_mut(index).into_iter().for_each(|stream| (stream.taken, stream.has_lost_pin) = (0, true));
     }
 
     /// What the trace waits for may have changed.
@@ -307,6 +319,11 @@ impl Collection {
             return false;
         }
         let (before, epoch_tag) = (stream.asks_open(), host.info.epoch.tag());
+        // An ask that crossed the loss of the pin has begun the stream again, and its records would be counted twice.
+        if stream.has_lost_pin {
+            stream.lead.claim(epoch_tag);
+            return true;
+        }
         // The host may have evicted what it claimed and forgotten that, which only its next roll call shows. Or the
         // claim was for another trace with the same fingerprint.
         if stream.is_claim_unmet(&piece) {

@@ -7,7 +7,7 @@
 //!    seal as soon as no obligation is open, or every open one has expired and a roll call has followed
 //! ```
 //!
-//! Only records that a live host already holds can take a seal past the deadline: they are never cut off.
+//! Only records that a live host already holds can take a seal past the deadline, with one roll call after them.
 
 use backtrail_model::{Class, GapReason, HostId, RefusalReason};
 use backtrail_proof::{Case, Obligation, RollCall, Sent, Since, Verdict};
@@ -18,7 +18,7 @@ use super::reasons::{Finding, Reasons};
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::admission::RENEW_HOLDS_EVERY;
-use crate::fleet::{Entrant, Round};
+use crate::fleet::{Entrant, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::time::{
     DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, Time, WALK_LIMIT, next_beat,
@@ -53,6 +53,7 @@ impl Collection {
             Phase::Queued(_) => Next::Wait(self.keep_pinned(shared)),
             Phase::Reading => Next::Work(self.keep_pinned(shared)),
             Phase::Sealing => Next::Work(NEVER),
+            Phase::Collecting if self.has_lost_pin => self.salvage(shared),
             Phase::Collecting => self.collect(shared),
         }
     }
@@ -84,11 +85,12 @@ impl Collection {
     fn collect(&mut self, shared: &mut Shared) -> Next {
         let (common, now) = (shared.common(), shared.now);
         // A trace that was delayed or taken over still gets the time for its walk, and so does one that turns up late.
-        if self.is_stranded && self.walk.iter().any(|stream| stream.lead.unread().is_some() || stream.received > 0) {
-            (self.is_stranded, self.started_at, self.closing) = (false, now, None);
+        let has_any = |stream: &Stream| stream.lead.unread().is_some() || stream.received > 0;
+        if !self.awaited_hosts.is_empty() && self.walk.iter().any(has_any) {
+            (self.awaited_hosts, self.started_at, self.closing) = (Vec::new(), now, None);
         }
         let last_call = (self.fired_at + LAST_CALL).max(self.started_at + WALK_LIMIT);
-        let has_roster = common.fleet.roster_version != 0;
+        let has_roster = common.fleet.has_roster();
         if now >= last_call && self.closing.is_none() && has_roster {
             self.call_closing_roll(shared);
         }
@@ -98,7 +100,6 @@ impl Collection {
         let look_at = next_step.min(now + SILENCE);
         if let Some(silent_at) = self.pull(now >= deadline, shared) {
             self.was_pulling = true;
-            self.has_overrun |= now >= deadline;
             return Next::Work(self.pin_in_time(shared).min(look_at).min(silent_at));
         }
         if let Some((_, until)) = self.awaited.filter(|&(_, until)| now < until && !self.is_over_limit) {
@@ -108,7 +109,7 @@ impl Collection {
         if self.base.as_ref().is_some_and(|base| self.weight <= base.weight) && !self.is_recheck {
             return self.seal(None, shared);
         }
-        let (tally, is_pending) = self.roll(common);
+        let (tally, is_pending) = self.roll(deadline, common);
         let verdict = self.judge(tally, common);
         // Whoever triggers a stored trace by hand wants it looked for again.
         let is_sought = !self.triggers.manual.is_empty() && verdict.search.is_some() && tally.is_none();
@@ -121,7 +122,12 @@ impl Collection {
         if !has_roster {
             return Next::Wait(self.pin_in_time(shared).min(now + LONGEST_ROUND_INTERVAL));
         }
-        if is_pending && (now < deadline || tally.is_none()) {
+        // A later revision has no time to keep, so a congested coordinator gives each host as long as a seal can wait.
+        let is_queued = |tally: &RollCall| {
+            let since = now - LAST_CALL;
+            tally.asked_at() > since && tally.awaited().any(|host| common.fleet.may_be_queued(host, since))
+        };
+        if (is_pending && self.closing.is_none()) || (self.base.is_some() && tally.is_some_and(is_queued)) {
             return Next::Wait(look_at);
         }
         let findings = Reasons::new(self, &verdict, tally, common).findings();
@@ -140,21 +146,51 @@ impl Collection {
                 self.call_roll(shared);
                 return Next::Wait(look_at);
             }
-        } else if running.is_none() && !covers(self.changed_at) && (now < deadline || self.has_overrun)
-            || tally.is_none()
-        {
-            match std::mem::take(&mut self.has_overrun) {
-                true => self.call_closing_roll(shared),
-                false => self.call_roll(shared),
-            }
-            return Next::Wait(look_at);
-        } else if now < deadline
-            && findings.iter().any(|found| found.gap.reason == GapReason::Unreachable && found.expiry > now)
-        {
-            // A named host that has only just fallen silent gets all the time that there is.
+            return self.seal(Some((verdict, tally)), shared);
+        }
+        // Only a first revision has a time to keep, so a later one waits for the roll call that is under way.
+        let has_time = now < deadline || self.base.is_some();
+        let needs_roll = tally.is_none() || (running.is_none() && !covers(self.changed_at));
+        let is_asked = is_pending && self.last_round(common).is_none_or(|round| round.asked_at >= self.changed_at);
+        if needs_roll && !is_asked && (now < deadline || !self.has_called_past_deadline || tally.is_none()) {
+            self.has_called_past_deadline = now >= deadline;
+            self.call_roll(shared);
+            return Next::Wait(look_at.min(answered_by(now, deadline, common)));
+        }
+        if is_pending && (has_time || (needs_roll && (is_asked || tally.is_none()))) {
+            let until = answered_by(self.last_round(common).map_or(now, |round| round.asked_at), deadline, common);
+            return Next::Wait(if until > now { look_at.min(until) } else { look_at });
+        }
+        // A named host that has only just fallen silent gets all the time that there is.
+        let is_worth_waiting = |found: &Finding| found.gap.reason == GapReason::Unreachable && found.expiry > now;
+        if now < deadline && findings.iter().any(is_worth_waiting) {
             return Next::Wait(look_at);
         }
         self.seal(Some((verdict, tally)), shared)
+    }
+
+    /// Seals the late work that has arrived, if the revision was only waiting for more. Otherwise its hosts offer it again.
+    fn salvage(&mut self, shared: &mut Shared) -> Next {
+        let common = shared.common();
+        if let Some(silent_at) = self.pull(false, shared) {
+            self.was_pulling = true;
+            return Next::Work(silent_at);
+        }
+        self.weigh();
+        let (tally, _) = self.roll(NEVER, common);
+        let verdict = self.judge(tally, common);
+        let findings = Reasons::new(self, &verdict, tally, common).findings();
+        let is_waiting = findings.iter().any(|found| found.expiry > common.now && !found.is_cut_short);
+        let base = self.base.as_deref().expect("only a later revision outlives a pin");
+        if tally.is_some() && is_waiting && self.weight > base.weight {
+            return self.seal(Some((verdict, tally)), shared);
+        }
+        // A `running` host may have nothing to offer.
+        let running = base.gaps.iter().filter(|gap| gap.reason == GapReason::Running);
+        if let Some(name) = running.filter_map(|gap| gap.host.as_deref()).next() {
+            shared.defer(Effect::Absent([HostId::of(name)].into(), self.trace));
+        }
+        Next::Refuse(RefusalReason::PinSpace)
     }
 
     /// Puts a trace that is still not sealed to the fleet, which pins it. Returns when to look again for that.
@@ -177,7 +213,7 @@ impl Collection {
             (Some(_), true) => stream.is_streaming_due(),
         };
         let mut silent_at = None;
-        for stream in self.walk.iter().filter(is_awaited) {
+        for stream in self.walk.iter().filter(is_awaited).filter(|stream| !stream.has_lost_pin) {
             let host = &fleet[stream.host];
             let Some(link) = host.link.as_deref().filter(|_| stream.is_subscribed(host) && !self.is_over_limit) else {
                 continue;
@@ -207,15 +243,23 @@ impl Collection {
     }
 
     /// The latest tally that has settled, and whether a later roll call is under way.
-    fn roll<'a>(&self, common: &'a Common) -> (Option<&'a RollCall>, bool) {
+    ///
+    /// At a first revision's deadline, a roll call that is still under way takes the place of one from before the last
+    /// fact, once a sound host would have answered it. The hosts that held it up are then the ones in doubt.
+    fn roll<'a>(&self, deadline: Time, common: &'a Common) -> (Option<&'a RollCall>, bool) {
         // Another coordinator's revision may have overtaken a roll call, whose answers then clear none of its doubts.
         let searched_until = self.base.as_ref().and_then(|base| Some(base.search.as_ref()?.until)).unwrap_or(LONG_AGO);
         let settled = |number: Option<u64>| {
             common.rounds.get(number?).filter(|round| round.is_settled && round.asked_at >= searched_until)
         };
-        let is_pending = self.round == Some(common.rounds.next_number())
-            || self.last_round(common).is_some_and(|round| !round.is_settled);
-        (settled(self.round).or(settled(self.round_before)).and_then(|round| round.tally.as_deref()), is_pending)
+        let tally = settled(self.round).or(settled(self.round_before)).and_then(|round| round.tally.as_deref());
+        let pending = self.last_round(common).filter(|round| !round.is_settled);
+        let is_stale = self.base.is_none() && tally.is_some_and(|tally| tally.asked_at() < self.changed_at);
+        let has_had_time = |round: &&Round| common.now >= answered_by(round.asked_at, deadline, common).max(deadline);
+        match pending.filter(|round| is_stale && has_had_time(round)) {
+            Some(round) => (round.tally.as_deref(), false),
+            None => (tally, pending.is_some() || self.round == Some(common.rounds.next_number())),
+        }
     }
 
     pub(super) fn judge(&self, roll: Option<&RollCall>, common: &Common) -> Verdict {
@@ -231,8 +275,8 @@ impl Collection {
             facts: &self.facts,
             changed_at: self.changed_at,
             born_at: self.born_at,
-            // A parent that is not here may be as old as any host's history. A busy host forgets sooner than that, so for
-            // what it has forgotten the margin is the least history in which a trace can be delivered at all.
+            // A hop outside the fleet may hide a caller inside it, so losses from a while before the request count too. A busy
+            // host forgets all the time, so for that the margin is the least history in which a trace can be delivered.
             before_birth: Since { lost: self.born_at - HORIZON, forgot: self.born_at - DELIVERY },
             earlier: self.base.as_ref().and_then(|base| base.search.as_ref()),
             roll,
@@ -268,7 +312,10 @@ impl Collection {
     fn call_roll(&mut self, shared: &mut Shared) {
         let number = shared.rounds.next_number();
         if self.round != Some(number) {
-            self.round_before = self.round.replace(number);
+            if self.last_round(shared.common()).is_some_and(|round| round.is_settled) || self.round_before.is_none() {
+                self.round_before = self.round;
+            }
+            self.round = Some(number);
             let (fingerprint, ticket) =
                 (shared.settings.cluster_key.fingerprint(self.trace), Some(self.attempt.ticket));
             // Late work never takes the place of a trace that has no revision yet.
@@ -277,6 +324,12 @@ impl Collection {
             shared.stats.rolled += 1;
         }
     }
+}
+
+/// When a sound host will have answered a roll call that begins near the deadline. A seal that a giant has made late
+/// already can afford as long again.
+fn answered_by(asked_at: Time, deadline: Time, common: &Common) -> Time {
+    common.fleet.prompt_by(asked_at) + Rounds::interval(&common.fleet) + (asked_at - deadline).max(0)
 }
 
 /// A visit that has not ended: the entry, if that is one.

@@ -13,7 +13,7 @@
 //!
 //! A host that nothing names is `unverified`. It is waited for only if it is live and has an exporter.
 
-use backtrail_model::{Crumb, Doubt, Gap, GapReason, HostId, Text};
+use backtrail_model::{Crumb, Doubt, Gap, GapReason, HostId, RosterEntry, Text};
 use backtrail_proof::{Answer, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
 use compact_str::format_compact;
 
@@ -24,6 +24,7 @@ use crate::time::{LAST_CALL, LONG_AGO, NEVER, Time};
 
 /// A revision lists at most this many gaps with the same host and reason.
 const MOST_ALIKE: usize = 8;
+const LOST_POOL: &str = "lost its pool, and its part of this request with it";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Finding {
@@ -68,7 +69,8 @@ impl<'a> Reasons<'a> {
     pub(super) fn findings(&self) -> Vec<Finding> {
         // These say only that something is missing. A finding that says what, or where, makes them needless.
         let is_vague = |obligation: &&Obligation| {
-            matches!(obligation, Obligation::Entry | Obligation::Span(_) | Obligation::RollCall)
+            use Obligation::*;
+            matches!(obligation, Entry | Span(_) | UnknownCaller(_) | RollCall)
         };
         let open = &self.verdict.open;
         let mut findings: Vec<Finding> = open
@@ -78,8 +80,11 @@ impl<'a> Reasons<'a> {
             .collect();
         // A revision holds only as of its last roll call, so it needs no gap for that where it is partial anyway.
         let is_partial = findings.iter().any(|found| found.gap.reason != GapReason::Unverified);
-        let is_explained = !findings.is_empty();
-        let is_needed = |open: &&Obligation| if **open == Obligation::RollCall { !is_partial } else { !is_explained };
+        let is_explained = !findings.is_empty() || open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_)));
+        let is_needed = |open: &&Obligation| match open {
+            Obligation::RollCall | Obligation::UnknownCaller(_) => !is_partial,
+            _ => !is_explained,
+        };
         findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
         assert_eq!(findings.is_empty(), open.is_empty(), "reasons cannot change a verdict");
         findings
@@ -90,7 +95,8 @@ impl<'a> Reasons<'a> {
     fn is_denied(&self, obligation: &Obligation) -> bool {
         let (Obligation::Caller(crumb) | Obligation::Named(crumb)) = *obligation else { return false };
         let stream = self.common.fleet.find(crumb.host).and_then(|index| self.collection.walk.get(index));
-        stream.is_none_or(|stream| stream.generation != 0 && !stream.owes() && !stream.has_evicted)
+        stream.is_none_or(|stream| stream.generation != 0 && !stream.owes())
+            && !self.has_evicted(crumb.host)
             && self
                 .roll
                 .is_some_and(|roll| roll.asked_at() < self.collection.changed_at && roll.disowns(crumb, self.since()))
@@ -107,13 +113,21 @@ impl<'a> Reasons<'a> {
                 found.gap.parent_span = visit.begin.map_or(0, |begin| begin.parent_span);
                 found
             }
-            Obligation::Receiver { caller, ref sent, is_answered, replier } => {
+            Obligation::Receiver { caller, ref sent, is_answered, is_ambiguous, replier } => {
                 let mut found = self.missing_receiver(caller, sent, is_answered, replier);
+                if is_ambiguous && found.gap.reason == GapReason::Unanswered {
+                    let detail =
+                        "a span made several calls, and nothing shows which of them a visit with no trail received";
+                    found = doubt(None, Doubt::NoCounts, detail, found.expiry);
+                }
                 found.gap.parent_span = sent.span;
                 found
             }
             Obligation::Caller(crumb) => self.missing_visit(crumb, "made a call, but has no record of it"),
             Obligation::Named(crumb) => self.missing_visit(crumb, "served this request, but has no record of it"),
+            Obligation::Unread(crumb) if self.is_replaced(crumb) => {
+                finding(Some(crumb.host), GapReason::Crashed, LOST_POOL, LONG_AGO)
+            }
             Obligation::Unread(crumb) => self.out_of_reach(crumb).unwrap_or_else(|| {
                 let detail = "recorded more as the trace was being sealed";
                 Finding { is_cut_short: true, ..finding(Some(crumb.host), GapReason::Running, detail, NEVER) }
@@ -143,6 +157,14 @@ impl<'a> Reasons<'a> {
                 let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
                 doubt(None, Doubt::NoCounts, detail, fired_at + fleet.export_delay())
             }
+            Obligation::NoMoreFromThePast => {
+                let detail = "the request's entry is missing, so any host may have lost an earlier part of it";
+                doubt(None, Doubt::Evicted, detail, LONG_AGO)
+            }
+            Obligation::UnknownCaller(_) => {
+                let detail = "a visit's caller is inside the fleet, and no host that answered has it";
+                finding(None, GapReason::Unanswered, detail, LONG_AGO)
+            }
             Obligation::Entry => doubt(None, Doubt::NoCounts, "the request's entry was not found", LONG_AGO),
             Obligation::Span(_) => {
                 let expiry = fired_at + self.common.settings.export_delay.as_micros() as Time;
@@ -161,19 +183,20 @@ impl<'a> Reasons<'a> {
     }
 
     fn since(&self) -> Since {
-        self.verdict.search.as_ref().map_or(Since::at(self.collection.born_at), |search| search.since)
+        self.verdict.since.unwrap_or(Since::at(self.collection.born_at))
     }
 
     fn has_evicted(&self, host: HostId) -> bool {
         let stream = self.common.fleet.find(host).and_then(|index| self.collection.walk.get(index));
         stream.is_some_and(|stream| stream.has_evicted || stream.lead.has_evicted())
+            || self.verdict.search.as_ref().is_some_and(|search| search.evicting.contains(&host))
     }
 
     /// The first two rows of the table.
     fn out_of_reach(&self, Crumb { host: id, epoch_tag }: Crumb) -> Option<Finding> {
         let crashed = |detail| Some(finding(Some(id), GapReason::Crashed, Text::const_new(detail), LONG_AGO));
         match self.common.fleet.get(id) {
-            Some(host) if host.has_lost(epoch_tag) => crashed("lost its pool, and its part of this request with it"),
+            Some(host) if host.has_lost(epoch_tag) => crashed(LOST_POOL),
             Some(Host { departure: Some(departure), .. }) if departure.farewell.is_some() => {
                 crashed("left the fleet, and took its part of this request with it")
             }
@@ -197,9 +220,14 @@ impl<'a> Reasons<'a> {
 
     /// The third row. Records from a pool that is still there were not lost with an earlier one.
     fn loss(&self, id: HostId, since: Since, pool: Option<u32>, detail: &'static str) -> Option<Finding> {
-        let loss = self.answer(id).and_then(|answer| match pool == Some(answer.epoch_tag) {
-            true => Answer { pool_lost_at: None, ..answer.clone() }.loss(since),
-            false => answer.loss(since),
+        let loss = self.answer(id).and_then(|answer| {
+            let in_live_pool = Answer { pool_lost_at: None, ..answer.clone() }.loss(since);
+            // A pool that was lost before the oldest record is blamed only where nothing else explains the loss.
+            match (pool == Some(answer.epoch_tag), answer.pool_lost_at < Some(self.collection.born_at)) {
+                (true, _) => in_live_pool,
+                (false, true) => in_live_pool.or(answer.loss(since)),
+                (false, false) => answer.loss(since),
+            }
         });
         match loss {
             _ if self.has_evicted(id) => {
@@ -248,9 +276,17 @@ impl<'a> Reasons<'a> {
         }
     }
 
+    /// Whether a pool that made a claim has given way to another. It may never have been in the roster.
+    fn is_replaced(&self, claim: Crumb) -> bool {
+        let is_other = |tag| tag != claim.epoch_tag;
+        self.answer(claim.host).is_some_and(|answer| is_other(answer.epoch_tag))
+            && self.common.fleet.get(claim.host).is_some_and(|host| is_other(host.info.epoch.tag()))
+    }
+
     /// Whether the host has been heard, and has sent all that it holds, since the latest fact.
     fn is_settled(&self, id: HostId) -> bool {
-        let is_unread = |open: &Obligation| matches!(open, Obligation::Unread(crumb) if crumb.host == id);
+        let is_unread =
+            |open: &_| matches!(*open, Obligation::Unread(crumb) if crumb.host == id && !self.is_replaced(crumb));
         self.roll.is_some_and(|roll| roll.asked_at() >= self.collection.changed_at)
             && !self.verdict.open.iter().any(is_unread)
     }
@@ -287,12 +323,23 @@ impl<'a> Reasons<'a> {
     fn missing_receiver(&self, caller: HostId, sent: &Sent, is_answered: bool, replier: Option<Crumb>) -> Finding {
         let fleet = &self.common.fleet;
         let dialled = fleet.dialled_by(sent).map(|index| fleet[index].id);
+        // Without its beginning a visit matches no call, so it may be this one's receiver.
+        let headless = |open: &Obligation| match *open {
+            Obligation::Visit(visit) if visit.begin.is_none() && visit.id.host == replier?.host => Some(visit),
+            _ => None,
+        };
         let named = match replier.filter(|crumb| fleet.find(crumb.host).is_some()) {
             Some(crumb) => {
                 // A cache can replay a reply, so a host that has lost nothing and has no such visit never had the call.
                 let found = self.missing_visit(crumb, "answered a call, but has no record of it");
                 let is_denied = self.is_settled(crumb.host) && !self.has_exporter(crumb.host);
-                Some(found).filter(|found| !(found.gap.reason == GapReason::Running && is_denied))
+                match found.gap.reason {
+                    GapReason::Running if let Some(visit) = self.verdict.open.iter().find_map(headless) => {
+                        Some(self.short_visit(&visit))
+                    }
+                    GapReason::Running if is_denied => None,
+                    _ => Some(found),
+                }
             }
             None => dialled.and_then(|id| self.dialled(id)),
         };
@@ -321,7 +368,7 @@ impl<'a> Reasons<'a> {
             found.gap.reason != GapReason::Unverified
                 || found.host.is_none_or(|host| blamed.binary_search(&host).is_err())
         };
-        let name = |id| Some(self.common.fleet.get(id)?.info.name.clone());
+        let name = |id| Some(self.common.fleet.get(id)?.info.name.clone()).filter(|name| name != RosterEntry::OTHERS);
         let gap = |found: &Finding| Gap { host: found.host.and_then(name), ..found.gap.clone() };
         let mut all: Vec<Gap> = findings.iter().filter(is_listed).map(gap).collect();
         fn sort(gap: &Gap) -> (GapReason, Option<Doubt>, &Option<Text>) {
@@ -345,7 +392,8 @@ impl<'a> Reasons<'a> {
 /// A zone's worth of gaps in every trace would overload the tier just when it is needed, so one gap names them all.
 fn crowd(doubts: &[Gap]) -> Gap {
     let names: Vec<&str> = doubts.iter().filter_map(|gap| gap.host.as_deref()).collect();
-    let detail = format_compact!("each of {} hosts {}: {}", doubts.len(), doubts[0].detail, names.join(", "));
+    let more = if names.len() < doubts.len() { ", and more" } else { "" };
+    let detail = format_compact!("each of {} hosts {}: {}{more}", names.len(), doubts[0].detail, names.join(", "));
     Gap { host: None, detail, ..doubts[0].clone() }
 }
 

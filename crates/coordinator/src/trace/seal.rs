@@ -13,6 +13,9 @@ use super::skeleton::{Base, Head};
 use super::{Next, Shared};
 use crate::time::{HORIZON, LONG_AGO, NEVER, SILENCE, Time};
 
+/// A reader who asks for a trace that only silent hosts can have is told this many of their names.
+const MOST_AWAITED_NAMED: usize = 8;
+
 /// What a seal in flight will have settled.
 #[derive(Debug, Default)]
 pub(crate) struct Sealed {
@@ -49,7 +52,9 @@ fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
     };
     let (named, mut unnamed) = (silent(GapReason::Unreachable), silent(GapReason::Unverified));
     unnamed.retain(|host| named.binary_search(host).is_err());
-    let lists = named.into_iter().map(|host| Box::from([host])).chain([unnamed.into_boxed_slice()]);
+    // A host whose records the deadline cut off may have nothing more to offer, so it cannot be left to ask for a revision.
+    let cut_short = findings.iter().filter(|found| found.is_cut_short).filter_map(|found| found.host);
+    let lists = named.into_iter().chain(cut_short).map(|host| Box::from([host])).chain([unnamed.into_boxed_slice()]);
     lists.filter(|hosts| !hosts.is_empty()).collect()
 }
 
@@ -63,7 +68,7 @@ impl Collection {
         let findings = reasons.findings();
         let mut gaps = reasons.gaps(&findings);
         if !self.facts.has_work() && self.base.is_none() {
-            if let Some(next) = self.nothing_found(&gaps, shared) {
+            if let Some(next) = self.nothing_found(&findings, shared) {
                 return next;
             }
         } else if !self.spool.is_flushed() {
@@ -73,7 +78,7 @@ impl Collection {
         gaps.extend(self.limits_reached());
         self.sealed = Sealed { class: Some(self.triggers.class), at: shared.now, ..Sealed::default() };
         self.sealed.absent = if is_judged { absent_hosts(&findings) } else { Vec::new() };
-        self.walk.iter_mut().for_each(|stream| stream.taken = stream.received);
+        self.walk.iter_mut().filter(|stream| !stream.has_lost_pin).for_each(|stream| stream.taken = stream.received);
         // With no roll call at all, the verdict has a gap for that, and speaks only of what was pulled.
         let searched_until = verdict.search.as_ref().map(|search| search.until).filter(|&until| until > LONG_AGO);
         let mut as_of = searched_until.unwrap_or(shared.now);
@@ -103,17 +108,23 @@ impl Collection {
     }
 
     /// A trace with no spans is stored only to name a host that is known to have had some.
-    fn nothing_found(&mut self, gaps: &[Gap], shared: &mut Shared) -> Option<Next> {
+    fn nothing_found(&mut self, findings: &[Finding], shared: &mut Shared) -> Option<Next> {
         if self.read_at.is_none_or(|read_at| shared.now - read_at > SILENCE) {
             self.read_store(shared);
             return Some(Next::Work(NEVER));
         }
-        if gaps.iter().any(|gap| gap.reason != GapReason::Unverified) {
+        if findings.iter().any(|found| found.gap.reason != GapReason::Unverified) {
             return None;
         }
         // A silent host may have it all, so the trigger stays pending for as long as that host would keep it.
-        self.is_stranded = gaps.iter().any(may_close) && shared.now < self.fired_at + HORIZON;
-        Some(if self.is_stranded { Next::Wait(shared.now + SILENCE) } else { Next::Refuse(RefusalReason::NotFound) })
+        let silent =
+            findings.iter().filter(|found| may_close(&found.gap)).filter_map(|found| shared.fleet.get(found.host?));
+        let may_return = silent.filter(|host| host.departure.is_none() && shared.now < self.fired_at + HORIZON);
+        self.awaited_hosts = may_return.map(|host| host.info.name.clone()).take(MOST_AWAITED_NAMED).collect();
+        Some(match self.awaited_hosts.is_empty() {
+            true => Next::Refuse(RefusalReason::NotFound),
+            false => Next::Wait(shared.now + SILENCE),
+        })
     }
 
     fn limits_reached(&self) -> impl Iterator<Item = Gap> + use<> {

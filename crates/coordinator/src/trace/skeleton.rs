@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shared;
 use super::collection::Collection;
-use crate::time::{Time, millis};
+use crate::time::{LONG_AGO, Time, millis};
 
 const VERSION: u8 = 3;
 /// Half of what the store takes in one seal. Larger facts are left out, and later revisions say so in a gap.
@@ -191,7 +191,7 @@ impl Collection {
             true => head.sealed_at,
             false => committed_at.min(shared.store_clock.earliest(head.sealed_unix_ms, shared.now)),
         };
-        let moved = |moment: Time| moment.saturating_add(sealed_at - head.sealed_at);
+        let moved = |moment: Time| if moment <= LONG_AGO { moment } else { moment + (sealed_at - head.sealed_at) };
         (self.born_at, self.changed_at) = (self.born_at.min(moved(head.born_at)), moved(head.changed_at));
         (base.bytes, base.as_of) = (head.bytes, moved(head.as_of));
         base.search = head.search.map(|search| Search {

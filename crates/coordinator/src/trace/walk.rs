@@ -34,6 +34,7 @@ pub(crate) struct Stream {
     pub is_offering: bool,
     pub is_stored: bool,
     pub has_evicted: bool,
+    pub has_lost_pin: bool,
 }
 
 /// The records that a host held at the last roll call are never cut off. Those that it records later hold up no seal,
@@ -63,6 +64,7 @@ impl Stream {
             is_offering: false,
             is_stored: false,
             has_evicted: false,
+            has_lost_pin: false,
         }
     }
 

@@ -1,5 +1,7 @@
 //! A loss counts against a request that may be as old as it. Each test hides the request's age in another way.
 
+use backtrail_model::trail::mark_span_id;
+
 use crate::rig::{Rig, Via};
 
 /// Host 2 lost records three seconds ago, and host 3 exports.
@@ -25,7 +27,42 @@ fn a_parent_from_outside_may_be_a_horizon_old() {
 fn a_missing_parent_that_left_a_trail_is_not_from_outside() {
     let mut rig = after_a_loss(0);
     rig.visit(0, 70, "100000000000000460.");
-    assert_eq!(rig.collect(0, 7100), ["1 spans, host-2 unverified"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, host-2 unverified"]);
+}
+
+#[test]
+fn a_forgotten_parent_of_any_age_is_missed_if_its_id_or_its_trail_shows_that_it_is_inside() {
+    let missed = "1 spans, ? unanswered, host-2 unverified";
+    for (parent, trail, verdict) in
+        [(mark_span_id(7), "", missed), (70, "100000000000000460.", missed), (70, "", "1 spans")]
+    {
+        let mut rig = Rig::new(4);
+        rig.hosts[2].forgot_ms = Some(rig.now_ms);
+        rig.run(100_000);
+        rig.visit(0, parent, trail);
+        assert_eq!(rig.collect(0, 200), [verdict]);
+    }
+}
+
+#[test]
+fn one_gap_stands_for_the_old_losses_of_a_large_fleet() {
+    let mut rig = Rig::new(70);
+    rig.hosts.iter_mut().for_each(|host| host.forgot_ms = Some(0));
+    rig.run(62_000);
+    rig.visit(0, mark_span_id(7), "");
+    assert_eq!(rig.collect(0, 200), ["1 spans, ? unanswered, ? unverified"]);
+}
+
+#[test]
+fn a_caller_is_not_disowned_by_a_host_that_has_evicted_the_trace_since_it_was_stored() {
+    let mut rig = Rig::new(4);
+    rig.visit(1, 70, "");
+    assert_eq!(rig.collect(1, 200), ["1 spans"]);
+    let caller = rig.begin(1, 70, "");
+    let callee = rig.call(caller, 2, Via::Queue);
+    rig.end(&[caller, callee], 0);
+    rig.evict(1);
+    assert_eq!(rig.revise(2, 7100), "2 spans, host-1 evicted");
 }
 
 #[test]
@@ -159,4 +196,15 @@ fn a_host_that_evicted_its_piece_is_not_blamed_for_a_pool_that_was_heard_of_late
     rig.start(1);
     rig.run(7000);
     assert_eq!(rig.verdicts(), ["1 spans, host-1 evicted"]);
+}
+
+#[test]
+fn a_forgotten_entry_is_not_blamed_on_a_pool_that_was_lost_before_the_oldest_record() {
+    let mut rig = Rig::new(2);
+    rig.lose_pool(0);
+    rig.run(4000);
+    let (entry, _) = rig.pair(Via::Direct);
+    rig.remove(entry, |_| true);
+    (rig.hosts[0].forgot_ms, rig.hosts[0].oldest_ms) = (Some(rig.now_ms), None);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted"]);
 }

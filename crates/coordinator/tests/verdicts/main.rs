@@ -2,6 +2,7 @@
 
 mod ages;
 mod causes;
+mod deadline;
 mod doubts;
 mod flow;
 mod limits;
@@ -9,6 +10,7 @@ mod losses;
 mod pools;
 mod races;
 mod rig;
+mod silence;
 mod stalls;
 mod succession;
 mod timing;
@@ -216,7 +218,7 @@ fn a_missing_caller_that_no_crumb_names_is_still_declared() {
     rig.kill(0);
     rig.fire(1, Class::Error);
     rig.run(7100);
-    assert_eq!(rig.verdicts(), ["1 spans, host-0 unverified"]);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unanswered, host-0 unverified"]);
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub struct Host {
     newest_ms: Option<u64>,
     /// When it last lost a record without remembering whose.
     pub lost_ms: Option<u64>,
+    /// When the newest record that it has evicted and forgotten was written.
+    pub forgot_ms: Option<u64>,
     pub is_paused: bool,
     /// It reads each message this long after it was sent.
     pub delay_ms: u64,
@@ -89,6 +91,8 @@ pub struct Rig {
     pub manual: Option<Manual>,
     pub tier: Arc<Tier>,
     pub succession: Option<Succession>,
+    /// The last answer to [`StoreReply::IsPending`].
+    pub pending: Option<Vec<backtrail_model::Text>>,
     links: u64,
     /// For each visit: its host, and the records that it has written.
     visits: BTreeMap<u64, (usize, u32)>,
@@ -116,6 +120,7 @@ impl Rig {
             manual: None,
             tier: Arc::default(),
             succession: None,
+            pending: None,
             links: 0,
             visits,
         };
@@ -124,7 +129,7 @@ impl Rig {
         rig
     }
 
-    fn now(&self) -> Duration {
+    pub fn now(&self) -> Duration {
         Duration::from_millis(self.now_ms)
     }
 
@@ -289,7 +294,8 @@ impl Rig {
 
     /// Offers a trigger that fired a while ago.
     pub fn fire_late(&mut self, host: usize, class: Class, waited_ms: u32) {
-        let id = TriggerId { host: HostId::of(&self.hosts[host].info.name), epoch: Epoch(1), sequence: self.now_ms };
+        let HostInfo { name, epoch, .. } = &self.hosts[host].info;
+        let id = TriggerId { host: HostId::of(name), epoch: *epoch, sequence: self.now_ms };
         let trigger = Trigger { id, class, kind: 0, unix_us: self.now_ms };
         self.send_offer(host, OfferReason::Fired { trigger, cause: Cause::default() }, waited_ms);
     }
@@ -379,7 +385,7 @@ impl Rig {
                 let hits = ours.filter(|_| is_hit).map(|place| place as u32).into_iter().collect();
                 host.cursors.extend(call.cursor);
                 let cursors = host.cursors.clone();
-                let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: None };
+                let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
                 self.send(
                     index,
                     ToCoordinator::RollAnswer(RollAnswer {
@@ -387,6 +393,7 @@ impl Rig {
                         hits,
                         losses,
                         watch_ms: 60_000,
+                        has_kept_watches: true,
                         cursors,
                     }),
                 );
@@ -464,7 +471,7 @@ impl Rig {
                 };
                 StoreReply::Watched(self.revisions.iter().filter_map(watched).collect())
             }
-            other => panic!("unexpected {other:?}"),
+            StoreRequest::Pending { pending, .. } => return self.pending = pending,
         };
         self.core.handle_store(self.now(), reply);
     }

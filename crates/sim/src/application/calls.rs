@@ -27,7 +27,7 @@ impl Applications {
     fn call(&mut self, number: usize, step: usize, now: Time, truth: &mut Truth) -> usize {
         let Visit { trace, place, host, loose, top_span, .. } = self.visits[number];
         let Step { service, hop, .. } = self.plans[trace][step];
-        let span = if loose || self.rng.random() { self.new_id() } else { top_span };
+        let span = if loose || self.rng.random() { self.new_span_id(loose) } else { top_span };
         if span != top_span {
             self.write_span(number, span, now, truth);
         }
@@ -49,7 +49,7 @@ impl Applications {
             self.write(number, u8::from(is_message) * flag::MESSAGE, body, now, truth);
         }
         match (hop, &mut down) {
-            (Hop::Stripped, _) => down = None,
+            _ if hop.is_stripped() => down = None,
             (Hop::Truncated, Some(down)) => down.marks.truncate(1),
             _ => {}
         }
@@ -63,9 +63,10 @@ impl Applications {
         });
         let facts = &mut truth.traces[trace].calls;
         let dialled = (is_dialled && !loose).then_some(target);
-        let is_signed = own.is_some() && !loose && hop != Hop::Stripped;
+        let is_signed = own.is_some() && !loose && !hop.is_stripped();
         facts.push(truth::Call {
             visit: place,
+            span,
             sent: now,
             hop,
             is_signed,
@@ -88,6 +89,7 @@ impl Applications {
             Hop::Queue => &[3 * SECOND],
             Hop::Redelivered => &[100 * MS, 100 * MS, 12 * SECOND],
             Hop::RedeliveredLate => &[100 * MS, 55 * SECOND],
+            Hop::StrippedMessage => &[40 * SECOND],
             Hop::Retried => &[300 * MS, MS],
             Hop::Mirrored | Hop::Canary => &[MS, 50 * MS],
             _ => &[MS],

@@ -161,6 +161,11 @@ impl Applications {
         self.ids
     }
 
+    /// Only a stock SDK leaves its span IDs unmarked.
+    fn new_span_id(&mut self, is_loose: bool) -> u64 {
+        if is_loose { self.new_id() } else { backtrail_model::trail::mark_span_id(self.new_id()) }
+    }
+
     pub fn start_process(&mut self, host: usize, service: usize) {
         if self.hosts[host].process.is_some() {
             return;
@@ -263,7 +268,7 @@ impl Applications {
         self.plans.push(self.workload.plan(&mut self.rng));
         let mut inbound = Inbound::default();
         if self.rng.random_bool(self.workload.outside) {
-            inbound.parent_span = self.rng.random();
+            inbound.parent_span = self.rng.random::<u64>() >> 1;
             truth.traces[trace].is_from_outside = true;
             if self.rng.random() {
                 let forged: Vec<usize> = (0..3).map(|_| self.rng.random_range(0..self.hosts.len() * 2)).collect();
@@ -320,7 +325,7 @@ impl Applications {
             dropped: NEVER,
             names,
         });
-        let (place, top_span) = (facts.len() - 1, self.new_id());
+        let (place, top_span) = (facts.len() - 1, self.new_span_id(loose));
         self.hosts[host].unpinned.push(trace);
         let (parent_span, trail) = (inbound.parent_span, inbound.down.as_ref().map(Down::text).unwrap_or_default());
         self.visits.push(Visit {

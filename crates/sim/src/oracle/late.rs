@@ -6,7 +6,6 @@ use super::Check;
 use super::case::{Case, Finding};
 use crate::agenda::{SECOND, Time};
 use crate::host_name;
-use crate::scenario::HORIZON;
 use crate::truth::Visit;
 
 /// A host that reaches a healthy tier for this long has pinned the late work that it holds.
@@ -15,17 +14,13 @@ const PIN_TIME: Time = 2 * SECOND;
 impl Case<'_> {
     /// Work that began within the watch is in some revision, unless its host lost it before anyone could ask.
     pub fn check_late_work(&self, now: Time, is_up: impl Fn(usize) -> bool) -> Finding {
-        let watched_until = self.revisions.iter().map(|revision| revision.watched_until).max().unwrap_or_default();
         for (place, visit) in self.trace.visits.iter().enumerate() {
             let turned_up = visit.turned_up();
-            // Where a table of watches overflowed, the work may be found only by the last look, as the watch ends.
-            let is_watched = !self.truth.has_watch_overflowed || visit.begun < self.revisions[0].as_of;
-            let found = if is_watched { turned_up } else { self.revision().sealed + HORIZON };
-            let pinned_by = self.truth.calm_stretch_end(visit.host, found.max(self.revisions[0].committed), PIN_TIME);
-            let is_owed = turned_up + SECOND < watched_until
-                && is_up(visit.host)
-                && self.truth.was_kept(visit, now)
-                && !self.truth.may_be_evicted(visit, pinned_by);
+            let watch = self.revisions.iter().find(|revision| turned_up + SECOND < revision.watched_until);
+            let Some(watch) = watch else { continue };
+            let pinned_by = self.truth.calm_stretch_end(visit.host, turned_up.max(watch.committed), PIN_TIME);
+            let is_owed =
+                is_up(visit.host) && self.truth.was_kept(visit, now) && !self.truth.may_be_evicted(visit, pinned_by);
             if is_owed && !self.is_accounted_for(visit, now) {
                 let what = format!("no revision brought visit {place} on {}", host_name(visit.host));
                 return self.violation(Check::LateWorkLost, what);

@@ -10,7 +10,6 @@ use crate::agenda::{MS, SECOND, Time};
 use crate::host_name;
 use crate::scenario::HORIZON;
 use crate::truth::Visit;
-use crate::workload::Hop;
 
 /// A coordinator reads the time from the store, so its clock is behind by as long as the store's answer took.
 const CLOCK_ERROR: Time = 100 * MS;
@@ -114,7 +113,7 @@ impl Case<'_> {
             let caller = &trace.visits[call.visit];
             // A receiver whose trail was stripped can pass for that of another call from the same span. Any visit that this
             // hides is still covered, if it is in scope.
-            let has_double = trace.calls.iter().any(|other| other.visit == call.visit && other.hop == Hop::Stripped);
+            let has_double = trace.calls.iter().any(|other| other.visit == call.visit && other.hop.is_stripped());
             let needs_visit = self.shows(caller) && !call.is_reply_plain && !has_double;
             if needs_visit && !trace.receivers(place).any(|visit| self.shows(visit)) {
                 return self

@@ -64,13 +64,23 @@ impl Case<'_> {
         let is_anonymous = |visit: &Visit| !visit.is_signed || !self.is_in_roster(visit.host);
         let has_anonymous_part = !self.trace.forged.is_empty() || self.trace.visits.iter().any(is_anonymous);
         match reason {
-            GapReason::Unanswered => self.unmatched_calls().next().is_some(),
+            GapReason::Unanswered => self.unmatched_calls().next().is_some() || self.lacks_a_caller(),
             GapReason::Unreachable => has_anonymous_part,
-            GapReason::Unverified => has_anonymous_part || self.trace.visits.iter().any(|visit| !self.is_sound(visit)),
+            GapReason::Unverified => {
+                has_anonymous_part
+                    || self.trace.has_doubles(|_| true)
+                    || self.trace.visits.iter().any(|visit| !self.is_sound(visit))
+            }
             GapReason::Crashed => self.trace.visits.iter().any(|visit| self.has_crashed(visit)),
             GapReason::Evicted => self.trace.visits.iter().any(|visit| self.has_lost_records(visit)),
             GapReason::Running => false,
         }
+    }
+
+    /// Whether the revision may have a visit without the record of the call that caused it.
+    fn lacks_a_caller(&self) -> bool {
+        let mut calls = self.trace.visits.iter().filter_map(|visit| self.trace.call_of(visit));
+        calls.any(|call| !self.is_sound(&self.trace.visits[call.visit]))
     }
 
     fn has_crashed(&self, visit: &Visit) -> bool {
@@ -150,6 +160,10 @@ impl Case<'_> {
         let was_delayed = is_delayed(host)
             || trace.visits.iter().any(|visit| is_delayed(visit.host))
             || truth.was_tier_troubled(trace.flagged, sealed);
+        // If the entry itself may be missing, any part of the request may be of any age.
+        if !trace.visits.first().is_some_and(|entry| self.is_sound(entry)) {
+            return 0;
+        }
         let lookback = if is_dated { DATING_ERROR } else { HORIZON + EXPORT_DELAY };
         trace.begun().saturating_sub(lookback + if was_delayed { sealed - trace.flagged } else { 0 })
     }

@@ -65,6 +65,7 @@ pub struct Visit {
 #[derive(Debug)]
 pub struct Call {
     pub visit: usize,
+    pub span: u64,
     pub sent: Time,
     pub hop: Hop,
     /// Its trail names the caller's host.
@@ -170,6 +171,20 @@ impl Trace {
 
     pub fn call_of(&self, visit: &Visit) -> Option<&Call> {
         visit.call.map(|call| &self.calls[call])
+    }
+
+    /// Whether a visit without a trail may pass for the receiver of a chosen call, or of another from the same span whose
+    /// reply had no trail.
+    pub fn has_doubles(&self, is_chosen: impl Fn(&Call) -> bool) -> bool {
+        let bare = self
+            .visits
+            .iter()
+            .filter_map(|visit| self.call_of(visit).filter(|call| visit.loose || call.hop.is_stripped()));
+        bare.into_iter().any(|cause| {
+            let siblings = || self.calls.iter().enumerate().filter(|(_, call)| call.span == cause.span);
+            let mut plain = siblings().filter(|(_, call)| call.is_reply_plain);
+            plain.any(|(place, _)| siblings().any(|(other, call)| other != place && is_chosen(call)))
+        })
     }
 
     /// Whether crumbs alone account for every visit: each call was dialled, and answered by a visit that signed.

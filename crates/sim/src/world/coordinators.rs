@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backtrail_coordinator::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL, Settings};
+use backtrail_coordinator::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL, Route, Settings};
 use backtrail_wire::link::ToAgent;
 use rand::Rng;
 
@@ -10,7 +10,7 @@ use super::{Bottleneck, Drag, Event, World};
 use crate::agenda::{MS, NEVER, Time};
 use crate::application::EXPORT_DELAY;
 use crate::network::{Frame, Link};
-use crate::{KEY, coordinator_identity};
+use crate::{KEY, coordinator_identity, service_name};
 
 /// The real shell ticks every three milliseconds while it has work. Here ticks thin out while nothing arrives or leaves.
 const BUSY_TICK: Time = MS;
@@ -56,6 +56,11 @@ impl World<'_> {
             export_delay: Duration::from_micros(EXPORT_DELAY + 500 * MS),
             ..Settings::default()
         };
+        let workload = &self.scenario.workload;
+        let declared =
+            (0..workload.services).filter(|&service| self.scenario.declares_routes && workload.is_loose(service));
+        settings.routes =
+            declared.map(|service| Route { service: service_name(service).into(), address: None }).collect();
         if self.scenario.overloaded {
             (settings.memory, settings.max_traces) = (128 << 10, 24);
         }

@@ -51,6 +51,12 @@ impl World<'_> {
     pub(super) fn discover_stalls(&mut self) {
         let open = self.routes.iter().flatten().filter_map(|route| route.link);
         for link in open.filter(|&link| self.is_stalled(link)).collect::<Vec<_>>() {
+            // A fault on the way to a relay also cuts the host from the coordinator behind it.
+            if let Link { host, coordinator, via: Some(_), .. } = self.links[link] {
+                let (up, down) = self.blocked_until(link);
+                self.truth.hosts[host].links[coordinator]
+                    .add(self.now, up.max(down).min(self.now + DISCOVERY + REDIAL));
+            }
             let wait = self.rng.random_range(STALLED_AFTER..=DISCOVERY);
             self.dial_by(self.links[link].host, self.links[link].coordinator, self.now + wait);
         }

@@ -119,7 +119,11 @@ impl World<'_> {
             CutOffStore => extend(&mut self.coordinators[coordinator].store_cut_until, end),
             FlakyStore => extend(&mut self.store.flaky_until, end),
             FillStore(class) => self.store.full = Some((class, end)),
-            ManualTrigger => self.trigger_by_api(),
+            ManualTrigger if self.truth.traces.is_empty() || now < self.store.down_until => {}
+            ManualTrigger => {
+                let place = self.rng.random_range(0..self.truth.traces.len());
+                self.trigger_by_api(place);
+            }
             Leave => self.begin_leaving(host),
             SlowHost { bytes_per_s } => self.hosts[host].bottleneck.narrow(bytes_per_s, end),
             SlowCoordinatorLink { bytes_per_s } => self.coordinators[coordinator].bottleneck.narrow(bytes_per_s, end),
@@ -211,11 +215,7 @@ impl World<'_> {
         }
     }
 
-    fn trigger_by_api(&mut self) {
-        if self.truth.traces.is_empty() || self.now < self.store.down_until {
-            return;
-        }
-        let place = self.rng.random_range(0..self.truth.traces.len());
+    pub(crate) fn trigger_by_api(&mut self, place: usize) {
         let trace = &mut self.truth.traces[place];
         trace.add_trigger(Trigger { at: self.now, class: Class::Manual, origin: None, dropped: false });
         self.store.fleet.trigger(trace.id, &[], self.rng.random(), self.now);

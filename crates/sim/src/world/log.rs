@@ -55,6 +55,9 @@ impl World<'_> {
             ToAgent::Release { trace, ticket, outcome } if *trace == follow.trace => {
                 format!("Release {ticket:?} {outcome:?}")
             }
+            ToAgent::Tier(tier) if host == 0 && self.now > 2 * SECOND => {
+                format!("Weights {:?}", tier.members.iter().map(|&(_, weight)| weight).collect::<Vec<_>>())
+            }
             ToAgent::RollCall(call) => {
                 let has = |batch: &[u8]| Fingerprint::read_all(batch).any(|one| one == KEY.fingerprint(follow.trace));
                 if call.held.iter().any(|batch| has(batch)) {

@@ -34,8 +34,8 @@ impl World<'_> {
         let ToAgent::RollCall(call) = message else { return };
         let state = &mut self.hosts[host];
         state.watches_asked += call.asked.iter().map(|batch| batch.len() / Fingerprint::BYTES).sum::<usize>();
-        // The table has an entry for each 512 bytes of the pool, and forgets a thirty-second of them at a time.
-        self.truth.has_watch_overflowed |= state.watches_asked > self.scenario.pool_bytes / 512 * 31 / 32;
+        // The table has an entry for each 512 bytes of the pool and 2,048 at least, and fills a thirty-second at a time.
+        self.truth.has_watch_overflowed |= state.watches_asked > (self.scenario.pool_bytes / 512).max(2048) * 31 / 32;
     }
 
     pub(super) fn observe_roster(&mut self, request: &StoreRequest) {

@@ -6,10 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use backtrail_model::{Class, HostId, Refusal, RefusalReason, Text, Threshold, TraceId};
+use backtrail_wire::store::AwaitedHosts;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
+
+/// Takes the answer for each place in a batch of queries.
+type Asker = mpsc::UnboundedSender<(u64, Option<AwaitedHosts>)>;
 
 /// Refusals are kept in two generations of this many. When the newer is full, the older is forgotten.
 const GENERATION: usize = 1_800_000;
@@ -34,7 +38,7 @@ pub struct Notes {
     /// When each coordinator last called this node or a peer, in Unix microseconds.
     heard: Mutex<BTreeMap<Text, u64>>,
     /// By the first of a run of queries.
-    waiting: Mutex<BTreeMap<u64, mpsc::UnboundedSender<(u64, bool)>>>,
+    waiting: Mutex<BTreeMap<u64, Asker>>,
 }
 
 struct Coordinator {
@@ -123,7 +127,7 @@ impl Notes {
         self.coordinators.lock().get_mut(&client).map(|known| std::mem::take(&mut known.queries)).unwrap_or_default()
     }
 
-    pub fn take_answers(&self, answers: Vec<(u64, bool)>) {
+    pub fn take_answers(&self, answers: Vec<(u64, Option<AwaitedHosts>)>) {
         let waiting = self.waiting.lock();
         for (query, pending) in answers {
             waiting.range(..=query).next_back().map(|(first, asker)| asker.send((query - first, pending)));
@@ -131,7 +135,7 @@ impl Notes {
     }
 
     /// For each trace, whether a coordinator that answers in time is collecting it.
-    pub async fn are_collected(&self, traces: &[TraceId]) -> Vec<bool> {
+    pub async fn are_collected(&self, traces: &[TraceId]) -> Vec<Option<AwaitedHosts>> {
         let ((sender, mut answers), first) = (mpsc::unbounded_channel(), rand::random::<u64>() / 2);
         let queries = Queries(self, first..first + traces.len() as u64);
         self.waiting.lock().insert(first, sender);
@@ -143,15 +147,15 @@ impl Notes {
                 asked += 1;
             }
         }
-        let (mut collected, mut awaited) = (vec![false; traces.len()], vec![asked; traces.len()]);
+        let (mut collected, mut awaited) = (vec![None; traces.len()], vec![asked; traces.len()]);
         let mut open = if asked == 0 { 0 } else { traces.len() };
         let all = async {
             while open > 0
                 && let Some((place, pending)) = answers.recv().await
             {
                 if let Some(left) = awaited.get_mut(place as usize).filter(|left| **left > 0) {
+                    *left = if pending.is_some() { 0 } else { *left - 1 };
                     collected[place as usize] = pending;
-                    *left = if pending { 0 } else { *left - 1 };
                     open -= usize::from(*left == 0);
                 }
             }

@@ -230,17 +230,22 @@ impl Store for Context {
         let fleet = self.layout()?.fleet_group();
         let request = Request::from(Inner::AreTriggered(traces.into()));
         let triggered = self.view.call_leader::<Vec<bool>>(fleet, &request, None, SHORT_PATIENCE);
-        let (mut pending, triggered) = tokio::join!(self.notes.are_collected(traces), triggered);
-        pending.iter_mut().zip(triggered.unwrap_or_default()).for_each(|(pending, triggered)| *pending |= triggered);
-        if pending.iter().all(|pending| *pending) {
-            return Ok(vec![Absence::Pending; traces.len()]);
+        let (collected, triggered) = tokio::join!(self.notes.are_collected(traces), triggered);
+        let triggered = triggered.unwrap_or_default().into_iter().chain(std::iter::repeat(false));
+        let pending = collected.into_iter().zip(triggered).map(|(awaited, is_triggered)| match awaited {
+            Some(hosts) if !hosts.is_empty() => Some(Absence::Awaiting(hosts)),
+            _ => (awaited.is_some() || is_triggered).then_some(Absence::Pending),
+        });
+        let pending: Vec<Option<Absence>> = pending.collect();
+        if pending.iter().all(Option::is_some) {
+            return Ok(pending.into_iter().flatten().collect());
         }
         // One may have been stored since the caller looked, which is why it is no longer being collected.
         let histories = self.current(shard, traces, PATIENCE).await?;
-        let explain = |(pending, history)| match history {
-            _ if pending => Absence::Pending,
-            History::Expired => Absence::Expired,
-            History::Revisions(revisions) if !revisions.is_empty() => Absence::Pending,
+        let explain = |both| match both {
+            (Some(pending), _) => pending,
+            (None, History::Expired) => Absence::Expired,
+            (None, History::Revisions(revisions)) if !revisions.is_empty() => Absence::Pending,
             _ => Absence::Unknown,
         };
         let mut absences: Vec<_> = pending.into_iter().zip(histories).map(explain).collect();
@@ -296,6 +301,10 @@ impl Store for Context {
 
     async fn trigger(&self, trace: TraceId, related: Vec<TraceId>) -> Result<(), Unavailable> {
         self.at_leader(self.layout()?.fleet_group(), Inner::Trigger { trace, sequence: rand::random(), related }).await
+    }
+
+    async fn remove_host(&self, host: HostId) -> Result<(), Unavailable> {
+        self.at_leader(self.layout()?.fleet_group(), Inner::RemoveHost(host)).await
     }
 
     async fn fleet(&self) -> Result<Fleet, Unavailable> {

@@ -139,7 +139,7 @@ impl Writer {
     pub async fn answer_query(&mut self, pending: bool) {
         for reply in timeout(PATIENCE, self.replies.recv()).await.unwrap().unwrap() {
             let StoreReply::IsPending { query, .. } = reply else { panic!("{reply:?}") };
-            self.client.send(StoreRequest::Pending { query, pending });
+            self.client.send(StoreRequest::Pending { query, pending: pending.then(Vec::new) });
         }
     }
 }

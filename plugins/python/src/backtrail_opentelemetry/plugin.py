@@ -1,4 +1,4 @@
-"""The hooks into the SDK: its sampler, its exporters, the W3C propagator, and a response propagator."""
+"""The hooks into the SDK: its sampler, its span IDs, its exporters, the W3C propagator, and a response propagator."""
 
 import os
 from collections.abc import Callable
@@ -48,6 +48,12 @@ def _record_all(provider: TracerProvider) -> None:
     provider.sampler = sampling.ALWAYS_ON if is_default else _RecordingAll(provider.sampler)
     for tracer in provider._tracers.values():
         tracer.sampler = provider.sampler
+
+
+def _mark_span_ids(provider: TracerProvider) -> None:
+    """Patches the generator that the provider's tracers share."""
+    stock_generate, mark = provider.id_generator.generate_span_id, trail.SPAN_ID_MARK << 48
+    provider.id_generator.generate_span_id = lambda: mark | stock_generate() % 2**48  # type: ignore[method-assign]
 
 
 def _skip_copies(provider: TracerProvider, address: str) -> None:
@@ -119,6 +125,7 @@ def install(provider: TracerProvider) -> Processor:
     provider.add_span_processor(processor)
     os.register_at_fork(after_in_child=processor.after_fork)
     _record_all(provider)
+    _mark_span_ids(provider)
     _patch_w3c_propagator(processor)
     previous = responses.get_global_response_propagator()  # type: ignore[no-untyped-call]
     responses.set_global_response_propagator(_ReplyPropagator(previous))  # type: ignore[no-untyped-call]

@@ -12,6 +12,9 @@ PROXY_HEADERS = ("via", "x-envoy-upstream-service-time")
 UNKNOWN_CRUMB = "A" * 12
 CRUMB = re.compile(r"[\w-]{12}", re.ASCII)
 
+#: The first 16 bits of every span ID, which show a parent to be inside the fleet when its trail has been stripped.
+SPAN_ID_MARK = 0xB7AC
+
 _MAX_OTHER_CRUMBS = 7
 _HOST_LEN = 8
 _MAX_MEMBERS = 32

@@ -122,3 +122,18 @@ fn a_last_look_pins_only_what_came_after_its_round_and_starts_no_watch() {
     rig.record(&whole(3, rig.now));
     assert_eq!([1, 2, 3].map(|trace| rig.is_pinned(trace)), [false, true, false]);
 }
+
+#[test]
+fn a_full_table_keeps_the_watches_that_it_promised_and_promises_no_more() {
+    let mut rig = Rig::new(1 << 20);
+    let (first, second): (Vec<u64>, Vec<u64>) = ((1..2000).collect(), (2000..4000).collect());
+    let said = |answer: RollAnswer| (answer.watch_ms, answer.has_kept_watches);
+    assert_eq!(said(rig.call_roll(0, &first)), (HORIZON_MS, true));
+    rig.wait(1000);
+    assert_eq!(said(rig.call_roll(0, &second)), (0, false));
+    assert_eq!(said(rig.call_roll(0, &[4000])), (HORIZON_MS, false), "the second round still needs its last look");
+    rig.record(&[span(1, 0, 50)]);
+    assert!(rig.is_pinned(1));
+    rig.wait(HORIZON_MS + 1);
+    assert_eq!(said(rig.call_roll(0, &second)), (HORIZON_MS, true));
+}

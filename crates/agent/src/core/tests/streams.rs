@@ -120,7 +120,14 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
     rig.ask(0, 3, Class::Error);
     assert_eq!(
         rig.call_roll(0, &[9, 1, 2, 3]),
-        RollAnswer { round: 5, hits: vec![1, 2], losses: Losses::default(), watch_ms: HORIZON_MS, cursors: Vec::new() }
+        RollAnswer {
+            round: 5,
+            hits: vec![1, 2],
+            losses: Losses::default(),
+            watch_ms: HORIZON_MS,
+            has_kept_watches: true,
+            cursors: Vec::new()
+        }
     );
     assert_eq!(rig.call_roll(1, &[3]).hits, [0]);
     assert_eq!(rig.pull(0, 1), (vec![], true));

@@ -38,7 +38,7 @@ const SLOTS: usize = 2048;
 const TRAIL_PARENT: std::ops::Range<usize> = 1..17;
 
 /// Multiplying by this undoes multiplying by [`SPAN_ID_STEP`].
-const INVERSE_STEP: u64 = 0xf1de_83e1_9937_733d;
+const INVERSE_STEP: u64 = 0x8e6a_deb7_1f63_7313;
 const _: () = assert!(INVERSE_STEP.wrapping_mul(SPAN_ID_STEP) == 1);
 
 mod op {

@@ -1,0 +1,108 @@
+//! Records that turn up between the last call and the deadline.
+
+use backtrail_model::Class;
+use backtrail_wire::link::ToCoordinator;
+
+use crate::rig::{Rig, TRACE, Via};
+
+/// A message's consumer has ended on host 2, whose link stalls from the last call until this long after the trigger. Its agent dates the
+/// records by when it reads them.
+fn turning_up_at(ms: u64) -> Rig {
+    let mut rig = Rig::new(8);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 2, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.fire(0, Class::Error);
+    rig.run(5750);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + ms - 5750;
+    rig.run(ms - 5750 - 5);
+    rig.visit(2, entry, &trail);
+    rig
+}
+
+#[test]
+fn a_host_that_holds_up_the_roll_call_after_the_last_records_is_the_one_in_doubt() {
+    let mut rig = turning_up_at(6700);
+    rig.hosts[5].is_paused = true;
+    rig.run(400);
+    assert_eq!(rig.verdicts(), ["2 spans, host-5 unverified"]);
+}
+
+#[test]
+fn records_that_a_live_host_claims_at_the_deadline_are_looked_for_again_though_it_makes_no_offer() {
+    let mut rig = turning_up_at(6700);
+    rig.hosts[2].delay_ms = 600;
+    rig.run(500);
+    assert!(rig.verdicts()[0].contains("host-2 running"), "{:?}", rig.verdicts());
+    rig.hosts[2].delay_ms = 0;
+    rig.run(3000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans"]);
+}
+
+#[test]
+fn a_lost_pools_claim_does_not_make_its_host_seem_to_be_sending() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let callee = rig.call(entry, 1, Via::Timeout);
+    rig.hosts[1].has_more = true;
+    rig.fire(0, Class::Error);
+    rig.run(1000);
+    rig.hosts[1].has_more = false;
+    rig.lose_pool(1);
+    rig.send_call(entry, 1, Via::Proxy);
+    rig.end(&[entry, callee], 0);
+    rig.run(7000);
+    assert!(
+        rig.verdicts()[0].contains("host-1 crashed") && !rig.verdicts()[0].contains("running"),
+        "{:?}",
+        rig.verdicts()
+    );
+}
+
+#[test]
+fn a_receiver_without_a_trail_that_two_calls_may_share_is_no_proof_that_one_went_unanswered() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Outside);
+    rig.send_call(entry, 2, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.visit(2, entry, "");
+    assert_eq!(rig.collect(0, 7100), ["2 spans, ? unverified"]);
+}
+
+#[test]
+fn a_messages_receiver_does_not_stand_for_the_lost_visit_that_answered_another_call() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let lost = rig.call(entry, 1, Via::Direct);
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry, lost], 0);
+    rig.drop_visit(lost);
+    rig.visit(1, entry, "");
+    assert_eq!(rig.collect(0, 7100), ["2 spans, host-1 evicted"]);
+}
+
+#[test]
+fn late_work_that_has_arrived_is_stored_when_its_host_gives_up_the_pin() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 500);
+    let consumer = rig.begin(2, entry, &trail);
+    rig.send_call(consumer, 3, Via::Queue);
+    rig.end(&[consumer], 0);
+    rig.revise(2, 2000);
+    rig.send(2, ToCoordinator::GaveUp { trace: TRACE });
+    rig.run(200);
+    assert_eq!(rig.verdicts(), ["2 spans", "3 spans, ? unanswered"]);
+}
+
+#[test]
+fn an_offer_that_a_new_link_repeats_at_the_deadline_does_not_make_its_host_running() {
+    let mut rig = turning_up_at(6700);
+    rig.kill(0);
+    rig.start(0);
+    rig.hosts[0].stalled_until_ms = rig.now_ms + 1000;
+    rig.fire_late(0, Class::Error, 6700);
+    rig.run(600);
+    assert_eq!(rig.verdicts(), ["2 spans, host-0 unverified"]);
+}

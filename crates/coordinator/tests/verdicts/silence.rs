@@ -1,0 +1,116 @@
+//! Hosts that stay silent: what they cost other traces, and what is said of them.
+
+use backtrail_model::tier::{Identity, Tier};
+use backtrail_model::{Class, HostInfo, RosterEntry};
+use backtrail_wire::link::ToCoordinator;
+use backtrail_wire::store::StoreReply;
+
+use crate::rig::{Rig, TRACE, Via};
+
+/// The store finds that host 2 has been silent for five minutes.
+fn with_an_expired_host() -> Rig {
+    let mut rig = Rig::new(4);
+    rig.kill(2);
+    set_entry(&mut rig, |entry| (entry.departed, entry.may_be_serving) = (true, true));
+    rig.run(100_000);
+    rig
+}
+
+fn set_entry(rig: &mut Rig, change: impl FnOnce(&mut RosterEntry)) {
+    change(rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap());
+    rig.roster_version += 1;
+}
+
+#[test]
+fn a_host_is_listed_however_long_it_is_silent_and_costs_no_wait() {
+    for (via, verdict) in [(Via::Proxy, "2 spans, host-2 unverified"), (Via::Direct, "2 spans")] {
+        let mut rig = with_an_expired_host();
+        rig.pair(via);
+        assert_eq!(rig.collect(0, 100), [verdict]);
+    }
+}
+
+#[test]
+fn a_silent_host_that_is_removed_is_listed_for_no_later_request() {
+    let mut rig = with_an_expired_host();
+    set_entry(&mut rig, |entry| entry.may_be_serving = false);
+    rig.run(1000);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 100), ["2 spans"]);
+}
+
+#[test]
+fn the_silent_hosts_that_the_roster_does_not_list_share_a_gap() {
+    let mut rig = Rig::new(4);
+    let info = HostInfo { name: RosterEntry::OTHERS.into(), ..HostInfo::default() };
+    rig.roster.push(RosterEntry { info, departed: true, may_be_serving: true, ..RosterEntry::default() });
+    rig.roster_version += 1;
+    rig.run(1000);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 100), ["2 spans, ? unverified"]);
+}
+
+#[test]
+fn a_reader_is_soon_told_which_silent_host_may_have_a_trace_that_no_other_has() {
+    let mut fresh = Rig::new(4);
+    fresh.kill(2);
+    for (mut rig, awaited) in [(fresh, Some(vec!["host-2".into()])), (with_an_expired_host(), None)] {
+        rig.fire(0, Class::Manual);
+        rig.run(1500);
+        rig.core.handle_store(rig.now(), StoreReply::IsPending { query: 1, trace: TRACE });
+        rig.run(10);
+        assert_eq!(rig.pending, awaited);
+    }
+}
+
+#[test]
+fn dead_hosts_do_not_make_their_coordinator_seem_slow() {
+    let mut rig = Rig::new(7);
+    rig.pair(Via::Proxy);
+    rig.hosts[4..].iter_mut().for_each(|host| host.is_paused = true);
+    rig.collect(0, 900);
+    assert!(rig.core.stats().delay_us < 200_000, "{:?}", rig.core.stats());
+}
+
+#[test]
+fn a_congested_coordinator_waits_for_a_queued_answer_before_a_later_revision() {
+    let mut rig = Rig::new(8);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 500);
+    rig.tier = Tier { version: 1, members: vec![(Identity::default(), 90)] }.into();
+    rig.run(500);
+    rig.hosts[3].delay_ms = 3000;
+    rig.visit(2, entry, &trail);
+    rig.revise(2, 9000);
+    assert_eq!(rig.verdicts(), ["2 spans", "3 spans"]);
+}
+
+#[test]
+fn a_coordinator_that_was_paused_reads_the_roster_before_it_believes_a_roll_call() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Proxy);
+    rig.now_ms += 5000;
+    rig.roster.push(RosterEntry {
+        info: HostInfo { name: "host-9".into(), ..HostInfo::default() },
+        ..RosterEntry::default()
+    });
+    rig.roster_version += 1;
+    rig.is_store_down = true;
+    rig.collect(0, 100);
+    rig.is_store_down = false;
+    rig.run(2000);
+    assert_eq!(rig.verdicts(), ["2 spans, host-9 unverified"]);
+}
+
+#[test]
+fn a_new_pool_that_leaves_before_it_has_registered_does_not_speak_for_the_old_one() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Direct);
+    rig.lose_pool(0);
+    rig.send(0, ToCoordinator::Goodbye { fingerprints: Default::default(), losses: Default::default() });
+    rig.kill(0);
+    rig.roster.iter_mut().for_each(|entry| entry.departed = entry.info.name == "host-0");
+    rig.roster_version += 1;
+    rig.run(500);
+    assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 crashed"]);
+}
