@@ -42,6 +42,32 @@ pub struct Plan {
     pub(crate) layout: Layout,
     pub(crate) is_named: bool,
     pub(crate) action: Action,
+    bare: Bare,
+}
+
+/// A template that has only a span's kind, flags and short name, in a form that is quick to compare.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Bare {
+    template: u16,
+    /// Zero if the plan has no such template.
+    start: u64,
+    name: [u8; 32],
+}
+
+impl Bare {
+    #[inline(always)]
+    fn start(has_parent: bool, [a, b, c, d, e]: [u8; NAME_AT], name_len: usize) -> u64 {
+        u64::from_le_bytes([a, b, c, d, e, name_len as u8, has_parent.into(), 1])
+    }
+
+    fn of(action: &Action) -> Option<Self> {
+        let Action::Fill(fill) = action else { return None };
+        let (&kind_and_flags, mut rest) = fill.bytes.split_first_chunk()?;
+        let (own_name, mut name) = (take_text(&mut rest)?, [0; _]);
+        name.get_mut(..own_name.len())?.copy_from_slice(own_name);
+        let start = Self::start(fill.has_parent, kind_and_flags, own_name.len());
+        (rest.is_empty() && fill.steps.is_empty()).then_some(Self { template: fill.template, start, name })
+    }
 }
 
 /// The layout of some inline spans.
@@ -182,6 +208,10 @@ pub(crate) fn choice(mut seed: u64, fields: &[(u8, Keep)], mut values: &[u8]) ->
 }
 
 impl Plan {
+    pub(crate) fn new(layout: Layout, is_named: bool, action: Action) -> Self {
+        Self { layout, is_named, bare: Bare::of(&action).unwrap_or_default(), action }
+    }
+
     #[inline(always)]
     pub fn layout(&self) -> &Layout {
         &self.layout
@@ -197,12 +227,10 @@ impl Plan {
     /// them. Their values are then their duration and their other fields as they are.
     #[inline(always)]
     pub fn bare_template(&self, has_parent: bool, kind_and_flags: [u8; NAME_AT], name: &[u8]) -> Option<u16> {
-        let Action::Fill(fill) = &self.action else { return None };
-        let (first, rest) = fill.bytes.split_first_chunk()?;
-        let (&header, own_name) = rest.split_first()?;
+        let Bare { template, start, name: ref own_name } = self.bare;
         let is_same =
-            own_name == name && usize::from(header) == 2 * name.len() && header < 0x80 && *first == kind_and_flags;
-        (is_same && fill.steps.is_empty() && fill.has_parent == has_parent).then_some(fill.template)
+            start == Bare::start(has_parent, kind_and_flags, name.len()) && own_name.get(..name.len()) == Some(name);
+        is_same.then_some(template)
     }
 
     /// At least the memory that it takes.

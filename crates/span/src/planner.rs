@@ -90,7 +90,7 @@ impl Planner {
         let mut fields: Vec<_> = valued.map(|(slot, &keep)| (slot.tag, keep)).collect();
         while fields.pop_if(|(_, keep)| !keep.chooses()).is_some() {}
         let layout = self.layout(sample.fields.layout);
-        let plan = |action| Plan { layout: layout.clone(), is_named: lesson.is_named, action };
+        let plan = |action| Plan::new(layout.clone(), lesson.is_named, action);
         if fields.is_empty() {
             return self.put(plans, first, plan(Action::Fill(fill)));
         }
