@@ -15,7 +15,7 @@ use crate::template::Template;
 
 /// A shape or template is made for the span that is the third to need it.
 const SIGHTINGS_NEEDED: u16 = 3;
-const SIGHTING_SLOTS: usize = 1 << 13;
+const SIGHTING_SETS: usize = 1 << 11;
 const GUESS_SLOTS: usize = 1 << 9;
 /// Shapes are swept after this many spans.
 const SWEEP_SPANS: u32 = 1 << 16;
@@ -63,16 +63,19 @@ pub(crate) struct Lesson {
     pub is_named: bool,
 }
 
-/// Counts how often each hash was seen lately. A slot has 14 bits of a hash and a count, and the newest takes it.
+/// Counts how often each hash was seen lately. A slot has 14 bits of a hash and a count, and a set of slots keeps its
+/// newest hashes. With one slot to a set, two values that took turns in it would each seem new for ever.
 #[derive(Debug)]
-struct Sightings(Box<[u16; SIGHTING_SLOTS]>);
+struct Sightings(Box<[[u16; 4]; SIGHTING_SETS]>);
 
 impl Sightings {
     /// Returns the count with this one, up to [`SIGHTINGS_NEEDED`].
     fn note(&mut self, hash: u64) -> u16 {
-        let (slot, check) = (&mut self.0[hash as usize % SIGHTING_SLOTS], (hash >> 48) as u16 & !3);
-        let count = if *slot & !3 == check { (*slot & 3) + 1 } else { 1 }.min(SIGHTINGS_NEEDED);
-        *slot = check | count;
+        let (set, check) = (&mut self.0[hash as usize % SIGHTING_SETS], (hash >> 48) as u16 & !3);
+        let found = set.iter().position(|slot| slot & !3 == check);
+        let count = found.map_or(1, |place| (set[place] & 3) + 1).min(SIGHTINGS_NEEDED);
+        set[..=found.unwrap_or(3)].rotate_right(1);
+        set[0] = check | count;
         count
     }
 }
@@ -86,7 +89,7 @@ impl Learner {
             shapes: Map::default(),
             shape_bytes: 0,
             guesses: Box::new([[0; 2]; _]),
-            sightings: Sightings(Box::new([0; _])),
+            sightings: Sightings(Box::new([[0; _]; _])),
             spans: 0,
         }
     }

@@ -278,3 +278,18 @@ fn attributes_are_read_without_the_span() {
         }
     }
 }
+
+#[test]
+fn statements_that_take_turns_all_get_templates() {
+    // Among this many, some always share a set of the learner's sightings.
+    let (mut learner, random) = (Learner::new(BUDGET), &mut SmallRng::seed_from_u64(9));
+    let statements: Vec<String> = (0..400).map(|_| letters(random, 150)).collect();
+    for round in 0..12 {
+        for (place, statement) in statements.iter().enumerate() {
+            let span = span(random, &format!("query {}", place % 10), vec![text("statement", statement)]);
+            let mut values = Vec::new();
+            let number = learner.encode(&span.encode_to_vec(), &mut values);
+            assert!(round < 11 || number.is_some() && values.len() < 30, "statement {place} takes {} B", values.len());
+        }
+    }
+}
