@@ -32,6 +32,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                 record.crumbs().count();
                 if let Body::Span(span) = record.body {
                     SpanHead::scan(span);
+                } else if let Body::Templated { template, values } = record.body {
+                    let _ = backtrail_span::inline::decode(batch.templates, template, values, &mut Vec::new());
                 }
             }
         });

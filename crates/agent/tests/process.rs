@@ -217,3 +217,18 @@ fn the_pool_and_each_ring_hold_all_their_memory_from_the_start() {
     let ring = folder.path().join("rings").read_dir().unwrap().next().unwrap().unwrap();
     assert!(reserved(&ring.path()).1);
 }
+
+#[test]
+fn the_agents_wake_ups_do_not_preempt_requests() {
+    become_agent_if_asked();
+    const THIS_TEST: &[&str] = &["the_agents_wake_ups"];
+    /// The place of the scheduling policy among the fields that follow a thread's name.
+    const POLICY: usize = 38;
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| ()));
+    let agent = AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=1MiB"]);
+    agent.wait_until_ready();
+    let threads = std::fs::read_dir(format!("/proc/{}/task", agent.child.id())).unwrap();
+    let mut stats = threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+    let batch = libc::SCHED_BATCH.to_string();
+    assert!(stats.any(|stat| stat.rsplit(") ").next().unwrap().split(' ').nth(POLICY) == Some(&batch)));
+}

@@ -412,3 +412,16 @@ fn a_ring_that_the_agent_may_not_open_is_read_once_it_may() {
     allow(0o600);
     assert_eq!(agent.audit().records, [7]);
 }
+
+#[test]
+fn a_malformed_or_oversized_table_of_templates_is_reported_as_a_loss() {
+    // One slot, with a constant of 30,000 bytes, and then edits of it that change nothing.
+    let long = [&[0, 0, 5 << 3 | 2, 0, 0, 0xb0, 0xea, 1][..], &[b'x'; 30_000]].concat();
+    for (copies, last, corrupt) in [(30, &[1][..], false), (40, &[1], true), (0, &[99], true), (0, &[0, 99], true)] {
+        let folder = tempdir().unwrap();
+        let (writer, mut agent) = (writer(folder.path(), 4 << 20), Agent::new(folder.path(), 1, 0));
+        let definitions = std::iter::once(&long[..]).chain(std::iter::repeat_n(&[1][..], copies)).chain([last]);
+        definitions.for_each(|definition| writer.add_template(definition).unwrap());
+        assert_eq!(agent.audit().corrupt, corrupt, "{copies} copies and {last:?}");
+    }
+}

@@ -293,3 +293,25 @@ fn statements_that_take_turns_all_get_templates() {
         }
     }
 }
+
+#[test]
+fn a_damaged_inline_span_is_refused_or_decodes() {
+    use backtrail_span::inline::{self, Fields, Inline, Role, tag};
+    let event = [Role::EventStart, Role::EventEnd].map(|role| [role as u8, tag::EVENT, 0]);
+    let attribute = [Role::Attribute as u8, 1 << 3 | 2, 1, b'k'];
+    let layout = &[inline::FIRST_FIELDS.as_flattened(), &attribute, &event[0], &attribute, &event[1]].concat();
+    let span = Inline { head: [1, 2, 3, 4], fields: Fields { layout, values: b"\x02\x01\x01\0\0\x04op\x02a\x02b" } };
+    let (whole, mut out) = ([&span.head_bytes(), span.fields.layout, span.fields.values].concat(), Vec::new());
+    inline::decode(&[], inline::TEMPLATE, &whole, &mut out).unwrap();
+    let read = Span::decode(&out[..]).unwrap();
+    assert_eq!(
+        (&*read.name, &read.attributes[0], &read.events[0].attributes[0]),
+        ("op", &text("k", "a"), &text("k", "b"))
+    );
+    assert!((0..whole.len()).all(|len| inline::decode(&[], inline::TEMPLATE, &whole[..len], &mut out).is_err()));
+    for (place, byte) in (0..whole.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
+        let (mut damaged, mut out) = (whole.clone(), vec![7]);
+        damaged[place] = byte;
+        assert_eq!(inline::decode(&[], inline::TEMPLATE, &damaged, &mut out).is_err(), out == [7]);
+    }
+}

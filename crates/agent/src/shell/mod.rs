@@ -74,6 +74,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let rings = std::path::absolute(config.data_dir.join(backtrail_ring::RINGS_FOLDER))?;
     tokio::spawn(intake.serve(crumb, rings, exporter, stop_serving.clone()));
 
+    if let Err(error) = pace::stop_preempting() {
+        tracing::warn!(%error, "cannot take the batch scheduling policy, so the agent will interrupt requests");
+    }
     let alarm = Alarm::new().context("cannot make a timer")?;
     let mut turns =
         Turns { shared: &shared, exports, alarm, pace: Pace::default(), rest_until_ms: 0, has_exports: false };

@@ -51,6 +51,17 @@ impl Pace {
     }
 }
 
+/// From now on this thread's wake-ups do not interrupt a request, and wait for the end of its time slice instead.
+/// The thread keeps its full share of a busy host, so a storm cannot starve it. See journal/latency-overhead.md.
+#[allow(unsafe_code)]
+pub fn stop_preempting() -> std::io::Result<()> {
+    // SAFETY: all zeros is a valid `sched_param`, and the call only reads it.
+    match unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) } {
+        0 => Ok(()),
+        _ => Err(std::io::Error::last_os_error()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

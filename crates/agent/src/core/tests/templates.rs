@@ -1,7 +1,7 @@
 //! A template's life on its host: it is learnt, survives kills, is retired, and takes no secret with it.
 
 use backtrail_model::proto::{Value, write_field};
-use backtrail_model::record::HEADER_LEN;
+use backtrail_model::record::{HEADER_LEN, flag};
 
 use super::kills::copy_of;
 use super::*;
@@ -120,11 +120,12 @@ fn an_application_cannot_name_a_template_of_the_pool() {
 struct Application {
     process: u64,
     learner: Learner,
+    flags: u8,
 }
 
 impl Application {
     fn new(process: u64) -> Self {
-        Self { process, learner: Learner::new(1 << 20) }
+        Self { process, learner: Learner::new(1 << 20), flags: 0 }
     }
 
     fn record(&mut self, rig: &mut Rig, traces: std::ops::Range<u64>, release: u64) {
@@ -132,7 +133,7 @@ impl Application {
         for trace in traces {
             let (span, mut values) = (&query(trace, release)[HEADER_LEN..], Vec::new());
             let template = (0..9).find_map(|_| self.learner.encode(span, &mut values)).unwrap();
-            all.extend(record(trace, 1, 0, Body::Templated { template, values: &values }));
+            all.extend(record(trace, 1, self.flags, Body::Templated { template, values: &values }));
         }
         let templates = self.learner.numbers().map(|number| Template::clone(self.learner.get(number).unwrap()));
         let (templates, sources) = (&Vec::from_iter(templates), &[source("rates")]);
@@ -192,4 +193,14 @@ fn a_secret_in_an_applications_template_is_hidden() {
     let sent = postcard::to_stdvec(&rig.sent).unwrap();
     assert!(contains(&sent, b"[redacted]") && !contains(&sent, b"41111111"));
     assert!(rig.pieces().iter().all(|piece| piece.templates.is_empty()), "the template has left");
+}
+
+#[test]
+fn a_rule_that_comes_later_sees_what_is_in_an_applications_template() {
+    let (mut rig, mut application) = (Rig::new(1 << 20), Application { flags: flag::AUTOMATIC, ..Application::new(1) });
+    application.record(&mut rig, 1..5, 1);
+    let rule = "[[rule]]\nname = \"test card\"\nspans = \"any\"\nattributes = { card = \"4111*\" }";
+    rig.agent.set_rules(Rules::parse(rule).unwrap());
+    application.record(&mut rig, 5..6, 1);
+    assert_eq!([4, 5].map(|trace| rig.agent.is_pinned(id(trace))), [false, true]);
 }
