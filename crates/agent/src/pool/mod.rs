@@ -45,6 +45,11 @@ fn watch_bytes(pool_bytes: usize) -> usize {
     (pool_bytes.saturating_sub(8 << 20) / 7).min((36 << 20).max(pool_bytes / 12)).max(pool_bytes / 64).max(16 << 10)
 }
 
+/// The room for evicted traces. In the default pool they stay under 2^20, at which their index would double.
+fn evicted_bytes(pool_bytes: usize) -> usize {
+    (pool_bytes / 32).min((8 << 20) - 1024).max(pool_bytes / 36)
+}
+
 /// Why an agent did not keep the pool that it found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unusable {
@@ -120,7 +125,7 @@ impl Pool {
             region
         };
         let journal = Journal::new(JOURNAL_CONTROL_AT, take(2 * (size / 12).min(10 << 20)));
-        let [evicted, stored, called] = [(0, size / 32), (1, size / 128), (2, watch_bytes(size))]
+        let [evicted, stored, called] = [(0, evicted_bytes(size)), (1, size / 128), (2, watch_bytes(size))]
             .map(|(place, len)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(len)));
         let hot = take((size / 16).min(2 << 20));
         let cold_at = end.next_multiple_of(64);
