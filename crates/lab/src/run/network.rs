@@ -124,7 +124,7 @@ impl Network {
         near.set_nodelay(true).and(far.set_nodelay(true))?;
         let (network, from, to) = (self.clone(), near.peer_addr()?, near.local_addr()?);
         let find_caller = move || {
-            let socket = format!("socket:[{}]", sockets::inode(from.port(), to.port())?);
+            let socket = format!("socket:[{}]", sockets::inode(from, to)?);
             anyhow::Ok(network.0.iter().find(|(_, interface)| interface.holds(&socket)).map(|(name, _)| name.clone()))
         };
         let caller = tokio::task::spawn_blocking(find_caller).await??.unwrap_or_default();

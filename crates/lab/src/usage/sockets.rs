@@ -1,6 +1,7 @@
 //! The kernel's byte counts for TCP connections, read through `sock_diag` netlink as `ss` reads them.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink, recv, send, socket};
@@ -51,10 +52,14 @@ fn ask(flags: u16, id: &[u8]) -> io::Result<OwnedFd> {
     Ok(socket)
 }
 
-/// The inode of the socket that joins two ports of 127.0.0.1.
-pub fn inode(local_port: u16, remote_port: u16) -> io::Result<u32> {
-    let loopback = (0x7f00_0001u128 << 96).to_be_bytes();
-    let id = [&local_port.to_be_bytes()[..], &remote_port.to_be_bytes(), &loopback, &loopback].concat();
+/// The inode of the socket that joins two addresses of this machine.
+pub fn inode(local: SocketAddr, remote: SocketAddr) -> io::Result<u32> {
+    let (SocketAddr::V4(local), SocketAddr::V4(remote)) = (local, remote) else {
+        return Err(io::ErrorKind::Unsupported.into());
+    };
+    let ports = [local, remote].map(|end| end.port().to_be_bytes());
+    let hosts = [local, remote].map(|end| (u128::from(end.ip().to_bits()) << 96).to_be_bytes());
+    let id = [ports.as_flattened(), hosts.as_flattened()].concat();
     let mut answer = [0; 4096];
     recv(ask(REQUEST, &id)?, &mut answer[..], RecvFlags::empty())?;
     let is_found = field(&answer, 4) == Some(SOCK_DIAG_BY_FAMILY.to_ne_bytes());
