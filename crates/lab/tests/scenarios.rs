@@ -9,8 +9,10 @@ use std::sync::Mutex;
 use backtrail_lab::scenario;
 use common::{Running, lab};
 
-/// A run mostly waits, so several fit on two cores.
-const AT_ONCE: usize = 6;
+/// A run takes up to a core. Too many starve each other's agents, which then truly are unreachable.
+fn at_once() -> usize {
+    (std::thread::available_parallelism().unwrap().get() * 3 / 4).clamp(2, 10)
+}
 
 /// The flags that make a scenario small, but still let its fault strike.
 fn short(scenario: &str) -> &'static str {
@@ -62,7 +64,7 @@ fn every_scenario_keeps_the_promises() {
     let next = || waiting.lock().unwrap().next();
     let failures: Vec<String> = std::thread::scope(|scope| {
         let work = || std::iter::from_fn(next).filter_map(|name| run_short(name).err()).collect::<Vec<_>>();
-        let workers: Vec<_> = (0..AT_ONCE).map(|_| scope.spawn(work)).collect();
+        let workers: Vec<_> = (0..at_once()).map(|_| scope.spawn(work)).collect();
         workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
