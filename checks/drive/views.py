@@ -43,7 +43,7 @@ def _framed(frames: bytes) -> Iterator[str]:
         content, frames = frames[5 : 5 + length], frames[5 + length :]
         if kind == 1:
             head = json.loads(content)
-            yield from (head["trace_id"], str(head.get("revision")))
+            yield from (str(head.get("trace_id", head)), str(head.get("revision")))
         else:
             yield from bodies.protobuf_span_ids(content) if kind == 2 else [content.decode()]
 
