@@ -106,7 +106,8 @@ fn a_host_whose_link_breaks_during_a_replay_gets_the_round_again() {
     assert_eq!(rig.hosts[3].rolls_heard, 0);
     rig.start(3);
     rig.run(500);
-    assert!(rig.hosts[3].rolls_heard >= rounds && rounds > 0);
+    assert!(rounds > 0);
+    assert_eq!(rig.hosts[3].rolls_heard, rig.hosts[0].rolls_heard, "it has heard each round that the others have");
 }
 
 #[test]

@@ -125,13 +125,14 @@ fn a_coordinator_with_no_weight_stands_in_for_a_silent_one() {
 }
 
 #[test]
-fn work_that_a_roll_call_awaits_goes_to_its_caller_whoever_owns_the_trace_now() {
-    let mut rig = rig();
-    rig.call_roll(2, &[1, 2]);
-    rig.receive(0, table(1, [100, 100, 50]));
-    rig.record(&[begin(1, 1, 0), end(1, 1)]);
-    assert_eq!(rig.offered_to(), [2]);
-    rig.receive(0, table(2, [100, 0, 0]));
-    rig.record(&[begin(2, 1, 0), end(2, 1)]);
-    assert_eq!(rig.offered_to(), [0]);
+fn work_that_a_roll_call_awaits_goes_to_its_caller_unless_that_has_lost_half_its_weight() {
+    let [owner, _, caller] = choices(1);
+    for (weight, chosen) in [(100, caller), (50, caller), (49, owner), (0, owner)] {
+        let (mut rig, mut weights) = (rig(), [100; LINKS]);
+        rig.call_roll(caller, &[1]);
+        weights[caller] = weight;
+        rig.receive(0, table(1, weights));
+        rig.record(&[begin(1, 1, 0), end(1, 1)]);
+        assert_eq!(rig.offered_to(), [chosen], "weight {weight}");
+    }
 }
