@@ -6,7 +6,7 @@ At 9,000 visits/s an agent took about 4% of a core, and the host 478 MiB for a m
 to [squeeze](squeeze.md), and the same spans were then encoded again for the link and for the pack. The aims were 0.45 of the CPU, 360 MiB,
 and one form of a span from the host to the disk.
 
-The memory was reached, nearly. **The CPU was not**, and the last section says why.
+The memory was reached, nearly. **The CPU was not**, until [the SDK wrote the values itself](values-from-the-sdk.md).
 
 ## The roofline
 
@@ -90,7 +90,7 @@ The last profile is flat: the matcher 42% with its hash and comparison, copying 
 
 One run at 45 ms was no better than one at 30 (3,096 and 2,831). The price is a drain of about 0.75 ms at that rate in place of 0.5, for which a request on the agent's core waits.
 
-**Having the SDK write values was not built.** The matcher takes 100 to 300 ns a span, and the SDK records a whole span in about 100, so running it on the request thread would at least double a visit.
+**Having the SDK write values was left for [later](values-from-the-sdk.md).** The matcher takes 100 to 300 ns a span, and the SDK records a whole span in about 100, so running it on the request thread would at least double a visit.
 A writer that checks each attribute against a template as it is set might not, but it needs templates that an application and an agent both hold across each other's restarts.
 It is the only design that we know of that could reach the aim, since it removes both the matcher and two thirds of the copy.
 
