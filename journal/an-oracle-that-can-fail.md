@@ -95,4 +95,4 @@ on the coordinator's narrow link looks just like a slow host.
 | That a 64 MiB pool never evicts | The heaviest seeds fill it. |
 | A first revision in time when there is nothing to store and a silent host may have it all | The trigger stays pending, by design. |
 | That a coordinator which was not listening knows what a departed host held | Only the time of leaving is stored. |
-| Late work that an overflowed host evicted before the watch ended | Nothing had told the host to keep it. This is a real limit of a pool that is too small. |
+| Late work that an overflowed host evicted before the watch ended | Nothing had told the host to keep it. This is a real limit of a pool that is too small. The excuse [went later](the-last-wrong-answers.md#a-full-table-of-watches). |

@@ -24,7 +24,7 @@ trace walks only the hosts that are in doubt.
 **Dates from a host's own clock.** Ages ("lost a record 300 ms ago") blur by however long the message was delayed, and 0.3.0 documented that as a limit. Hosts now send times on
 their boot clock, and each pong narrows two bounds on the offset. A pong held up for 7 s leaves a date right to 20 ms (`fleet/clock.rs`).
 
-**How old is a request with no entry?** Strictly nothing dates it, so no trace with a parent from outside could be complete once any host had ever forgotten an eviction, which every busy host does all the
+**How old is a request with no entry?** This rule gave wrong answers, and [marked span IDs](the-last-wrong-answers.md) have since replaced it wherever the parent is inside the fleet. Strictly nothing dates it, so no trace with a parent from outside could be complete once any host had ever forgotten an eviction, which every busy host does all the
 time. A lost pool or a drop now counts from 60 s before the oldest record. What a host has forgotten counts from 10 s before, and only where an outside parent is all that is missing. I first used the 10 s wherever
 the entry was missing. With tiny pools and late triggers the simulator then found hosts that should have been listed and were not, in 12 of 1,000 seeds; the narrower rule left 3, which had other causes.
 

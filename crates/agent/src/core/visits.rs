@@ -164,7 +164,7 @@ impl Agent {
             if visit.doubted_ms.is_some() {
                 // It may have ended long ago, so the death is no evidence of a crash during it.
                 self.visits.end(&header, self.now.ms);
-                self.pins.touch(self.settings.key.hash(trace));
+                self.give_up_on_end(trace);
             } else {
                 let mut end = Vec::new();
                 Record { header, body: Body::End { records: 0 } }.append_to(&mut end);
@@ -177,7 +177,7 @@ impl Agent {
     pub(super) fn sweep_visits(&mut self) {
         const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
         let (now_ms, horizon_ms, half_ms) = (self.now.ms, self.settings.horizon_ms, self.real_horizon_ms() / 2);
-        let (mut hung, mut forgotten) = (Vec::new(), Vec::new());
+        let (mut hung, mut ended, mut forgotten) = (Vec::new(), Vec::new(), Vec::new());
         let (key, pool) = (self.settings.key, &mut self.pool);
         self.visits.retain(|trace, visit| {
             let age_ms = now_ms.saturating_sub(visit.since_ms);
@@ -185,7 +185,7 @@ impl Agent {
                 visit.checked = true;
                 let is_end = |record: Record<'_>, _| matches!(record.body, Body::End { .. }).then_some(());
                 if find_in_visit(pool, key.hash(trace), trace, visit.id, is_end).is_some() {
-                    forgotten.push(trace);
+                    ended.push(trace);
                     return false;
                 }
             }
@@ -199,7 +199,7 @@ impl Agent {
                 Visit { process: None, .. } => age_ms < EXPORTED_HORIZONS * horizon_ms,
                 Visit { .. } => age_ms < LONGEST_HORIZONS * horizon_ms,
             };
-            forgotten.extend((!keep).then_some(trace));
+            if visit.ended { &mut ended } else { &mut forgotten }.extend((!keep).then_some(trace));
             keep
         });
         for (trace, visit) in hung {
@@ -211,7 +211,15 @@ impl Agent {
                 self.fire(trace, Class::Slow, self.now.unix_us, cause);
             }
         }
-        forgotten.into_iter().for_each(|trace| self.pins.touch(self.settings.key.hash(trace)));
+        ended.into_iter().for_each(|trace| self.pins.touch(self.settings.key.hash(trace)));
+        forgotten.into_iter().for_each(|trace| self.give_up_on_end(trace));
+    }
+
+    /// No End will come to replace a stored `running` gap, so the trace is offered for a verdict without it.
+    fn give_up_on_end(&mut self, trace: TraceId) {
+        let hash = self.settings.key.hash(trace);
+        self.pins.get_mut(hash).into_iter().for_each(|pin| pin.unstored |= pin.version > 0);
+        self.pins.touch(hash);
     }
 
     /// A visit that has begun its response, like an event stream, is open on purpose.

@@ -62,3 +62,20 @@ fn a_trace_that_nothing_flagged_can_be_triggered_and_its_escapes_stay_text() {
     }
     assert_shows(&up.ask(&["trigger", "cd", "--wait"]).unwrap_err(), &["no host holds any of it"]);
 }
+
+#[test]
+fn the_store_and_the_coordinator_both_say_which_silent_host_a_trace_waits_for() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "2", "--coordinators", "1", "--stores", "1"]);
+    eventually(|| up.ask(&["status"]).and_then(|status| holds(status.contains("2 hosts"), status)));
+    end(up.named("host-1"), Signal::KILL);
+    up.ask(&["trigger", "ab"]).unwrap();
+    let ask = |node: &str, path: &str, status| get(&format!("{}/api/v1/{path}", text(&up.named(node)["http"])), status);
+    eventually(|| {
+        let absence = json(&ask("store-0", "traces/ab", 404)?);
+        holds(absence["state"] == "pending" && absence["awaited_hosts"] == json!(["host-1"]), &absence)?;
+        let progress = json(&ask("coordinator-0", "collections/ab", 200)?);
+        let gap = &progress["open"][0];
+        holds(progress["state"] == "waiting" && gap["host"] == "host-1" && gap["cause"] == "unreachable", &progress)
+    });
+}

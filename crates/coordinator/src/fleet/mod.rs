@@ -59,6 +59,8 @@ pub(crate) struct Fleet {
     quick_round_trip: Time,
     /// The waits that a host gets beyond the usual one.
     further_waits: Time,
+    /// This coordinator is slower than its peers.
+    pub is_outweighed: bool,
     /// By phase, the hosts whose outbox may hold something.
     to_flush: [Vec<HostIndex>; PHASES],
 }
@@ -159,13 +161,15 @@ impl Fleet {
     pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8) {
         let (least, most) = CONGESTED_PATIENCE;
         let waits = Time::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
-        self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
+        self.is_outweighed = weight < FULL_WEIGHT;
+        self.further_waits = if is_near_limit || self.is_outweighed { waits - 1 } else { 0 };
     }
 
-    /// Whether the host's answer may be held up by this coordinator's own congestion, if a wait from `since` is allowed.
-    pub(crate) fn may_be_queued(&self, id: HostId, since: Time) -> bool {
-        let is_connected = |host: &Host| host.link.is_some() && host.quiet_since().is_none_or(|quiet| quiet > since);
-        self.further_waits > 0 && self.get(id).is_some_and(is_connected)
+    /// Whether the host's answer may only be queued: it is being heard, or this coordinator is congested and has heard it
+    /// after `since`.
+    pub(crate) fn may_be_queued(&self, id: HostId, since: Time, now: Time) -> bool {
+        let is_congested = |host: &Host| self.further_waits > 0 && host.quiet_since() > Some(since);
+        self.get(id).is_some_and(|host| host.link.is_some() && (!self.is_silent(host, now) || is_congested(host)))
     }
 
     /// When so many of the usual waits for an answer will have passed.

@@ -349,9 +349,9 @@ impl Collection {
         }
         if piece.record_bytes > 0 {
             self.renew_last_call(shared.common());
-            // After the last call there may be no time for another roll call. Records that were held up on their way
-            // need none, since they tell of nothing that happened after it.
-            let newest_at_ms = piece.newest_at_ms.filter(|_| self.closing.is_some());
+            // Records from before a roll call need no other, since they tell of nothing that happened after it. A later
+            // revision calls the roll all the same, unless its time is up, so that it is watched for a horizon of its own.
+            let newest_at_ms = piece.newest_at_ms.filter(|_| self.base.is_none() || self.closing.is_some());
             let at = newest_at_ms.map_or(*now, |at_ms| host.clock.latest(at_ms, *now));
             self.last_records = self.last_records.filter(|&(last, _)| last > at).or(Some((at, index)));
         }

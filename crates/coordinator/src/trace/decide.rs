@@ -122,12 +122,7 @@ impl Collection {
         if !has_roster {
             return Next::Wait(self.pin_in_time(shared).min(now + LONGEST_ROUND_INTERVAL));
         }
-        // A later revision has no time to keep, so a congested coordinator gives each host as long as a seal can wait.
-        let is_queued = |tally: &RollCall| {
-            let since = now - LAST_CALL;
-            tally.asked_at() > since && tally.awaited().any(|host| common.fleet.may_be_queued(host, since))
-        };
-        if (is_pending && self.closing.is_none()) || (self.base.is_some() && tally.is_some_and(is_queued)) {
+        if (is_pending && self.closing.is_none()) || tally.is_some_and(|it| self.awaits_queued(it, deadline, common)) {
             return Next::Wait(look_at);
         }
         let findings = Reasons::new(self, &verdict, tally, common).findings();
@@ -167,6 +162,18 @@ impl Collection {
             return Next::Wait(look_at);
         }
         self.seal(Some((verdict, tally)), shared)
+    }
+
+    /// Whether to wait on for an answer that a round has given up on, because it may be queued behind its host's own records.
+    /// The narrow link may be the host's or this coordinator's. A later revision has no time to keep, so it waits in both
+    /// cases, and a first one only where the weights show that the fault is here.
+    fn awaits_queued(&self, tally: &RollCall, deadline: Time, Common { fleet, now, .. }: &Common) -> bool {
+        let since = match self.base {
+            Some(_) => now - LAST_CALL,
+            None if fleet.is_outweighed && *now < deadline => *now,
+            None => return false,
+        };
+        now - tally.asked_at() < LAST_CALL && tally.awaited().any(|host| fleet.may_be_queued(host, since, *now))
     }
 
     /// Seals the late work that has arrived, if the revision was only waiting for more. Otherwise its hosts offer it again.

@@ -172,3 +172,13 @@ fn a_coordinator_that_has_lost_weight_does_not_blame_a_host_whose_answers_queue(
         assert_eq!(verdicts[0].contains("host-3"), is_blamed, "{verdicts:?}");
     }
 }
+
+#[test]
+fn records_that_a_roll_call_finds_need_no_second_one_if_they_are_older_than_it() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(2, entry, &trail);
+    rig.run(100);
+    assert_eq!(rig.collect(0, 200), ["3 spans"]);
+    assert_eq!(rig.hosts[3].rolls_heard, 1);
+}

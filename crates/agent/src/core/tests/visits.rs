@@ -87,8 +87,9 @@ fn a_visit_whose_end_may_have_been_dropped_is_not_called_crashed_and_does_not_ho
         assert!(rig.is_pinned(1));
         rig.ingest(Batch { closed: dies, ..Batch::new(PROCESS) });
         rig.wait(if dies { 0 } else { HORIZON_MS + 2_000 });
+        assert_eq!(rig.offers().last().unwrap().1.reason, OfferReason::Late, "the stored `running` gap must go");
+        assert_eq!(rig.store(1, Class::Error, None), begin(1, 1, 0));
         assert!(!rig.is_pinned(1));
-        assert_eq!(rig.pull(0, 1).0, begin(1, 1, 0));
     }
 }
 
