@@ -226,7 +226,9 @@ impl Collection {
                 continue;
             };
             // An ask is answered ahead of any records, so only a stream of records is excused by the host's other bytes.
-            let owed_since = if stream.asks_open() > 0 { link.pings.front().copied() } else { host.quiet_since() };
+            // A later revision can afford to wait for any host that is being heard.
+            let is_prompt = stream.asks_open() > 0 && self.base.is_none();
+            let owed_since = if is_prompt { link.pings.front().copied() } else { host.quiet_since() };
             silent_at = silent_at.max(Some(fleet.overdue_at(owed_since.unwrap_or(*now))).filter(|at| at > now));
             // A host that stops while it owes no pong would never count as silent.
             if host.is_idle_since(now - SILENCE / 2) {
