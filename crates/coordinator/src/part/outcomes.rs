@@ -86,6 +86,9 @@ impl Turn<'_> {
         let (trace, class) = (collection.trace, collection.sealed.class.unwrap_or(collection.triggers.class));
         let first = collection.triggers.first.map(|first| first.id);
         self.recently.stored.insert(trace.spread(0));
+        // A host that gave up its pin may have evicted the rest of a visit, and then has nothing to offer.
+        let unpinned = collection.walk.iter().filter(|stream| stream.has_lost_pin);
+        collection.sealed.absent.extend(unpinned.map(|stream| Box::from([stream.lead.host()])));
         collection.sealed.absent.drain(..).for_each(|hosts| self.shared.defer(Effect::Absent(hosts, trace)));
         if collection.is_over_limit && collection.base.is_some() {
             return self.finish(ticket, |_, _| Outcome::Closed);

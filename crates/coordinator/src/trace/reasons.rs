@@ -128,6 +128,7 @@ impl<'a> Reasons<'a> {
             Obligation::Unread(crumb) if self.is_replaced(crumb) => {
                 finding(Some(crumb.host), GapReason::Crashed, LOST_POOL, LONG_AGO)
             }
+            Obligation::Unread(crumb) if let Some(found) = self.lost_with_pin(crumb) => found,
             Obligation::Unread(crumb) => self.out_of_reach(crumb).unwrap_or_else(|| {
                 let detail = "recorded more as the trace was being sealed";
                 Finding { is_cut_short: true, ..finding(Some(crumb.host), GapReason::Running, detail, NEVER) }
@@ -274,6 +275,13 @@ impl<'a> Reasons<'a> {
                 finding(Some(id), GapReason::Running, "had yet to send some of the visit's records", NEVER)
             }
         }
+    }
+
+    /// A pool that has given up its pin and is losing records is not about to send the rest.
+    fn lost_with_pin(&self, claim: Crumb) -> Option<Finding> {
+        let index = self.common.fleet.find(claim.host)?;
+        self.collection.walk.get(index).filter(|stream| stream.has_lost_pin)?;
+        self.loss(claim.host, self.since(), Some(claim.epoch_tag), "had no room to keep this request")
     }
 
     /// Whether a pool that made a claim has given way to another. It may never have been in the roster.

@@ -106,3 +106,17 @@ fn an_offer_that_a_new_link_repeats_at_the_deadline_does_not_make_its_host_runni
     rig.run(600);
     assert_eq!(rig.verdicts(), ["2 spans, host-0 unverified"]);
 }
+
+#[test]
+fn a_running_host_that_gives_up_its_pin_during_the_commit_is_asked_again() {
+    let mut rig = Rig::new(2);
+    rig.begin(0, 0, "");
+    rig.held_seals = Some(Vec::new());
+    rig.collect(0, 7100);
+    rig.evict(0);
+    rig.send(0, ToCoordinator::GaveUp { trace: TRACE });
+    rig.run(100);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.run(8000);
+    assert_eq!(rig.verdicts(), ["1 spans, host-0 running", "1 spans, host-0 evicted"]);
+}

@@ -92,3 +92,13 @@ fn a_host_that_joins_or_reboots_is_told_of_the_traces_that_are_still_watched() {
         assert_eq!(rig.hosts[3].rolls_heard.min(1), rounds);
     }
 }
+
+#[test]
+fn a_revision_states_no_watch_if_a_host_had_no_room_for_it_and_that_host_is_asked_again_after_a_horizon() {
+    let mut rig = Rig::new(4);
+    rig.hosts[3].has_full_watch_table = true;
+    rig.pair(Via::Queue);
+    rig.collect(0, 61_000);
+    let seal = &rig.revisions[0].1;
+    assert_eq!((seal.watched_until_unix_us, rig.hosts[3].rolls_heard), (seal.as_of_unix_us, 2));
+}

@@ -47,6 +47,7 @@ pub struct Host {
     pub has_more: bool,
     /// It says that it has this many bytes left, as a large piece does.
     pub left: u64,
+    pub has_full_watch_table: bool,
     pub is_rejected: bool,
     pub has_evicted: bool,
     pub rolls_heard: usize,
@@ -384,7 +385,7 @@ impl Rig {
                 };
                 let hits = ours.filter(|_| is_hit).map(|place| place as u32).into_iter().collect();
                 host.cursors.extend(call.cursor);
-                let cursors = host.cursors.clone();
+                let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
                 let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
                 self.send(
                     index,
@@ -392,8 +393,8 @@ impl Rig {
                         round: call.round,
                         hits,
                         losses,
-                        watch_ms: 60_000,
-                        has_kept_watches: true,
+                        watch_ms: if is_full { 0 } else { 60_000 },
+                        has_kept_watches: !is_full,
                         cursors,
                     }),
                 );

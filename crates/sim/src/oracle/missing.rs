@@ -38,7 +38,7 @@ impl Case<'_> {
         if stated_as_of + error < flagged || stated_as_of > *sealed {
             return self.violation(Check::WrongTime, format!("it states {stated_as_of} us"));
         }
-        let least_watch = if self.truth.has_watch_overflowed { 0 } else { HORIZON };
+        let least_watch = if self.truth.watches_overflowed.is_some_and(|at| at <= *sealed) { 0 } else { HORIZON };
         if *watched_until + error < flagged + least_watch {
             return self.violation(Check::WrongTime, format!("its watch ends at {watched_until} us"));
         }

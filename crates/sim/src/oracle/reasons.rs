@@ -77,10 +77,10 @@ impl Case<'_> {
         }
     }
 
-    /// Whether the revision may have a visit without the record of the call that caused it.
+    /// Whether the revision lacks a visit that called another.
     fn lacks_a_caller(&self) -> bool {
         let mut calls = self.trace.visits.iter().filter_map(|visit| self.trace.call_of(visit));
-        calls.any(|call| !self.is_sound(&self.trace.visits[call.visit]))
+        calls.any(|call| !self.shows(&self.trace.visits[call.visit]))
     }
 
     fn has_crashed(&self, visit: &Visit) -> bool {

@@ -19,8 +19,8 @@ pub struct Truth {
     /// When each coordinator, and the store, was in trouble.
     pub coordinators: Vec<Periods>,
     pub store: Periods,
-    /// Some host has been asked to watch more traces than its table holds.
-    pub has_watch_overflowed: bool,
+    /// When some host had first been asked to watch more traces than its table holds.
+    pub watches_overflowed: Option<Time>,
 }
 
 #[derive(Debug, Default)]

@@ -35,7 +35,9 @@ impl World<'_> {
         let state = &mut self.hosts[host];
         state.watches_asked += call.asked.iter().map(|batch| batch.len() / Fingerprint::BYTES).sum::<usize>();
         // The table has an entry for each 512 bytes of the pool and 2,048 at least, and fills a thirty-second at a time.
-        self.truth.has_watch_overflowed |= state.watches_asked > (self.scenario.pool_bytes / 512).max(2048) * 31 / 32;
+        if state.watches_asked > (self.scenario.pool_bytes / 512).max(2048) * 31 / 32 {
+            self.truth.watches_overflowed.get_or_insert(self.now);
+        }
     }
 
     pub(super) fn observe_roster(&mut self, request: &StoreRequest) {
