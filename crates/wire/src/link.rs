@@ -35,6 +35,8 @@ pub const MAX_PIECE_BYTES: usize = 64 << 10;
 /// An agent pings a link that has had no [`ToAgent::Pong`] for this long, even an idle one. Of the 2 s that a pin may take,
 /// that leaves 400 ms for the answer, and the rest to dial another way and be asked again.
 pub const HEARTBEAT_MS: u64 = 750;
+/// The time in which a trace must be pinned. One that is older has its pins, and would lose too much by starting again.
+pub const MOVABLE_FOR_MS: u64 = 2_000;
 /// How long a host keeps a pin for [`RollCall::held`]. The coordinator renews it three times as often.
 pub const HOLD_MS: u64 = 45_000;
 
@@ -65,7 +67,8 @@ pub enum ToCoordinator {
     GaveUp {
         trace: TraceId,
     },
-    /// The agent has offered the trace to another coordinator. One that has not begun it answers [`Outcome::Later`].
+    /// The agent has offered the trace to another coordinator. This one answers [`Outcome::Later`], unless it has sealed the
+    /// trace, or has begun it and [`MOVABLE_FOR_MS`] have passed.
     Withdrawn {
         trace: TraceId,
     },

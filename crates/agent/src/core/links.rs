@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use backtrail_model::tier::{FULL_WEIGHT, Tier, claim};
 use backtrail_model::{Class, HostId, TraceId};
-use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
+use backtrail_wire::link::{MOVABLE_FOR_MS, RollCall, ToAgent, ToCoordinator};
 
 use super::pin::{Offered, Pin};
 use super::{Agent, Now};
@@ -17,8 +17,6 @@ const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 pub const SILENT_AFTER_MS: u64 = 400;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
-/// Promise 2. A trace that has waited longer is pinned already, and moving a whole queue would only pin it all again.
-const PIN_WITHIN_MS: u64 = 2_000;
 
 /// An answer that never waits for an allowance, or for room on the link.
 #[derive(Debug)]
@@ -148,7 +146,7 @@ impl Links {
 
     /// Whether a trace that was offered to it so long ago is better off with another coordinator.
     pub fn should_leave(&self, link: &Link, trace: TraceId, offered_for_ms: u64) -> bool {
-        self.has_lost(link, trace) || offered_for_ms < PIN_WITHIN_MS && self.spills(link, trace)
+        self.has_lost(link, trace) || offered_for_ms < MOVABLE_FOR_MS && self.spills(link, trace)
     }
 
     /// It has under half its weight, and the trace belongs to a coordinator with more. A smaller cut moves only new

@@ -44,16 +44,17 @@ pub(crate) struct Load {
 struct Delay {
     latest: Time,
     least: Option<Time>,
-    /// In the last period.
-    queueing: Time,
+    /// In the last period, and in the one before.
+    queueing: [Time; 2],
 }
 
 impl Delay {
     /// A delay that remains with almost nothing in hand is not this coordinator's to shorten.
     fn note(&mut self, sample: Option<Time>, is_unloaded: bool) {
-        let Some(sample) = sample else { return self.queueing = 0 };
+        self.queueing = [0, self.queueing[0]];
+        let Some(sample) = sample else { return };
         let least = self.least.filter(|_| !is_unloaded).map_or(sample, |least| least.min(sample));
-        *self = Self { latest: sample, least: Some(least), queueing: sample - least };
+        (self.latest, self.least, self.queueing[0]) = (sample, Some(least), sample - least);
     }
 }
 
@@ -91,7 +92,7 @@ impl Limit {
 
     /// The greater of the two queueing delays, as a share of its target.
     fn pressure(&self) -> f64 {
-        let share = |delay: Delay, target: Time| delay.queueing as f64 / target as f64;
+        let share = |delay: Delay, target: Time| delay.queueing[0] as f64 / target as f64;
         share(self.round_trip, ROUND_TRIP_TARGET).max(share(self.commit, COMMIT_TARGET))
     }
 
@@ -99,9 +100,10 @@ impl Limit {
         self.pressure() > 2.0 / 3.0
     }
 
-    /// Whether the round trips to hosts are over their target. Unlike a slow store, that need not be so for its peers.
+    /// Whether the round trips to hosts have been over their target for two periods in a row. Unlike a slow store, that
+    /// need not be so for its peers. One period alone is a hiccup, which a healthy storm has every few seconds.
     pub(crate) fn are_hosts_delayed(&self) -> bool {
-        self.round_trip.queueing > ROUND_TRIP_TARGET
+        self.round_trip.queueing.iter().all(|&queueing| queueing > ROUND_TRIP_TARGET)
     }
 
     pub(crate) fn end_period(&mut self, load: Load) {

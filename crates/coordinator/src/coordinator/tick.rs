@@ -74,11 +74,11 @@ impl Coordinator {
         }
     }
 
-    /// Agents send new traces past a busy coordinator, long before the store could cut its weight. It stays busy until it
-    /// has been under its limit for a while, so that no trace moves between two that are both near theirs.
+    /// Agents send new traces past a busy coordinator, long before the store could cut its weight. It stays busy until
+    /// nothing has waited for a while, so that no trace moves between two that are both near their limits.
     fn announce_load(&mut self) {
         let (was_busy, now) = (self.busy_until.is_some(), self.common.now);
-        let is_at_limit = self.stats.backlog > 0 || self.limit.are_hosts_delayed();
+        let is_at_limit = self.limit.are_hosts_delayed() || was_busy && self.stats.backlog > 0;
         self.busy_until = if is_at_limit { Some(now + SILENCE) } else { self.busy_until.filter(|&until| now < until) };
         if self.busy_until.is_some() != was_busy {
             self.common.fleet.broadcast(&ToAgent::Busy(!was_busy));

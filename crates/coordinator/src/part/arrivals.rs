@@ -1,7 +1,7 @@
 //! What hosts and the query API say of a trace: offers, pieces and triggers.
 
 use backtrail_model::{Attempt, Cause, Class, HostId, Refusal, RefusalReason, Ticket, TraceId, Trigger};
-use backtrail_wire::link::{Offer, OfferReason, Outcome, ToAgent};
+use backtrail_wire::link::{MOVABLE_FOR_MS, Offer, OfferReason, Outcome, ToAgent};
 use backtrail_wire::store::{Manual, ManualOutcome};
 
 use super::{LASTING_REASONS, Sender, Senders, Turn, refusal_key};
@@ -65,10 +65,16 @@ impl Turn<'_> {
         }
     }
 
-    /// Any other host that has offered the trace offers it again, to whichever coordinator it would now choose.
+    /// A second seal would cost the store a conflict and a read, and this coordinator the bytes that it is short of. Hosts
+    /// keep their pins, and any other origin offers the trace again.
     fn handle_withdrawn(&mut self, trace: TraceId) {
-        let is_waiting = |found: &&Collection| matches!(found.phase, Phase::Queued(_)) && !found.is_recheck;
-        if let Some(ticket) = self.table.find(trace).filter(is_waiting).map(|found| found.attempt.ticket) {
+        let is_spare = |found: &&Collection| match found.phase {
+            _ if found.is_recheck => false,
+            Phase::Queued(_) => true,
+            Phase::Reading | Phase::Collecting => self.shared.now < found.fired_at + millis(MOVABLE_FOR_MS),
+            Phase::Sealing => false,
+        };
+        if let Some(ticket) = self.table.find(trace).filter(is_spare).map(|found| found.attempt.ticket) {
             self.finish(ticket, |_, _| Outcome::Later);
         }
     }

@@ -73,20 +73,43 @@ fn an_error_starts_though_slow_traces_have_taken_the_whole_limit() {
     assert_eq!(rig.collect(0, 200), ["2 spans"]);
 }
 
-#[test]
-fn a_coordinator_is_busy_from_its_first_waiting_trace_until_a_second_after_its_last() {
-    let mut rig = finished_request(Settings { memory: 1 << 20, ..Settings::default() });
-    let busy_hosts = |rig: &Rig| rig.hosts.iter().filter(|host| host.is_told_busy).count();
-    crowd(&mut rig, Class::Slow);
-    rig.run(200);
-    assert_eq!(busy_hosts(&rig), 8);
+fn busy_hosts(rig: &Rig) -> usize {
+    rig.hosts.iter().filter(|host| host.is_told_busy).count()
+}
+
+fn withdraw_crowd(rig: &mut Rig) {
     (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::Withdrawn { trace: trace.into() }));
+}
+
+#[test]
+fn a_coordinator_is_busy_from_when_its_hosts_are_delayed_until_a_second_after_its_last_wait() {
+    let mut rig = finished_request(Settings { max_traces: 600, ..Settings::default() });
+    crowd(&mut rig, Class::Slow);
+    rig.run(300);
+    assert!(rig.core.stats().backlog > 0);
+    assert_eq!(busy_hosts(&rig), 0, "its peers may have the same cause to wait");
+    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 400);
+    rig.run(1_000);
+    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 0);
+    rig.run(3_000);
+    assert_eq!(busy_hosts(&rig), 8);
+    withdraw_crowd(&mut rig);
     rig.run(800);
-    let stats = rig.core.stats();
-    assert_eq!((stats.backlog, stats.refused, busy_hosts(&rig)), (0, [0; 3], 8));
-    assert!(stats.traces > 0, "those that had begun go on");
+    assert_eq!((rig.core.stats().backlog, rig.core.stats().refused, busy_hosts(&rig)), (0, [0; 3], 8));
     rig.run(400);
     assert_eq!(busy_hosts(&rig), 0);
+}
+
+#[test]
+fn a_withdrawn_trace_is_left_to_its_new_coordinator_unless_it_is_too_old_to_start_again() {
+    for (age_ms, released) in [(200, &[Outcome::Later][..]), (2_500, &[])] {
+        let mut rig = finished_request(Settings::default());
+        rig.hosts[1].has_more = true;
+        assert_eq!(rig.collect(0, age_ms), [""; 0]);
+        rig.send(0, ToCoordinator::Withdrawn { trace: TRACE });
+        rig.run(500);
+        assert!(rig.revisions.is_empty() && rig.hosts[..2].iter().all(|host| host.released == released));
+    }
 }
 
 #[test]
