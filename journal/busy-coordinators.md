@@ -34,7 +34,7 @@ Three rules keep the bit from doing harm in an overload. They come from reasonin
 - **Busy lasts a second.** Coordinators near their limits would otherwise flicker, and each flicker would collect twice all that is in flight.
 - **Only traces under 2 s old move, and only away from their first choice.** A whole queue would otherwise swing between two coordinators, and be pinned again at each swing.
 
-A trace that moves is withdrawn from the queue that it was in.
+A trace that moves is withdrawn from the coordinator that had it.
 
 ## What it gains
 
@@ -47,3 +47,24 @@ Quarter size, real machines, thinned. The machines differed between the two buil
 
 In the run with 3.0 s, one machine with 50 hosts lost 60% of its CPU time to other work. The slow coordinator's queue peaked at 191 traces, against 7,700, and it was idle
 2.4 s after the link narrowed, against 5.4 s.
+
+## The first version made another gate worse
+
+At first a coordinator was busy as soon as any trace waited, or one period's round trips were over their target. It dropped a withdrawn trace only if it had not begun it.
+
+Then I cut off 2% of the hosts, a coordinator and a store node. The traces that wait for those hosts all fall due together, 5.8 s later, and that makes a short queue on one
+coordinator. It became busy, and every trace that it had in flight was collected by the other as well. A second seal is a conflict, and a conflict makes the store read and
+decompress a block. Commits went from 120 to 900 ms, which made the other coordinator busy in turn.
+
+| build | p99 on unharmed hosts, s (gate 2.5) | store cores |
+| --- | --- | --- |
+| Busy for any wait | 2.6, 2.2, 2.9 | 3.7, 3.3, 4.5 |
+| Busy only for 200 ms of slow round trips, and a begun trace is dropped too | 1.1 | 3.0 |
+
+I changed both at once. The slow coordinator's case gained too: it was idle 1.2 s after its link narrowed, and the store took 2.3 cores, against 3.0 to 3.2.
+
+**Dropping a begun trace at any age was wrong.** A weight can fall when a trace is 6 s old and about to be sealed, and starting again made it late. The simulator found that in 109 of
+2,000 slow seeds. Only a trace under 2 s old is dropped now.
+
+**A wrong guess on the way.** I first blamed the lab. A poll and its hedge could both go to the dead store node, and one such poll held every sampled trace for 2 s. That fault was real, and
+it had caused the "not readable in 10 s" findings. But the run after its fix had the worst p99 of the three.

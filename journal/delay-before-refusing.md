@@ -70,7 +70,25 @@ weaker machines had full queues while the stronger ones did not, so uneven weigh
 
 The first of those runs also had a coordinator that never got any weight. It had measured 322 ms while 2,000 hosts were shaking hands, and with no traces it never measured again.
 
-## What to try next
+## Sustained overload on one core
 
-Pin a waiting trace by a walk, and send its fingerprint only if some host reports an open edge. A walk should cost about 2 kB whatever the fleet's size, and its pins need no renewal.
-The same flag would spare the roll call of every trace that is merely slower than 700 ms, which in an overload is most of them.
+`overload-small-tier` offers 18,000 traces/s for 21 s to a coordinator that can store 6,000 to 8,000. It must store 90% of its best five seconds meanwhile, and it does not.
+
+| build and machine | stored a second in the overload | best | share | p99 wait of fresh traces afterwards, s |
+| --- | --- | --- | --- | --- |
+| f86a047, 8 cores to itself | 5,808 | 7,806 | 74% | 15.5 |
+| Fresh traces first, crumbs left unread (e93bc7a), a busy machine | 4,918 | 6,218 | 79% | 1.4 |
+
+The three phases of the second run fit a cost of 168 µs for a stored trace and 10 µs for an offered one. So the offers take 18% of the core, and 90% needs them under 4 µs. Version 0.3.0
+refused them and reached 86 to 89%. A waiting trace costs an ask, an empty piece, two or three holds, and a whole collection's memory. The next thing to try is a compact record for it, with the hold as the
+answer to its offer. `overload`, with two coordinators on that core, stored 53 and 54%, but on machines that were short of CPU as a whole.
+
+**Class before age was wrong.** The backlog of errors went before every fresh slow trace, so those were 15 s late long after the overload had ended. Traces that can still be in time now go first.
+They still wait 1.4 s against 0.5 s, because the backlog keeps the queueing at its target. The scenario allows twice the wait, so that misses too.
+
+**Errors were refused while slow traces were stored.** I found two ways by reading, and fixed both. Slow traces that had begun kept an error waiting whenever the limit shrank, and the budget for holds then
+refused it. And an ask carried the trace's first trigger, so a host judged the pin of a slow trace that had later failed as slow. The first may be the cause of the 14% at 2,000 hosts, which I have not run again.
+
+## Pinning by a walk
+
+I had planned it as the next step, and [decided against it](busy-coordinators.md#options).
