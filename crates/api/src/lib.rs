@@ -9,6 +9,7 @@ mod head;
 mod json;
 mod otlp;
 mod params;
+mod parts;
 mod reader;
 mod search;
 mod send;
@@ -46,6 +47,7 @@ pub struct Api {
     large_loads: Arc<Semaphore>,
     /// Searches use these in place of `large_loads`.
     large_search_loads: Arc<Semaphore>,
+    pages: Arc<parts::PageCache>,
     history: Arc<fleet::History>,
     forwarder: Option<Arc<forward::Forwarder>>,
 }
@@ -67,6 +69,7 @@ impl Api {
             list_memory: Arc::default(),
             large_loads: Semaphore::new(reader::LARGE_LOADS).into(),
             large_search_loads: Semaphore::new(reader::LARGE_LOADS / 2).into(),
+            pages: Arc::default(),
             history: Arc::default(),
             forwarder: forward::Forwarder::new(config)?,
         })
@@ -128,6 +131,6 @@ impl Api {
     }
 
     fn reader(&self) -> reader::Reader {
-        reader::Reader::new(self.store.clone(), self.large_loads.clone())
+        reader::Reader::new(self.store.clone(), self.large_loads.clone(), self.pages.clone())
     }
 }

@@ -17,6 +17,7 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Failure;
+use crate::parts::PageCache;
 use crate::{Absence, Revision, Store, Stored, Unavailable};
 
 /// Work on more bytes than this leaves the threads that the store's replication shares.
@@ -55,6 +56,7 @@ pub(crate) struct Reader {
     cache: Arc<Mutex<Cache>>,
     /// The node's [`LARGE_LOADS`].
     large_loads: Arc<Semaphore>,
+    pages: Arc<PageCache>,
 }
 
 /// One revision, with its seal loaded.
@@ -72,8 +74,8 @@ pub(crate) struct Opened {
 }
 
 impl Reader {
-    pub fn new(store: Arc<dyn Store>, large_loads: Arc<Semaphore>) -> Self {
-        Self { store, cache: Arc::default(), large_loads }
+    pub fn new(store: Arc<dyn Store>, large_loads: Arc<Semaphore>, pages: Arc<PageCache>) -> Self {
+        Self { store, cache: Arc::default(), large_loads, pages }
     }
 
     /// About the most memory that a reader's cache takes for so many traces.
@@ -184,7 +186,7 @@ impl Reader {
     pub async fn open(&self, trace: TraceId, mut all: Vec<Revision>, number: usize) -> Result<Opened, Unavailable> {
         let latest_revision = all.len();
         all.truncate(number);
-        let mut seal = self.content(trace, all[number - 1].seal).await?;
+        let mut seal = self.entry(trace, all[number - 1].seal).await?;
         let mut evidence = seal.evidence.take().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
         // Only coordinators read the skeleton, and a large trace's takes megabytes.
         evidence.skeleton = Vec::new();
@@ -195,7 +197,17 @@ impl Reader {
         Ok(Opened { trace, latest_revision, evidence, outline, revisions: all, seal, seal_bytes, reader: self.clone() })
     }
 
-    pub async fn content(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {
+    /// An entry with all its spans.
+    pub async fn content(&self, trace: TraceId, entry: Stored) -> Result<Content, Unavailable> {
+        self.with_parts(self.entry(trace, entry).await?).await
+    }
+
+    async fn with_parts(&self, entry: Content) -> Result<Content, Unavailable> {
+        self.pages.load_parts(&*self.store, entry).await
+    }
+
+    /// An entry whose parts are not loaded.
+    async fn entry(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {
         let shard = trace.shard(self.store.shards());
         let is_shared = location.block.len <= SHARED_BLOCK_BYTES;
         let cache = || self.cache.lock().expect("no holder panics");
@@ -277,7 +289,8 @@ impl Opened {
         };
         let large_seal = self.revisions.last().map(|revision| revision.seal).filter(|_| self.seal.is_none());
         let loaded = earlier.chain(stream::iter(large_seal)).map(load).buffered(ENTRIES_AHEAD);
-        loaded.chain(stream::iter(self.seal.clone().map(Ok))).boxed()
+        let seal = stream::iter(self.seal.clone().map(|seal| (self.reader.clone(), seal)));
+        loaded.chain(seal.then(async |(reader, seal)| reader.with_parts(seal).await)).boxed()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, Threshold, TraceId};
+use backtrail_pack::parts::Address;
 use backtrail_pack::{Extent, Location};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -152,6 +153,11 @@ pub trait Store: Send + Sync + 'static {
 
     /// A note or block that passes [`backtrail_pack::is_intact`], from another replica if this one's does not.
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable>;
+
+    /// As [`Store::read`], for all of these or none.
+    async fn read_sections(&self, addresses: &[Address]) -> Result<Vec<Bytes>, Unavailable> {
+        futures::future::try_join_all(addresses.iter().map(|at| self.read(at.shard, at.position, at.extent))).await
+    }
 
     /// The replicas that this node holds.
     fn replicas(&self) -> Vec<Replica>;

@@ -49,7 +49,8 @@ impl SpanGroup {
 /// What a group of templates' values needs to become OTLP again.
 #[derive(Clone, Debug)]
 pub struct Compact {
-    /// A `backtrail_pack::Templates`, which this crate lies below.
+    /// A `backtrail_pack::Templates`, which this crate lies below. For a group that has only the stub of an uploaded
+    /// part, it is a `backtrail_pack::parts::Upload`.
     pub templates: Arc<dyn Any + Send + Sync>,
     pub size: u32,
 }

@@ -1,6 +1,7 @@
 //! One stream type for plain and encrypted connections.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -33,6 +34,17 @@ impl Stream {
             Self::Tls(stream) => &stream.get_ref().0.socket,
             Self::Tunnel(stream) => stream.get_ref().0.socket(),
         }
+    }
+
+    /// Moves the connection to the calling thread's runtime, so that its bytes wake no other.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let socket = match self {
+            Self::Plain(socket) => socket,
+            Self::Tls(stream) => &mut stream.get_mut().0.socket,
+            Self::Tunnel(stream) => return stream.get_mut().0.move_here(),
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     /// Sends a frame with one small message.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::compress::{Compressor, decompress};
 use crate::listing::{Lister, Listing};
+use crate::parts::{self, PartAddress, upload_of};
 use crate::section::{self, PackError};
 use crate::spans::{self, Splitter};
 use crate::templates::{Templates, append_otlp};
@@ -21,6 +22,9 @@ use crate::{Effort, Extent, Item, format_2, words};
 
 /// Of spans in a block.
 pub(crate) const MOST_BYTES: usize = 256 << 20;
+
+/// A part is usually this many times longer as OTLP.
+const PART_GROWTH: usize = 5;
 
 /// Of an entry's groups or templates.
 const MOST_FETCHED: usize = 64;
@@ -43,6 +47,8 @@ pub struct Content {
     /// `None` for a chunk.
     pub evidence: Option<Evidence>,
     pub spans: Vec<SpanGroup>,
+    /// Its further spans, which lie elsewhere in the store.
+    pub parts: Vec<PartAddress>,
 }
 
 impl Content {
@@ -51,9 +57,10 @@ impl Content {
         Block::open(block)?.entry(slot)
     }
 
-    /// The bytes of its spans.
+    /// The bytes of its spans, and about those of its parts' spans.
     pub fn size(&self) -> usize {
-        self.spans.iter().map(|group| group.bytes.len()).sum()
+        let parts = self.parts.iter().map(|part| PART_GROWTH * part.spans.extent.len as usize);
+        self.spans.iter().map(|group| group.bytes.len()).chain(parts).sum()
     }
 }
 
@@ -126,18 +133,26 @@ impl BlockWriter {
         self.lister.begin_entry(item);
         Templates::fetch_for(item.spans(), MOST_FETCHED);
         self.otlp.clear();
-        for group in item.spans() {
+        let held = || item.spans().iter().filter(|group| upload_of(group).is_none());
+        for group in held() {
             let before = self.otlp.len();
             append_otlp(group, &mut self.otlp);
             self.lens.push(self.otlp.len() - before);
         }
         self.splitter.begin_entry(&self.otlp);
         let mut ahead = next.iter().take(MOST_FETCHED);
-        for (group, len) in item.spans().iter().zip(self.lens.drain(..)) {
+        for (group, len) in held().zip(self.lens.drain(..)) {
             ahead.next().inspect(|group| fetch_group(group));
             self.lister.add(group, len, self.splitter.terms());
             self.splitter.add(&group.source.service, len);
         }
+        for group in item.spans() {
+            let Some((address, terms)) = parts::placed(group) else { continue };
+            ahead.next().inspect(|group| fetch_group(group));
+            self.lister.add_part(address, &group.source, self.splitter.terms());
+            self.splitter.terms().extend(terms);
+        }
+        self.lister.end_entry();
         ahead.for_each(fetch_group);
         self.splitter.terms()
     }

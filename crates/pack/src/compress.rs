@@ -14,7 +14,7 @@ use zstd::zstd_safe::CCtx;
 const LZ4: u8 = 1;
 const ZSTD: u8 = 2;
 /// Neither can expand its input more than this.
-const LZ4_MAX_RATIO: usize = 255;
+pub(crate) const LZ4_MAX_RATIO: usize = 255;
 const ZSTD_MAX_RATIO: usize = 32 << 10;
 /// A shorter stream is not worth a try.
 const SHORTEST: usize = 48;

@@ -1,6 +1,7 @@
 //! All of a block's entries but their spans' bytes.
 //!
 //! It is postcard: the block's sources, and then each entry's evidence and groups (source, count, length).
+//! From format 4 on, each entry's parts follow.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use serde::Deserialize;
 
+use crate::parts::{PartAddress, upload_of};
 use crate::term::{self, Term};
 use crate::{Content, Evidence, Item, format_3};
 
@@ -17,6 +19,8 @@ use crate::{Content, Evidence, Item, format_3};
 pub struct Listing<E = Evidence> {
     sources: Vec<Arc<Source>>,
     entries: Vec<(Option<E>, Groups)>,
+    #[serde(skip)]
+    parts: Vec<Vec<PartAddress>>,
 }
 
 type Groups = Vec<(u32, u32, u32)>;
@@ -25,12 +29,18 @@ impl Listing {
     /// Reads the listing at the start of `bytes`, and returns it with what follows.
     pub fn take(version: u8, bytes: &[u8]) -> Option<(Self, &[u8])> {
         if version > format_3::VERSION {
-            return postcard::take_from_bytes(bytes).ok();
+            let (mut listing, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+            for _ in 0..listing.entries.len() {
+                let parts;
+                (parts, rest) = postcard::take_from_bytes(rest).ok()?;
+                listing.parts.push(parts);
+            }
+            return Some((listing, rest));
         }
-        let (Listing { sources, entries }, rest) =
+        let (Listing { sources, entries, parts }, rest) =
             postcard::take_from_bytes::<Listing<format_3::Evidence>>(bytes).ok()?;
         let entries = entries.into_iter().map(|(evidence, groups)| (evidence.map(Evidence::from), groups)).collect();
-        Some((Self { sources, entries }, rest))
+        Some((Self { sources, entries, parts }, rest))
     }
 
     pub fn span_bytes(&self) -> usize {
@@ -43,8 +53,10 @@ impl Listing {
             let source = self.sources.get(source as usize)?.clone();
             Some(SpanGroup { source, count, bytes: spans.split_to(len as usize), compact: None })
         };
+        let mut parts = self.parts.into_iter();
         let entry = |(evidence, groups): (_, Groups)| {
-            Some(Content { evidence, spans: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
+            let spans = groups.into_iter().map(&mut group).collect::<Option<_>>()?;
+            Some(Content { evidence, spans, parts: parts.next().unwrap_or_default() })
         };
         self.entries.into_iter().map(entry).collect()
     }
@@ -58,6 +70,8 @@ pub struct Lister {
     terms: Vec<u64>,
     sources: Vec<u8>,
     entries: Vec<u8>,
+    parts: Vec<u8>,
+    entry_parts: Vec<PartAddress>,
 }
 
 impl Lister {
@@ -66,6 +80,7 @@ impl Lister {
         self.terms.clear();
         self.sources.clear();
         self.entries.clear();
+        self.parts.clear();
         plain::append(&entries, &mut self.entries);
     }
 
@@ -75,7 +90,8 @@ impl Lister {
             let times = (seal.as_of_unix_us, seal.watched_until_unix_us);
             (&seal.gaps, &seal.triggers, &seal.headline, times, serde_bytes::Bytes::new(&seal.skeleton))
         });
-        plain::append(&(evidence, item.spans().len()), &mut self.entries);
+        let held = item.spans().iter().filter(|group| upload_of(group).is_none()).count();
+        plain::append(&(evidence, held), &mut self.entries);
     }
 
     /// Adds the hashes of its source's terms to `terms`. The source must live until the block is finished.
@@ -91,9 +107,21 @@ impl Lister {
         plain::append(&(*number, group.count, len as u32), &mut self.entries);
     }
 
+    /// A part has its source with it, so only the source's terms are needed here.
+    pub fn add_part(&mut self, address: PartAddress, source: &Source, terms: &mut Vec<u64>) {
+        term::of_source(source, &mut |term: Term<'_>| terms.push(term.hash()));
+        self.entry_parts.push(address);
+    }
+
+    pub fn end_entry(&mut self) {
+        plain::append(&self.entry_parts, &mut self.parts);
+        self.entry_parts.clear();
+    }
+
     pub fn finish(&self, out: &mut Vec<u8>) {
         plain::append(&self.known.len(), out);
         out.extend_from_slice(&self.sources);
         out.extend_from_slice(&self.entries);
+        out.extend_from_slice(&self.parts);
     }
 }

@@ -129,7 +129,25 @@ impl<'a> Note<'a> {
 /// bits, and differs by trace: otherwise a value whose bits overlap a common term's would pass many traces' filters.
 #[inline]
 pub fn salted(hash: u64, trace: TraceId) -> u64 {
-    hash ^ salt(trace)
+    narrowed(hash) ^ salt(trace)
+}
+
+/// A filter depends on only this many bytes of a term's hash, so that is all that an agent sends of it.
+pub(crate) const TERM_BYTES: usize = 3;
+
+pub(crate) fn to_short(hash: u64) -> u32 {
+    (hash >> (64 - 8 * TERM_BYTES)) as u32
+}
+
+pub(crate) fn from_short([low, middle, high]: [u8; TERM_BYTES]) -> u64 {
+    narrowed(u64::from_le_bytes([0, 0, 0, 0, 0, low, middle, high]))
+}
+
+/// The hash with its first [`TERM_BYTES`] kept, and its low half made from them.
+#[inline]
+pub fn narrowed(hash: u64) -> u64 {
+    let short = u64::from(to_short(hash));
+    short << (64 - 8 * TERM_BYTES) | short.wrapping_mul(crate::ODD) >> 32
 }
 
 #[inline]
@@ -167,6 +185,7 @@ impl NoteWriter {
         self.seen.clear();
         self.seen.resize(words, 0);
         for &hash in hashes {
+            let hash = narrowed(hash);
             self.seen[(hash >> 6) as usize & (words - 1)] |= 1 << (hash & 63);
         }
         self.seen.iter().map(|word| word.count_ones() as usize).sum()

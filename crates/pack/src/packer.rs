@@ -31,7 +31,7 @@ impl<'a> Item<'a> {
         spans + self.seal().map_or(0, |seal| 256 + seal.skeleton.len() + 64 * seal.gaps.len())
     }
 
-    pub(crate) fn trace(self) -> TraceId {
+    pub fn trace(self) -> TraceId {
         match self {
             Self::Seal(seal) => seal.trace,
             Self::Chunk(chunk) => chunk.trace,

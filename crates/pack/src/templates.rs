@@ -40,7 +40,7 @@ impl Templates {
     }
 
     fn of(group: &SpanGroup) -> Option<&Self> {
-        Some(group.compact.as_ref()?.templates.downcast_ref().expect("a compact group has templates"))
+        group.compact.as_ref()?.templates.downcast_ref()
     }
 
     #[inline]

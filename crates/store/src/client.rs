@@ -10,21 +10,23 @@ use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
 use backtrail_pack::{Directory, Effort, Packer};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Sync, Synced, Watched};
+use backtrail_wire::upload::Leaders;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::beat::{self, BEAT};
 use crate::lane::{Lane, PACKS_IN_FLIGHT, Write};
-use crate::placement::choose_shard;
+use crate::placement::{choose_shard, upload_leaders};
 use crate::protocol::Request;
 use crate::raft::Group;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
+use crate::unplaced::Unplaced;
 use crate::view::{Peer, View};
 
 /// A larger seal or chunk is refused as too large.
@@ -68,6 +70,7 @@ struct Shared {
     is_hurried: AtomicBool,
     /// This coordinator's, as of its last sync. Every store node is told, to show it.
     weight: AtomicU8,
+    upload_leaders: watch::Sender<Leaders>,
     stop: CancellationToken,
     pack_bytes: IntCounter,
     packs_in_flight: IntGauge,
@@ -90,6 +93,7 @@ impl StoreClient {
             chunk_packers: Semaphore::new(chunk_packers),
             is_hurried: AtomicBool::new(false),
             weight: AtomicU8::new(0),
+            upload_leaders: watch::Sender::default(),
             stop: CancellationToken::new(),
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
@@ -98,6 +102,11 @@ impl StoreClient {
         shared.spawn(shared.clone().dispatch());
         shared.spawn(shared.clone().listen(node.name.as_str().into()));
         (Self { _stop: shared.stop.clone().drop_guard().into(), shared }, receiver)
+    }
+
+    /// Where agents should upload their spans. It is empty until the store has a leader.
+    pub fn upload_leaders(&self) -> watch::Receiver<Leaders> {
+        self.shared.upload_leaders.subscribe()
     }
 
     /// A caller that is short of CPU gets the cheapest compression, however low its rate.
@@ -159,37 +168,35 @@ impl Shared {
         let shards = self.view.wait_for_layout().await.shards();
         let mut lanes: Vec<_> = (0..shards).map(|_| [Lane::new(), Lane::new()]).collect();
         let (mut rate, mut requests) = (Rate { items: 0.0, bytes: 0.0, at: Instant::now() }, Vec::new());
+        let mut unplaced = Unplaced::default();
         loop {
             let (now, unix_us) = (Instant::now(), crate::unix_us());
             rate.decay(now);
             std::mem::swap(&mut requests, &mut self.inbox.lock());
             let mut answers = Vec::new();
             for request in requests.drain(..) {
-                let (trace, write) = match request {
-                    StoreRequest::Seal(seal) => (seal.trace, Write::Seal(seal)),
-                    StoreRequest::Chunk(chunk) => (chunk.trace, Write::Chunk(chunk)),
+                match request {
+                    StoreRequest::Seal(seal) => unplaced.push(Write::Seal(seal), now),
+                    StoreRequest::Chunk(chunk) => unplaced.push(Write::Chunk(chunk), now),
                     StoreRequest::Prior { trace, ticket } => {
                         let shared = self.clone();
                         self.spawn(async move {
                             let prior = shared.insist(trace.shard(shards), Request::Prior(trace), None).await;
                             shared.replies.send(vec![StoreReply::Prior { ticket, prior }]).ok();
                         });
-                        continue;
                     }
-                    StoreRequest::Sync(sync) => {
-                        self.spawn(self.clone().sync(shards, sync));
-                        continue;
-                    }
-                    StoreRequest::Watched { live } => {
-                        self.spawn(self.clone().read_watched(shards, live));
-                        continue;
-                    }
-                    StoreRequest::Pending { query, pending } => {
-                        answers.push((query, pending));
-                        continue;
-                    }
-                };
-                let size = write.item().size();
+                    StoreRequest::Sync(sync) => self.spawn(self.clone().sync(shards, sync)),
+                    StoreRequest::Watched { live } => self.spawn(self.clone().read_watched(shards, live)),
+                    StoreRequest::Pending { query, pending } => answers.push((query, pending)),
+                }
+            }
+            for (write, is_placed) in unplaced.take(now) {
+                if !is_placed {
+                    throttled!(warn, "an agent did not say where its spans lie, so their trace is collected again");
+                    self.replies.send(vec![StoreReply::Unplaced { attempt: write.receipt().0 }]).ok();
+                    continue;
+                }
+                let (trace, size) = (write.item().trace(), write.item().size());
                 if size > MAX_ITEM_BYTES {
                     self.replies.send(vec![reply(write.receipt(), SealResult::Refused(RefusalReason::TooLarge))]).ok();
                     continue;
@@ -217,7 +224,7 @@ impl Shared {
                     self.spawn(self.clone().write(shard, writes, effort, flight));
                 }
             }
-            if lanes.iter().flatten().all(|lane| lane.len() == 0) {
+            if unplaced.is_empty() && lanes.iter().flatten().all(|lane| lane.len() == 0) {
                 self.wake.notified().await;
             } else {
                 sleep(until_next.max(SHORTEST_SLEEP)).await;
@@ -337,7 +344,8 @@ impl Shared {
         batches.into_values().for_each(|(peer, batch)| self.tell(peer, Message::new(&Request::Answers(batch), [])));
     }
 
-    /// Keeps a call open to each live store node, through which it asks whether traces are being collected.
+    /// Keeps a call open to each live store node, through which it asks whether traces are being collected. It also
+    /// follows the leaders that take uploads.
     async fn listen(self: Arc<Self>, name: Text) {
         let (client, heard) = (rand::random(), Arc::new(Mutex::new(HashSet::default())));
         loop {
@@ -356,6 +364,8 @@ impl Shared {
                     });
                 }
             }
+            let leaders = upload_leaders(&self.view);
+            self.upload_leaders.send_if_modified(|known| std::mem::replace(known, leaders) != *known);
             beat::next(BEAT).await;
         }
     }

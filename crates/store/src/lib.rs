@@ -28,6 +28,7 @@ mod rpc;
 pub mod shard;
 mod space;
 mod steering;
+mod unplaced;
 mod view;
 
 pub use client::StoreClient;

@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_model::Class;
+use backtrail_wire::upload::Leaders;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use crate::layout::Layout;
 use crate::raft::{Group, LogId};
 use crate::view::{Peer, View};
 
@@ -35,16 +37,32 @@ pub fn max_body_age(retention: Duration) -> Duration {
 /// is found out, and one that is not has carried its full load by the time that it leads again.
 pub fn choose_shard(view: &View, home: Group) -> Option<Group> {
     let layout = view.layout()?;
-    let live = |shard: Group| {
-        let peers = layout.places[shard as usize].iter().map(|address| view.peer(address));
-        peers.filter(|peer| peer.fresh().is_some())
-    };
-    if rand::random_bool(live(home).map(|peer| peer.write_share()).fold(1.0, f64::min)) {
+    if rand::random_bool(live(view, &layout, home).map(|peer| peer.write_share()).fold(1.0, f64::min)) {
         return None;
     }
     // What the home shard refuses for lack of room would be kept for nothing.
     view.lead(home).is_none_or(|lead| lead.admits == Some(Class::Slow)).then_some(())?;
+    quick_shards(view).into_iter().choose(&mut rand::rng())
+}
+
+fn live(view: &View, layout: &Layout, shard: Group) -> impl Iterator<Item = Arc<Peer>> {
+    layout.places[shard as usize].iter().map(|address| view.peer(address)).filter(|peer| peer.fresh().is_some())
+}
+
+/// The shards that have a leader, and whose live nodes are all quick and have room.
+pub fn quick_shards(view: &View) -> Vec<Group> {
+    let Some(layout) = view.layout() else { return Vec::new() };
     let can_help = |peer: Arc<Peer>| !peer.is_avoided() && peer.fresh().is_some_and(|status| status.disk.is_roomy());
-    let able = (0..layout.shards()).filter(|&shard| view.lead(shard).is_some() && live(shard).all(can_help));
-    able.choose(&mut rand::rng())
+    (0..layout.shards())
+        .filter(|&shard| view.lead(shard).is_some() && live(view, &layout, shard).all(can_help))
+        .collect()
+}
+
+/// Where agents should upload: to the quick shards, or else to any that has a leader.
+pub fn upload_leaders(view: &View) -> Leaders {
+    let mut shards = quick_shards(view);
+    if shards.is_empty() {
+        shards.extend(0..view.layout().map_or(0, |layout| layout.shards()));
+    }
+    shards.into_iter().filter_map(|shard| Some((shard, view.leader(shard)?.advertised().into()))).collect()
 }

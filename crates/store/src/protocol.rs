@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use backtrail_model::{Class, HostId, Refusal, Text, Threshold, TraceId};
 use backtrail_pack::Extent;
+use backtrail_pack::parts::Address;
 use backtrail_wire::store::{Sync, Vitals};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
@@ -101,6 +102,8 @@ pub enum Inner {
     Abandon(String),
     /// A `fleet::Answer`, from the shard's leader.
     Tally(Group, Question),
+    /// Each section, which is empty unless this node has it.
+    Sections(Vec<Address>),
 }
 
 impl From<Inner> for Request {

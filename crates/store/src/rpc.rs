@@ -15,6 +15,7 @@ use std::time::Duration;
 use backtrail_api::Unavailable;
 use backtrail_model::ClusterKey;
 use backtrail_node::{Role, Security, Stream};
+use backtrail_wire::upload::GREETING_LEN;
 use bytes::{BufMut, Bytes};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -127,12 +128,22 @@ async fn write_frames(
     Ok(())
 }
 
-async fn greet(stream: &mut Stream, key: ClusterKey) -> io::Result<()> {
+/// The first bytes from a peer, or from an agent that is to upload.
+pub async fn read_greeting(stream: &mut Stream) -> io::Result<[u8; GREETING_LEN]> {
+    let mut theirs = [0; GREETING_LEN];
+    timeout(GREETING_PATIENCE, stream.read_exact(&mut theirs)).await??;
+    Ok(theirs)
+}
+
+/// The side that was dialled has read the other's greeting already.
+async fn greet(stream: &mut Stream, key: ClusterKey, theirs: Option<[u8; GREETING_LEN]>) -> io::Result<()> {
     let ours = [&b"BTS"[..], &[VERSION], &key.check().to_le_bytes()].concat();
     stream.write_all(&ours).await?;
     stream.flush().await?;
-    let mut theirs = [0; 12];
-    timeout(GREETING_PATIENCE, stream.read_exact(&mut theirs)).await??;
+    let theirs = match theirs {
+        Some(theirs) => theirs,
+        None => read_greeting(stream).await?,
+    };
     let problem = match theirs {
         _ if theirs[..] == ours => return Ok(()),
         [b'B', b'T', b'S', VERSION, ..] => "the peer has another --cluster-key".into(),
@@ -144,7 +155,7 @@ async fn greet(stream: &mut Stream, key: ClusterKey) -> io::Result<()> {
 
 /// Answers a connection's calls, on the threads of `readers` if that is its purpose.
 pub async fn serve<F>(
-    mut stream: Stream,
+    (mut stream, greeting): (Stream, [u8; GREETING_LEN]),
     key: ClusterKey,
     readers: &Handle,
     answer: impl Fn(Message) -> F + Send + Sync + 'static,
@@ -152,7 +163,7 @@ pub async fn serve<F>(
 where
     F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
 {
-    greet(&mut stream, key).await?;
+    greet(&mut stream, key, Some(greeting)).await?;
     let is_for_readers = timeout(GREETING_PATIENCE, stream.read_u8()).await?? == 1;
     let answering = answer_calls(stream, answer);
     if is_for_readers { AbortOnDropHandle::new(readers.spawn(answering)).await? } else { answering.await }
@@ -219,7 +230,7 @@ impl Dialer {
         let mut stream = self.security.connect(&address, Role::Store).await?;
         // What is unsent when the connection closes is no longer wanted.
         stream.socket().set_zero_linger()?;
-        greet(&mut stream, self.key).await?;
+        greet(&mut stream, self.key, None).await?;
         stream.write_u8(self.is_for_readers.into()).await?;
         stream.flush().await?;
         Ok(stream)
@@ -365,9 +376,10 @@ mod tests {
             assert_eq!(answer.unwrap_err().kind(), ErrorKind::TimedOut);
         }
 
-        let (stream, _) = listener.accept().await.handshake().await.unwrap();
+        let (mut stream, _) = listener.accept().await.handshake().await.unwrap();
+        let greeting = read_greeting(&mut stream).await.unwrap();
         let echo = |request: Message| async { Ok(Message::answer(request.open::<u8>()?.0, [])) };
-        tokio::spawn(async move { serve(stream, <_>::default(), &Handle::current(), echo).await });
+        tokio::spawn(async move { serve((stream, greeting), <_>::default(), &Handle::current(), echo).await });
         assert_eq!(link.call(Message::new(&9_u8, []), GREETING_PATIENCE).await, Ok((9_u8, vec![])));
     }
 

@@ -5,3 +5,4 @@ pub mod frame;
 pub mod link;
 pub mod store;
 pub mod uplink;
+pub mod upload;

@@ -260,6 +260,8 @@ pub enum ToAgent {
     Pong,
     /// Follows the `Welcome`, and is sent again when it changes.
     Tier(Arc<Tier>),
+    /// Where to upload spans. It is sent again when it changes.
+    Stores(crate::upload::Leaders),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

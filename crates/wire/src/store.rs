@@ -47,6 +47,10 @@ pub enum StoreReply {
         attempt: Attempt,
         result: SealResult,
     },
+    /// A seal or chunk was not written, because an agent never said where one of its parts lies.
+    Unplaced {
+        attempt: Attempt,
+    },
     /// `None` if the trace has no revision.
     Prior {
         ticket: Ticket,

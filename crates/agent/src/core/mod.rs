@@ -240,7 +240,7 @@ impl Agent {
             }
             ToAgent::Rejected(_) => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
-            ToAgent::Pong => {}
+            ToAgent::Pong | ToAgent::Stores(_) => {}
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }

@@ -12,6 +12,7 @@ use super::drain::Drain;
 use super::mesh::{Event, Mesh};
 use super::rules_file::RulesFile;
 use super::tier_file::TierFile;
+use super::uploader::Uploader;
 use crate::{Agent, Batch, Feed, Now};
 
 /// A coordinator that is silent this long is hung up on, which frees the pins that only it subscribes to.
@@ -23,6 +24,7 @@ pub struct Host {
     pub agent: Agent,
     pub drain: Drain,
     pub mesh: Mesh,
+    pub uploader: Uploader,
     tier_file: TierFile,
     rules: Option<RulesFile>,
     pub rules_rejected: bool,
@@ -35,7 +37,13 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(mut agent: Agent, drain: Drain, mut mesh: Mesh, tier_file: TierFile, rules: Option<RulesFile>) -> Self {
+    pub fn new(
+        mut agent: Agent,
+        drain: Drain,
+        (mut mesh, uploader): (Mesh, Uploader),
+        tier_file: TierFile,
+        rules: Option<RulesFile>,
+    ) -> Self {
         agent.set_tier(tier_file.saved.clone());
         mesh.set_tier(agent.tier());
         let (codec, sender, warned) = (Codec::default(), Sender::default(), (agent.status(), 0));
@@ -43,6 +51,7 @@ impl Host {
             agent,
             drain,
             mesh,
+            uploader,
             tier_file,
             rules,
             rules_rejected: false,
@@ -57,12 +66,16 @@ impl Host {
     /// Writes and reads what the links allow. Returns whether there is anything for a turn.
     pub fn poll_links(&mut self, context: &mut Context<'_>, now: Now) -> bool {
         self.mesh.poll(context, &mut self.codec, now.ms);
-        let mut has_room = false;
-        for link in &self.mesh.links {
+        let mut has_work = self.uploader.poll(context, &mut self.codec, now.ms);
+        let is_congested = self.uploader.is_congested();
+        for link in &mut self.mesh.links {
             let place = self.agent.link_to(link.id);
-            has_room |= self.agent.set_congested(place, !link.flushed);
+            has_work |= self.agent.set_congested(place, is_congested || !link.pipe.flushed);
+            self.uploader.placed.iter().for_each(|&(batch, placement)| link.shared.place(batch, placement));
+            has_work |= link.placed_due_ms(now.ms).is_some_and(|due_ms| now.ms >= due_ms);
         }
-        has_room || !self.mesh.events.is_empty()
+        self.uploader.placed.clear();
+        has_work || !self.mesh.events.is_empty()
     }
 
     pub fn take_export(&mut self, now: Now, export: backtrail_otlp::Batch) {
@@ -92,6 +105,7 @@ impl Host {
                     self.agent.link_down(now, place);
                     self.mesh.hang_up(id);
                 }
+                Event::Message(ToAgent::Stores(leaders)) => self.uploader.set_leaders(&leaders),
                 Event::Message(message) => self.agent.receive(now, place, message),
             }
         }
@@ -102,14 +116,17 @@ impl Host {
         }
         self.agent.advance(now);
         self.send(now);
-        self.agent.deadline_ms().min(self.drain.due_ms())
+        let uploads = self.mesh.links.iter().filter_map(|link| link.placed_due_ms(now.ms));
+        uploads.chain(self.uploader.deadline_ms()).fold(self.agent.deadline_ms().min(self.drain.due_ms()), u64::min)
     }
 
     pub fn send(&mut self, now: Now) {
         for link in &mut self.mesh.links {
             let place = self.agent.link_to(link.id);
-            self.link_bytes += link.send(&mut self.codec, &mut self.sender, self.agent.output(place), now.ms);
+            let sender = (&mut self.sender, self.uploader.batcher());
+            self.link_bytes += link.send(&mut self.codec, sender, self.agent.output(place), now.ms);
         }
+        self.uploader.advance(now.ms);
     }
 
     /// The connected coordinators that do not answer.

@@ -1,27 +1,20 @@
-//! An open connection to a coordinator. It is polled by the agent's loop, so a frame crosses no task or channel.
+//! An open connection to a coordinator.
 
 use std::io;
-use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::Context;
 
 use backtrail_model::{HostId, Text};
-use backtrail_node::Stream;
+use backtrail_pack::parts::Batcher;
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{HEARTBEAT_MS, ToAgent, ToCoordinator};
 use backtrail_wire::uplink::{Sender, Shared};
-use tokio::io::AsyncWrite;
-use tokio_util::io::poll_read_buf;
 
 use super::dial::{Greeted, Way};
+use super::pipe::Pipe;
 use crate::core::SILENT_AFTER_MS;
 
-const READ_BYTES: usize = 8 << 10;
-/// A link takes no more of one turn than this.
-const MOST_READ_AT_ONCE: usize = 1 << 20;
-/// A coordinator that lets this much pile up is hung up on. Its traces are then offered again.
-const MOST_UNSENT: usize = 128 << 20;
-/// A larger buffer is freed once it is empty.
-const KEPT_BYTES: usize = 256 << 10;
+/// Where a batch lies is told in the link's next frame, if that is expected within this time of the last one.
+const LONGEST_FRAME_GAP_MS: u64 = 130;
 
 pub struct Link {
     pub id: HostId,
@@ -34,13 +27,11 @@ pub struct Link {
     /// When the coordinator last showed that it hears this agent, and when it was asked to show it again.
     ponged_ms: u64,
     pinged_ms: Option<u64>,
-    stream: Stream,
-    shared: Shared,
-    received: Vec<u8>,
-    unsent: Vec<u8>,
-    /// The start of `unsent` that has been written.
-    written: usize,
-    pub flushed: bool,
+    pub pipe: Pipe,
+    pub shared: Shared,
+    /// When the last frame with messages was sent, and until when the next is waited for.
+    sent_ms: u64,
+    next_frame_ms: u64,
 }
 
 impl Link {
@@ -53,12 +44,10 @@ impl Link {
             is_welcome: false,
             ponged_ms: now_ms,
             pinged_ms: None,
-            stream,
+            pipe: Pipe::new(stream),
             shared: Shared::default(),
-            received: Vec::new(),
-            unsent: Vec::new(),
-            written: 0,
-            flushed: true,
+            sent_ms: 0,
+            next_frame_ms: 0,
         }
     }
 
@@ -67,11 +56,17 @@ impl Link {
         self.pinged_ms.is_some_and(|pinged_ms| now_ms >= pinged_ms + SILENT_AFTER_MS)
     }
 
+    /// When a frame is to be sent just to say where batches lie. On a busy link that would double the frames.
+    pub fn placed_due_ms(&self, now_ms: u64) -> Option<u64> {
+        let may_come_due = self.shared.has_unplaced() && now_ms < self.next_frame_ms;
+        (may_come_due || self.shared.has_placed()).then_some(self.next_frame_ms)
+    }
+
     /// Takes the messages, and a ping if one is due, for the next [`Link::poll`] to write. Returns their size.
     pub fn send(
         &mut self,
         codec: &mut Codec,
-        sender: &mut Sender,
+        (sender, batcher): (&mut Sender, Option<&mut Batcher>),
         messages: &mut Vec<ToCoordinator>,
         now_ms: u64,
     ) -> u64 {
@@ -79,12 +74,17 @@ impl Link {
             self.pinged_ms = Some(now_ms);
             messages.push(ToCoordinator::Ping);
         }
-        let before = self.unsent.len();
         if !messages.is_empty() {
-            sender.encode(codec, &mut self.shared, messages, &mut self.unsent);
-            self.flushed = false;
+            let gap_ms = now_ms - std::mem::replace(&mut self.sent_ms, now_ms);
+            self.next_frame_ms =
+                now_ms + Some(gap_ms + gap_ms / 5).filter(|&ms| ms <= LONGEST_FRAME_GAP_MS).unwrap_or(0);
+        } else if self.placed_due_ms(now_ms).is_none_or(|due_ms| now_ms < due_ms) {
+            return 0;
         }
-        (self.unsent.len() - before) as u64
+        let out = self.pipe.unsent();
+        let before = out.len();
+        sender.encode_uploading(codec, (&mut self.shared, batcher), messages, out);
+        (out.len() - before) as u64
     }
 
     /// Writes and reads what it can without waiting, and adds the bytes read to `total`. An error ends the link.
@@ -96,9 +96,8 @@ impl Link {
         now_ms: u64,
         mut each: impl FnMut(ToAgent),
     ) -> io::Result<()> {
-        let (written, mut is_welcome, mut has_pong) = (self.write(context), false, false);
-        // What a coordinator sent before it closed still counts.
-        let read = self.read(context, codec, total, |message| {
+        let (mut is_welcome, mut has_pong) = (false, false);
+        let result = self.pipe.poll(context, codec, total, |message| {
             is_welcome |= matches!(message, ToAgent::Welcome);
             has_pong |= matches!(message, ToAgent::Pong);
             each(message);
@@ -107,57 +106,6 @@ impl Link {
         if has_pong {
             (self.ponged_ms, self.pinged_ms) = (now_ms, None);
         }
-        read.and(written)
-    }
-
-    fn write(&mut self, context: &mut Context<'_>) -> io::Result<()> {
-        if self.flushed {
-            return Ok(());
-        }
-        while self.written < self.unsent.len() {
-            match Pin::new(&mut self.stream).poll_write(context, &self.unsent[self.written..])? {
-                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Poll::Ready(len) => self.written += len,
-                Poll::Pending if self.unsent.len() - self.written > MOST_UNSENT => {
-                    return Err(io::Error::other("the coordinator has stopped reading"));
-                }
-                Poll::Pending => {
-                    if self.written > self.unsent.len() / 2 {
-                        self.unsent.drain(..std::mem::take(&mut self.written));
-                    }
-                    return Ok(());
-                }
-            }
-        }
-        self.written = 0;
-        self.unsent.clear();
-        self.unsent.shrink_to(KEPT_BYTES);
-        self.flushed = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
-        Ok(())
-    }
-
-    fn read(
-        &mut self,
-        context: &mut Context<'_>,
-        codec: &mut Codec,
-        total: &mut u64,
-        mut each: impl FnMut(ToAgent),
-    ) -> io::Result<()> {
-        let mut taken = 0;
-        while taken < MOST_READ_AT_ONCE {
-            self.received.reserve(READ_BYTES);
-            match poll_read_buf(Pin::new(&mut self.stream), context, &mut self.received)? {
-                Poll::Pending => return Ok(()),
-                Poll::Ready(0) => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the coordinator hung up")),
-                Poll::Ready(len) => (taken, *total) = (taken + len, *total + len as u64),
-            }
-            let used = codec.decode(&self.received, &mut each).map_err(io::Error::other)?;
-            self.received.drain(..used);
-            if self.received.is_empty() {
-                self.received.shrink_to(KEPT_BYTES);
-            }
-        }
-        context.waker().wake_by_ref();
-        Ok(())
+        result
     }
 }

@@ -128,7 +128,7 @@ impl Mesh {
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.links.iter().all(|link| link.flushed)
+        self.links.iter().all(|link| link.pipe.flushed)
     }
 
     pub fn relayed(&self) -> usize {

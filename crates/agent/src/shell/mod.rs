@@ -8,11 +8,13 @@ mod http;
 mod link;
 mod mesh;
 mod pace;
+mod pipe;
 mod pool_file;
 mod rules_file;
 mod spool;
 mod spools;
 mod tier_file;
+mod uploader;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -35,6 +37,7 @@ use tier_file::TierFile;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
+use uploader::Uploader;
 
 use crate::{Agent, Config, Now, Settings, Unusable};
 
@@ -130,7 +133,9 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     }
     rules.into_iter().for_each(|rules| agent.set_rules(rules));
     let drain = Drain::open(&config.data_dir, &node.name, &mut agent, now()).with_context(in_data_dir)?;
-    Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), TierFile::open(&config.data_dir, seeds), rules_file))
+    let uploader = Uploader::new(&node.security, node.cluster_key, agent.crumb().host);
+    let (mesh, tier_file) = (Mesh::new(seeds, &node.security), TierFile::open(&config.data_dir, seeds));
+    Ok(Host::new(agent, drain, (mesh, uploader), tier_file, rules_file))
 }
 
 /// Why the agent stops.
@@ -228,7 +233,7 @@ impl Turns<'_> {
         }
         Some(if host.poll_links(context, now) || next_ms <= now.ms {
             (0, 0)
-        } else if host.mesh.is_flushed() && !host.agent.is_streaming() {
+        } else if host.mesh.is_flushed() && host.uploader.is_flushed() && !host.agent.is_streaming() {
             (next_ms, self.pace.rest_ms(now.ms))
         } else {
             (next_ms, 0)

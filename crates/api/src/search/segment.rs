@@ -17,7 +17,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use backtrail_model::{Class, TraceId};
-use backtrail_pack::{FILTER_BLOCK, Outline, Verdict, salted};
+use backtrail_pack::{FILTER_BLOCK, Outline, Verdict, narrowed, salted};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -269,7 +269,7 @@ fn numbered(hashes: &Hashes) -> impl Iterator<Item = (u32, u64)> {
 
 /// Parquet's rule: the high half of a hash picks the block, and the low half the bits in it.
 fn block_of(hash: u64, blocks: usize) -> usize {
-    (((hash >> 32) * blocks as u64) >> 32) as usize
+    (((narrowed(hash) >> 32) * blocks as u64) >> 32) as usize
 }
 
 /// Sets `condition` for the owner of each block that may hold the hash. The column is probed as one filter, with the

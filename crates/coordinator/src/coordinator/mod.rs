@@ -142,7 +142,9 @@ impl Coordinator {
                 let Common { settings, fleet, store_clock, now, .. } = &mut self.common;
                 return self.inherited.take(&watched, settings.cluster_key, *store_clock, fleet, *now);
             }
-            StoreReply::Chunk { attempt, .. } | StoreReply::Seal { attempt, .. } => part_of_ticket(attempt.ticket),
+            StoreReply::Chunk { attempt, .. } | StoreReply::Seal { attempt, .. } | StoreReply::Unplaced { attempt } => {
+                part_of_ticket(attempt.ticket)
+            }
             StoreReply::Prior { ticket, .. } => part_of_ticket(ticket),
             StoreReply::IsPending { trace, .. } => part_of_trace(trace),
         };

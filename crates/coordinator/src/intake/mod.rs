@@ -3,11 +3,13 @@
 
 mod inbound;
 
+use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::{Compact, Source, SpanGroup, Text};
 use backtrail_pack::Templates;
+use backtrail_pack::parts::{Stub, Upload};
 use backtrail_wire::frame::{Codec, FrameError};
 use backtrail_wire::link::ToCoordinator;
 use backtrail_wire::uplink::{self, Group, MOST_TEMPLATE_BYTES, Parcel, Received, Sender, Shared};
@@ -20,6 +22,8 @@ use crate::ids::{LinkId, part_of_ticket, part_of_trace};
 
 /// A link that defines more sources than this is closed, and starts afresh.
 const MAX_SOURCES: usize = 1 << 16;
+/// Or that names more batches than this without saying where they lie.
+const MAX_UNPLACED: usize = 1 << 16;
 /// A thread's buffer that has grown past this is cut back once it is empty.
 pub(crate) const KEEP_BYTES: usize = 4 << 20;
 
@@ -39,6 +43,8 @@ pub enum IntakeError {
     TooManySources,
     #[error("the agent defined more templates than a link may have")]
     TooManyTemplates,
+    #[error("the agent has over {MAX_UNPLACED} uploads under way")]
+    TooManyUploads,
 }
 
 /// A thread's buffers. One set for each thread stays in cache; one for each of 2,000 links would not.
@@ -66,6 +72,15 @@ pub(crate) struct LinkIntake {
     sources: HashMap<u32, Arc<Source>>,
     templates: Arc<Templates>,
     template_bytes: usize,
+    /// The batches that stubs have named, until the agent says where they lie.
+    unplaced: Vec<(u32, Arc<Upload>)>,
+}
+
+impl Drop for LinkIntake {
+    /// No later link will place them.
+    fn drop(&mut self) {
+        self.unplaced.iter().for_each(|(_, upload)| _ = upload.set(None));
+    }
 }
 
 impl LinkIntake {
@@ -105,13 +120,14 @@ impl LinkIntake {
     }
 
     fn sort(&mut self, received: Received<'_>, read: &mut Read, sorter: &mut Sorter) -> Result<(), IntakeError> {
+        let has_stubs = matches!(received, Received::Stubs(_));
         let (part, item) = match received {
-            Received::Piece(parcel) => {
+            Received::Piece(parcel) | Received::Stubs(parcel) => {
                 read.pieces += 1;
                 read.record_bytes = read.record_bytes.saturating_add(parcel.label.record_bytes);
                 read.is_answering |= parcel.label.left > 0;
                 let part = part_of_ticket(parcel.label.ticket);
-                (part, Item::Piece(self.unpack(parcel, part, sorter)?))
+                (part, Item::Piece(self.unpack(parcel, has_stubs, part, sorter)?))
             }
             Received::Message(ToCoordinator::Offer(offer)) => (part_of_trace(offer.trace), Item::Offer(offer)),
             Received::Message(ToCoordinator::GaveUp { trace }) => (part_of_trace(trace), Item::GaveUp(trace)),
@@ -124,6 +140,11 @@ impl LinkIntake {
                 return (self.template_bytes <= 2 * MOST_TEMPLATE_BYTES)
                     .then_some(())
                     .ok_or(IntakeError::TooManyTemplates);
+            }
+            Received::Placed(batch, placement) => {
+                let placed = self.unplaced.extract_if(.., |(named, _)| *named == batch);
+                placed.for_each(|(_, upload)| _ = upload.set(Some(placement)));
+                return Ok(());
             }
             Received::NoTemplates => {
                 (self.templates, self.template_bytes) = Default::default();
@@ -144,7 +165,24 @@ impl LinkIntake {
         Ok(())
     }
 
-    fn unpack(&self, parcel: Parcel<'_>, part: usize, sorter: &mut Sorter) -> Result<Arrival, IntakeError> {
+    /// The batch that a stub names.
+    fn upload(&mut self, stub: &[u8]) -> Result<Arc<Upload>, IntakeError> {
+        let batch = Stub::parse(stub).ok_or(IntakeError::Malformed)?.batch;
+        if let Some((_, upload)) = self.unplaced.last().filter(|(last, _)| *last == batch) {
+            return Ok(upload.clone());
+        }
+        let upload = Arc::<Upload>::default();
+        self.unplaced.push((batch, upload.clone()));
+        (self.unplaced.len() <= MAX_UNPLACED).then_some(upload).ok_or(IntakeError::TooManyUploads)
+    }
+
+    fn unpack(
+        &mut self,
+        parcel: Parcel<'_>,
+        has_stubs: bool,
+        part: usize,
+        sorter: &mut Sorter,
+    ) -> Result<Arrival, IntakeError> {
         self.has_hello.then_some(()).ok_or(IntakeError::NoHello)?;
         let contents = &mut sorter.inbound.shares[part].open().contents;
         let (facts, digest) = (contents.add_bytes(parcel.facts), contents.add_bytes(parcel.digest));
@@ -152,7 +190,9 @@ impl LinkIntake {
         for group in parcel.groups() {
             let Group { visit, source, count, size, bytes } = group.ok_or(IntakeError::Malformed)?;
             let source = self.sources.get(&source).ok_or(IntakeError::UnknownSource(source))?.clone();
-            let compact = Some(Compact { templates: self.templates.clone(), size });
+            let templates: Arc<dyn Any + Send + Sync> =
+                if has_stubs { self.upload(bytes)? } else { self.templates.clone() };
+            let compact = Some(Compact { templates, size });
             sorter.groups.push((part, contents.spans.len(), sorter.spans.len()..sorter.spans.len() + bytes.len()));
             sorter.spans.extend_from_slice(bytes);
             contents.spans.push(Some((visit, SpanGroup { source, count, bytes: Bytes::new(), compact })));

@@ -21,6 +21,8 @@ impl Turn<'_> {
             }
             StoreReply::Chunk { attempt, result: Err(reason), .. } => self.refuse(attempt.ticket, reason),
             StoreReply::Seal { attempt, result } => self.handle_sealed(attempt.ticket, result),
+            // Its facts vouch for spans that may be nowhere, so the trace is collected afresh when it is offered again.
+            StoreReply::Unplaced { attempt } => self.finish(attempt.ticket, |_, _| Outcome::Later),
             StoreReply::Prior { ticket, prior } => self.handle_prior(ticket, prior),
             StoreReply::Sync(_) | StoreReply::Watched(_) => {}
             StoreReply::IsPending { query, trace } => {

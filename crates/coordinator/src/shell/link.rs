@@ -12,7 +12,9 @@ use backtrail_node::prometheus::IntCounter;
 use backtrail_node::{Metrics, Peer, Stream};
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{HEARTBEAT_MS, ToAgent};
+use backtrail_wire::upload::Leaders;
 use tokio::io::AsyncWrite;
+use tokio::sync::watch;
 use tokio_util::io::poll_read_buf;
 
 use super::driver::{Event, Inbox};
@@ -57,11 +59,15 @@ fn move_bytes(from: &mut Vec<u8>, to: &mut Vec<u8>) {
 pub(super) struct Traffic {
     received: IntCounter,
     sent: IntCounter,
+    /// Where agents are to send their spans. Each link has its own copy, which knows what that link has been told.
+    stores: watch::Receiver<Leaders>,
 }
 
 impl Traffic {
-    pub(super) fn new(metrics: &Metrics) -> Self {
+    pub(super) fn new(metrics: &Metrics, mut stores: watch::Receiver<Leaders>) -> Self {
+        stores.mark_changed();
         Self {
+            stores,
             received: metrics.counter("agent_received_bytes_total", "Bytes received from agents."),
             sent: metrics.counter("agent_sent_bytes_total", "Bytes sent to agents."),
         }
@@ -105,6 +111,10 @@ impl Link {
         if std::mem::take(&mut self.owes_pong) {
             self.ponged_at = Instant::now();
             messages.push(ToAgent::Pong);
+        }
+        if self.traffic.stores.has_changed().unwrap_or(false) {
+            let leaders = self.traffic.stores.borrow_and_update().clone();
+            messages.extend((!leaders.is_empty()).then_some(ToAgent::Stores(leaders)));
         }
         let waker = std::mem::replace(&mut self.waker, Waker::noop().clone());
         let written = SCRATCH.with_borrow_mut(|Scratch { codec, bytes, .. }| {

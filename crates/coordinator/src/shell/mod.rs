@@ -111,7 +111,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let inbox = Arc::new(Inbox::default());
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
-    let (door, traffic) = (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics));
+    let (door, traffic) =
+        (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics, store.upload_leaders()));
     let lanes = Lanes::start(config.worker_threads(), &inbox, &door, &traffic, &mut strain)?;
     let mut core = Coordinator::new(Settings {
         identity,

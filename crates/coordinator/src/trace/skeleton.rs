@@ -104,6 +104,10 @@ impl Base {
             return None;
         }
         let Some(marks) = base.map(|base| &base.marks).filter(|marks| !marks.is_empty()) else { return Some(group) };
+        // Uploaded spans cannot be sifted here. Readers count a repeated span once.
+        if backtrail_pack::parts::upload_of(&group).is_some() {
+            return Some(group);
+        }
         // A mark is the hash of a span as OTLP, so a resent span is known under any template.
         let (group, mut bytes, mut count) = (backtrail_pack::as_otlp(group), Vec::new(), 0);
         for (number, span) in Fields::new(&group.bytes) {

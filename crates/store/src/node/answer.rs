@@ -95,6 +95,7 @@ impl Context {
             Inner::Extent { shard, position, extent } => {
                 Ok(Message::answer((), [Box::pin(self.replica(shard)?.extent(position, extent)).await?]))
             }
+            Inner::Sections(addresses) => Ok(Message::answer((), self.sections_here(addresses).await)),
             Inner::BodyExtent(body, extent) => {
                 Ok(Message::answer((), [Box::pin(self.replica(body.shard)?.body_extent(body, extent)).await?]))
             }

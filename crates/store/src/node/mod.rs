@@ -5,11 +5,13 @@ mod clock;
 mod context;
 mod metrics;
 mod notes;
+mod parts;
 pub mod proxy;
 mod readers;
 mod store;
 mod tally;
 mod upkeep;
+mod uploads;
 mod watched;
 
 use std::fs::{File, TryLockError};
@@ -22,6 +24,7 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
+use backtrail_wire::upload;
 pub use clock::WallClock;
 pub use context::Context;
 use futures::future::{join_all, try_join_all};
@@ -30,6 +33,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use self::uploads::Uploads;
 use crate::disk::log::{Limits, Log};
 use crate::disk::{self, small};
 use crate::layout::Layout;
@@ -91,7 +95,8 @@ fn lock(data_dir: &Path) -> anyhow::Result<Arc<File>> {
 /// Runs a store node until `shutdown`, and then hands its groups' leadership to the others.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let node = Node::new(&config.node, Role::Store)?;
-    let listener = node.security.listen(config.listen, &[Role::Coordinator, Role::Store]).context("--listen")?;
+    let listener =
+        node.security.listen(config.listen, &[Role::Agent, Role::Coordinator, Role::Store]).context("--listen")?;
     ensure!(
         config.advertise.is_some() || !config.listen.ip().is_unspecified(),
         "--listen {} does not say where others reach this node: give --advertise",
@@ -113,7 +118,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
 
     let stop = CancellationToken::new();
     let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone(), readers.clone())));
+    let uploads = Uploads::start(context.clone(), stop.clone())?;
+    tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone(), readers.clone(), uploads)));
     let joining = async {
         while tokio::time::timeout(Duration::from_secs(5), context.view.wait_for_layout()).await.is_err() {
             let advice = "check --peers, or for a new cluster run `backtrail stores bootstrap`";
@@ -169,16 +175,25 @@ impl Drop for Untangle {
     }
 }
 
-async fn accept(listener: Listener, context: Arc<Context>, readers: Handle) {
+async fn accept(listener: Listener, context: Arc<Context>, readers: Handle, uploads: Uploads) {
     let mut connections = JoinSet::new();
     loop {
         let (incoming, context, readers) = (listener.accept().await, context.clone(), readers.clone());
         while connections.try_join_next().is_some() {}
+        let uploads = uploads.clone();
         connections.spawn(async move {
-            let Ok((stream, peer)) = incoming.handshake().await else { return };
+            let Ok((mut stream, peer)) = incoming.handshake().await else { return };
+            let Ok(greeting) = rpc::read_greeting(&mut stream).await else { return };
             let (is_store, key) = (peer.may_act_as(Role::Store), context.key);
-            let served =
-                rpc::serve(stream, key, &readers, move |request| context.clone().answer(request, is_store)).await;
+            let served = if greeting[..] == upload::greeting(key) {
+                uploads.serve(stream).await
+            } else if is_store || peer.may_act_as(Role::Coordinator) {
+                let answer = move |request| context.clone().answer(request, is_store);
+                rpc::serve((stream, greeting), key, &readers, answer).await
+            } else {
+                let problem = "an agent may only upload, with this node's version and --cluster-key";
+                Err(std::io::Error::new(std::io::ErrorKind::InvalidData, problem))
+            };
             if let Some(error) = served.err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData) {
                 throttled!(warn, address = %peer.address, %error, "refused a connection");
             }

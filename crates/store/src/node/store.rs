@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use backtrail_api::{Absence, Commit, Fleet, Glance, Replica, Revision, Store, Unavailable};
 use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
 use backtrail_pack::Extent;
+use backtrail_pack::parts::Address;
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::TryFutureExt;
@@ -259,6 +260,10 @@ impl Store for Context {
         };
         let request = Message::new(&Request::from(Inner::Extent { shard, position, extent }), []);
         self.elsewhere(shard, request, PATIENCE, problem).await
+    }
+
+    async fn read_sections(&self, addresses: &[Address]) -> Result<Vec<Bytes>, Unavailable> {
+        self.sections(addresses).await
     }
 
     fn replicas(&self) -> Vec<Replica> {

@@ -18,9 +18,20 @@ enum Found {
 }
 
 impl Replica {
+    pub fn has_applied(&self, position: u64) -> bool {
+        self.applied().index() >= Some(position)
+    }
+
+    /// A checked part of a committed entry, if this replica has it intact. It may wait for the disk.
+    pub fn own_extent(&self, position: u64, extent: Extent) -> Option<Bytes> {
+        self.has_applied(position).then_some(())?;
+        let recent = self.log.read_recent_part(position, extent.range());
+        recent.or_else(|| self.log.read_part(position, extent.range())).filter(|part| is_intact(part))
+    }
+
     /// A checked part of one of this shard's packs.
     pub async fn extent(self: &Arc<Self>, position: u64, extent: Extent) -> Result<Bytes, Unavailable> {
-        if self.applied().index() < Some(position) {
+        if !self.has_applied(position) {
             return Err(self.problem("is behind"));
         }
         match self.find(position, extent).await? {

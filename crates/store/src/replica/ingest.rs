@@ -63,12 +63,26 @@ impl Drop for Claim<'_> {
 }
 
 impl Replica {
-    /// Checks a pack, or only a head, that this replica is to commit as the leader.
-    fn accept(&self, pack: &[u8], is_head: bool) -> Result<Directory, Unavailable> {
+    fn check_keeping_up(&self) -> Result<(), Unavailable> {
         self.leadership()?;
         if self.log.unwritten_bytes() > MAX_UNWRITTEN_BYTES {
             return Err(self.problem("is waiting for its disk"));
         }
+        Ok(())
+    }
+
+    /// Commits agents' batches, for manifests to name, and returns their position.
+    pub async fn write_parts(&self, batches: Bytes) -> Result<u64, Unavailable> {
+        self.check_keeping_up()?;
+        let (bytes, command) = (batches.len(), self.command(&Note::Body, batches)?);
+        let id = self.propose_as(self.leadership()?, command).await?;
+        self.context.metrics.body_bytes.inc_by(bytes as u64);
+        Ok(id.index)
+    }
+
+    /// Checks a pack, or only a head, that this replica is to commit as the leader.
+    fn accept(&self, pack: &[u8], is_head: bool) -> Result<Directory, Unavailable> {
+        self.check_keeping_up()?;
         let verify = if is_head { Directory::verify_head } else { Directory::verify };
         verify(pack).map_err(|error| self.problem(format!("refused a pack: {error}")))
     }

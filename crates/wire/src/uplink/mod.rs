@@ -1,12 +1,14 @@
 //! The frames that an agent sends: its messages, with each piece split into a [`Parcel`].
 //!
 //! Spans cross the link as the pool holds them, as templates' values. Each connection numbers templates for itself, and
-//! is sent a template's definition just before the first piece that needs it.
+//! is sent a template's definition just before the first piece that needs it. An agent that [uploads](crate::upload) its
+//! spans sends only their stubs, and later says where each batch lies.
 
 mod gather;
 mod sender;
 
 use backtrail_model::Ticket;
+use backtrail_pack::parts::Placement;
 use serde::{Deserialize, Serialize};
 
 pub use self::gather::mark_hash;
@@ -85,6 +87,10 @@ pub enum Received<'a> {
     Template(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The connection's templates are forgotten, and numbered from zero again.
     NoTemplates,
+    /// A piece whose groups are each a [`backtrail_pack::parts::Stub`].
+    Stubs(#[serde(borrow)] Parcel<'a>),
+    /// The store has committed the batch with this number. No later stub names it.
+    Placed(u32, Placement),
 }
 
 /// As [`Codec::decode`].

@@ -6,6 +6,7 @@ use backtrail_model::Source;
 use backtrail_model::plain::append;
 use backtrail_model::proto::varint_len;
 use backtrail_model::record::{self, Body, HEADER_LEN};
+use backtrail_pack::parts::{Batcher, Placement};
 use backtrail_rules::Redactor;
 use backtrail_span::{Definer, Template, group};
 use foldhash::HashMap;
@@ -28,9 +29,27 @@ pub struct Shared {
     numbers: HashMap<u64, (Arc<Template>, u32)>,
     definer: Definer,
     template_bytes: usize,
+    /// The batches that its stubs name, and that have yet to commit.
+    unplaced: Vec<u32>,
+    /// Those that have committed, for the next frame.
+    placed: Vec<(u32, Placement)>,
 }
 
 impl Shared {
+    pub fn place(&mut self, batch: u32, placement: Placement) {
+        self.placed.extend(self.unplaced.extract_if(.., |&mut named| named == batch).map(|_| (batch, placement)));
+    }
+
+    /// Whether a batch that its stubs name has yet to commit.
+    pub fn has_unplaced(&self) -> bool {
+        !self.unplaced.is_empty()
+    }
+
+    /// Whether the next frame will say where a batch lies.
+    pub fn has_placed(&self) -> bool {
+        !self.placed.is_empty()
+    }
+
     /// Defines the template if the connection lacks it.
     fn number(&mut self, template: &Arc<Template>, scratch: &mut Vec<u8>, batch: &mut Batch<'_>) -> u32 {
         let is_it = |(sent, _): &&(Arc<Template>, u32)| sent == template;
@@ -64,26 +83,39 @@ impl Sender {
         messages: &mut Vec<ToCoordinator>,
         out: &mut Vec<u8>,
     ) {
+        self.encode_uploading(codec, (shared, None), messages, out);
+    }
+
+    /// The same, but with a batcher the spans go into its open batch.
+    pub fn encode_uploading(
+        &mut self,
+        codec: &mut Codec,
+        (shared, mut batcher): (&mut Shared, Option<&mut Batcher>),
+        messages: &mut Vec<ToCoordinator>,
+        out: &mut Vec<u8>,
+    ) {
         codec.batch(out, |batch| {
             batch.compress = !messages.iter().any(|message| matches!(message, ToCoordinator::Piece(_)));
+            shared.placed.drain(..).for_each(|(number, placement)| batch.push(&Received::Placed(number, placement)));
             for message in messages.drain(..) {
                 if let ToCoordinator::Source { number, source } = &message {
                     shared.sources.insert(*number, source.clone());
                 }
                 match message {
-                    ToCoordinator::Piece(piece) => self.send_piece(piece, shared, batch),
+                    ToCoordinator::Piece(piece) => self.send_piece(piece, shared, batcher.as_deref_mut(), batch),
                     message => batch.push(&Received::Message(message)),
                 }
             }
         });
     }
 
-    fn send_piece(&mut self, piece: Piece, shared: &mut Shared, batch: &mut Batch<'_>) {
+    fn send_piece(&mut self, piece: Piece, shared: &mut Shared, batcher: Option<&mut Batcher>, batch: &mut Batch<'_>) {
         if shared.template_bytes > MOST_TEMPLATE_BYTES {
-            *shared = Shared { sources: std::mem::take(&mut shared.sources), ..Shared::default() };
+            (shared.numbers, shared.definer, shared.template_bytes) = Default::default();
             batch.push(&Received::NoTemplates);
         }
-        self.write_groups(&piece, shared, batch);
+        let is_uploaded = batcher.is_some();
+        self.write_groups(&piece, shared, batcher, batch);
         let Piece { ticket, asks, records, left, crumbs, began_at_ms, newest_at_ms, evicted, is_stored, .. } = piece;
         let ([facts, digest, groups, ..], nowhere, unredacted) =
             (&mut self.buffers, Source::default(), Redactor::default());
@@ -100,48 +132,65 @@ impl Sender {
         }
         let label =
             Label { ticket, asks, left, began_at_ms, newest_at_ms, evicted, is_stored, record_bytes, longest_loose_ms };
-        batch.push(&Received::Piece(Parcel { label, facts, digest, groups }));
+        let parcel = Parcel { label, facts, digest, groups };
+        batch.push(&if is_uploaded { Received::Stubs(parcel) } else { Received::Piece(parcel) });
         for buffer in &mut self.buffers {
             buffer.clear();
             buffer.shrink_to(KEPT_BYTES);
         }
     }
 
-    fn write_groups(&mut self, piece: &Piece, shared: &mut Shared, batch: &mut Batch<'_>) {
-        let [_, _, groups, bytes, scratch] = &mut self.buffers;
+    fn write_groups(
+        &mut self,
+        piece: &Piece,
+        shared: &mut Shared,
+        mut batcher: Option<&mut Batcher>,
+        batch: &mut Batch<'_>,
+    ) {
+        let ([_, _, groups, bytes, scratch], nowhere) = (&mut self.buffers, Source::default());
         let (mut templated, mut values) = (piece.templated.spans.iter().peekable(), &piece.templated.values[..]);
-        let (mut open, mut writer, mut offset) = (Group::default(), group::Writer::default(), 0);
-        let mut close = |open: Group<'_>, bytes: &mut Vec<u8>| {
-            if open.count > 0 {
-                append(&Group { bytes, ..open }, groups);
-            }
-            bytes.clear();
-        };
-        for (record, whole) in record::records(&piece.records).flatten() {
-            let start = offset;
+        let mut offset = 0;
+        let spans = record::records(&piece.records).flatten().filter_map(|(record, whole)| {
             offset += whole.len();
-            let (record::Header { visit, source, .. }, Body::Span(span)) = (record.header, record.body) else {
-                continue;
-            };
-            if (open.visit, open.source) != (visit, source) {
-                close(std::mem::replace(&mut open, Group { visit, source, ..Group::default() }), bytes);
-                writer = group::Writer::default();
-            }
-            let before = bytes.len();
-            match templated.next_if(|&&(place, ..)| place == start) {
-                Some((_, template, len)) => {
-                    let number = shared.number(template, scratch, batch);
-                    writer.values(number, values.split_off(..*len).expect("it has its values"), scratch, bytes);
+            let Body::Span(span) = record.body else { return None };
+            Some(((record.header.visit, record.header.source), offset - whole.len(), span))
+        });
+        let mut spans = spans.peekable();
+        while let Some(&((visit, source), ..)) = spans.peek() {
+            let (mut group, mut writer) = (Group { visit, source, ..Group::default() }, group::Writer::default());
+            let mut compress = false;
+            while let Some((_, start, span)) = spans.next_if(|&(key, ..)| key == (visit, source)) {
+                let before = bytes.len();
+                match templated.next_if(|&&(place, ..)| place == start) {
+                    Some((_, template, len)) => {
+                        let number = match &mut batcher {
+                            Some(batcher) => batcher.template_number(template),
+                            None => shared.number(template, scratch, batch),
+                        };
+                        writer.values(number, values.split_off(..*len).expect("it has its values"), scratch, bytes);
+                    }
+                    None => {
+                        writer.plain(span, bytes);
+                        compress = true;
+                    }
                 }
-                None => {
-                    writer.plain(span, bytes);
-                    batch.compress = true;
+                if let Some(batcher) = &mut batcher {
+                    batcher.add_terms(shared.sources.get(&source).map_or("", |source| &source.service), span);
                 }
+                compress |= bytes.len() - before > WORTH_COMPRESSING;
+                group.count += 1;
+                group.size += (1 + varint_len(span.len() as u64) + span.len()) as u32;
             }
-            batch.compress |= bytes.len() - before > WORTH_COMPRESSING;
-            open.count += 1;
-            open.size += (1 + varint_len(span.len() as u64) + span.len()) as u32;
+            match &mut batcher {
+                Some(batcher) => {
+                    let source = shared.sources.get(&source).map_or(&nowhere, |source| source);
+                    batcher.add_part(source, group.count, bytes, compress);
+                    shared.unplaced.extend(Some(batcher.open().0).filter(|open| shared.unplaced.last() != Some(open)));
+                }
+                None => batch.compress |= compress,
+            }
+            append(&Group { bytes, ..group }, groups);
+            bytes.clear();
         }
-        close(open, bytes);
     }
 }
