@@ -47,3 +47,33 @@ impl Unplaced {
         })
     }
 }
+
+#[test]
+fn a_write_waits_for_every_part_and_is_given_up_with_any() {
+    use std::sync::Arc;
+
+    use backtrail_model::{Chunk, Class, Compact, SpanGroup};
+    use backtrail_pack::parts::{Placement, Start, Upload};
+
+    let uploads: [Arc<Upload>; 4] = Default::default();
+    let (now, mut unplaced) = (Instant::now(), Unplaced::default());
+    for (index, own) in (0..).zip(&uploads[1..]) {
+        let stub = |upload: &Arc<Upload>| {
+            let compact = Some(Compact { templates: upload.clone(), size: 1 });
+            SpanGroup { source: <_>::default(), count: 1, bytes: <_>::default(), compact }
+        };
+        let spans = vec![stub(&uploads[0]), stub(own)];
+        let chunk = Chunk { trace: 1.into(), attempt: <_>::default(), class: Class::Error, index, spans };
+        unplaced.push(Write::Chunk(chunk), now);
+    }
+    let mut take = |now| Vec::from_iter(unplaced.take(now).map(|(write, is_placed)| (write.receipt().1, is_placed)));
+    let start = Start { shard: 0, position: 1, offset: 0 };
+    let placement = Some(Placement { start, page: start.address(<_>::default()) });
+    uploads[1].set(placement).unwrap();
+    assert_eq!(take(now), []);
+    uploads[0].set(placement).unwrap();
+    uploads[2].set(None).unwrap();
+    assert_eq!(take(now), [(Some(0), true), (Some(1), false)]);
+    assert_eq!(take(now + PATIENCE), []);
+    assert_eq!(take(now + 2 * PATIENCE), [(Some(2), false)]);
+}

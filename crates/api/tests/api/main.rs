@@ -6,6 +6,7 @@ mod forward;
 mod kinds;
 mod memory;
 mod output;
+mod parts;
 mod read;
 mod search;
 mod search_limits;

@@ -39,6 +39,7 @@ pub struct State {
     position: u64,
     oldest_position: u64,
     packs: BTreeMap<(u32, u64), Commit>,
+    batches: HashMap<(u32, u64), Bytes>,
     revisions: HashMap<TraceId, Vec<Revision>>,
     chunks: HashMap<Attempt, Vec<Stored>>,
 }
@@ -65,6 +66,14 @@ impl Memory {
                 state.apply(shard, Packer::default().pack(&own, effort).into());
             }
         }
+        state.position
+    }
+
+    /// Commits an agent's upload, and returns its position.
+    pub fn commit_batch(&self, shard: u32, bytes: Bytes) -> u64 {
+        let state = &mut *self.state();
+        state.position += 1;
+        state.batches.insert((shard, state.position), bytes);
         state.position
     }
 
@@ -155,8 +164,9 @@ impl Store for Memory {
         }
         let mut state = self.reach(shard)?;
         state.bytes_read += extent.range().len();
-        let pack = state.packs.get(&(shard, position)).filter(|_| !state.lost.contains(&position));
-        Ok(pack.ok_or_else(|| Unavailable("the pack is lost".into()))?.head.slice(extent.range()))
+        let pack = state.packs.get(&(shard, position)).map(|commit| &commit.head);
+        let pack = pack.or(state.batches.get(&(shard, position))).filter(|_| !state.lost.contains(&position));
+        Ok(pack.ok_or_else(|| Unavailable("the pack is lost".into()))?.slice(extent.range()))
     }
 
     fn replicas(&self) -> Vec<Replica> {

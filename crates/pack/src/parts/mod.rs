@@ -41,7 +41,8 @@ pub struct Start {
 }
 
 impl Start {
-    fn address(self, Extent { offset, len }: Extent) -> Address {
+    /// Of a section of the batch.
+    pub fn address(self, Extent { offset, len }: Extent) -> Address {
         let extent = Extent { offset: self.offset.saturating_add(offset), len };
         Address { shard: self.shard, position: self.position, extent }
     }
@@ -68,7 +69,7 @@ pub type Upload = OnceLock<Option<Placement>>;
 #[derive(Clone, Copy, Debug)]
 pub struct Stub<'a> {
     pub batch: u32,
-    extent: Extent,
+    pub extent: Extent,
     terms: &'a [u8],
 }
 

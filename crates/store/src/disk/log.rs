@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -151,6 +153,26 @@ impl State {
                 || since.elapsed() > RECENT_TIME;
             is_old && entry.log_id.index < state.durable_next().max(state.purged.next_index())
         });
+    }
+}
+
+/// Some bytes of a segment that are about to be read.
+pub struct OpenPart {
+    file: File,
+    offset: u64,
+    len: usize,
+}
+
+impl OpenPart {
+    /// Starts the read without waiting for it, so that the disk works on several parts at once.
+    pub fn read_ahead(&self) {
+        fadvise(&self.file, self.offset, NonZeroU64::new(self.len as u64), Advice::WillNeed).ok();
+    }
+
+    pub fn read(self) -> Option<Bytes> {
+        let mut bytes = vec![0; self.len];
+        self.file.read_exact_at(&mut bytes, self.offset).ok()?;
+        Some(bytes.into())
     }
 }
 
@@ -459,12 +481,15 @@ impl Log {
 
     /// Some bytes of an entry's pack, unchecked, through the page cache.
     pub fn read_part(&self, index: u64, range: Range<usize>) -> Option<Bytes> {
+        self.open_part(index, range)?.read()
+    }
+
+    pub fn open_part(&self, index: u64, range: Range<usize>) -> Option<OpenPart> {
         let (first, _, start, end) = self.place(index)?;
         let start = start + PACK_OFFSET as u64;
-        let mut bytes = (start + range.end as u64 <= end).then(|| vec![0; range.len()])?;
+        (start + range.end as u64 <= end).then_some(())?;
         let file = File::open(segment::path(&self.shared.dir, first)).ok()?;
-        file.read_exact_at(&mut bytes, start + range.start as u64).ok()?;
-        Some(bytes.into())
+        Some(OpenPart { file, offset: start + range.start as u64, len: range.len() })
     }
 
     /// Writes a good copy of an entry over the log's own.

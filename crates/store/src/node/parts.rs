@@ -11,21 +11,25 @@ use futures::future::{join_all, try_join_all};
 use super::Context;
 use crate::blocking;
 use crate::protocol::{Inner, Request};
+use crate::replica::Replica;
 use crate::rpc::Message;
 use crate::view::Peer;
 
 /// A node that takes longer is passed over for the other replicas.
 const PATIENCE: Duration = Duration::from_millis(400);
 const MOST_IN_A_CALL: usize = 1024;
+/// Each holds a file open.
+const READS_AT_ONCE: usize = 32;
 
 impl Context {
     /// Those that this node has committed and intact. The others are empty.
     pub(super) async fn sections_here(&self, addresses: Vec<Address>) -> Vec<Bytes> {
         let held: Vec<_> = addresses.into_iter().map(|address| (self.replica(address.shard).ok(), address)).collect();
-        let read = |(replica, address): (Option<Arc<crate::replica::Replica>>, Address)| {
-            replica.and_then(|replica| replica.own_extent(address.position, address.extent)).unwrap_or_default()
+        let read = |some: &[(Option<Arc<Replica>>, Address)]| {
+            let begun = some.iter().map(|(replica, at)| replica.as_ref()?.begin_read(at.position, at.extent));
+            Vec::from_iter(begun).into_iter().map(|read| read.and_then(|read| read()).unwrap_or_default())
         };
-        blocking(move || held.into_iter().map(read).collect()).await
+        blocking(move || held.chunks(READS_AT_ONCE).flat_map(|some| Vec::from_iter(read(some))).collect()).await
     }
 
     pub(super) async fn sections(&self, addresses: &[Address]) -> Result<Vec<Bytes>, Unavailable> {

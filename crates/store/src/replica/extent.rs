@@ -22,11 +22,13 @@ impl Replica {
         self.applied().index() >= Some(position)
     }
 
-    /// A checked part of a committed entry, if this replica has it intact. It may wait for the disk.
-    pub fn own_extent(&self, position: u64, extent: Extent) -> Option<Bytes> {
+    /// Starts reading a part of a committed entry. The result waits for it, and gives it if it is intact.
+    pub fn begin_read(&self, position: u64, extent: Extent) -> Option<impl FnOnce() -> Option<Bytes> + use<>> {
         self.has_applied(position).then_some(())?;
         let recent = self.log.read_recent_part(position, extent.range());
-        recent.or_else(|| self.log.read_part(position, extent.range())).filter(|part| is_intact(part))
+        let open = recent.is_none().then(|| self.log.open_part(position, extent.range())).flatten();
+        open.iter().for_each(|part| part.read_ahead());
+        Some(|| recent.or_else(|| open?.read()).filter(|part| is_intact(part)))
     }
 
     /// A checked part of one of this shard's packs.
