@@ -31,6 +31,26 @@ pub const AHEAD_KEY: &str = "backtrail.ahead_in_queue";
 /// No `u32` times this reaches bit 47, so the sum keeps the [mark](crate::trail::mark_span_id) of the visit's ID.
 pub const SPAN_ID_STEP: u64 = 0x4f1b;
 
+/// How many times [`SPAN_ID_STEP`] lies between two span IDs, if that fits in a byte.
+#[inline(always)]
+pub fn steps_between(from: u64, to: u64) -> Option<i8> {
+    // Newton's method doubles the correct bits of an odd number's inverse each time.
+    const INVERSE: u64 = {
+        let mut inverse = SPAN_ID_STEP;
+        while inverse.wrapping_mul(SPAN_ID_STEP) != 1 {
+            inverse = inverse.wrapping_mul(2u64.wrapping_sub(inverse.wrapping_mul(SPAN_ID_STEP)));
+        }
+        inverse
+    };
+    (to.wrapping_sub(from).wrapping_mul(INVERSE) as i64).try_into().ok()
+}
+
+/// Undoes [`steps_between`].
+#[inline(always)]
+pub fn after_steps(from: u64, steps: i8) -> u64 {
+    from.wrapping_add((steps as u64).wrapping_mul(SPAN_ID_STEP))
+}
+
 /// The `kind` byte.
 pub mod kind {
     pub const BEGIN: u8 = 1;

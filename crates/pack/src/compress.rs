@@ -8,6 +8,7 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::ops::Range;
 
 use zstd::zstd_safe::CCtx;
 
@@ -18,6 +19,8 @@ const LZ4_MAX_RATIO: usize = 255;
 const ZSTD_MAX_RATIO: usize = 32 << 10;
 /// A shorter stream is not worth a try.
 const SHORTEST: usize = 48;
+/// The mean size of ordinary traces, as OTLP.
+const ORDINARY_BYTES: Range<u64> = 8 << 10..128 << 10;
 const REST_BLOCKS: u8 = 7;
 
 /// Whether a pack saves CPU or bytes.
@@ -29,12 +32,14 @@ pub enum Effort {
 }
 
 impl Effort {
-    /// The choice for a cluster that packs so many items and bytes a second: small packs, until a storm makes cores
-    /// scarcer than bandwidth. A trace takes a coordinator's time however few its bytes, so either figure shows a storm.
+    /// The choice for a cluster that packs so many items and bytes a second. In a storm zstd costs a coordinator less than
+    /// its saving is worth on three replicas. That is not so for items with few spans, which have little text, and a
+    /// giant trace's chunks are in a hurry.
     pub fn for_rate(items_per_s: u64, bytes_per_s: u64) -> Self {
         match (items_per_s, bytes_per_s) {
             (..3_000, ..75_000_000) => Self::Smallest,
             (..20_000, ..500_000_000) => Self::Small,
+            _ if ORDINARY_BYTES.contains(&(bytes_per_s / items_per_s.max(1))) => Self::Small,
             _ => Self::Fast,
         }
     }
@@ -98,4 +103,11 @@ impl Compressor {
         };
         &self.buffer[..len.expect("the buffer has room for the worst case")]
     }
+}
+
+#[test]
+fn a_storm_of_ordinary_traces_is_packed_small_and_bare_or_giant_ones_fast() {
+    let efforts =
+        [(75_000, 21_000), (75_000, 2_000), (600, 1 << 20)].map(|(items, size)| Effort::for_rate(items, items * size));
+    assert_eq!(efforts, [Effort::Small, Effort::Fast, Effort::Fast]);
 }

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use backtrail_model::cursor::Cursor;
-use wide::{bytemuck, i16x8, u8x16, u16x8};
+use backtrail_span::{hex_bytes, hex_digits};
+use wide::{bytemuck, u8x16};
 
 use crate::ample::padded;
 
@@ -18,14 +19,10 @@ fn pack_32(digits: &[u8; 32], len: usize) -> Option<[u8; 16]> {
     static ONES_THEN_ZEROS: [[u8; 32]; 2] = [[0xff; 32], [0; 32]];
     let mask = &ONES_THEN_ZEROS.as_flattened()[32 - len.min(32)..][..32];
     let half = |half: usize| {
-        let [digits, mask] = [u8x16::from_array(digits.as_chunks().0[half]), mask.as_chunks::<16>().0[half].into()];
-        let (number, letter) = (digits - u8x16::splat(b'0'), digits - u8x16::splat(b'a'));
-        let strays = number.saturating_sub(u8x16::splat(9)).min(letter.saturating_sub(u8x16::splat(5)));
-        let pairs: u16x8 = bytemuck::cast(number.min(letter + u8x16::splat(10)) & mask);
-        (bytemuck::cast::<_, i16x8>((pairs << 4 | pairs >> 8) & u16x8::splat(0xff)), strays & mask)
+        let [digits, mask] = [digits.as_slice(), mask].map(|bytes| u8x16::from_array(bytes.as_chunks().0[half]));
+        hex_bytes(&(digits & mask | u8x16::splat(b'0') & !mask).to_array())
     };
-    let ((first, strays), (second, more_strays)) = (half(0), half(1));
-    (strays | more_strays).simd_eq(u8x16::ZERO).all().then(|| u8x16::narrow_i16x8(first, second).to_array())
+    Some(bytemuck::cast([half(0)?, half(1)?]))
 }
 
 /// Appends the first `len` bytes of `ample` if they are hex. At least 31 more must follow them.
@@ -63,12 +60,7 @@ pub fn pack_uuid(text: &[u8], out: &mut Vec<u8>) -> bool {
 
 #[inline(always)]
 fn unpack_16(bytes: [u8; 16]) -> [u8; 32] {
-    let digits = |pairs: u16x8| {
-        let nibbles: u8x16 = bytemuck::cast((pairs >> 4 | pairs << 8) & u16x8::splat(0x0f0f));
-        let is_number = nibbles.min(u8x16::splat(9)).simd_eq(nibbles);
-        nibbles + u8x16::splat(b'a' - 10) - (is_number & u8x16::splat(b'a' - 10 - b'0'))
-    };
-    bytemuck::cast([digits(u16x8::from_u8x16_low(bytes.into())), digits(u16x8::from_u8x16_high(bytes.into()))])
+    bytemuck::cast(bytemuck::cast::<_, [[u8; 8]; 2]>(bytes).map(hex_digits))
 }
 
 /// Takes `len` digits from the start of `bytes`.

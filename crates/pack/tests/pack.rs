@@ -3,6 +3,7 @@
 mod compactor;
 
 use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::after_steps;
 use backtrail_model::{Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
 use backtrail_pack::{
     Block, Content, Directory, Effort, Evidence, Item, Note, Outline, PackError, Packer, Part, as_otlp, is_intact,
@@ -316,6 +317,34 @@ fn random_ids_are_stored_at_two_digits_a_byte() {
 }
 
 #[test]
+fn the_ids_of_a_visits_spans_take_a_byte_each_on_a_link_and_in_a_pack() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut sizes = |is_near: bool| {
+        let mut link = Compactor::default();
+        let mut visit = |_| {
+            let top: u64 = random.random();
+            let mut span = |steps| {
+                let id = if is_near { after_steps(top, steps) } else { random.random() };
+                field(
+                    2,
+                    Value::Bytes(
+                        &[(2, id), (4, top)].map(|(at, id)| field(at, Value::Bytes(&id.to_be_bytes()))).concat(),
+                    ),
+                )
+            };
+            let bytes: Vec<u8> = [1, 2, 100, 127, -128].into_iter().flat_map(&mut span).collect();
+            link.compact(&SpanGroup { source: Source::default().into(), count: 5, bytes: bytes.into(), compact: None })
+        };
+        let seal = seal(1, (0..200).map(&mut visit).collect());
+        let on_link: usize = seal.spans.iter().map(|group| group.bytes.len()).sum();
+        [on_link, check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast)]
+    };
+    let (near, far) = (sizes(true), sizes(false));
+    // In each visit, four IDs are seven bytes shorter. The last span's is too far from the one before it.
+    assert!((0..2).all(|place| near[place] + 190 * 4 * 7 < far[place]), "{near:?} against {far:?}");
+}
+
+#[test]
 fn every_flipped_bit_and_every_cut_is_detected() {
     let seals = seals(&mut StdRng::seed_from_u64(3), 3);
     let pack = Packer::default().pack(&seals.iter().map(Item::Seal).collect::<Vec<_>>(), Effort::Small);
@@ -373,7 +402,8 @@ fn recurring_span(random: &mut StdRng, ids: &mut [u64; 2]) -> Vec<u8> {
         field(15, Value::Bytes(&field(3, Value::Varint(varied(9) % 5)))),
         attribute(b"statement", &string(&statement[..300 + 40 * random.random_range(0..5)])),
     ];
-    *ids = [0, 1].map(|_| *[ids[0], ids[1], random.random(), random.random()].choose(random).unwrap());
+    *ids = [0, 1]
+        .map(|_| *[ids[0], ids[1], random.random(), after_steps(ids[0], random.random())].choose(random).unwrap());
     [field(2, Value::Bytes(&ids[0].to_be_bytes())), field(4, Value::Bytes(&ids[1].to_be_bytes())), fields.concat()]
         .concat()
 }

@@ -2,15 +2,16 @@
 //!
 //! ```text
 //! span  0, length, OTLP
-//!       4 (1 + template's number) + link, length, [ID] [parent], start - the last start, the rest of its values
+//!       16 (1 + template's number) + links, length, ID, parent, start - the last start, the rest of its values
 //! ```
 //!
-//! Numbers are varints. A visit's spans are mostly siblings that end before their parent, so the *link* says which of
-//! the two IDs the span before it has given already.
+//! Numbers are varints. A visit's spans are mostly siblings that end before their parent, and the Rust SDK gives them
+//! IDs that are near each other. So each of the two IDs has a *link* of two bits, which says how it is written.
 
 use std::ops::Deref;
 
 use backtrail_model::proto::{self, read_varint, write_varint};
+use backtrail_model::record::{after_steps, steps_between, take};
 
 use crate::field::take_sized;
 use crate::template::{unzigzag, zigzag};
@@ -20,14 +21,50 @@ use crate::{FIXED_LEN, Template};
 const SPAN_TAG: u8 = 2 << 3 | 2;
 
 mod link {
+    /// In eight bytes.
     pub const NONE: u64 = 0;
-    pub const SIBLING: u64 = 1;
-    pub const PARENT: u64 = 2;
-    pub const CHILD: u64 = 3;
+    pub const LAST_ID: u64 = 1;
+    pub const LAST_PARENT: u64 = 2;
+    /// In a byte of [steps](backtrail_model::record::steps_between): an ID's from the last ID, and a parent's from its child's.
+    pub const NEAR: u64 = 3;
 }
 
 /// A span's ID, parent and start.
-type Fixed = [u64; 3];
+#[derive(Clone, Copy, Debug, Default)]
+struct Fixed {
+    id: u64,
+    parent: u64,
+    start: u64,
+}
+
+impl Fixed {
+    /// Writes an ID of the next span, and returns its link.
+    #[inline(always)]
+    fn write_id(self, id: u64, near: u64, out: &mut Vec<u8>) -> u64 {
+        match steps_between(near, id) {
+            _ if id == self.id => link::LAST_ID,
+            _ if id == self.parent => link::LAST_PARENT,
+            Some(steps) => {
+                out.push(steps as u8);
+                link::NEAR
+            }
+            None => {
+                out.extend_from_slice(&id.to_be_bytes());
+                link::NONE
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn read_id(self, link: u64, near: u64, bytes: &mut &[u8]) -> Option<u64> {
+        match link {
+            link::LAST_ID => Some(self.id),
+            link::LAST_PARENT => Some(self.parent),
+            link::NEAR => take(bytes).map(|steps| after_steps(near, i8::from_le_bytes(steps))),
+            _ => take(bytes).map(u64::from_be_bytes),
+        }
+    }
+}
 
 /// Writes one group.
 #[derive(Debug, Default)]
@@ -43,17 +80,13 @@ impl Writer {
     /// The values must be some template's, and so have their fixed part.
     pub fn values(&mut self, template: u32, values: &[u8], scratch: &mut Vec<u8>, out: &mut Vec<u8>) {
         let (fixed, rest) = values.split_at(FIXED_LEN);
-        let [id, parent, start] = [0, 1, 2].map(|place| u64::from_le_bytes(fixed.as_chunks().0[place]));
-        let [last_id, last_parent, last_start] = std::mem::replace(&mut self.last, [id, parent, start]);
-        let (link, ids) = match () {
-            () if parent == last_parent => (link::SIBLING, &fixed[..8]),
-            () if id == last_parent => (link::PARENT, &fixed[8..16]),
-            () if parent == last_id => (link::CHILD, &fixed[..8]),
-            () => (link::NONE, &fixed[..16]),
-        };
+        let word = |place: usize| fixed.as_chunks().0[place];
+        let (id, parent, start) =
+            (u64::from_be_bytes(word(0)), u64::from_be_bytes(word(1)), u64::from_le_bytes(word(2)));
+        let last = std::mem::replace(&mut self.last, Fixed { id, parent, start });
         scratch.clear();
-        scratch.extend_from_slice(ids);
-        write_varint(scratch, zigzag(start.wrapping_sub(last_start)));
+        let link = last.write_id(id, last.id, scratch) + 4 * last.write_id(parent, id, scratch);
+        write_varint(scratch, zigzag(start.wrapping_sub(last.start)));
         scratch.extend_from_slice(rest);
         Span { template: Some(template), link, body: scratch }.append_to(out);
     }
@@ -71,22 +104,17 @@ pub struct Span<'a> {
 impl<'a> Span<'a> {
     #[inline]
     fn append_to(self, out: &mut Vec<u8>) {
-        write_varint(out, self.template.map_or(0, |number| 4 * (1 + u64::from(number)) + self.link));
+        write_varint(out, self.template.map_or(0, |number| 16 * (1 + u64::from(number)) + self.link));
         write_varint(out, self.body.len() as u64);
         out.extend_from_slice(self.body);
     }
 
     #[inline(always)]
-    fn unfold(self, [last_id, last_parent, last_start]: Fixed) -> Option<(Fixed, &'a [u8])> {
+    fn unfold(self, last: Fixed) -> Option<(Fixed, &'a [u8])> {
         let mut rest = self.body;
-        let mut take = || Some(u64::from_le_bytes(*rest.split_off(..8)?.first_chunk()?));
-        let (id, parent) = match self.link {
-            link::SIBLING => (take()?, last_parent),
-            link::PARENT => (last_parent, take()?),
-            link::CHILD => (take()?, last_id),
-            _ => (take()?, take()?),
-        };
-        Some(([id, parent, last_start.wrapping_add(unzigzag(read_varint(&mut rest)?))], rest))
+        let id = last.read_id(self.link % 4, last.id, &mut rest)?;
+        let parent = last.read_id(self.link / 4, id, &mut rest)?;
+        Some((Fixed { id, parent, start: last.start.wrapping_add(unzigzag(read_varint(&mut rest)?)) }, rest))
     }
 }
 
@@ -99,7 +127,7 @@ pub fn spans(mut group: &[u8]) -> impl Iterator<Item = Span<'_>> {
         let parsed = read_varint(&mut rest).and_then(|code| u32::try_from(code).ok()).zip(take_sized(&mut rest));
         let Some((code, body)) = parsed else { return Some(Span { template: None, link: link::NONE, body: all }) };
         group = rest;
-        Some(Span { template: (code / 4).checked_sub(1), link: (code % 4).into(), body })
+        Some(Span { template: (code / 16).checked_sub(1), link: (code % 16).into(), body })
     })
 }
 
@@ -119,7 +147,9 @@ pub fn decode<T: Deref<Target = Template>>(
             let (number, rest);
             (number, (last, rest)) = (span.template?, span.unfold(last)?);
             values.clear();
-            values.extend_from_slice(last.map(u64::to_le_bytes).as_flattened());
+            values.extend_from_slice(
+                [last.id.to_be_bytes(), last.parent.to_be_bytes(), last.start.to_le_bytes()].as_flattened(),
+            );
             values.extend_from_slice(rest);
             template(number)?.decode(&values, out).ok()
         };

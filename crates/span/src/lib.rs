@@ -37,7 +37,7 @@ pub use outline::timing;
 pub use plan::{Layout, Plan, Planned, Plans};
 pub use planner::{Full, Planner};
 pub use template::Template;
-pub use text::hex_digits;
+pub use text::{hex_bytes, hex_digits};
 
 /// Values begin with the span's ID, its parent's and its start, of eight bytes each. One that the span lacks is zero.
 pub const FIXED_LEN: usize = 24;

@@ -96,10 +96,10 @@ fn write_id(text: &[u8], room: &mut [u8]) -> Option<usize> {
     let (mut out, (blocks, tail)) = (Cursor::new(room), text.as_chunks());
     out.put_varint(2 * text.len() + 1)?;
     for block in blocks {
-        out.put(pack(block)?)?;
+        out.put(hex_bytes(block)?)?;
     }
     if !tail.is_empty() {
-        let (last, len) = (u64::from_le_bytes(pack(text.last_chunk()?)?), tail.len().div_ceil(2));
+        let (last, len) = (u64::from_le_bytes(hex_bytes(text.last_chunk()?)?), tail.len().div_ceil(2));
         out.put_cut((last >> (64 - 8 * len)).to_le_bytes(), len)?;
     }
     (!text.is_empty()).then_some(out.len())
@@ -112,12 +112,13 @@ fn write_uuid(uuid: &[u8; UUID_LEN], room: &mut [u8]) -> Option<usize> {
         digits.as_flattened_mut()[group.start - dashes..group.end - dashes].copy_from_slice(&uuid[group]);
     }
     out.put([UUID_HEADER as u8])?;
-    digits.iter().try_for_each(|block| out.put(pack(block)?))?;
+    digits.iter().try_for_each(|block| out.put(hex_bytes(block)?))?;
     Some(out.len())
 }
 
+/// Undoes [`hex_digits`], if all are lower-case digits.
 #[inline(always)]
-fn pack(digits: &[u8; BLOCK]) -> Option<[u8; 8]> {
+pub fn hex_bytes(digits: &[u8; BLOCK]) -> Option<[u8; 8]> {
     let digits = u8x16::from_array(*digits);
     let (number, letter) = (digits - u8x16::splat(b'0'), digits - u8x16::splat(b'a'));
     let strays = number.saturating_sub(u8x16::splat(9)).min(letter.saturating_sub(u8x16::splat(5)));

@@ -1,6 +1,7 @@
 //! Making spans of their [streams](super) again. It trusts nothing in them.
 
 use backtrail_model::cursor::Cursor;
+use backtrail_model::record::after_steps;
 
 use super::head::{set_lengths, write_length};
 use super::{SPAN_TAG, WIDEST_LENGTH, op};
@@ -22,13 +23,14 @@ struct Joiner<'a, 'b> {
     noise: &'a [u8],
     stems: &'a mut Vec<Stem>,
     start_time: u64,
+    last_id: u64,
     out: &'a mut Cursor<'b>,
 }
 
 /// Writes the bytes that were split into these streams.
 #[inline(never)]
 pub fn join(shape: &[u8], text: &[u8], noise: &[u8], out: &mut Cursor<'_>) -> Option<()> {
-    let mut joiner = Joiner { shape, text, noise, stems: &mut vec![Stem::default()], start_time: 0, out };
+    let mut joiner = Joiner { shape, text, noise, stems: &mut vec![Stem::default()], start_time: 0, last_id: 0, out };
     while let Some(op) = joiner.op() {
         match op {
             op::RAW => joiner.raw()?,
@@ -126,6 +128,14 @@ impl Joiner<'_, '_> {
             }
             op::FAR_TIME => {
                 self.start_time = u64::from_le_bytes(*self.noise.first_chunk()?);
+                self.out.take(&mut self.noise, 8)
+            }
+            op::NEAR_ID => {
+                self.last_id = after_steps(self.last_id, *self.noise.split_off_first()? as i8);
+                self.out.put(self.last_id.to_be_bytes())
+            }
+            op::FAR_ID => {
+                self.last_id = u64::from_be_bytes(*self.noise.first_chunk()?);
                 self.out.take(&mut self.noise, 8)
             }
             _ => None,

@@ -56,4 +56,8 @@ mod op {
     pub const TIME: u8 = 17;
     /// Eight bytes of the noise. Later times count from it.
     pub const FAR_TIME: u8 = 18;
+    /// A span ID, as a signed byte of [steps](backtrail_model::record::steps_between) from the last `NEAR_ID` or `FAR_ID`.
+    pub const NEAR_ID: u8 = 19;
+    /// Eight bytes of the noise.
+    pub const FAR_ID: u8 = 20;
 }

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use backtrail_model::proto::{Fields, read_varint};
+use backtrail_model::record::steps_between;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::head::{Head, Kind};
@@ -63,6 +64,7 @@ struct Output {
     terms: Vec<u64>,
     values: Values,
     start_time: u64,
+    last_id: u64,
     /// A field from here on has given its terms to this entry already.
     entry_start: u32,
     /// The same for a name, whose terms depend on the service too.
@@ -88,6 +90,7 @@ impl Splitter {
         self.out.text.clear();
         self.out.noise.clear();
         self.out.values.begin_block();
+        self.out.last_id = 0;
         self.stems.slots.fill(0);
         (self.len, self.out.start_time, self.stems.all[0], self.stems.count) = (0, 0, ROOT, 1);
     }
@@ -288,11 +291,18 @@ impl Output {
         let slot = self.values.id_slot(u64::from_le_bytes(*id).wrapping_mul(ODD));
         let distance = self.values.distance(slot, at);
         self.values.note(slot, at);
-        if distance >= 8 && load(bytes, at - distance) == id {
+        let number = u64::from_be_bytes(*id);
+        let op = if let Some(steps) = steps_between(self.last_id, number) {
+            self.noise.push(steps as u8);
+            op::NEAR_ID
+        } else if distance >= 8 && load(bytes, at - distance) == id {
             return self.earlier(distance);
-        }
-        self.noise.extend_from_slice(id);
-        op::NOISE
+        } else {
+            self.noise.extend_from_slice(id);
+            op::FAR_ID
+        };
+        self.last_id = number;
+        op
     }
 
     /// An attribute's integer, boolean or double.
