@@ -54,7 +54,7 @@ Against their mean, the last row is **1.04 for agents, 1.18 for coordinators and
 
 ## The floor in bytes
 
-A trace in the storm of 200 hosts, counted by message and by stream before the fourth change. The parts of a link are scaled to its total.
+A trace in the storm of 200 hosts, counted by message and by stream before the fourth change. The parts of a link are scaled to its total, and the first row of a pack is what the others leave.
 
 | from agents | bytes | in a pack | bytes |
 | --- | --- | --- | --- |

@@ -27,22 +27,18 @@ pub const MAX_LEN: usize = (1 << 24) - 1;
 pub const LOOSE_VISIT: u64 = 0;
 /// The attribute of a link to a request that was ahead in a queue. No message came from that request.
 pub const AHEAD_KEY: &str = "backtrail.ahead_in_queue";
-/// The Rust SDK makes a span's ID by adding a small multiple of this to its visit's, which lets a pool keep it in a byte.
+/// The Rust SDK makes a span's ID by adding a small multiple of this to its visit's, which lets it be kept in a byte.
 /// No `u32` times this reaches bit 47, so the sum keeps the [mark](crate::trail::mark_span_id) of the visit's ID.
 pub const SPAN_ID_STEP: u64 = 0x4f1b;
+
+/// Multiplying by this undoes multiplying by [`SPAN_ID_STEP`].
+pub const INVERSE_STEP: u64 = 0x8e6a_deb7_1f63_7313;
+const _: () = assert!(INVERSE_STEP.wrapping_mul(SPAN_ID_STEP) == 1);
 
 /// How many times [`SPAN_ID_STEP`] lies between two span IDs, if that fits in a byte.
 #[inline(always)]
 pub fn steps_between(from: u64, to: u64) -> Option<i8> {
-    // Newton's method doubles the correct bits of an odd number's inverse each time.
-    const INVERSE: u64 = {
-        let mut inverse = SPAN_ID_STEP;
-        while inverse.wrapping_mul(SPAN_ID_STEP) != 1 {
-            inverse = inverse.wrapping_mul(2u64.wrapping_sub(inverse.wrapping_mul(SPAN_ID_STEP)));
-        }
-        inverse
-    };
-    (to.wrapping_sub(from).wrapping_mul(INVERSE) as i64).try_into().ok()
+    (to.wrapping_sub(from).wrapping_mul(INVERSE_STEP) as i64).try_into().ok()
 }
 
 /// Undoes [`steps_between`].

@@ -23,7 +23,7 @@ use std::hash::BuildHasher;
 
 use backtrail_model::cursor::Cursor;
 use backtrail_model::proto::read_varint;
-use backtrail_model::record::{HEADER_LEN, SPAN_ID_STEP, kind, take, take_short};
+use backtrail_model::record::{HEADER_LEN, INVERSE_STEP, SPAN_ID_STEP, kind, take, take_short};
 use backtrail_span::FIXED_LEN;
 use foldhash::fast::FixedState;
 
@@ -36,10 +36,6 @@ const LONGEST_NAMING: usize = 255;
 const SLOTS: usize = 2048;
 /// A trail begins with its version and the hex digits of the span that made the call, which is usually the parent.
 const TRAIL_PARENT: std::ops::Range<usize> = 1..17;
-
-/// Multiplying by this undoes multiplying by [`SPAN_ID_STEP`].
-const INVERSE_STEP: u64 = 0x8e6a_deb7_1f63_7313;
-const _: () = assert!(INVERSE_STEP.wrapping_mul(SPAN_ID_STEP) == 1);
 
 mod op {
     pub const KIND: u8 = 7;
