@@ -161,7 +161,10 @@ impl Balancer {
     fn weights(&self) -> Vec<u8> {
         // What a coordinator last said of its hosts is no measure for the others once it has gone quiet.
         let is_heard = |member: &&Member| member.lateness_ms(self.clock_ms) < REST_MS;
-        let most_hosts = self.members.values().filter(is_heard).map(|member| member.hosts).max().unwrap_or(0);
+        // Nor is it once that one is far slower than the rest, since it then takes longer to find that a host has died.
+        let quickest = self.members.values().filter(is_heard).map(|member| member.capacity).max().unwrap_or(0);
+        let is_measure = |member: &&Member| is_heard(member) && member.capacity >= quickest / 2;
+        let most_hosts = self.members.values().filter(is_measure).map(|member| member.hosts).max().unwrap_or(0);
         let may_own = |member: &&Member| is_heard(member) && f64::from(member.hosts) >= REACH * f64::from(most_hosts);
         let greatest = self.members.values().filter(may_own).map(|member| u32::from(member.capacity)).max();
         let scaled = |member: &Member| (u32::from(member.capacity) * u32::from(FULL_WEIGHT)).checked_div(greatest?);

@@ -127,6 +127,15 @@ fn a_coordinator_owns_nothing_until_most_hosts_have_dialled_it() {
 }
 
 #[test]
+fn a_slow_coordinator_that_still_counts_dead_hosts_takes_no_traces_from_the_others() {
+    let mut rig = Rig::new(1500.0);
+    rig.rates[0] = 100.0;
+    assert!(rig.run(3_000)[0] < 50);
+    rig.hosts = [500, 400, 400];
+    assert_eq!(rig.run(600)[1..], [100, 100]);
+}
+
+#[test]
 fn a_coordinator_that_stops_syncing_loses_its_weight_and_later_its_place() {
     let mut rig = Rig::new(100.0);
     rig.rates[1] = 0.0;
