@@ -117,7 +117,10 @@ impl Judge {
                 self.peaks.insert(kind, (median, now));
             }
         }
-        name_slow(edges, reports, |kind| self.recent(kind, now)).0
+        // When even the blameless wait for replication, links are full. One follower of each shard then falls ever
+        // further behind, since the other is enough for a commit, so that no multiple of the usual delay proves anything.
+        let is_full = |kind: Kind| kind == Kind::Replication && self.recent(kind, now) > kind.slack();
+        name_slow(edges, reports, |kind| if is_full(kind) { Duration::MAX } else { self.recent(kind, now) }).0
     }
 
     fn recent(&self, kind: Kind, now: Instant) -> Duration {
@@ -205,6 +208,12 @@ mod tests {
         let at = |second| judged(&mut judge, start + Duration::from_secs(second), [3, 3], Replication, one_is_worst);
         let verdicts: Vec<_> = (1..=10).map(at).collect();
         assert_eq!((&verdicts[2][..], &verdicts[9][..]), (&[][..], &[1][..]));
+    }
+
+    #[test]
+    fn a_follower_that_falls_behind_while_all_links_are_full_is_not_blamed() {
+        assert!(slow(3, 3, Replication, |_, peer| Some(if peer == 1 { 9000 } else { 600 })).is_empty());
+        assert_eq!(slow(3, 3, Replication, |_, peer| Some(if peer == 1 { 9000 } else { 200 })), [1]);
     }
 
     #[test]
