@@ -45,9 +45,9 @@ struct Options {
     /// Another build of this benchmark, to run as the store node
     #[arg(long)]
     program: Option<PathBuf>,
-    /// The seconds to wait before searching, for a term index to be built
-    #[arg(long, default_value_t = 180)]
-    settle: u64,
+    /// The traces stored each second beside the reads by ID
+    #[arg(long, default_value_t = 16_500)]
+    rate: u64,
     #[arg(long, hide = true)]
     bench: bool,
     #[command(subcommand)]
@@ -106,7 +106,6 @@ async fn load(cluster: &Arc<Cluster>, first: u64, end: u64) {
         })
     };
     join_all((0..LOADERS).map(loader)).await.into_iter().for_each(Result::unwrap);
-    cluster.drain().await;
 }
 
 /// Drops the folder's files, and no others, from the page cache.
@@ -160,6 +159,16 @@ impl Client {
         false
     }
 
+    async fn wait_for_term_index(&self) {
+        loop {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            let metrics = self.http.get(format!("{}/metrics", self.url)).send().await.unwrap().text().await.unwrap();
+            if metrics.lines().any(|line| line == "backtrail_store_unindexed_segments 0") {
+                return;
+            }
+        }
+    }
+
     async fn reads(&self, name: &str, time: Duration) {
         let (started, mut times) = (Instant::now(), Vec::new());
         while started.elapsed() < time {
@@ -206,11 +215,12 @@ async fn drive(options: Options) {
 
     let stored = fs::read_to_string(dir.join("traces")).map_or(0, |text| text.parse().unwrap());
     load(&cluster, stored, traces).await;
+    cluster.drain().await;
     fs::write(dir.join("traces"), traces.max(stored).to_string()).unwrap();
     let loaded = cluster.cpu();
-    tokio::time::sleep(Duration::from_secs(options.settle)).await;
+    client.wait_for_term_index().await;
     let (settling, resident_mib) = (cluster.cpu() - loaded, cluster.resident_mib());
-    println!("{traces} traces; CPU {loaded:.1?} to load and {settling:.1?} to settle; {resident_mib} MiB resident");
+    println!("{traces} traces; CPU {loaded:.1?} to load and {settling:.1?} to index; {resident_mib} MiB resident");
 
     println!("{:34} {:>8} {:>8} {:>8}", "ms", "p50", "p99", "slowest");
     for (name, is_cold) in [("cold search", true), ("warm search", false)] {
@@ -230,6 +240,17 @@ async fn drive(options: Options) {
         println!("    each: {cpu:.0?} of CPU, {:.1} MB read, {:.1} MB from the disk", bytes[0], bytes[1]);
     }
     client.reads("reads alone", CROWD_TIME / 4).await;
+    let (began, first, mut end) = (Instant::now(), traces.max(stored), traces.max(stored));
+    let ingest = async {
+        while began.elapsed() < CROWD_TIME {
+            let next = std::mem::replace(&mut end, first + options.rate * began.elapsed().as_millis() as u64 / 1000);
+            load(&cluster, next, end).await;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        cluster.drain().await;
+    };
+    tokio::join!(ingest, client.reads("reads during ingest", CROWD_TIME));
+    fs::write(dir.join("traces"), end.to_string()).unwrap();
     if options.crowd > 0 {
         client.crowd(options.crowd).await;
     }

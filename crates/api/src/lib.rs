@@ -19,6 +19,7 @@ mod web;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
@@ -103,8 +104,12 @@ impl Api {
         self.store.now_unix_us().saturating_mul(1000)
     }
 
-    /// Adds forwarding's metrics to the node's, if it is on.
+    /// Adds the search index's metrics to the node's, and forwarding's if it is on.
     pub fn export_metrics(&self, metrics: &Metrics) {
+        let unindexed = metrics.gauge("unindexed_segments", "Search segments that the term index lacks.");
+        let index = Arc::downgrade(&self.index);
+        metrics
+            .on_scrape(move || unindexed.set(index.upgrade().map_or(0, |index| index.unindexed.load(Relaxed) as i64)));
         if let Some(forwarder) = self.forwarder.clone() {
             forwarder.export(metrics, Arc::downgrade(&self.store));
         }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, io};
@@ -13,13 +14,17 @@ use backtrail_pack::{Directory, Entry, Note, Outline, Part};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::run::{self, Run};
 use super::segment::{Draft, EXTENSION, Row, Segment};
 use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
 use crate::{Commit, Revision, Store, Stored, Unavailable};
 
-const SEGMENT_BYTES: usize = 4 << 20;
+/// A segment takes the first of these sizes, and on average the second more. See [`is_last`].
+const LEAST_SEGMENT_BYTES: usize = 3 << 20;
+const MEAN_EXTRA_BYTES: usize = 1 << 20;
+const MOST_SEGMENT_BYTES: usize = 8 << 20;
 pub(super) const COMMITS_AT_ONCE: usize = 64;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -31,6 +36,8 @@ impl From<io::Error> for Unavailable {
 
 pub(crate) struct Index {
     pub(super) store: Arc<dyn Store>,
+    /// The segments that the term index lacks, as of the indexer's last round.
+    pub unindexed: AtomicUsize,
     dir: PathBuf,
     shards: Mutex<BTreeMap<u32, Arc<tokio::sync::Mutex<ShardIndex>>>>,
 }
@@ -58,11 +65,15 @@ struct ShardIndex {
 
 impl Index {
     pub fn new(store: Arc<dyn Store>, dir: &Path) -> Self {
-        Self { store, dir: dir.to_owned(), shards: Mutex::default() }
+        Self { store, unindexed: AtomicUsize::default(), dir: dir.to_owned(), shards: Mutex::default() }
     }
 
     fn shards(&self) -> MutexGuard<'_, BTreeMap<u32, Arc<tokio::sync::Mutex<ShardIndex>>>> {
         self.shards.lock().expect("no holder panics")
+    }
+
+    pub(super) fn leads(&self, shard: u32) -> bool {
+        self.store.replicas().iter().any(|replica| replica.shard == shard && replica.leads)
     }
 
     pub(super) fn dir_of(&self, shard: u32) -> PathBuf {
@@ -215,13 +226,14 @@ async fn fill(store: &dyn Store, shard: u32, draft: &mut Arc<Draft>, through: u6
     loop {
         let commits = store.commits(shard, draft.through, COMMITS_AT_ONCE).await?;
         for commit in &commits {
-            if draft.size() >= SEGMENT_BYTES {
-                return Ok(true);
-            } else if commit.position <= through {
+            let before = draft.size();
+            if commit.position <= through {
                 add(store, shard, commit, draft).await?;
             }
             if commit.position >= through {
                 Arc::make_mut(draft).through = through;
+                return Ok(true);
+            } else if is_last(commit.position, before, draft.size()) {
                 return Ok(true);
             }
         }
@@ -230,6 +242,15 @@ async fn fill(store: &dyn Store, shard: u32, draft: &mut Arc<Draft>, through: u6
             return Ok(false);
         }
     }
+}
+
+/// Whether a segment ends with the commit that took it from `before` to `after` bytes.
+///
+/// The commit decides, by a hash of its position, as in content-defined chunking. A replica that began at another commit
+/// so comes to end its segments where the others do, and can then [share](super::share) their terms.
+fn is_last(position: u64, before: usize, after: usize) -> bool {
+    let is_chosen = xxh3_64(&position.to_le_bytes()) as usize % MEAN_EXTRA_BYTES < after - before;
+    after >= MOST_SEGMENT_BYTES || after >= LEAST_SEGMENT_BYTES && is_chosen
 }
 
 /// Adds all of a commit or none of it.
@@ -292,4 +313,19 @@ impl Commit {
         };
         self.sealed.iter().map(seal).collect()
     }
+}
+
+#[test]
+fn replicas_that_begin_at_different_commits_come_to_end_their_segments_alike() {
+    let ends = |first: u64| {
+        let mut size = 0;
+        let is_end = |&position: &u64| {
+            let (before, after) = (size, size + 2000 + position as usize * 7919 % 60_000);
+            size = if is_last(position, before, after) { 0 } else { after };
+            size == 0
+        };
+        (first..20_000).filter(is_end).skip_while(|&end| end < 10_000).collect::<Vec<_>>()
+    };
+    assert!((65..90).contains(&ends(1).len()), "segments take about 4 MiB");
+    (2..200).for_each(|first| assert_eq!(ends(first), ends(1)));
 }

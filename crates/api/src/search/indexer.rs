@@ -1,11 +1,12 @@
 //! Building the term index: a [`Run`] for each segment, and merges that keep the runs few.
 //!
-//! A filter cannot give back its terms, so the indexer reads each trace again. It is one task on the searches' threads,
-//! and so takes at most one core, at the node's lowest priority.
+//! A filter cannot give back its terms, so one replica's indexer reads each trace again, and [shares](super::share) what it
+//! finds. An indexer is one task on the searches' threads, and so takes at most one core, at the node's lowest priority.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use backtrail_model::TraceId;
@@ -14,10 +15,12 @@ use backtrail_pack::term::{self, Term};
 use backtrail_pack::{Content, Part};
 use foldhash::{HashMap, HashSet};
 
+use super::distinct::Distinct;
 use super::index::{COMMITS_AT_ONCE, View};
 use super::query::outline_hashes;
 use super::run::Run;
 use super::segment::Commits;
+use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};
 use crate::reader::{blocking, offload};
 use crate::{Api, Commit, Revision, Stored, Unavailable};
 
@@ -38,57 +41,103 @@ pub(crate) struct Indexer {
     api: Api,
     /// When each shard's segments last failed.
     failures: HashMap<(u32, Commits), Instant>,
+    /// For each shard, the segment that it last had to wait for its leader to index, and since when.
+    waits: HashMap<u32, (Commits, Instant)>,
+    /// For each shard, the segments that are in no run.
+    unindexed: HashMap<u32, usize>,
+}
+
+/// What one step did.
+#[derive(PartialEq)]
+enum Work {
+    None,
+    Copied,
+    Built,
 }
 
 impl Indexer {
     pub async fn run(api: Api) {
-        let mut indexer = Self { api, failures: HashMap::default() };
+        let (failures, waits, unindexed) = Default::default();
+        let mut indexer = Self { api, failures, waits, unindexed };
         loop {
             indexer.failures.retain(|_, failed| failed.elapsed() < RETRY_INTERVAL);
             let mut is_busy = false;
             for shard in indexer.api.store.replicas().iter().map(|replica| replica.shard) {
-                match indexer.step(shard).await {
-                    Ok(has_worked) => is_busy |= has_worked,
+                // Copies are quick and their offers run out, so they do not take turns with other shards.
+                let mut work = Ok(Work::Copied);
+                while work == Ok(Work::Copied) {
+                    work = indexer.step(shard).await;
+                }
+                match work {
+                    Ok(work) => is_busy |= work == Work::Built,
                     Err(error) => throttled!(warn, shard, %error, "the term index is behind"),
                 }
             }
+            indexer.api.index.unindexed.store(indexer.unindexed.drain().map(|(_, count)| count).sum(), Relaxed);
             if !is_busy {
                 tokio::time::sleep(IDLE_INTERVAL).await;
             }
         }
     }
 
-    /// Writes one run, if the shard needs any. True if it did.
-    async fn step(&mut self, shard: u32) -> Result<bool, Unavailable> {
+    /// Writes one run, if the shard needs any.
+    async fn step(&mut self, shard: u32) -> Result<Work, Unavailable> {
         let index = self.api.index.clone();
         let View { segments, mut runs, .. } = index.view(shard).await?;
         let mut unindexed: HashSet<Commits> = segments.iter().map(|segment| segment.commits()).collect();
         retire_useless(&mut runs, &mut unindexed);
         index.set_runs(shard, runs.clone()).await;
+        self.unindexed.insert(shard, unindexed.len());
 
         let has_failed = |commits: Commits| self.failures.contains_key(&(shard, commits));
-        let sizes: Vec<usize> = runs.iter().map(|run| run.segments().len()).collect();
+        let mergeable = runs.iter().take_while(|run| run.segments().len() > 1 || run.since.elapsed() > OFFERED_FOR);
+        let sizes: Vec<usize> = mergeable.map(|run| run.segments().len()).collect();
         let merge = next_merge(&sizes, segments.len()).map(|places| runs[places].to_vec());
+        let merge = merge.filter(|inputs| !has_failed(inputs[0].segments()[0]));
         let mut waiting = segments.iter().map(|segment| segment.commits());
         let next = waiting.find(|commits| unindexed.contains(commits) && !has_failed(*commits));
+        let offer = match next {
+            Some(commits) if self.is_due(shard, commits).await? => Some((commits, self.offer(shard, commits).await)),
+            _ => None,
+        };
         let dir = index.dir_of(shard);
-        let (first, written) = match (merge.filter(|inputs| !has_failed(inputs[0].segments()[0])), next) {
-            (Some(inputs), _) => {
-                (inputs[0].segments()[0], blocking(move || Run::merge(&dir, &inputs)).await.map_err(Unavailable::from))
+        let (first, work, written) = match (offer, merge) {
+            (Some((commits, Offer::Ready(terms))), _) => {
+                let copy = blocking(move || Run::of_segment(&dir, commits, Run::import(terms)));
+                (commits, Work::Copied, copy.await.map_err(Unavailable::from))
             }
-            (None, Some(commits)) if self.is_due(shard, commits).await? => {
+            (_, Some(inputs)) => {
+                let first = inputs[0].segments()[0];
+                (first, Work::Built, blocking(move || Run::merge(&dir, &inputs)).await.map_err(Unavailable::from))
+            }
+            (Some((commits, Offer::Never)), None) => {
                 let written = async {
                     let hashes = self.terms(shard, commits).await?;
-                    Ok(blocking(move || Run::of_segment(&dir, commits, hashes)).await?)
+                    Ok(blocking(move || Run::of_segment(&dir, commits, hashes.into_sorted())).await?)
                 };
-                (commits, written.await)
+                (commits, Work::Built, written.await)
             }
-            _ => return Ok(false),
+            _ => return Ok(Work::None),
         };
         // The next step retires a merge's inputs, as it would after a restart.
         runs.push(written.inspect_err(|_| _ = self.failures.insert((shard, first), Instant::now()))?.into());
         index.set_runs(shard, runs).await;
-        Ok(true)
+        Ok(work)
+    }
+
+    /// What another replica offers of the segment's terms, as long as that is worth waiting for.
+    async fn offer(&mut self, shard: u32, commits: Commits) -> Offer {
+        if self.api.index.leads(shard) {
+            return Offer::Never;
+        }
+        let wait = self.waits.entry(shard).or_insert((commits, Instant::now()));
+        if wait.0 != commits {
+            *wait = (commits, Instant::now());
+        }
+        match Offer::ask_for(&*self.api.store, shard, commits).await {
+            Offer::Later if wait.1.elapsed() > LONGEST_WAIT => Offer::Never,
+            offer => offer,
+        }
     }
 
     async fn is_due(&self, shard: u32, (_, through): Commits) -> Result<bool, Unavailable> {
@@ -97,8 +146,8 @@ impl Indexer {
     }
 
     /// The hashes of the terms and outlines of a segment's rows.
-    async fn terms(&self, shard: u32, (mut after, through): Commits) -> Result<HashSet<u64>, Unavailable> {
-        let (reader, mut hashes, mut read) = (self.api.reader(), HashSet::default(), HashSet::default());
+    async fn terms(&self, shard: u32, (mut after, through): Commits) -> Result<Distinct, Unavailable> {
+        let (reader, mut hashes, mut read) = (self.api.reader(), Distinct::new(), HashSet::default());
         while after < through {
             let commits = self.api.store.commits(shard, after, COMMITS_AT_ONCE).await?;
             after =
@@ -121,11 +170,11 @@ impl Indexer {
         &self,
         shard: u32,
         commit: &Commit,
-        hashes: &mut HashSet<u64>,
+        hashes: &mut Distinct,
     ) -> Result<Vec<(TraceId, Stored)>, Unavailable> {
         let (mut entries, mut traces, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
         for (entry, number) in commit.seals()? {
-            hashes.extend(outline_hashes(&commit.note(&entry)?.0));
+            outline_hashes(&commit.note(&entry)?.0).for_each(|hash| hashes.insert(hash));
             entries.push((entry.trace, Stored { position: commit.position, location: entry.location }));
             if entry.part != (Part::Seal { base: 0, chunks: 0 }) {
                 traces.push(entry.trace);
@@ -144,8 +193,8 @@ impl Indexer {
     }
 }
 
-fn with_terms_of(content: &Content, mut hashes: HashSet<u64>) -> HashSet<u64> {
-    let mut add = |term: Term<'_>| _ = hashes.insert(term.hash());
+fn with_terms_of(content: &Content, mut hashes: Distinct) -> Distinct {
+    let mut add = |term: Term<'_>| hashes.insert(term.hash());
     content.spans.iter().for_each(|group| term::of_group(group, &mut add));
     content.evidence.iter().for_each(|seal| term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut add));
     hashes

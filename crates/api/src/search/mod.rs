@@ -6,6 +6,7 @@
 //! A shard's index has two levels. [`segment`]s hold a row and filters for each trace. The term index, made of [`run`]s,
 //! says which segments are worth scanning.
 
+mod distinct;
 mod index;
 mod indexer;
 mod kinds;
@@ -14,6 +15,7 @@ mod run;
 mod scheduler;
 mod segment;
 mod shard;
+mod share;
 mod skip;
 mod tally;
 mod timeline;

@@ -20,6 +20,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use backtrail_model::proto::{read_varint, write_varint};
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,8 @@ pub(super) struct Run {
     path: PathBuf,
     table: Table,
     is_retired: AtomicBool,
+    /// When it was made or opened.
+    pub since: Instant,
 }
 
 fn fingerprint(hash: u64) -> u64 {
@@ -70,6 +73,23 @@ impl Run {
         fingerprints.sort_unstable();
         let count = fingerprints.len() as u64;
         Self::write(dir, vec![segment], count, fingerprints.into_iter().map(|fingerprint| Ok((fingerprint, 0))))
+    }
+
+    /// For a run of one segment: each fingerprint's distance from the one before, which is short as a varint.
+    pub fn export(&self) -> io::Result<Vec<u64>> {
+        let mut previous = 0;
+        let distance = |(fingerprint, _): Posting| fingerprint - std::mem::replace(&mut previous, fingerprint);
+        Ok(self.postings()?.collect::<io::Result<Vec<_>>>()?.into_iter().map(distance).collect())
+    }
+
+    /// The hashes for [`Self::of_segment`] to copy a run from its [`Self::export`].
+    pub fn import(mut distances: Vec<u64>) -> Vec<u64> {
+        let mut fingerprint = 0_u64;
+        for distance in &mut distances {
+            fingerprint = fingerprint.wrapping_add(*distance);
+            *distance = fingerprint << (u64::BITS - FINGERPRINT_BITS);
+        }
+        distances
     }
 
     /// One run with the postings of all these. It holds a bucket of each in memory.
@@ -112,7 +132,12 @@ impl Run {
         let bucket_bits = (count / POSTINGS_PER_BUCKET).next_power_of_two().ilog2();
         let table = Table { segments, postings: count, bucket_bits, longest_bucket: 0, offsets_at: 0 };
         // It counts as retired until it is whole, so that a failure removes the file.
-        let mut run = Self { path: dir.join(format!("{name:016x}.{EXTENSION}")), table, is_retired: true.into() };
+        let mut run = Self {
+            path: dir.join(format!("{name:016x}.{EXTENSION}")),
+            table,
+            is_retired: true.into(),
+            since: Instant::now(),
+        };
         let (mut file, table) = (BufWriter::with_capacity(1 << 20, File::create(&run.path)?), &mut run.table);
 
         let (mut postings, mut offsets) = (postings.peekable(), vec![0u64]);
@@ -148,7 +173,7 @@ impl Run {
         let len = u32::from_le_bytes(suffix[0]) as usize;
         let table_at = suffix_at.checked_sub((len + CHECKSUM_LEN) as u64).filter(|_| suffix[1] == MAGIC);
         let table = postcard::from_bytes(read_part(&file, &mut table_at.ok_or(InvalidData)?, len, &mut Vec::new())?);
-        Ok(Self { path, table: table.map_err(|_| InvalidData)?, is_retired: false.into() })
+        Ok(Self { path, table: table.map_err(|_| InvalidData)?, is_retired: false.into(), since: Instant::now() })
     }
 
     pub fn segments(&self) -> &[Commits] {

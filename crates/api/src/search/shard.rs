@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::index::{Index, View};
 use super::query::{Bounds, Hashes, Terms, all_of};
 use super::scheduler::{Allowance, Scheduler};
-use super::segment::{Row, Segment};
+use super::segment::{Commits, Row, Segment};
 use super::skip::Skipper;
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
@@ -55,6 +55,8 @@ pub(super) enum Question {
     Seek(Seek),
     /// Answered by [`super::tally::Tallies`].
     Tally(Bounds, Terms),
+    /// Answered by [`super::share::Offer`], and only by the leader.
+    Terms(Commits),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -115,6 +117,10 @@ impl Index {
                     .await?;
                 Ok(encode(&census.confirm(&reader, &terms).await?))
             }
+            Question::Terms(segment) if self.leads(shard) => {
+                Ok(encode(&self.scan(shard, move |view| Ok(view.offer(segment))).await?))
+            }
+            Question::Terms(_) => Err(Unavailable(format!("this node does not lead shard {shard}"))),
         }
     }
 

@@ -51,11 +51,11 @@ async fn a_search_scans_only_the_segments_that_hold_its_terms() {
     node.put(&[rare]);
     let positions: Vec<u64> = traces[..4].iter().map(|&trace| fill_segment(&node, trace)).collect();
     let wanted = format!("attribute=id={}-77", traces[0]);
-    until(async || files(&node, "segment").len() == 3).await;
+    until(async || files(&node, "segment").len() == 4).await;
     assert_eq!(scanned(&node, &wanted, &[1, 2]).await, (vec![traces[0]], 2));
     assert!(files(&node, "run").is_empty(), "new segments are left for later");
 
-    index(&node, 3).await;
+    index(&node, 4).await;
     node = node.restart(Config::default()).await;
     assert_eq!(all_pages(&node, "").await.len(), 5);
     assert_eq!(scanned(&node, &wanted, &[1, 2]).await, (vec![traces[0]], 0));
@@ -70,11 +70,11 @@ async fn a_search_scans_only_the_segments_that_hold_its_terms() {
     }
     assert_eq!(all_pages(&node, &wanted).await, [traces[0]]);
     until(async || damaged.iter().all(|path| !path.exists())).await;
-    index(&node, 3).await;
+    index(&node, 4).await;
     assert_eq!(scanned(&node, &wanted, &[1, 2]).await, (vec![traces[0]], 0));
 
     node.store.expire_through(positions[1]);
-    until(async || files(&node, "run").len() == 1).await;
+    until(async || files(&node, "run").len() == 2).await;
 }
 
 #[tokio::test]
@@ -104,4 +104,37 @@ async fn a_revision_is_indexed_under_the_terms_of_its_chunks_and_earlier_revisio
     let node = node.restart(Config::default()).await;
     index(&node, 3).await;
     check(&node).await;
+}
+
+#[tokio::test]
+async fn a_follower_copies_the_leaders_terms_and_reads_the_spans_only_if_it_gets_none() {
+    let (leader, follower, traces) = (Node::start().await, Node::start().await, traces().take(4).collect::<Vec<_>>());
+    follower.store.state().is_follower = true;
+    for node in [&leader, &follower] {
+        traces.iter().for_each(|&trace| _ = fill_segment(node, trace));
+    }
+    // A search waits for the index to cover every commit.
+    assert_eq!(all_pages(&follower, "").await.len(), traces.len());
+    let (segments, own) = (files(&follower, "segment").len(), follower.store.state().api.clone());
+    let check = async |follower: &Node| {
+        let wanted = format!("attribute=id={}-77", traces[0]);
+        assert_eq!(scanned(follower, &wanted, &[1, 2]).await, (vec![traces[0]], 0));
+    };
+
+    // Questions to the shard now reach the leader, whose index is not due yet.
+    follower.store.state().api = leader.store.state().api.clone();
+    follower.store.state().elapsed_us = HOUR_US;
+    let read = follower.store.state().bytes_read;
+    let asked = follower.store.state().replicas_listed;
+    until(async || follower.store.state().replicas_listed > asked + 8 * SHARDS as usize).await;
+    index(&leader, segments).await;
+    index(&follower, segments).await;
+    assert_eq!(follower.store.state().bytes_read, read);
+    follower.store.state().api = own;
+    check(&follower).await;
+
+    files(&follower, "run").iter().for_each(|path| fs::remove_file(path).unwrap());
+    let follower = follower.restart(Config::default()).await;
+    index(&follower, segments).await;
+    check(&follower).await;
 }

@@ -230,6 +230,9 @@ impl Replica {
 
     /// By what this replica has applied, which may not be all that is committed.
     pub async fn histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
+        if traces.is_empty() {
+            return Ok(Vec::new());
+        }
         self.with_index(|index, horizon| {
             traces.into_iter().map(|trace| shard::history(index, trace, horizon)).collect()
         })
