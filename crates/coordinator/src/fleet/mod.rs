@@ -34,6 +34,9 @@ const OUTLIER: Time = 4;
 /// in which other hosts' traces should be stored. The second outlasts four losses of one TCP segment, and ends before the
 /// last call.
 const CONGESTED_PATIENCE: (Time, Time) = (2, 5);
+/// A host counts against this coordinator's weight only after so many waits, by when a stall has passed or a relay has
+/// taken over. In a small fleet one late host would otherwise move every trace to another coordinator.
+const WAITS_OUT_OF_REACH: Time = 3;
 
 #[derive(Debug, Default)]
 pub(crate) struct Fleet {
@@ -185,10 +188,11 @@ impl Fleet {
         host.quiet_since().is_some_and(|since| self.is_overdue(since, now))
     }
 
-    /// The hosts that have a link and are not late. Coordinators are weighed by it, so it leaves out the patience that a low
+    /// The hosts that have a link and are within reach. Coordinators are weighed by it, so it leaves out the patience that a low
     /// weight brings: that would keep dead hosts in one's count, and take the weight from the others.
     pub(crate) fn answering(&self, now: Time) -> usize {
-        let is_late = |host: &Host| host.quiet_since().is_some_and(|since| now >= self.after_waits(since, 1));
+        let is_late =
+            |host: &Host| host.quiet_since().is_some_and(|since| now >= self.after_waits(since, WAITS_OUT_OF_REACH));
         self.iter().filter(|(_, host)| host.link.is_some() && !is_late(host)).count()
     }
 

@@ -95,7 +95,8 @@ impl Collection {
             self.call_closing_roll(shared);
         }
         // The deadline moves only with this coordinator's own delay, and with the last of the records that were due.
-        let deadline = self.closing.map_or(NEVER, |since| common.fleet.after_waits(since, 1) + LONGEST_ROUND_INTERVAL);
+        let deadline =
+            self.closing.map_or(NEVER, |since| common.fleet.after_waits(since, 1) + Rounds::interval(&common.fleet));
         let next_step = [last_call, deadline].into_iter().find(|&time| time > now).unwrap_or(NEVER);
         let look_at = next_step.min(now + SILENCE);
         if let Some(silent_at) = self.pull(now >= deadline, shared) {

@@ -95,7 +95,8 @@ impl<'a> Reasons<'a> {
     fn is_denied(&self, obligation: &Obligation) -> bool {
         let (Obligation::Caller(crumb) | Obligation::Named(crumb)) = *obligation else { return false };
         let stream = self.common.fleet.find(crumb.host).and_then(|index| self.collection.walk.get(index));
-        stream.is_none_or(|stream| stream.generation != 0 && !stream.owes())
+        let has_left = self.common.fleet.get(crumb.host).is_some_and(|host| host.departure.is_some());
+        stream.is_none_or(|stream| (stream.generation != 0 || has_left) && !stream.owes())
             && !self.has_evicted(crumb.host)
             && self
                 .roll
