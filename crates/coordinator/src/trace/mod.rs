@@ -4,6 +4,7 @@ mod collection;
 mod decide;
 mod few;
 mod grants;
+mod listing;
 mod progress;
 mod reasons;
 mod seal;
