@@ -53,6 +53,7 @@ seldom fills a table any more, and a unit test covers that.
 | Fault | Effect |
 | --- | --- |
 | A coordinator woke from a pause and called the roll before it had read the roster | A false `complete`, in 1 of 20,000 seeds, without a host that had joined meanwhile. |
+| A later revision ignored a record that was up to 1 s older than the stored ones, to allow for dating those again | A loss in that second no longer counted, which could make a false `complete`. Only a host's own stored records now get an allowance, from its clock's bounds. |
 | One host gave up its pin while a later revision waited | All the late work that had arrived was thrown away, and its hosts then evicted it. It is now sealed first. |
 | A coordinator with less weight has more patience, so it counted dead hosts as answering for longer | Its peers then seemed to reach too few hosts, and lost their weight. With three of nine hosts dead, the weights changed several times a second. |
 | An answer to a roll call leaves out the evictions that its host remembers | The host's own crumb was taken to be forged, and `evicted` became `unverified`. |

@@ -335,6 +335,7 @@ impl Collection {
         // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
         piece.evicted |= crumbs.is_err();
         stream.count_piece(&piece, epoch_tag);
+        let is_stored = stream.is_stored;
         self.asks_open = self.asks_open + stream.asks_open() - before;
         self.is_known_stored |= piece.is_stored;
         if let Some(began_at_ms) = piece.began_at_ms {
@@ -343,7 +344,7 @@ impl Collection {
                 if piece.longest_loose_ms > 0 { millis(piece.longest_loose_ms) + host.export_delay() } else { 0 };
             let began_at = host.clock.earliest(began_at_ms, *now) - unseen;
             // Dating the stored records again, a little differently, must not undo the stored search.
-            if self.base.is_none() || began_at < self.born_at - SILENCE {
+            if !is_stored || host.clock.latest(began_at_ms, *now) - unseen < self.born_at {
                 self.born_at = self.born_at.min(began_at);
             }
         }

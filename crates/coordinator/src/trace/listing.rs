@@ -10,7 +10,8 @@ use crate::fleet::Fleet;
 /// A revision lists at most this many gaps with the same host and reason.
 const MOST_ALIKE: usize = 8;
 
-pub(super) fn gaps(findings: &[Finding], fleet: &Fleet) -> Vec<Gap> {
+/// The `stored` gaps still name a host that this coordinator has never known.
+pub(super) fn gaps(findings: &[Finding], stored: &[Gap], fleet: &Fleet) -> Vec<Gap> {
     let is_loss =
         |found: &&Finding| matches!(found.gap.reason, GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable);
     let mut blamed: Vec<HostId> = findings.iter().filter(is_loss).filter_map(|found| found.host).collect();
@@ -18,7 +19,11 @@ pub(super) fn gaps(findings: &[Finding], fleet: &Fleet) -> Vec<Gap> {
     let is_listed = |found: &&Finding| {
         found.gap.reason != GapReason::Unverified || found.host.is_none_or(|host| blamed.binary_search(&host).is_err())
     };
-    let name = |id| Some(fleet.get(id)?.info.name.clone()).filter(|name| name != RosterEntry::OTHERS);
+    let stored_name = |id| stored.iter().filter_map(|gap| gap.host.as_ref()).find(|name| HostId::of(name) == id);
+    let name = |id| {
+        let name = fleet.get(id).map(|host| &host.info.name).or_else(|| stored_name(id));
+        name.filter(|name| *name != RosterEntry::OTHERS).cloned()
+    };
     let gap = |found: &Finding| Gap { host: found.host.and_then(name), ..found.gap.clone() };
     let mut all: Vec<Gap> = findings.iter().filter(is_listed).map(gap).collect();
     fn sort(gap: &Gap) -> (GapReason, Option<Doubt>, &Option<Text>) {

@@ -40,7 +40,7 @@ impl Collection {
             class: self.triggers.class,
             since_trigger_ms: ((common.now - self.fired_at) / 1000) as u64,
             pulling_from: owing.map(|stream| common.fleet[stream.host].info.name.clone()).collect(),
-            open: super::listing::gaps(&reasons.findings(), &common.fleet),
+            open: super::listing::gaps(&reasons.findings(), self.stored_gaps(), &common.fleet),
         }
     }
 }

@@ -66,7 +66,7 @@ impl Collection {
         let (mut verdict, roll) = judged.unwrap_or_else(|| (self.judge(None, common), None));
         let reasons = Reasons::new(self, &verdict, roll, common);
         let findings = reasons.findings();
-        let mut gaps = super::listing::gaps(&findings, &common.fleet);
+        let mut gaps = super::listing::gaps(&findings, self.stored_gaps(), &common.fleet);
         if !self.facts.has_work() && self.base.is_none() {
             if let Some(next) = self.nothing_found(&findings, shared) {
                 return next;

@@ -117,6 +117,10 @@ impl Base {
 }
 
 impl Collection {
+    pub(super) fn stored_gaps(&self) -> &[Gap] {
+        self.base.as_ref().map_or(&[], |base| &base.gaps)
+    }
+
     /// Builds on a stored revision. Returns false if no later one can be made.
     pub(crate) fn build_on(&mut self, prior: Prior, shared: &mut Shared) -> bool {
         let (mut stored, mut head, mut lacks_facts) = (Facts::default(), None, false);

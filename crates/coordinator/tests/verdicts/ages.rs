@@ -208,3 +208,21 @@ fn a_forgotten_entry_is_not_blamed_on_a_pool_that_was_lost_before_the_oldest_rec
     (rig.hosts[0].forgot_ms, rig.hosts[0].oldest_ms) = (Some(rig.now_ms), None);
     assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted"]);
 }
+
+#[test]
+fn an_entry_that_a_later_revision_finds_dates_the_request_however_little_older_it_is() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.kill(0);
+    rig.run(100);
+    let dropped = rig.visit(2, entry, &trail);
+    rig.drop_visit(dropped);
+    rig.run(400);
+    rig.visit(1, entry, &trail);
+    rig.collect(1, 7100);
+    rig.start(0);
+    rig.run(1000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans, host-2 unverified"]);
+}
