@@ -12,7 +12,7 @@ use backtrail_model::fetch::fetch;
 use backtrail_model::{Gap, Headline, SpanGroup, TriggerNote};
 use serde::{Deserialize, Serialize};
 
-use crate::compress::{Compressor, decompress};
+use crate::compress::{Compressor, decompress, take_stream};
 use crate::listing::{Lister, Listing};
 use crate::section::{self, PackError};
 use crate::spans::{self, Splitter};
@@ -68,6 +68,18 @@ impl Block {
     pub fn open(block: &[u8]) -> Result<Self, PackError> {
         let (version, content) = section::open_versioned(block)?;
         Self::decode(version, content).ok_or(PackError::Corrupt)
+    }
+
+    /// The evidence in each slot of a block, without the cost of decoding its spans.
+    pub fn evidence(block: &[u8]) -> Result<Vec<Option<Evidence>>, PackError> {
+        let (version, content) = section::open_versioned(block)?;
+        let decode = || {
+            let (&codec, mut rest) = content.split_first()?;
+            let span_streams = if version >= 3 { 2 } else { 1 };
+            (0..span_streams).try_for_each(|_| take_stream(&mut rest).map(drop))?;
+            Some(Listing::take(version, &decompress(version, codec, &mut rest)?)?.0.into_evidence())
+        };
+        decode().ok_or(PackError::Corrupt)
     }
 
     fn decode(version: u8, content: &[u8]) -> Option<Self> {

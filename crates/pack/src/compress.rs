@@ -51,11 +51,9 @@ impl Effort {
 
 /// Takes one stream off the front of `rest`.
 pub fn decompress<'a>(version: u8, codec: u8, rest: &mut &'a [u8]) -> Option<Cow<'a, [u8]>> {
-    let mut length = || Some(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?) as usize);
-    let (compressed_len, len) = (length()?, length()?);
-    let compressed = rest.split_off(..compressed_len)?;
+    let (compressed, len) = take_stream(rest)?;
     let stream = match codec {
-        _ if compressed_len == len && version >= 3 => return Some(compressed.into()),
+        _ if compressed.len() == len && version >= 3 => return Some(compressed.into()),
         LZ4 if len / LZ4_MAX_RATIO <= compressed.len() => lz4_flex::block::decompress(compressed, len).ok()?,
         ZSTD if len / ZSTD_MAX_RATIO <= compressed.len() => {
             DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).ok()?
@@ -63,6 +61,13 @@ pub fn decompress<'a>(version: u8, codec: u8, rest: &mut &'a [u8]) -> Option<Cow
         _ => return None,
     };
     (stream.len() == len).then_some(stream.into())
+}
+
+/// Takes one stream off `rest`: its bytes as they are stored, and its length when decompressed.
+pub fn take_stream<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], usize)> {
+    let mut length = || Some(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?) as usize);
+    let (compressed_len, len) = (length()?, length()?);
+    Some((rest.split_off(..compressed_len)?, len))
 }
 
 thread_local! {

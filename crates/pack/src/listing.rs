@@ -37,6 +37,10 @@ impl Listing {
         self.entries.iter().flat_map(|(_, groups)| groups).map(|&(_, _, len)| len as usize).sum()
     }
 
+    pub fn into_evidence(self) -> Vec<Option<Evidence>> {
+        self.entries.into_iter().map(|(evidence, _)| evidence).collect()
+    }
+
     /// Shares out `spans`, which has [`Self::span_bytes`].
     pub fn fill(self, mut spans: Bytes) -> Option<Vec<Content>> {
         let mut group = |(source, count, len): (u32, u32, u32)| {

@@ -165,6 +165,8 @@ fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
     assert_eq!(directory.entries.len(), items.len());
     for (entry, item) in directory.entries.iter().zip(items) {
         let content = Content::read(entry.location.block.of(&pack).unwrap(), entry.location.slot).unwrap();
+        let evidence = Block::evidence(entry.location.block.of(&pack).unwrap()).unwrap();
+        assert_eq!(evidence[entry.location.slot as usize], content.evidence);
         assert!(
             content.spans == Vec::from_iter(item.spans().iter().cloned().map(as_otlp)),
             "{:?} changed",
@@ -250,6 +252,8 @@ fn digest(pack: &[u8]) -> (usize, u64) {
     for entry in Directory::verify(pack).unwrap().entries {
         let filter = Filter::from_bytes(Note::parse(entry.location.note.of(pack).unwrap()).unwrap().filter).unwrap();
         let content = Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap();
+        let evidence = Block::evidence(entry.location.block.of(pack).unwrap()).unwrap();
+        assert_eq!(evidence[entry.location.slot as usize], content.evidence);
         assert_eq!(content.evidence.unwrap().skeleton, entry.attempt.ticket.0.to_le_bytes());
         for group in content.spans {
             term::of_group(&group, &mut |term| {

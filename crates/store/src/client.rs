@@ -1,5 +1,7 @@
 //! The client through which a coordinator writes to the store.
 
+mod priors;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8};
@@ -158,6 +160,7 @@ impl Shared {
     async fn dispatch(self: Arc<Self>) {
         let shards = self.view.wait_for_layout().await.shards();
         let mut lanes: Vec<_> = (0..shards).map(|_| [Lane::new(), Lane::new()]).collect();
+        let priors: Vec<_> = (0..shards).map(|shard| self.start_reading_priors(shard)).collect();
         let (mut rate, mut requests) = (Rate { items: 0.0, bytes: 0.0, at: Instant::now() }, Vec::new());
         loop {
             let (now, unix_us) = (Instant::now(), crate::unix_us());
@@ -169,11 +172,7 @@ impl Shared {
                     StoreRequest::Seal(seal) => (seal.trace, Write::Seal(seal)),
                     StoreRequest::Chunk(chunk) => (chunk.trace, Write::Chunk(chunk)),
                     StoreRequest::Prior { trace, ticket } => {
-                        let shared = self.clone();
-                        self.spawn(async move {
-                            let prior = shared.insist(trace.shard(shards), Request::Prior(trace), None).await;
-                            shared.replies.send(vec![StoreReply::Prior { ticket, prior }]).ok();
-                        });
+                        priors[trace.shard(shards) as usize].send((trace, ticket)).ok();
                         continue;
                     }
                     StoreRequest::Sync(sync) => {

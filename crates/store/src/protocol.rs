@@ -31,8 +31,8 @@ pub enum Request {
     WriteBody(Group),
     /// As `Write`, with only the head of a pack that is kept elsewhere.
     WriteHead(Group, Body),
-    /// `Option<Prior>`.
-    Prior(TraceId),
+    /// For each of a shard's traces, a `Result<Option<Prior>, Unavailable>`.
+    Priors(Group, Vec<TraceId>),
     /// `Synced`.
     Sync(Box<Sync>, Vitals),
     /// Nothing. It goes to every node, which keeps it in memory.

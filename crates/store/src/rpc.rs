@@ -374,7 +374,7 @@ mod tests {
     #[tokio::test]
     async fn a_frame_survives_and_no_mutation_of_it_panics() {
         let (frames, queue) = mpsc::channel(1);
-        let sent = Message::new(&Request::Prior(7.into()), [Bytes::new(), "pack".into()]);
+        let sent = Message::new(&Request::Priors(0, vec![7.into()]), [Bytes::new(), "pack".into()]);
         frames.send((9, sent.clone())).await.unwrap();
         drop(frames);
         let mut stream = Vec::new();

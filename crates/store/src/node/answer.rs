@@ -3,10 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use backtrail_api::{Store, Unavailable};
-use backtrail_model::TraceId;
-use backtrail_pack::{Content, Evidence};
-use backtrail_wire::store::{Prior, Sync, Synced};
+use backtrail_api::Unavailable;
+use backtrail_wire::store::{Sync, Synced};
 use bytes::Bytes;
 use foldhash::HashSet;
 
@@ -15,7 +13,6 @@ use crate::layout::{REPLICAS, Standing};
 use crate::protocol::{Inner, Request};
 use crate::raft::{Note, node_id};
 use crate::rpc::Message;
-use crate::shard::History;
 use crate::{blocking, unavailable};
 
 const RELAY_PATIENCE: Duration = Duration::from_secs(2);
@@ -44,7 +41,7 @@ impl Context {
             Request::WriteHead(shard, body) => {
                 plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body))).await?)
             }
-            Request::Prior(trace) => plain(Box::pin(self.prior(trace)).await?),
+            Request::Priors(shard, traces) => plain(Box::pin(self.priors(shard, traces)).await?),
             Request::Watched { shard, live, from } => plain(Box::pin(self.watched(shard, live, from)).await?),
             Request::Sync(sync, vitals) => plain(Box::pin(self.sync(Box::new(Sync { vitals, ..*sync }))).await?),
             Request::Notes { refusals, thresholds } => {
@@ -66,7 +63,7 @@ impl Context {
                         request,
                         Request::Write(_)
                             | Request::WriteHead(..)
-                            | Request::Prior(_)
+                            | Request::Priors(..)
                             | Request::Sync(..)
                             | Request::Watched { .. }
                     );
@@ -147,26 +144,6 @@ impl Context {
                 plain(())
             }
         }
-    }
-
-    async fn prior(&self, trace: TraceId) -> Result<Option<Prior>, Unavailable> {
-        let shard = trace.shard(self.layout()?.shards());
-        let replica = self.replica(shard)?;
-        replica.barrier().await?;
-        let Some(History::Revisions(revisions)) = replica.histories(vec![trace]).await?.pop() else { return Ok(None) };
-        let Some(latest) = revisions.last() else { return Ok(None) };
-        let revision = revisions.len() as u32;
-        let mut chain = Vec::new();
-        for number in Prior::chain(revision) {
-            let seal = &revisions[number as usize - 1].seal;
-            let (block, slot) = (self.read(shard, seal.position, seal.location.block).await?, seal.location.slot);
-            let content = blocking(move || Content::read(&block, slot)).await.map_err(unavailable)?;
-            chain.push(content.evidence.unwrap_or_default());
-        }
-        let skeletons = chain.iter_mut().map(|evidence| std::mem::take(&mut evidence.skeleton).into()).collect();
-        let Evidence { gaps, triggers, headline, .. } = chain.swap_remove(0);
-        let age_ms = self.now_us().saturating_sub(latest.committed_unix_us) / 1000;
-        Ok(Some(Prior { revision, age_ms, triggers, gaps, headline, skeletons }))
     }
 
     async fn sync(&self, mut sync: Box<Sync>) -> Result<Synced, Unavailable> {

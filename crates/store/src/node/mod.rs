@@ -5,6 +5,7 @@ mod clock;
 mod context;
 mod metrics;
 mod notes;
+mod priors;
 pub mod proxy;
 mod readers;
 mod store;

@@ -327,6 +327,8 @@ mod tests {
 
     use super::*;
 
+    type Priors = Vec<Result<Option<Prior>, Unavailable>>;
+
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
@@ -350,14 +352,14 @@ mod tests {
 
         let security = Security::new(Some(&coordinator), Role::Coordinator).unwrap();
         let (view, patience) = (View::start(Dialer::new(security, <_>::default()), None, &addresses), BEAT * 240);
-        let (prior, fleet) = (Request::Prior(1.into()), Request::from(crate::protocol::Inner::Fleet));
-        assert_eq!(view.call_leader::<Option<Prior>>(0, &prior, None, patience).await, Ok(None));
+        let (prior, fleet) = (Request::Priors(0, vec![1.into()]), Request::from(crate::protocol::Inner::Fleet));
+        assert_eq!(view.call_leader::<Priors>(0, &prior, None, patience).await, Ok(vec![Ok(None)]));
         while view.relay(0).is_none() {
             sleep(BEAT).await;
         }
         let relayed = |request| Message::new(&Request::Relay(0), Message::new(request, []).into_parts());
         let link = &view.relay(0).unwrap().control;
-        assert_eq!(link.call::<Option<Prior>>(relayed(&prior), patience).await, Ok((None, vec![])));
+        assert_eq!(link.call::<Priors>(relayed(&prior), patience).await, Ok((vec![Ok(None)], vec![])));
         assert_eq!(link.call::<()>(relayed(&fleet), patience).await, Err(unavailable("cannot relay that")));
         let refusal = link.call::<()>(Message::new(&fleet, []), patience).await.unwrap_err();
         assert!(refusal.0.contains("certificate"), "{refusal}");

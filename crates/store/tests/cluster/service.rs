@@ -56,6 +56,25 @@ async fn a_loser_learns_the_prior_and_its_chunks_appear_only_in_the_next_revisio
 }
 
 #[tokio::test]
+async fn each_of_many_priors_that_are_asked_for_at_once_goes_to_its_own_ticket() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(250).await;
+    let skeleton = |name: &String| name.parse::<u64>().unwrap().to_le_bytes().to_vec();
+    let stored = writer.stored.iter().map(|(&trace, name)| (trace, Some(skeleton(name))));
+    let wanted: Vec<_> = stored.chain([(1.into(), None)]).cycle().take(400).collect();
+    for (&(trace, _), ticket) in wanted.iter().zip(0..) {
+        writer.client.send(StoreRequest::Prior { trace, ticket: Ticket(ticket) });
+    }
+    let mut answered = BTreeSet::new();
+    while answered.len() < wanted.len() {
+        let StoreReply::Prior { ticket, prior } = writer.reply().await else { panic!() };
+        assert_eq!(prior.map(|prior| prior.skeletons[0].to_vec()), wanted[ticket.0 as usize].1);
+        assert!(answered.insert(ticket));
+    }
+}
+
+#[tokio::test]
 async fn the_watched_seals_of_dead_processes_are_read_back_after_every_node_has_restarted() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let (mut writer, mut expected) = (cluster.writer(), BTreeSet::new());

@@ -1,0 +1,70 @@
+//! Reads back what coordinators need of stored traces in order to revise them.
+
+use backtrail_api::{Revision, Store, Stored, Unavailable};
+use backtrail_model::TraceId;
+use backtrail_pack::{Block, Evidence, Extent};
+use backtrail_wire::store::Prior;
+use foldhash::{HashMap, HashSet};
+use futures::future::join_all;
+
+use super::Context;
+use crate::raft::Group;
+use crate::shard::History;
+use crate::{blocking, unavailable};
+
+/// Once an answer has this many bytes of skeletons, its other traces are left to be asked for again.
+const AMPLE_BYTES: usize = 16 << 20;
+
+/// By a block's position and extent, the evidence in each of its slots.
+type Blocks = HashMap<(u64, Extent), Result<Vec<Option<Evidence>>, Unavailable>>;
+
+impl Context {
+    /// The traces share one barrier, and each block is read once. A trace that cannot be read fails alone.
+    pub(super) async fn priors(
+        &self,
+        shard: Group,
+        traces: Vec<TraceId>,
+    ) -> Result<Vec<Result<Option<Prior>, Unavailable>>, Unavailable> {
+        let replica = self.replica(shard)?;
+        replica.barrier().await?;
+        let histories: Vec<_> = replica.histories(traces).await?.into_iter().map(History::revisions).collect();
+        let seals = histories.iter().flat_map(|revisions| chain(revisions));
+        let places: HashSet<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();
+        let read = async |place: (u64, Extent)| (place, self.read(shard, place.0, place.1).await);
+        let (blocks, now_us) = (join_all(places.into_iter().map(read)).await, self.now_us());
+        let answer = move || {
+            let decode = |block: Result<bytes::Bytes, Unavailable>| Block::evidence(&block?).map_err(unavailable);
+            let blocks: Blocks = blocks.into_iter().map(|(place, block)| (place, decode(block))).collect();
+            let mut bytes = 0;
+            let answer = |revisions: &Vec<Revision>| {
+                if bytes > AMPLE_BYTES {
+                    return Err(unavailable("the answer is full"));
+                }
+                let prior = prior(revisions, &blocks, now_us)?;
+                bytes += prior.iter().flat_map(|prior| &prior.skeletons).map(|skeleton| skeleton.len()).sum::<usize>();
+                Ok(prior)
+            };
+            histories.iter().map(answer).collect()
+        };
+        Ok(blocking(answer).await)
+    }
+}
+
+/// The seals that the trace's [`Prior`] is made from, the latest first.
+fn chain(revisions: &[Revision]) -> impl Iterator<Item = Stored> {
+    let numbers = revisions.last().map(|_| Prior::chain(revisions.len() as u32));
+    numbers.into_iter().flatten().map(|number| revisions[number as usize - 1].seal)
+}
+
+fn prior(revisions: &[Revision], blocks: &Blocks, now_us: u64) -> Result<Option<Prior>, Unavailable> {
+    let Some(latest) = revisions.last() else { return Ok(None) };
+    let evidence = |Stored { position, location }| {
+        let slots = blocks[&(position, location.block)].as_ref().map_err(Clone::clone)?;
+        slots.get(location.slot as usize).cloned().flatten().ok_or_else(|| unavailable("a revision has no seal"))
+    };
+    let mut chain = chain(revisions).map(evidence).collect::<Result<Vec<_>, _>>()?;
+    let skeletons = chain.iter_mut().map(|evidence| std::mem::take(&mut evidence.skeleton).into()).collect();
+    let Evidence { gaps, triggers, headline, .. } = chain.swap_remove(0);
+    let age_ms = now_us.saturating_sub(latest.committed_unix_us) / 1000;
+    Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, gaps, headline, skeletons }))
+}
