@@ -24,7 +24,8 @@ test("the first view names the failing service, and leads to its span", async ()
   await shows(".findings", "customs load tariff table on host-5");
   await shows(".details .warning", "no tariff table for atlantis");
   await page.keyboard.press("ArrowLeft");
-  await page.locator(".details a", { hasText: "atlantis" }).click();
+  // The failed span stays on show until its parent has loaded, and its own message names the place too.
+  await page.locator(".details").getByRole("link", { name: "atlantis", exact: true }).click();
   await shows("h2", "Newest traces");
   assert.equal(new URL(page.url()).searchParams.get("attribute"), "parcel.to=atlantis");
 });
