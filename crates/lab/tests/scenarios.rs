@@ -29,7 +29,7 @@ const NEVER_RIGHT: [&str; 7] = [
 
 /// A run takes up to a core. Too many starve each other's agents, which then truly are unreachable.
 fn at_once() -> usize {
-    (std::thread::available_parallelism().unwrap().get() * 3 / 4).clamp(2, 10)
+    (std::thread::available_parallelism().unwrap().get() * 3 / 4).clamp(2, 8)
 }
 
 /// The flags that make a scenario small, but still let its fault strike.

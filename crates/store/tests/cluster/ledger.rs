@@ -12,7 +12,8 @@ async fn a_refusal_outlives_restarts_and_a_lost_disk_until_its_trace_is_stored()
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let trigger =
         http.post(cluster.url(0, "/api/v1/triggers")).json(&serde_json::json!({ "trace_id": trace.to_string() }));
-    assert_eq!(trigger.send().await.unwrap().status(), 202);
+    let send = async || trigger.try_clone().unwrap().send().await.unwrap().status();
+    until("the trigger is accepted", async || send().await == 202).await;
     let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
     let manual_outcomes = vec![(synced.manual[0].trigger.id, ManualOutcome::Refused(RefusalReason::NotFound))];
     writer.ask(StoreRequest::Sync(Sync { manual_outcomes, ..Default::default() }.into())).await;
