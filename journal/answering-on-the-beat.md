@@ -42,7 +42,12 @@ So a link went from 40 packets a second to the floor of 30. The first round of r
 **Wrong guess.** I expected a third of the agents' CPU to go, since an earlier entry had put their cost in [waking with cold caches](agent-turns.md). But an agent wakes nearly as often as before, 33 times a second
 against 38, for its drains and for the wait between frames. And a piece's cache misses are the same in a large turn as in a small one.
 
-## What is left
+## Idle links
 
-At a quiet peak a large fleet still gets five roll calls a second from each coordinator, since nearly every round has some trace with an open edge. That is four times the heartbeats, which are 1.3 a second. This is by reasoning; idle links were not measured again.
+With 100 hosts, TLS and no traffic, a link carries 3.8 packets a second where 0.3.0's carried 1.3. Three coordinators take 11 to 12% of a core together against 3.5%, and an agent 0.15 to 0.17% against 0.11 to 0.13%
+(two runs, side by side on a busy machine). The difference is the heartbeat, which finds a dead link in time to dial another way within a pin's 2 s. Over half of a coordinator's share is the kernel, sending and waking.
+
+I tried answering a lone ping without telling the deciding thread. In one run the CPU fell only from 10.8 to 10.5%, and packets rose to 5.8 a second, probably because the coordinator pings hosts that it has not heard. It was not kept.
+
+At a quiet peak a large fleet gets five roll calls a second from each coordinator, since nearly every round has some trace with an open edge. That is four times the heartbeats.
 Rarer rounds would delay exactly the traces that make up the p99, so they were left alone.
