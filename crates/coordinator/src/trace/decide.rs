@@ -185,13 +185,19 @@ impl Collection {
             return Next::Work(silent_at);
         }
         self.weigh();
-        let (tally, _) = self.roll(NEVER, common);
+        let (tally, is_pending) = self.roll(NEVER, common);
         let verdict = self.judge(tally, common);
         let findings = Reasons::new(self, &verdict, tally, common).findings();
         let is_waiting = findings.iter().any(|found| found.expiry > common.now && !found.is_cut_short);
         let base = self.base.as_deref().expect("only a later revision outlives a pin");
-        if tally.is_some() && is_waiting && self.weight > base.weight {
-            return self.seal(Some((verdict, tally)), shared);
+        if is_waiting && self.weight > base.weight && common.fleet.has_roster() {
+            if tally.is_some() {
+                return self.seal(Some((verdict, tally)), shared);
+            }
+            if !is_pending {
+                self.call_roll(shared);
+            }
+            return Next::Wait(common.now + SILENCE);
         }
         // A `running` host may have nothing to offer.
         let running = base.gaps.iter().filter(|gap| gap.reason == GapReason::Running);

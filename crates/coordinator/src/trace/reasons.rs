@@ -13,7 +13,7 @@
 //!
 //! A host that nothing names is `unverified`. It is waited for only if it is live and has an exporter.
 
-use backtrail_model::{Crumb, Doubt, Gap, GapReason, HostId, Text};
+use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, Text};
 use backtrail_proof::{Answer, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
 use compact_str::format_compact;
 
@@ -123,7 +123,16 @@ impl<'a> Reasons<'a> {
                 found
             }
             Obligation::Caller(crumb) => self.missing_visit(crumb, "made a call, but has no record of it"),
-            Obligation::Named(crumb) => self.missing_visit(crumb, "served this request, but has no record of it"),
+            Obligation::Named(crumb) => {
+                // A trigger names its own pool and, with no epoch, any earlier one. A loss in either explains both.
+                let earlier = Crumb::new(crumb.host, Epoch::default());
+                let explain = |crumb| self.missing_visit(crumb, "served this request, but has no record of it");
+                match explain(crumb) {
+                    found if found.gap.reason != GapReason::Running => found,
+                    _ if self.verdict.open.contains(&Obligation::Named(earlier)) => explain(earlier),
+                    found => found,
+                }
+            }
             Obligation::Unread(crumb) if self.is_replaced(crumb) => {
                 finding(Some(crumb.host), GapReason::Crashed, LOST_POOL, LONG_AGO)
             }

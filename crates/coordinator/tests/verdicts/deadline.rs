@@ -1,7 +1,7 @@
 //! Records that turn up between the last call and the deadline.
 
 use backtrail_model::Class;
-use backtrail_wire::link::ToCoordinator;
+use backtrail_wire::link::{OfferReason, ToCoordinator};
 
 use crate::rig::{Rig, TRACE, Via};
 
@@ -84,16 +84,19 @@ fn a_messages_receiver_does_not_stand_for_the_lost_visit_that_answered_another_c
 
 #[test]
 fn late_work_that_has_arrived_is_stored_when_its_host_gives_up_the_pin() {
-    let mut rig = Rig::new(4);
-    let (entry, trail) = rig.pair(Via::Queue);
-    rig.collect(0, 500);
-    let consumer = rig.begin(2, entry, &trail);
-    rig.send_call(consumer, 3, Via::Queue);
-    rig.end(&[consumer], 0);
-    rig.revise(2, 2000);
-    rig.send(2, ToCoordinator::GaveUp { trace: TRACE });
-    rig.run(200);
-    assert_eq!(rig.verdicts(), ["2 spans", "3 spans, ? unanswered"]);
+    for ms in [100, 2000] {
+        let mut rig = Rig::new(4);
+        let (entry, trail) = rig.pair(Via::Queue);
+        rig.collect(0, 500);
+        let consumer = rig.begin(2, entry, &trail);
+        rig.call(consumer, 3, Via::Queue);
+        rig.end(&[consumer], 0);
+        rig.offer(3, OfferReason::Late);
+        rig.revise(2, ms);
+        rig.send(2, ToCoordinator::GaveUp { trace: TRACE });
+        rig.run(200);
+        assert_eq!(rig.verdicts(), ["2 spans", "4 spans, host-3 running"]);
+    }
 }
 
 #[test]

@@ -69,3 +69,13 @@ fn a_trigger_that_outlives_its_requests_only_pool_names_the_crash() {
     rig.run(500);
     assert_eq!(rig.verdicts(), ["0 spans, host-1 crashed"]);
 }
+
+#[test]
+fn a_trigger_that_outlives_its_pool_is_not_waited_for_because_its_host_has_an_exporter() {
+    let mut rig = Rig::new(2);
+    rig.describe(0, |info| info.uncounted = true);
+    rig.visit(0, 0, "");
+    rig.lose_pool(0);
+    rig.run(1000);
+    assert_eq!(rig.collect(0, 1000), ["0 spans, host-0 crashed"]);
+}
