@@ -62,8 +62,6 @@ pub(crate) struct Fleet {
     quick_round_trip: Time,
     /// The waits that a host gets beyond the usual one.
     further_waits: Time,
-    /// This coordinator is slower than its peers.
-    pub is_outweighed: bool,
     /// By phase, the hosts whose outbox may hold something.
     to_flush: [Vec<HostIndex>; PHASES],
 }
@@ -164,8 +162,7 @@ impl Fleet {
     pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8) {
         let (least, most) = CONGESTED_PATIENCE;
         let waits = Time::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
-        self.is_outweighed = weight < FULL_WEIGHT;
-        self.further_waits = if is_near_limit || self.is_outweighed { waits - 1 } else { 0 };
+        self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
     }
 
     /// Whether the host's answer may only be queued: it is being heard, or this coordinator is congested and has heard it

@@ -123,7 +123,7 @@ impl Collection {
         if !has_roster {
             return Next::Wait(self.pin_in_time(shared).min(now + LONGEST_ROUND_INTERVAL));
         }
-        if (is_pending && self.closing.is_none()) || tally.is_some_and(|it| self.awaits_queued(it, deadline, common)) {
+        if (is_pending && self.closing.is_none()) || tally.is_some_and(|it| self.awaits_queued(it, common)) {
             return Next::Wait(look_at);
         }
         let findings = Reasons::new(self, &verdict, tally, common).findings();
@@ -166,15 +166,12 @@ impl Collection {
     }
 
     /// Whether to wait on for an answer that a round has given up on, because it may be queued behind its host's own records.
-    /// The narrow link may be the host's or this coordinator's. A later revision has no time to keep, so it waits in both
-    /// cases, and a first one only where the weights show that the fault is here.
-    fn awaits_queued(&self, tally: &RollCall, deadline: Time, Common { fleet, now, .. }: &Common) -> bool {
-        let since = match self.base {
-            Some(_) => now - LAST_CALL,
-            None if fleet.is_outweighed && *now < deadline => *now,
-            None => return false,
-        };
-        now - tally.asked_at() < LAST_CALL && tally.awaited().any(|host| fleet.may_be_queued(host, since, *now))
+    /// Only a later revision can afford to, since the narrow link may be the host's and not this coordinator's.
+    fn awaits_queued(&self, tally: &RollCall, Common { fleet, now, .. }: &Common) -> bool {
+        let since = now - LAST_CALL;
+        self.base.is_some()
+            && tally.asked_at() > since
+            && tally.awaited().any(|id| fleet.may_be_queued(id, since, *now))
     }
 
     /// Seals the late work that has arrived, if the revision was only waiting for more. Otherwise its hosts offer it again.
@@ -223,7 +220,7 @@ impl Collection {
         // Only a first revision has a time to keep, so a later one also waits for a piece that has not begun to come.
         let is_awaited = |stream: &&Stream| match (self.closing, is_past_deadline && self.base.is_none()) {
             (None, _) => stream.owes(),
-            (Some(_), false) => stream.owes() && stream.is_due(),
+            (Some(_), false) => stream.owes() && (stream.is_due() || self.base.is_some() && stream.is_unopened()),
             (Some(_), true) => stream.is_streaming_due(),
         };
         let mut silent_at = None;

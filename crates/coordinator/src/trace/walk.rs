@@ -81,6 +81,11 @@ impl Stream {
         self.asks_open() > 0 || self.left > 0
     }
 
+    /// Whether no piece has come on this link yet.
+    pub(crate) fn is_unopened(&self) -> bool {
+        self.answered == 0
+    }
+
     pub(crate) fn is_due(&self) -> bool {
         self.due != Due::Nothing
     }
