@@ -94,7 +94,7 @@ delays start at zero, so each takeover made the next node look slow, and resent 
 | No memory * | 195 | 65 traces/s | 248 |
 | A half-life of 3 s | 2 | 311 traces/s | 0 |
 
-That scenario still fails: 2,300 errors were late. Polls time out behind the packs, connections are reset, and 38 traces/s were stored after the burst. Nothing limits a
+That scenario still failed: 2,300 errors were late. Polls time out behind the packs, connections are reset, and 38 traces/s were stored after the burst. Nothing limited a
 client's packs on the wire by their delay.
 
 I tried such a limit, in the commit "Try a window on a client's packs that narrows while polls queue", and took it out again. It gave each
@@ -109,6 +109,19 @@ lab fell 10 s behind its schedule, so these runs show only that the window is no
 | Seed 2, with the window | 1,195 | 234 | 171 |
 
 With seed 1 the window ended the coordinators' missed polls. With seed 2 they came back, after takeovers, with shards that had no quorum. The window does not limit what a
-new leader sends to its followers, which is the next thing to try.
+new leader sends to its followers.
+
+The metrics then showed what a window of calls had missed. Each client had about 45 packs under way, each on its own connection, and a narrow link is shared evenly by connections. Two rules now hold:
+
+1. At most four packs are *in transit* to one node, from a client or a leader. A pack that has arrived no longer counts, so this limits the link's queue and not the disk's. It needs no feedback.
+2. Nobody is blamed for a replication delay while the blameless nodes' own are over the slack. With full links, one follower of each shard falls ever further behind, and a takeover stalled shards for 10 s.
+
+| `burst --hosts 10`, at a load average of 150 to 400 | errors late, in each run | missed polls in the coordinators' logs | stored during the burst, traces/s |
+| --- | --- | --- | --- |
+| Neither | 74 | 9, at one coordinator alone | 342 |
+| Four in transit | 150, 0, 0 | none in the first run, which had takeovers | 379 |
+| Both | 0, 0, 0 | not counted | not noted |
+
+One of the last three runs still had a takeover, and passed.
 
 Not covered: a path that is slow only between one coordinator and one node. Coordinators publish no delays.

@@ -66,8 +66,23 @@ Ten times the traces cost 1.2 times the time and bytes. A second run at 20 milli
 follow the cold ones, and after the change they still read 5 to 8 MB from the disk, since each wants other pages. The 588 segments of 20 million
 traces were in 84 runs, and the 144 of 5 million in 144: a shard merges nothing until it has 32 segments.
 
-**50 million was not measured**, for lack of its 22 GB of disk. It would have 122 segments a shard, in at most 40 runs each. That is under
-1,000 reads of 0.13 ms more than above, so about 0.2 s even if they were made one at a time.
+### Five and fifty million
+
+A later build, on the same machine at a load average of 150 to 400, with segments of exactly 4 MiB. One store grew from the first size to the second.
+
+| traces | cold, p50 and slowest | CPU, cold | from the disk, cold | warm, p50 | read by ID, p99: alone, and beside 128 searches | first search after a cold start |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 million | 103 and 244 ms | 61 ms | 7.8 MB | 45 ms | 16 and 60 ms | 0.8 s |
+| 50 million | 77 and 212 ms | 96 ms | 12.2 MB | 37 ms | 15 and 63 ms | 0.6 s |
+
+Ten times the traces cost 1.6 times the CPU and the bytes, and no more time. The 50 million took 20 GB, and the node held 434 MiB. One shard had 123 segments in 18 runs.
+While the node stored 134,000 traces a second, which was all that it could, reads by ID had a p99 of 55 ms and it had 445 files open.
+
+With the present segments, at a load average of 80, 5 million gave 34 and 48 ms cold. Reads by ID had a p99 of 7 ms during an ingest of 16,500 traces a second, and 20 ms beside the searches.
+Fifty million was not run again, for lack of disk.
+
+My first run at 50 million gave 4.3 s cold, and 19 s at worst. The benchmark had waited a fixed five minutes, and the index of a store that was filled in minutes was not finished. That is
+the cost of a backlog. Nothing showed it, so there is now a metric, `unindexed_segments`, and the benchmark waits for that.
 
 ### What it costs
 
@@ -76,9 +91,25 @@ traces were in 84 runs, and the 144 of 5 million in 144: a shard merges nothing 
 | one span, ten unique values | 5 to 6 µs | 30 bytes, beside 410 |
 | the pack benchmark's 40 spans | about 115 µs (14.3 s for 26 segments of 4,700) | about 490 bytes, beside 6,500 |
 
-I had guessed 40 to 60 µs for the larger trace. It has not been profiled. At 115 µs a node indexes 8,700 traces a second, so twelve nodes keep
-up with 35,000 a second and three with 8,700. Beyond that the index falls behind, and the newest segments are scanned. Walking a
-template's constant terms once, and not for each span, is the obvious next step.
+I had guessed 40 to 60 µs for the larger trace. Three replicas made it 345 µs, twice all the rest of a trace's cost on store nodes.
+
+### Building it once
+
+`backtrail-lab run storm --hosts 200 -- --tls`, with the two minutes' delay set to zero. The figure is the CPU time of the search threads of all three nodes, and includes about 12 µs
+for the lab's searches.
+
+| µs a trace | every replica reads the spans | the leader reads them, and followers copy |
+| --- | --- | --- |
+| Terms in a hash set | 366, while it was profiled | 167 and 187 |
+| Terms in a list, behind a small table of recent ones | 254 | **95** |
+
+I expected decoding the spans to be the cost. The profile put a third of it in inserts into the set, which is larger than the processor's cache.
+
+A follower can copy only the run of a segment that it has too. Segments used to end at 4 MiB, so a replica that was rebuilt from a later commit would never again have had the same ones.
+They now end at a commit that a hash of its position picks, once they have 3 MiB, and such a replica falls into step by itself. Copying the runs of overlapping segments would have needed no
+such rule, but would have doubled the postings. The price of copying is a run sent to each of two followers, about 1 kB a trace by the runs' size. Their disk is unchanged.
+
+At about 80 µs a node indexes 12,000 traces a second of the shards that it leads, so twelve nodes would keep up with the full storm. That is worked out, and not measured.
 
 ## Four billion traces, worked out and not measured
 
@@ -92,7 +123,7 @@ For traces of the larger kind, in twelve shards of 71,000 segments:
 | The last two minutes | 1.9 million traces at 15,000 a second, 0.1 to 0.2 s | the linear search of 2 million above |
 | **A rare value** | **about 0.5 s** | the sum |
 | Memory | 30 MB a replica, and about 1 MB for each search of it | 400 bytes for a segment's table and path |
-| Open files | none while idle; 4 for scans and 9 for a merge | files are opened for each use |
+| Open files | none while idle; 4 for scans and 9 for a merge. The index by ID keeps up to 256 for each replica. | files are opened for each use |
 | Restart | 9 s until a replica can be searched, and more with cold inodes | each segment's table is read; replicas load side by side |
 | Disk | 160 GB a replica, and 9 GB a node during a merge | 490 bytes a trace |
 

@@ -44,3 +44,34 @@ three runs each. So a node's cost does not grow with the cluster. One disk could
   heartbeats.
 - **Fewer copies in TLS.** Copying is still a sixth of a storm's time, nearly all around rustls. The kernel here has no TLS
   offload, and a record layer of our own is not worth 5 µs a trace.
+
+## A second look, at 0.4.0
+
+`backtrail-lab run storm --hosts 200 -- --tls` stores 7,500 traces/s on three nodes. They took 1.3 cores while profiled and 1.1 with one Raft thread, and 0.3.0's took 1.2 in one run. The machine's load average
+was 150 to 650, and the same build varied by a third, so only the counts below are worth comparing.
+
+| share of the CPU time | |
+| --- | --- |
+| Raft and ingest threads | 54% |
+| Readers, serving the lab's polls and reads | 22% |
+| The lab's two searches a second | 12% |
+| Log writers | 11% |
+| Across all of these: the kernel, and in it switching to and waking threads | 45%, and 21% |
+| TLS, copies and checksums, which are the floor for three replicas over TLS | about 10%, or 18 µs a trace |
+
+So no work on a trace's bytes stands out. The nodes switched threads 7,000 times a second, and synced 316 times. Each of these was tried by itself, twice:
+
+| | in 7 s | kept |
+| --- | --- | --- |
+| As it was, on three nodes with one Raft thread each | 47,300 and 46,300 switches | |
+| The ledger's tally off the wall clock's timetable, where those runs had it on | 46,700 in the one good run | No difference, so it stays off. |
+| No return of memory after disk work | 49,600 and 48,700 | No gain. |
+| One thread for readers and one for searches | 43,600 and 40,900 | No: one slow read would hold up all others. |
+| As it was, on six nodes | 33,100 and 32,800 writes to sockets; 64,500 and 58,900 switches | |
+| The notice of a commit waits 150 ms for the next append | 30,800 and 30,100 writes; 61,700 and 59,400 switches | No. It is in the commit "Try delaying the notice of a commit until the next append". |
+| And a storm's packs leave every 250 ms | 28,400 and 29,700 writes; 58,200 and 57,000 switches | No: the median wait rose by 120 to 160 ms. |
+
+None changed the CPU time by more than the noise. I had expected half the rounds of Raft to save a fifth. Most writes and wake-ups are evidently not the rounds'. Not tried: larger writes
+through TLS, and `SO_RCVLOWAT` while a pack arrives.
+
+The largest cost was one that a short storm never shows, the [term index](skipping-segments.md#building-it-once).
