@@ -236,7 +236,7 @@ impl Collection {
 
     pub(crate) fn lose_pin(&mut self, index: HostIndex) {
         self.has_lost_pin = true;
-        self.walk.get_mut(index).into_iter().for_each(|stream| (stream.taken, stream.has_lost_pin) = (0, true));
+        self.walk.get_mut(index).into_iter().for_each(Stream::lose_pin);
     }
 
     /// What the trace waits for may have changed.
@@ -321,7 +321,9 @@ impl Collection {
         let (before, epoch_tag) = (stream.asks_open(), host.info.epoch.tag());
         // An ask that crossed the loss of the pin has begun the stream again, and its records would be counted twice.
         if stream.has_lost_pin {
+            stream.lose_pin();
             stream.lead.claim(epoch_tag);
+            stream.has_evicted |= piece.evicted;
             return true;
         }
         // The host may have evicted what it claimed and forgotten that, which only its next roll call shows. Or the

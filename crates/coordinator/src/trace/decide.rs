@@ -224,7 +224,7 @@ impl Collection {
             (Some(_), true) => stream.is_streaming_due(),
         };
         let mut silent_at = None;
-        for stream in self.walk.iter().filter(is_awaited).filter(|stream| !stream.has_lost_pin) {
+        for stream in self.walk.iter().filter(is_awaited) {
             let host = &fleet[stream.host];
             let Some(link) = host.link.as_deref().filter(|_| stream.is_subscribed(host) && !self.is_over_limit) else {
                 continue;

@@ -95,6 +95,11 @@ impl Stream {
         self.is_due() && self.left > 0
     }
 
+    /// The host owes nothing more on this stream, and no seal covers any of it.
+    pub(crate) fn lose_pin(&mut self) {
+        (self.has_lost_pin, self.answered, self.left, self.taken) = (true, self.asks, 0, 0);
+    }
+
     pub(crate) fn make_due(&mut self) {
         self.due = Due::Unmeasured;
     }
