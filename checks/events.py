@@ -1,5 +1,6 @@
 """What a history is made of. Times are Unix seconds on the one clock that every process shares."""
 
+import math
 import re
 from typing import NamedTuple
 
@@ -150,6 +151,7 @@ class Body(NamedTuple):
     duration_ns: int = 0
     last: float = 0  # the time of its latest work or trigger
     cause_service: str = ""
+    watched_until: float = math.inf
 
 
 class Read(NamedTuple):

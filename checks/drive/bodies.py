@@ -47,6 +47,7 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
         trace["duration_ns"],
         _seconds(trace["last"]),
         trace["cause"]["service"],
+        _seconds(trace["watched_until"]),
     )
 
 

@@ -73,6 +73,11 @@ class Doctored(unittest.TestCase):
         self.shows(stranded(doubt).revised(SPANS, 121))
         self.shows(stranded().revised(SPANS, 121), "missing host not named")
         self.shows(stranded(doubt).revised(SPANS, 123), "visit collected later than 10 s")
+        for evicts, watched_until, is_late in ((True, 100.4, False), (True, 161, True), (False, 100.4, True)):
+            sample = stranded(doubt).revised(SPANS, 123).change(Body, watched_until=watched_until)
+            self.assertEqual(
+                "visit collected later than 10 s" in sample.change(Setup, evicts=evicts).findings(), is_late
+            )
         self.shows(stranded(doubt), "surviving spans never stored")
 
     def test_a_host_that_was_dialled_gets_its_mishap_as_the_reason(self) -> None:
