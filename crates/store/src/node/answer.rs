@@ -67,8 +67,10 @@ impl Context {
                             | Request::Sync(..)
                             | Request::Watched { .. }
                     );
-                let leader =
-                    self.view.leader(group).filter(|_| may_ask).ok_or_else(|| unavailable("cannot relay that"))?;
+                may_ask.then_some(()).ok_or_else(|| unavailable("cannot relay that"))?;
+                let no_leader =
+                    || unavailable(format!("{} has no leader that {} reaches", self.view.name(group), self.name));
+                let leader = self.view.leader(group).ok_or_else(no_leader)?;
                 leader.exchange_bulk(Message::new(&request, packs), RELAY_PATIENCE).await.map_err(unavailable)
             }
             Request::Inner(request) if is_store => self.answer_inner(request, packs).await,

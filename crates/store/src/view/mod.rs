@@ -360,6 +360,9 @@ mod tests {
         let relayed = |request| Message::new(&Request::Relay(0), Message::new(request, []).into_parts());
         let link = &view.relay(0).unwrap().control;
         assert_eq!(link.call::<Priors>(relayed(&prior), patience).await, Ok((vec![Ok(None)], vec![])));
+        let to_no_shard = Message::new(&Request::Relay(7), Message::new(&prior, []).into_parts());
+        let refusal = link.call::<()>(to_no_shard, patience).await.unwrap_err();
+        assert!(refusal.0.starts_with("shard 7 has no leader"), "{refusal}");
         assert_eq!(link.call::<()>(relayed(&fleet), patience).await, Err(unavailable("cannot relay that")));
         let refusal = link.call::<()>(Message::new(&fleet, []), patience).await.unwrap_err();
         assert!(refusal.0.contains("certificate"), "{refusal}");

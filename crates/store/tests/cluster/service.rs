@@ -110,7 +110,15 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
     let (manual, refused) = (1.into(), 2.into());
     let body = serde_json::json!({ "trace_id": "1" });
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    assert_eq!(http.post(cluster.url(1, "/api/v1/triggers")).json(&body).send().await.unwrap().status(), 202);
+    // A request that gets 503 may still commit, so each try may leave a trigger.
+    let mut tries = 0;
+    until("the trigger is accepted", async || {
+        tries += 1;
+        let status = http.post(cluster.url(1, "/api/v1/triggers")).json(&body).send().await.unwrap().status();
+        assert!(status == 202 || status == 503, "{status}");
+        status == 202
+    })
+    .await;
     // Enough to close the group's first segment, so that the state is read back from a snapshot.
     for host in 0..600 {
         let registered = vec![HostInfo { name: format!("host-{host}").into(), ..Default::default() }];
@@ -127,10 +135,11 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
     await_state(&cluster, 2, manual, "pending").await;
 
     let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
-    assert_eq!((synced.roster.unwrap().1.len(), synced.manual.len(), synced.manual[0].trace), (600, 1, manual));
+    assert_eq!(synced.roster.unwrap().1.len(), 600);
+    assert!((1..=tries).contains(&synced.manual.len()) && synced.manual.iter().all(|pending| pending.trace == manual));
     let refusals =
         vec![Refusal { trace: refused, class: Class::Slow, reason: RefusalReason::Overload, host: HostId(1) }];
-    let manual_outcomes = vec![(synced.manual[0].trigger.id, ManualOutcome::Merged)];
+    let manual_outcomes = synced.manual.iter().map(|pending| (pending.trigger.id, ManualOutcome::Merged)).collect();
     let sync = Sync { refusals, manual_outcomes, ..Default::default() };
     for node in 0..3 {
         until("the refusal is known", async || {
@@ -139,7 +148,7 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
         })
         .await;
     }
-    assert_eq!(cluster.answer(2, "/api/v1/ledger").await.1["manual"]["merged"], 1);
+    assert_eq!(cluster.answer(2, "/api/v1/ledger").await.1["manual"]["merged"], synced.manual.len());
     cluster.stop(1).await;
     cluster.run(1);
     cluster.settle().await;
