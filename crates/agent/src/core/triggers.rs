@@ -83,6 +83,7 @@ impl Agent {
         let may_be_stored = matches!(outcome, Outcome::Refused { .. })
             && match self.ending(hash) {
                 Some(ending) => ending != Ending::Closed,
+                None if self.was_called_by_another(hash, link) => true,
                 None => {
                     ticket.is_none()
                         && (self.was_called(hash) || self.pins.get(hash).is_some_and(|pin| pin.asked.is_some()))

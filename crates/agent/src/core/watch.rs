@@ -105,6 +105,12 @@ impl Agent {
         self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next().is_some()
     }
 
+    /// Whether a coordinator other than this link's has called the roll for the trace.
+    pub(super) fn was_called_by_another(&self, hash: u64, link: usize) -> bool {
+        let mut calls = self.pool.called.matches(&self.pool.memory, fingerprint(hash));
+        calls.any(|call| (self.links[link].id.0 ^ call) & CALLER_BITS != 0)
+    }
+
     /// The link to the coordinator that last called the roll for a trace, if it is fit to take an offer. It may be
     /// waiting for this host's work, and need not be the owner: weights change, and API triggers go to any coordinator.
     pub(super) fn roll_caller(&self, hash: u64, trace: TraceId) -> Option<usize> {

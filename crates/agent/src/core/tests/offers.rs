@@ -300,3 +300,16 @@ fn without_triggers_traffic_does_not_grow_with_the_request_rate() {
     });
     assert_eq!(messages, [3, 3]);
 }
+
+#[test]
+fn a_refused_collection_leaves_late_work_pinned_only_if_another_coordinator_may_have_stored_the_trace() {
+    for (caller, is_pinned) in [(0, false), (1, true)] {
+        let mut rig = Rig::new(1 << 20);
+        rig.call_roll(caller, &[1]);
+        rig.record(&[span(1, 0, 50)]);
+        rig.fire(1, Class::Slow);
+        rig.ask(0, 1, Class::Slow);
+        rig.release(0, 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+        assert_eq!(rig.is_pinned(1), is_pinned);
+    }
+}
