@@ -133,3 +133,37 @@ figures were taken at 5 ms. Only hosts above about 2 MB/s are affected, which is
 Measured again with drains 15 ms apart, at 7584484: quiet +0.7% (−1.1 to +2.6), storm +1.3% (0.0 to +2.2) and agent stopped +2.1% (−0.4 to +4.0), with
 controls of +0.3%, −0.1% and +1.1%. The stopped run had half the rounds and a noisier host, and its interval does not exclude 3%. The service's own part is still 9 to
 12 µs a visit, so the third pass in [span-cost.md](span-cost.md) did not show here.
+
+## With values from the SDK, and a batch agent
+
+The aims were 0.6 of the CPU that 0.3.0 adds to a visit, and 3% on one core and on four. **Both are missed for visits of 0.6 ms.** The figures are in
+[the manual](../docs/performance.md#application-latency): 0.79 of the CPU, and intervals that end at 3.02 to 4.5%.
+
+**The floor is in the service.** [Writing values in the SDK](values-from-the-sdk.md) and fewer wake-ups for frames took the agent from 6.9 µs to 4.5 in alternating runs, and left the service's 10 where they were.
+That alone is 0.55 of 0.3.0's total. Traced seconds less untraced ones in the middle service, on one core of an overloaded machine, where everything cost about twice as much:
+
+| | µs a visit |
+| --- | --- |
+| The client layer | 2.8 |
+| The server layer | 2.1 |
+| Beginning, filling and ending spans, and the reply's record and trail | 3.9 |
+| `malloc` and `free` | 3.6 |
+| `memcpy` | 1.5 |
+
+No function is over 1.6, and each runs once a request with cold caches. Taking the three header values from one buffer for each thread changed nothing in a loop (1,938 ns against 1,919), and was dropped without a run in a service.
+In the agent, on one core, switching tasks is 20% of the time, and copying, indexing, folding and compressing records about 11%. So what is left there is waking for flagged traces.
+
+**Scheduling policies**, on one core when it is quiet, in one run of 126 rounds each. Six of the 21 agents of the first run were profiled for 20 s.
+
+| agent | p50 | p99 | added wait for a core, µs a visit |
+| --- | --- | --- | --- |
+| The default policy | +4.4% (+3.5 to +5.0) | +3.2% (+1.6 to +4.9) | 2.6 |
+| `SCHED_BATCH` (kept, 56b27f0) | +3.1% (+2.5 to +3.7) | +1.8% (+0.3 to +4.0) | 2.1 |
+| `SCHED_IDLE` | +2.8% (+1.9 to +3.9) | +3.5% (+1.6 to +5.4) | 0.8 |
+| Stopped | +2.2% (+1.6 to +3.1) | +1.5% (+0.6 to +3.2) | −0.1 |
+
+The p99s cannot be told apart, so the choice rests on the p50, whose intervals barely overlap. A batch thread does not preempt when it wakes, and keeps its share of the CPU, so the objections to
+`SCHED_IDLE` above do not apply. Its effect on a storm's walks was not measured by itself.
+
+The last row shows how little room there is: with no agent at all, the service uses half of the 3%. An interval is still about two points wide at 490 rounds, so a true 2% needs about twice as many to be shown.
+Not built: having a coordinator hold each release until its next frame to that host, which would save one wake-up for each flagged trace.

@@ -53,7 +53,7 @@ Two statements that shared a slot and came in turn pushed each other out, so eac
 What is left is flat: parsing and the index 29%, folding 21%, copies 12%, and pairing Begin with End 7%. The agent still handles a visit as eight records and not as one. The SDK cannot
 hold them back, since each must survive a crash from the moment at which it ends.
 
-## The request thread: three designs, and a miss
+## The request thread
 
 A visit of 3.33 spans with eight attributes each, on Zen 5, with the ring drained by the same thread. Times are the tenth percentile of bursts, in the runs that had a core to themselves.
 
@@ -66,7 +66,9 @@ A visit of 3.33 spans with eight attributes each, on Zen 5, with the ring draine
 | And compare the name at the start, where it is a literal | 276–282 | 2,860 |
 | And take the duration's length from branches (ca13965) | 267–272 | |
 
-**The visit is about 14% slower than in 0.3.0, and "no slower" is missed.** That is 35 ns in the application for 2,800 saved in the agent.
+**There the visit is about 14% slower than in 0.3.0.** The `record` benchmark on the same busy machine gave 404 ns against 332, or 21%, and a request through both tower layers took a tenth longer.
+On an idle machine with another EPYC model the two versions cannot be told apart: 346 ns (340–352) against 342 (341–352), and 370 against 467 on eight threads. We did not find out why the machines differ.
+At worst the application pays 70 ns a visit, and the agent spends 2,800 less than in 0.3.0.
 
 The wrong guess was that bare values would be quicker to write than protobuf, and so pay for the look-up. An attribute takes 43 instructions either way: comparing a key costs what storing it and its three lengths did.
 The rest is about 100 instructions a span to guess the plan, check it and encode the duration. Two steps removed instructions and no time, because the ring's claim had come to wait for the clock: the record's length depends on the duration.
