@@ -59,3 +59,19 @@ seldom fills a table any more, and a unit test covers that.
 | An answer to a roll call leaves out the evictions that its host remembers | The host's own crumb was taken to be forged, and `evicted` became `unverified`. |
 | A hit was applied after the piece that followed it, if both came in one batch | The host was asked again, and was `running` at the deadline. |
 | An agent gave up on an End that a full ring may have dropped, and told nobody | `running` for ever. |
+| A coordinator refused a trigger for a trace that another had stored, on a host that had since lost its pool | The host dropped its pin, and the late work with it. |
+
+## What is left
+
+Of fresh seeds, 8 in 30,000 plain ones fail, 3 in 15,000 harsh, 1 in 4,000 stalling and 9 in 3,000 slow ([the list](../docs/simulator.md#seeds-that-still-fail)). The goal was none in a million.
+
+Most that I read come from one question that a coordinator cannot answer alone: is the slow link its own or the host's? If it blames the host, a gap is untrue. If it suspects itself, the seal is late, and
+with four of five hosts silent at once it waited 13 to 16 s. On one range of 3,000 slow seeds, 24 failed at the start and 11 at the end.
+
+| Tried on slow seeds | Result |
+| --- | --- |
+| A later revision waits for any host that is still being heard | Kept, since it has no deadline. |
+| A first revision does too, if its coordinator has lost weight | Removed. A slow or stalled host can lower one coordinator's weight, and its seals were then late. |
+| A link that has sent nothing since its ping no longer counts as this coordinator's delay | 11 of 3,000 failed with it and 10 without. Kept, because dead hosts otherwise make their coordinator seem slow. |
+
+The agents could settle the question, since each can compare its links to several coordinators. That was not built.
