@@ -5,27 +5,10 @@ mod verdicts;
 
 use std::process::Stdio;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use backtrail_lab::scenario;
 use common::starvation::output_and_longest_wait;
 use common::{Running, lab};
-
-/// A node that is silent for a second is rightly called unreachable. A thread that waits for half of that, in each of
-/// two readings, may have been. That is a fault which the lab did not inject, and its checker knows only of its own.
-const STARVED: Duration = Duration::from_millis(500);
-/// How often a scenario is played, if the machine starves each run.
-const MOST_RUNS: usize = 3;
-/// No fault explains these, so they fail a starved run too.
-const NEVER_RIGHT: [&str; 7] = [
-    "false complete",
-    "foreign span",
-    "duplicate span",
-    "verdict against its gaps",
-    "acknowledged trace lost",
-    "later revision lost spans",
-    "unflagged request stored",
-];
 
 /// A run takes up to a core. Too many starve each other's agents, which then truly are unreachable.
 fn at_once() -> usize {
@@ -57,7 +40,7 @@ fn short(scenario: &str) -> &'static str {
     }
 }
 
-fn run_short(name: &str, runs_left: usize) -> Result<(), String> {
+fn run_short(name: &str) -> Result<(), String> {
     let dir = tempfile::tempdir().unwrap();
     // An agent reserves its whole pool, and a short run fills little of the usual one.
     let is_large = scenario::all().any(|own| own.name == name && ["256MiB", "448MiB"].contains(&own.pool_size));
@@ -68,12 +51,8 @@ fn run_short(name: &str, runs_left: usize) -> Result<(), String> {
         output_and_longest_wait(lab(&arguments).arg("--dir").arg(dir.path()).arg("--report").arg(&report));
     let said = format!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     if !output.status.success() {
-        let failure = format!("backtrail-lab {arguments}\n{said}A thread waited for a CPU for {waited:?} at most.\n");
-        if waited < STARVED || runs_left == 1 || NEVER_RIGHT.iter().any(|kind| said.contains(&format!(": {kind} ("))) {
-            return Err(failure);
-        }
-        eprintln!("This run was starved, and is void: {failure}");
-        return run_short(name, runs_left - 1);
+        // An agent that waits a second for a CPU is truly unreachable, so this tells a busy machine from a bug.
+        return Err(format!("backtrail-lab {arguments}\n{said}A thread waited for a CPU for {waited:?} at most.\n"));
     }
     let report: serde_json::Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
     let is_judged = ["quiet", "store-retention"].contains(&name) || report["checked"]["spans"].as_u64() > Some(0);
@@ -87,7 +66,7 @@ fn every_scenario_keeps_the_promises() {
     let waiting = Mutex::new(scenario::all().map(|scenario| scenario.name));
     let next = || waiting.lock().unwrap().next();
     let failures: Vec<String> = std::thread::scope(|scope| {
-        let work = || std::iter::from_fn(next).filter_map(|name| run_short(name, MOST_RUNS).err()).collect::<Vec<_>>();
+        let work = || std::iter::from_fn(next).filter_map(|name| run_short(name).err()).collect::<Vec<_>>();
         let workers: Vec<_> = (0..at_once()).map(|_| scope.spawn(work)).collect();
         workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
     });
