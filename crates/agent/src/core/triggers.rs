@@ -135,8 +135,9 @@ impl Agent {
                 pin.pending = rest;
                 let is_over = pin.pending.is_empty();
                 // The trigger is refused, but the stored trace is still owed its late work. A refusal of that
-                // work itself is final.
-                let is_trigger = ticket.is_none() || !refused.is_empty();
+                // work itself is final. A collection that took no byte was still waiting its turn for a trigger, which
+                // another coordinator may have settled since.
+                let is_trigger = ended.is_none_or(|ended| ended.sent == 0) || !refused.is_empty();
                 let is_owed = is_trigger && may_be_stored && (pin.unstored || self.visits.is_running(trace));
                 pin.hold_ms = if is_over && is_owed { now_ms + LATER_RETRY_MS } else { pin.hold_ms };
                 pin.asked = None;

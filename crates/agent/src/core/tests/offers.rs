@@ -313,3 +313,16 @@ fn a_refused_collection_leaves_late_work_pinned_only_if_another_coordinator_may_
         assert_eq!(rig.is_pinned(1), is_pinned);
     }
 }
+
+#[test]
+fn late_work_stays_pinned_when_a_waiting_collection_is_refused_after_another_has_stored_the_trace() {
+    let mut rig = Rig::new(1 << 20);
+    rig.record(&[span(1, 0, 50)]);
+    let ToAgent::Ask { trace, ticket, trigger, .. } = ask(1, 1, Class::Slow) else { unreachable!() };
+    rig.receive(1, ToAgent::Ask { trace, ticket, trigger, allowance: 0 });
+    rig.ask(0, 1, Class::Slow);
+    rig.release(0, 1, Outcome::Stored { class: Class::Slow, by: None, taken: 0 });
+    rig.release(1, 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+    rig.wait(2_100);
+    assert_eq!(rig.offers().last().unwrap().1.reason, OfferReason::Late);
+}
