@@ -249,6 +249,12 @@ class Doctored(unittest.TestCase):
         self.shows(searched(2, END + 5), "search misses a trace")
         self.shows(searched(1, END - 5), "search misses a trace")
 
+    def test_a_small_pool_can_evict_a_visits_beginning_and_keep_its_spans(self) -> None:
+        self.shows(Sample().change(Setup, evicts=True).holding(SPANS, ("host-2", "evicted")))
+        self.shows(Sample().holding(SPANS, ("host-2", "evicted")), "untrue gap: evicted", "never complete")
+        doubted = Sample().change(Setup, evicts=True).holding(SPANS, ("host-7", "unverified:evicted"))
+        self.shows(doubted, "needless gap", "never complete")
+
     def test_other_ways_to_read(self) -> None:
         names = [span.id for span in SPANS]
         ways = {"status": ["True"], "binary status": ["1", "1"], "kinds": ["1"], "bulk": [FLAGGED, "1", *names]}
