@@ -63,6 +63,8 @@ decompress a block. Commits went from 120 to 900 ms, which made the other coordi
 
 I changed both at once. The slow coordinator's case gained too: it was idle 1.2 s after its link narrowed, and the store took 2.3 cores, against 3.0 to 3.2.
 
+With the store's reads batched as well, three runs of that case gave 1.0 to 1.1 s ([Performance](../docs/performance.md#the-storm-on-separate-machines)).
+
 **Dropping a begun trace at any age was wrong.** A weight can fall when a trace is 6 s old and about to be sealed, and starting again made it late. The simulator found that in 109 of
 2,000 slow seeds. Only a trace under 2 s old is dropped now.
 

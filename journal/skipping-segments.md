@@ -79,7 +79,8 @@ Ten times the traces cost 1.6 times the CPU and the bytes, and no more time. The
 While the node stored 134,000 traces a second, which was all that it could, reads by ID had a p99 of 55 ms and it had 445 files open.
 
 With the present segments, at a load average of 80, 5 million gave 34 and 48 ms cold. Reads by ID had a p99 of 7 ms during an ingest of 16,500 traces a second, and 20 ms beside the searches.
-Fifty million was not run again, for lack of disk.
+Fifty million (82d1b17) then gave 80 and 154 ms cold, and 40 ms warm. A cold search took 153 ms of CPU and 11.7 MB from the disk. Reads by ID had a p99 of 20 ms during that ingest, and 12 ms beside the
+searches. So ten times the traces took 2.4 times as long at the median and 3.2 times at the slowest, in runs at different loads. The node held 1,340 MiB just after loading them.
 
 My first run at 50 million gave 4.3 s cold, and 19 s at worst. The benchmark had waited a fixed five minutes, and the index of a store that was filled in minutes was not finished. That is
 the cost of a backlog. Nothing showed it, so there is now a metric, `unindexed_segments`, and the benchmark waits for that.
