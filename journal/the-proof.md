@@ -52,3 +52,17 @@ added an exception to "complete means no open obligation". But these were real:
 | Any visit with a stripped trail made the request undated | Needless doubt for losses up to 60 s old, in 37 of 3,000 seeds. |
 | "Records that are due are never cut off" also covered unanswered asks, and a second closing round | A lossy host took seals to 8 s and a stalling one to 10.3 s. Only a stream that is flowing passes the deadline now. |
 | The first roll call waited 700 ms even when every visit had ended | A finished request with a timeout was stored that much later than under 0.3.0. |
+
+## A million seeds
+
+The first million fresh seeds (9a4a2b7) had one false `complete`, and six traces that left out a host ([the list](../docs/simulator.md#seeds-that-still-fail)).
+
+**The false `complete`.** A host joined late, served a request's entry, and lost its pool before the roster had it. It came back with a new pool, which the cluster took for its first.
+A host's first pool has lost nothing, so its "no" disowned the old crumb, and the request seemed to have come from outside.
+
+I tried the plain cure: a pool that was made after the request's oldest record cannot disown another pool's crumb, and the gap is `crashed`. That seed passed, and **101 of 16,000 others failed**, nearly all with an
+untrue `crashed`. I did not trace those. The simulator forges crumbs, and the oldest record's time errs early by design, so a young pool and a forged crumb would look just the same. I took the change out. The two cases
+cannot be told apart, so the true answer is a doubt and not a loss, and the oracle must learn to accept that doubt.
+
+**The hosts left out.** In the four that I read, the entry's spans came from a stock SDK. In three, that host's agent was paused for seconds, and another host lost its pool soon after the request. A loose span is dated by its
+arrival less the export delay, so the request seems younger than it is, and the loss seems to come before it. Such a span should not date a request at all. That is not fixed.

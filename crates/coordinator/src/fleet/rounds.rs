@@ -21,7 +21,7 @@ const INTERVALS: (Time, Time) = (millis(10), LONGEST_ROUND_INTERVAL);
 const MOST_BYTES_UNANSWERED: usize = 1 << 20;
 /// What a round counts for besides its fingerprints: about an agent's work to answer an empty one.
 const ROUND_BYTES: usize = 4 << 10;
-/// Five minutes, the time for a silent host to leave the roster, of a storm in which every trace has an open edge.
+/// Five minutes, the time for which a silent host's rounds are kept, of a storm in which every trace has an open edge.
 const MOST_LOGGED_BYTES: usize = 300 * 75_000 * Fingerprint::BYTES;
 
 /// A trace for the next round. With a ticket it is asked about, and without one it is only held.
