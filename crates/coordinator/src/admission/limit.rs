@@ -101,7 +101,7 @@ impl Limit {
     }
 
     /// Whether the round trips to hosts have been over their target for two periods in a row. Unlike a slow store, that
-    /// need not be so for its peers. One period alone is a hiccup, which a healthy storm has every few seconds.
+    /// need not be so for its peers. One period alone is a hiccup, which a loaded coordinator has every few seconds.
     pub(crate) fn are_hosts_delayed(&self) -> bool {
         self.round_trip.queueing.iter().all(|&queueing| queueing > ROUND_TRIP_TARGET)
     }
