@@ -12,6 +12,7 @@ mod seal;
 pub mod tier;
 pub mod trail;
 mod trigger;
+pub mod work;
 
 pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};

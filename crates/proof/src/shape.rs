@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use backtrail_model::trail::is_marked;
+use backtrail_model::work::step;
 use backtrail_model::{Crumb, HostId};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -12,6 +13,8 @@ use crate::facts::{Begin, Call, CallId, Facts, Sent, Visit};
 /// One call, and what was found of its receivers.
 #[derive(Debug)]
 pub(crate) struct Edge<'a> {
+    /// Kept here so that sorting and searching the edges follows no pointer.
+    id: CallId,
     pub call: &'a Call,
     pub sent: &'a Sent,
     /// Some visit or span came from this call.
@@ -26,7 +29,7 @@ pub(crate) struct Edge<'a> {
 
 impl Edge<'_> {
     fn id(&self) -> CallId {
-        CallId { span: self.sent.span, number: self.call.number }
+        self.id
     }
 }
 
@@ -48,9 +51,10 @@ impl<'a> Shape<'a> {
         let edge = |call: &'a Call| {
             let missing_replier = call.reply.and_then(|reply| reply.replier);
             let sent = call.sent.as_ref()?;
-            Some(Edge { call, sent, is_matched: false, is_ambiguous: false, missing_replier, is_closed: false })
+            let id = CallId { span: sent.span, number: call.number };
+            Some(Edge { id, call, sent, is_matched: false, is_ambiguous: false, missing_replier, is_closed: false })
         };
-        let mut edges: SmallVec<_> = facts.calls.iter().filter_map(edge).collect();
+        let mut edges: SmallVec<_> = facts.calls.iter().inspect(step).filter_map(edge).collect();
         edges.sort_unstable_by_key(Edge::id);
         let (orphans, outside_parents, missing_hops) = Default::default();
         let mut shape =
@@ -77,18 +81,25 @@ impl<'a> Shape<'a> {
     /// A receipt never closes an edge, since a second consumer may have joined the trace.
     fn match_receipts(&mut self) {
         let begins = self.visits.iter().filter_map(|visit| visit.begin);
-        let mut receipts: Vec<Begin> = begins.filter(|begin| begin.is_receipt).collect();
+        let receipts: Vec<Begin> = begins.filter(|begin| begin.is_receipt).collect();
         if receipts.is_empty() {
             return;
         }
-        receipts.sort_by_key(|receipt| receipt.call.is_none());
         self.edges.sort_unstable_by_key(Edge::id);
-        for Begin { parent_span, call, .. } in receipts {
-            let first = self.edges.partition_point(|edge| edge.sent.span < parent_span);
-            let mut siblings = self.edges[first..].iter_mut().take_while(|edge| edge.sent.span == parent_span);
-            let is_it = |edge: &Edge| edge.sent.is_message && call.map_or(!edge.is_matched, |id| id == edge.id());
-            if let Some(edge) = siblings.find(|edge| is_it(edge)) {
-                edge.is_matched = true;
+        let mut bare_receipts = HashMap::<u64, usize>::default();
+        for Begin { parent_span, call, .. } in receipts.into_iter().inspect(step) {
+            let Some(id) = call else {
+                *bare_receipts.entry(parent_span).or_default() += 1;
+                continue;
+            };
+            if let Ok(place) = self.edges.binary_search_by_key(&id, Edge::id) {
+                let edge = &mut self.edges[place];
+                edge.is_matched |= edge.sent.is_message && id.span == parent_span;
+            }
+        }
+        for edge in self.edges.iter_mut().inspect(step).filter(|edge| edge.sent.is_message && !edge.is_matched) {
+            if let Some(left @ 1..) = bare_receipts.get_mut(&edge.id.span) {
+                (*left, edge.is_matched) = (*left - 1, true);
             }
         }
     }
@@ -127,7 +138,7 @@ impl<'a> Shape<'a> {
         let mut spare_visits = HashMap::<(Option<u64>, HostId), usize>::default();
         for visit in self.visits.iter() {
             if let Some(Begin { parent_span: parent @ 1.., call: None, is_receipt: false, .. }) = visit.begin {
-                let is_caller = self.edges.binary_search_by_key(&parent, |edge| edge.sent.span).is_ok();
+                let is_caller = self.edges.binary_search_by_key(&parent, |edge| edge.id.span).is_ok();
                 *spare_visits.entry((is_caller.then_some(parent), visit.id.host)).or_default() += 1;
             }
         }
@@ -144,8 +155,8 @@ impl<'a> Shape<'a> {
                 self.has_root = true;
                 continue;
             }
-            let first = self.edges.partition_point(|edge| edge.sent.span < parent);
-            let count = self.edges[first..].partition_point(|edge| edge.sent.span == parent);
+            let first = self.edges.partition_point(|edge| edge.id.span < parent);
+            let count = self.edges[first..].partition_point(|edge| edge.id.span == parent);
             let siblings = &mut self.edges[first..first + count];
             // Calls with a plain reply take the receivers first, so that one which is still on its way is waited for. A reply
             // with a trail comes last, since only a visit that got a trail sends one.
@@ -173,11 +184,16 @@ mod tests {
 
     const CONSUMER: HostId = HostId(2);
 
-    /// Span 7 sends messages 1 and 2, and request 3. Each receipt is a span, and the call that its trail names.
     fn matched(receipts: &[(u64, Option<u32>)]) -> Vec<u32> {
+        matched_among(2, receipts)
+    }
+
+    /// Span 7 sends so many messages, and then one request. Each receipt is a span, and the call that its trail names.
+    fn matched_among(messages: u32, receipts: &[(u64, Option<u32>)]) -> Vec<u32> {
         let visit = VisitId { host: HostId(1), id: 1 };
-        let sent = |number| Some(Sent { span: 7, is_message: number < 3, target: None });
-        let calls = (1..=3).map(|number| Call { visit, number, layer: FRESH, sent: sent(number), reply: None });
+        let sent = |number| Some(Sent { span: 7, is_message: number <= messages, target: None });
+        let calls =
+            (1..=messages + 1).map(|number| Call { visit, number, layer: FRESH, sent: sent(number), reply: None });
         let receipt = |(id, &(span, number)): (u64, &(u64, Option<u32>))| {
             let call = number.map(|number| CallId { span, number });
             let begin = Some(Begin { parent_span: span, call, caller: None, is_receipt: true });
@@ -197,5 +213,15 @@ mod tests {
         assert_eq!(matched(&[(7, None), (7, Some(1))]), [1, 2]);
         assert_eq!(matched(&[(7, None); 3]), [1, 2]);
         assert_eq!(matched(&[(7, Some(3)), (8, None)]), [0; 0]);
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    fn matching_receipts_takes_work_in_proportion_to_their_number() {
+        let [small, large] = [200, 2_000].map(|messages| {
+            let receipts: Vec<_> = (1..=messages).map(|number| (7, (number % 2 == 0).then_some(number))).collect();
+            backtrail_model::work::steps_of(|| assert_eq!(matched_among(messages, &receipts).len(), receipts.len()))
+        });
+        assert!(large <= 12 * small, "{small} steps grew to {large}");
     }
 }

@@ -1,8 +1,8 @@
-//! The traces that wait their turn, in one order: those that can still be in time, then by class, then in turns between
+//! The traces that wait their turn, in one order: by class, then those that can still be in time, then in turns between
 //! kinds, then newest first. Related traces come after every class.
 //!
-//! So fresh traces keep their 10 s, and the older ones take the room that is left. Refusal starts from the other end:
-//! the lowest class, a kind with at least its share of that class, then the ID's hash.
+//! So no error waits behind a slow trace, and within a class fresh traces keep their 10 s. Refusal starts from the other
+//! end: the lowest class, a kind with at least its share of that class, then the ID's hash.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -95,8 +95,8 @@ impl Queue {
     /// The trace whose turn it is, unless its class is under `lowest`. The caller removes it.
     pub(crate) fn next(&mut self, lowest: Class, now: Time) -> Option<Ticket> {
         let from = if lowest == Class::Slow { 0 } else { 1 + lowest as usize };
-        let mut newer_than = |time| self.0[from..].iter_mut().rev().find_map(|kinds| kinds.next_newer_than(time));
-        newer_than(now - DEADLINE).or_else(|| newer_than(LONG_AGO))
+        let kinds = self.0[from..].iter_mut().rfind(|kinds| kinds.len > 0)?;
+        kinds.next_newer_than(now - DEADLINE).or_else(|| kinds.next_newer_than(LONG_AGO))
     }
 
     /// Decides on a new trace, when `free` of `room` places are left.
@@ -181,12 +181,12 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_trace_that_can_still_be_in_time_goes_before_an_error_that_cannot() {
-        for (now, first) in [(DEADLINE - 1, Ticket(0)), (DEADLINE, Ticket(1)), (3 * DEADLINE, Ticket(0))] {
+    fn an_error_goes_before_a_slow_trace_however_long_it_has_waited() {
+        for now in [DEADLINE - 1, DEADLINE, 3 * DEADLINE] {
             let mut queue = Queue::default();
             queue.push(Place { class: Class::Error, kind: 1, since: 0 }, Ticket(0));
             queue.push(Place { class: Class::Slow, kind: 1, since: DEADLINE / 2 }, Ticket(1));
-            assert_eq!(queue.next(Class::Slow, now), Some(first));
+            assert_eq!(queue.next(Class::Slow, now), Some(Ticket(0)));
             assert_eq!(queue.next(Class::Error, now), Some(Ticket(0)));
         }
     }

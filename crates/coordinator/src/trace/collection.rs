@@ -9,6 +9,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{AwaitedHosts, StoreRequest};
 
 use super::grants::FIRST_ALLOWANCE;
+use super::pace::Pace;
 use super::seal::Sealed;
 use super::skeleton::Base;
 use super::spool::{CHUNK_BYTES, Spool};
@@ -66,6 +67,8 @@ pub(crate) struct Collection {
     pub spool: Spool,
     /// Sorted visits whose spans need not be kept again.
     pub(super) whole: Vec<VisitId>,
+    /// A host has begun a second stream since those were listed. Many may do so at once, so the next piece lists them.
+    has_stale_whole: bool,
     pub base: Option<Box<Base>>,
     /// Something shows that the store has a revision.
     pub is_known_stored: bool,
@@ -90,6 +93,7 @@ pub(crate) struct Collection {
     pub(super) is_held: bool,
     /// No verdict can change what is done before this visit ends or this time comes.
     pub(super) awaited: Option<(VisitId, Time)>,
+    pub(super) pace: Pace,
     pub sealed: Sealed,
     pub charge: Charge,
     /// It is in its part's line for grants.
@@ -121,6 +125,7 @@ impl Collection {
             digest: Merger::default(),
             spool: Spool::default(),
             whole: Vec::new(),
+            has_stale_whole: false,
             base: None,
             is_known_stored: false,
             read_at: None,
@@ -135,6 +140,7 @@ impl Collection {
             hold_at: fired_at,
             is_held: false,
             awaited: None,
+            pace: Pace::default(),
             sealed: Sealed::default(),
             charge: Charge::default(),
             is_in_line: false,
@@ -242,6 +248,10 @@ impl Collection {
     /// What the trace waits for may have changed.
     pub(crate) fn stop_awaiting(&mut self) {
         self.awaited = None;
+        // Few roll calls follow the last call, and the seal is due as soon as one has settled.
+        if self.closing.is_some() {
+            self.pace.allow_one();
+        }
     }
 
     /// Asks a host, or asks it again. One with no link is asked when it has one.
@@ -254,10 +264,7 @@ impl Collection {
         stream.count_ask(host, allowance);
         self.asks_open = stream.asks_open() + self.asks_open - before;
         shared.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger, allowance });
-        if is_second_stream {
-            self.facts.tidy();
-            self.whole = self.facts.whole_visits();
-        }
+        self.has_stale_whole |= is_second_stream;
     }
 
     /// Asks each host whose offer has no answer yet. Once the trace's turn has come, it also asks each wanted host that
@@ -331,6 +338,10 @@ impl Collection {
         if stream.is_claim_unmet(&piece) {
             self.changed_at = *now;
         }
+        if std::mem::take(&mut self.has_stale_whole) {
+            self.facts.tidy();
+            self.whole = self.facts.whole_visits();
+        }
         let (first_visit, first_call) = (self.facts.visits.len(), self.facts.calls.len());
         let pool = Crumb { host: host.id, epoch_tag };
         let crumbs = facts::read(&contents.bytes[facts.range()], pool, host.generation, &mut self.facts);
@@ -369,7 +380,6 @@ impl Collection {
                 self.spool.push(visit, group, shared);
             }
         }
-        // Asking a host may tidy the facts, so the new calls are read first.
         let unanswered =
             self.facts.calls[first_call..].iter().filter(|call| call.reply.is_none_or(|it| it.replier.is_none()));
         let dialled: Vec<HostIndex> = unanswered.filter_map(|call| fleet.dialled_by(call.sent.as_ref()?)).collect();

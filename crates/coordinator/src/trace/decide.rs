@@ -106,6 +106,9 @@ impl Collection {
         if let Some((_, until)) = self.awaited.filter(|&(_, until)| now < until && !self.is_over_limit) {
             return Next::Wait(until);
         }
+        if let Err(until) = self.pace.take(self.facts.len(), now, next_step) {
+            return Next::Wait(self.pin_in_time(shared).min(until));
+        }
         self.weigh();
         if self.base.as_ref().is_some_and(|base| self.weight <= base.weight) && !self.is_recheck {
             return self.seal(None, shared);
@@ -180,6 +183,9 @@ impl Collection {
         if let Some(silent_at) = self.pull(false, shared) {
             self.was_pulling = true;
             return Next::Work(silent_at);
+        }
+        if let Err(until) = self.pace.take(self.facts.len(), common.now, NEVER) {
+            return Next::Wait(until);
         }
         self.weigh();
         let (tally, is_pending) = self.roll(NEVER, common);

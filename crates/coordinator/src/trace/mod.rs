@@ -5,6 +5,7 @@ mod decide;
 mod few;
 mod grants;
 mod listing;
+mod pace;
 mod progress;
 mod reasons;
 mod seal;

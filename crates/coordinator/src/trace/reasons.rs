@@ -13,9 +13,13 @@
 //!
 //! A host that nothing names is `unverified`. It is waited for only if it is live and has an exporter.
 
+use std::cell::OnceCell;
+
+use backtrail_model::work::step;
 use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, Text};
 use backtrail_proof::{Answer, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
 use compact_str::format_compact;
+use foldhash::{HashMap, HashSet};
 
 use super::Common;
 use super::collection::Collection;
@@ -52,6 +56,20 @@ pub(super) struct Reasons<'a> {
     verdict: &'a Verdict,
     roll: Option<&'a RollCall>,
     common: &'a Common,
+    /// Each of these takes one pass over the trace. A finding looks in them, and never scans the trace itself.
+    owed: OnceCell<Owed>,
+    dialled_in_vain: OnceCell<HashSet<HostId>>,
+}
+
+/// The open obligations that bear on the reasons for others.
+#[derive(Default)]
+struct Owed {
+    roll_call: bool,
+    named: HashSet<Crumb>,
+    /// The hosts whose present pool holds records that have not been read.
+    unread: HashSet<HostId>,
+    /// Each host's first visit that lacks its beginning.
+    headless: HashMap<HostId, Visit>,
 }
 
 impl<'a> Reasons<'a> {
@@ -61,7 +79,25 @@ impl<'a> Reasons<'a> {
         roll: Option<&'a RollCall>,
         common: &'a Common,
     ) -> Self {
-        Self { collection, verdict, roll, common }
+        Self { collection, verdict, roll, common, owed: OnceCell::new(), dialled_in_vain: OnceCell::new() }
+    }
+
+    fn owed(&self) -> &Owed {
+        self.owed.get_or_init(|| {
+            let mut owed = Owed::default();
+            for obligation in self.verdict.open.iter().inspect(step) {
+                match *obligation {
+                    Obligation::RollCall => owed.roll_call = true,
+                    Obligation::Named(crumb) => _ = owed.named.insert(crumb),
+                    Obligation::Unread(crumb) if !self.is_replaced(crumb) => _ = owed.unread.insert(crumb.host),
+                    Obligation::Visit(visit) if visit.begin.is_none() => {
+                        owed.headless.entry(visit.id.host).or_insert(visit);
+                    }
+                    _ => {}
+                }
+            }
+            owed
+        })
     }
 
     pub(super) fn findings(&self) -> Vec<Finding> {
@@ -99,7 +135,7 @@ impl<'a> Reasons<'a> {
             && self
                 .roll
                 .is_some_and(|roll| roll.asked_at() < self.collection.changed_at && roll.disowns(crumb, self.since()))
-            && self.verdict.open.contains(&Obligation::RollCall)
+            && self.owed().roll_call
     }
 
     fn explain(&self, obligation: &Obligation) -> Finding {
@@ -129,7 +165,7 @@ impl<'a> Reasons<'a> {
                 let explain = |crumb| self.missing_visit(crumb, "served this request, but has no record of it");
                 match explain(crumb) {
                     found if found.gap.reason != GapReason::Running => found,
-                    _ if self.verdict.open.contains(&Obligation::Named(earlier)) => explain(earlier),
+                    _ if self.owed().named.contains(&earlier) => explain(earlier),
                     found => found,
                 }
             }
@@ -198,7 +234,7 @@ impl<'a> Reasons<'a> {
     fn has_evicted(&self, host: HostId) -> bool {
         let stream = self.common.fleet.find(host).and_then(|index| self.collection.walk.get(index));
         stream.is_some_and(|stream| stream.has_evicted || stream.lead.has_evicted())
-            || self.verdict.search.as_ref().is_some_and(|search| search.evicting.contains(&host))
+            || self.verdict.search.as_ref().is_some_and(|search| search.evicting.binary_search(&host).is_ok())
     }
 
     /// The first two rows of the table.
@@ -301,10 +337,7 @@ impl<'a> Reasons<'a> {
 
     /// Whether the host has been heard, and has sent all that it holds, since the latest fact.
     fn is_settled(&self, id: HostId) -> bool {
-        let is_unread =
-            |open: &_| matches!(*open, Obligation::Unread(crumb) if crumb.host == id && !self.is_replaced(crumb));
-        self.roll.is_some_and(|roll| roll.asked_at() >= self.collection.changed_at)
-            && !self.verdict.open.iter().any(is_unread)
+        self.roll.is_some_and(|roll| roll.asked_at() >= self.collection.changed_at) && !self.owed().unread.contains(&id)
     }
 
     /// The visit that issued a crumb may be of any age, so where nothing else explains it any loss does.
@@ -320,14 +353,20 @@ impl<'a> Reasons<'a> {
     /// Whether a call to the host, which no reply says who took, was matched only by its parent span, to what may be a sibling's receiver.
     fn is_dialled_in_vain(&self, id: HostId) -> bool {
         let (facts, fleet) = (&self.collection.facts, &self.common.fleet);
-        let unanswered = facts
-            .calls
-            .iter()
-            .filter(|call| call.reply.is_none_or(|reply| reply.has_trail && reply.replier.is_none()))
-            .filter_map(|call| call.sent.as_ref());
-        let mut to_it = unanswered.filter(|sent| fleet.dialled_by(sent).is_some_and(|index| fleet[index].id == id));
-        let its_parents = || facts.visits.iter().filter(|visit| visit.id.host == id).filter_map(|visit| visit.begin);
-        to_it.any(|sent| its_parents().all(|begin| begin.parent_span != sent.span))
+        let find_hosts = || {
+            let visits = facts.visits.iter().inspect(step);
+            let received: HashSet<(HostId, u64)> =
+                visits.filter_map(|visit| Some((visit.id.host, visit.begin?.parent_span))).collect();
+            let unanswered = facts
+                .calls
+                .iter()
+                .inspect(step)
+                .filter(|call| call.reply.is_none_or(|reply| reply.has_trail && reply.replier.is_none()))
+                .filter_map(|call| call.sent.as_ref());
+            let dialled = unanswered.filter_map(|sent| Some((fleet[fleet.dialled_by(sent)?].id, sent.span)));
+            dialled.filter(|call| !received.contains(call)).map(|(host, _)| host).collect()
+        };
+        self.dialled_in_vain.get_or_init(find_hosts).contains(&id)
     }
 
     /// A dialled host may never have had the call, so only a loss during the request is evidence against it.
@@ -339,19 +378,15 @@ impl<'a> Reasons<'a> {
     fn missing_receiver(&self, caller: HostId, sent: &Sent, is_answered: bool, replier: Option<Crumb>) -> Finding {
         let fleet = &self.common.fleet;
         let dialled = fleet.dialled_by(sent).map(|index| fleet[index].id);
-        // Without its beginning a visit matches no call, so it may be this one's receiver.
-        let headless = |open: &Obligation| match *open {
-            Obligation::Visit(visit) if visit.begin.is_none() && visit.id.host == replier?.host => Some(visit),
-            _ => None,
-        };
         let named = match replier.filter(|crumb| fleet.find(crumb.host).is_some()) {
             Some(crumb) => {
                 // A cache can replay a reply, so a host that has lost nothing and has no such visit never had the call.
                 let found = self.missing_visit(crumb, "answered a call, but has no record of it");
                 let is_denied = self.is_settled(crumb.host) && !self.has_exporter(crumb.host);
                 match found.gap.reason {
-                    GapReason::Running if let Some(visit) = self.verdict.open.iter().find_map(headless) => {
-                        Some(self.short_visit(&visit))
+                    // Without its beginning a visit matches no call, so it may be this one's receiver.
+                    GapReason::Running if let Some(visit) = self.owed().headless.get(&crumb.host) => {
+                        Some(self.short_visit(visit))
                     }
                     GapReason::Running if is_denied => None,
                     _ => Some(found),

@@ -10,6 +10,7 @@ mod losses;
 mod pools;
 mod races;
 mod rig;
+mod scaling;
 mod silence;
 mod stalls;
 mod succession;
