@@ -117,10 +117,10 @@ impl Api {
 
     /// Indexes, forwards and samples the ledger until `shutdown`.
     pub async fn run(self, shutdown: CancellationToken) {
-        let forwarding = OptionFuture::from(self.forwarder.clone().map(|forwarder| forwarder.run(&self)));
+        let forwarding = OptionFuture::from(self.forwarder.clone().map(|forwarder| forwarder.run(&self, &shutdown)));
         let indexing = self.scheduler.run(search::Indexer::run(self.for_searches()));
-        let work = async { tokio::join!(self.index.follow(), indexing, forwarding, fleet::sample_ledger(&self)) };
-        shutdown.run_until_cancelled(work).await;
+        let work = async { tokio::join!(self.index.follow(), indexing, fleet::sample_ledger(&self)) };
+        tokio::join!(shutdown.run_until_cancelled(work), forwarding);
     }
 
     /// Answers a question given to [`Store::ask`], from this node's replica of the shard.

@@ -15,15 +15,10 @@ use crate::traces::PROTOBUF;
 const REQUEST_LIMIT: Duration = Duration::from_secs(30);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
 const MAX_ANSWER_BYTES: usize = 64 << 10;
-/// The statuses after which OTLP allows a request to be sent again.
-const RETRYABLE: [StatusCode; 4] = [
-    StatusCode::TOO_MANY_REQUESTS,
-    StatusCode::BAD_GATEWAY,
-    StatusCode::SERVICE_UNAVAILABLE,
-    StatusCode::GATEWAY_TIMEOUT,
-];
-/// A request with one empty `ResourceSpans`.
-const NO_SPANS: &[u8] = &[0x0a, 0];
+/// The statuses that say that something in the request is at fault. Any other may be about the backend, its address or
+/// the token. OTLP lets a client drop such a request too, which would throw the backlog away.
+const BLAMING_THE_DATA: [StatusCode; 3] =
+    [StatusCode::BAD_REQUEST, StatusCode::PAYLOAD_TOO_LARGE, StatusCode::UNPROCESSABLE_ENTITY];
 
 /// Where stored traces are forwarded to.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -59,13 +54,22 @@ fn parse_header(text: &str) -> Result<(HeaderName, HeaderValue), String> {
     Ok((name, value))
 }
 
-pub(super) enum Outcome {
-    /// Taken, but for this many spans.
-    Accepted { rejected_spans: u64, why: String },
-    /// OTLP forbids sending this request again. If `blames_data`, a part of it may still be taken.
-    Rejected { why: String, blames_data: bool },
-    /// The backend could not be reached, or asks for another try.
-    Retry { why: String, after: Duration },
+/// The backend took a request, but for this many spans.
+pub(super) struct Taken {
+    pub rejected_spans: u64,
+    pub why: String,
+}
+
+pub(super) struct Failure {
+    pub why: String,
+    pub blames_data: bool,
+    pub retry_after: Duration,
+}
+
+impl Failure {
+    fn of_backend(why: String) -> Self {
+        Self { why, blames_data: false, retry_after: Duration::ZERO }
+    }
 }
 
 pub(super) struct Backend {
@@ -96,21 +100,10 @@ impl Backend {
         Ok(Some(Self { client: client.build().context("cannot make the client for --forward-to")?, url }))
     }
 
-    /// Sends no spans, to learn whether the backend takes any request at all.
-    pub async fn probe(&self) -> Outcome {
-        self.send(Bytes::from_static(NO_SPANS)).await
-    }
-
-    pub async fn send(&self, batch: Bytes) -> Outcome {
-        let mut response = match self.client.post(self.url.clone()).body(batch).send().await {
-            Ok(response) => response,
-            Err(error) => {
-                return Outcome::Retry {
-                    why: format!("{:#}", anyhow::Error::new(error.without_url())),
-                    after: Duration::ZERO,
-                };
-            }
-        };
+    pub async fn send(&self, batch: Bytes) -> Result<Taken, Failure> {
+        let sent = self.client.post(self.url.clone()).body(batch).send().await;
+        let mut response =
+            sent.map_err(|error| Failure::of_backend(format!("{:#}", anyhow::Error::new(error.without_url()))))?;
         let mut answer = Vec::new();
         while answer.len() < MAX_ANSWER_BYTES
             && let Ok(Some(piece)) = response.chunk().await
@@ -118,17 +111,21 @@ impl Backend {
             answer.extend_from_slice(&piece);
         }
         let status = response.status();
+        let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
         if status.is_success() {
-            return partial_success(&answer);
+            // A product's web port, or a sign-in gateway, answers any path with 200 and its page.
+            let is_html = header(CONTENT_TYPE).is_some_and(|kind| kind.to_ascii_lowercase().contains("html"));
+            return match !answer.is_empty() && (is_html || answer.starts_with(b"<")) {
+                true => Err(Failure::of_backend("the backend answered with a web page: check --forward-to".into())),
+                false => Ok(partial_success(&answer)),
+            };
         }
         let text: String = String::from_utf8_lossy(&answer).chars().filter(|c| !c.is_control()).take(200).collect();
-        let why = format!("the backend answered {status}: {text}");
-        if !RETRYABLE.contains(&status) {
-            let blames_data = [StatusCode::BAD_REQUEST, StatusCode::PAYLOAD_TOO_LARGE].contains(&status);
-            return Outcome::Rejected { why, blames_data };
-        }
-        let after = response.headers().get(RETRY_AFTER).and_then(|value| retry_after(value.to_str().ok()?));
-        Outcome::Retry { why, after: after.unwrap_or_default().min(LONGEST_RETRY_AFTER) }
+        Err(Failure {
+            why: format!("the backend answered {status}: {text}"),
+            blames_data: BLAMING_THE_DATA.contains(&status),
+            retry_after: header(RETRY_AFTER).and_then(retry_after).unwrap_or_default().min(LONGEST_RETRY_AFTER),
+        })
     }
 }
 
@@ -140,7 +137,7 @@ fn retry_after(text: &str) -> Option<Duration> {
 }
 
 /// Reads an `ExportTraceServiceResponse`.
-fn partial_success(answer: &[u8]) -> Outcome {
+fn partial_success(answer: &[u8]) -> Taken {
     let (mut rejected_spans, mut why) = (0, String::new());
     if let Some((1, Value::Bytes(partial))) = Fields::new(answer).next() {
         Fields::new(partial).for_each(|field| match field {
@@ -149,7 +146,7 @@ fn partial_success(answer: &[u8]) -> Outcome {
             _ => {}
         });
     }
-    Outcome::Accepted { rejected_spans, why }
+    Taken { rejected_spans, why }
 }
 
 #[test]

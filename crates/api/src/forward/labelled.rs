@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use backtrail_model::proto::Value;
+use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Source, TraceId, TriggerNote};
 use backtrail_pack::Verdict;
 
@@ -13,11 +13,28 @@ use crate::spans::Render;
 
 const GAPS_SHOWN: usize = 10;
 const GROUP_BYTES: usize = 64 << 10;
+const MARKER_NAME: &str = "backtrail.revision";
 
 /// Writes spans with the revision's verdict among their resource's attributes.
 pub(super) struct Labelled {
     trace: TraceId,
     attributes: Vec<u8>,
+    /// The span that carries the verdict if the revision brings no other.
+    marker: Option<Vec<u8>>,
+}
+
+/// A span of no length at the trace's start. Its ID is the same each time that the revision is sent.
+fn marker(opened: &Opened) -> Vec<u8> {
+    let (headline, mut span) = (&opened.evidence.headline, Vec::new());
+    write_field(&mut span, 2, Value::Bytes(&opened.trace.spread(opened.revision() as u64).max(1).to_be_bytes()));
+    // Without a parent, backends would take it for the trace's root.
+    let sites = headline.longest_wait.iter().map(|wait| &wait.site).chain(headline.cause.iter().map(|it| &it.site));
+    if let Some(parent) = sites.map(|site| site.span).find(|&span| span != 0) {
+        write_field(&mut span, 4, Value::Bytes(&parent.to_be_bytes()));
+    }
+    write_field(&mut span, 5, Value::Bytes(MARKER_NAME.as_bytes()));
+    [7, 8].into_iter().for_each(|time| write_field(&mut span, time, Value::Fixed64(headline.start_unix_ns)));
+    span
 }
 
 impl Labelled {
@@ -36,13 +53,14 @@ impl Labelled {
         ];
         let gaps = (!gaps.is_empty()).then_some(("backtrail.gaps", (5, Value::Bytes(&gaps))));
         always.into_iter().chain(gaps).for_each(|(key, value)| write_attribute(&mut attributes, 1, key, value));
-        Self { trace: opened.trace, attributes }
+        Self { trace: opened.trace, attributes, marker: Some(marker(opened)) }
     }
 }
 
 impl Render for Labelled {
     /// A long group is cut up, so that batches can be.
     fn spans(&mut self, source: &Arc<Source>, spans: &[&[u8]], out: &mut Vec<u8>) {
+        self.marker = None;
         let mut bytes = 0;
         let is_last = |span: &&[u8]| {
             bytes = if bytes < GROUP_BYTES { bytes + span.len() } else { span.len() };
@@ -51,5 +69,12 @@ impl Render for Labelled {
         spans
             .split_inclusive(is_last)
             .for_each(|spans| write_resource_spans(self.trace, source, &self.attributes, spans, out));
+    }
+
+    fn close(&mut self, _more: bool, out: &mut Vec<u8>) {
+        let Some(marker) = self.marker.take() else { return };
+        let mut source = Source::default();
+        write_attribute(&mut source.resource, 1, "service.name", (1, Value::Bytes(b"backtrail")));
+        write_resource_spans(self.trace, &source, &self.attributes, &[&marker], out);
     }
 }

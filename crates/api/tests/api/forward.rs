@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::{Html, IntoResponse};
 use axum::routing::post;
 use backtrail_api::Config;
 use backtrail_model::{GapReason, Seal};
@@ -15,7 +16,9 @@ use crate::support::*;
 
 #[derive(Default)]
 struct Backend {
+    /// Its answer to every request with spans. Like the OpenTelemetry Collector, it takes one that has none.
     failing_with: Option<StatusCode>,
+    shows_a_page: bool,
     /// The name of every span that has arrived, taken or not.
     arrived: Vec<String>,
     /// Each span's name, with its resource's attributes.
@@ -41,12 +44,17 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
         // A span named after a status gets that answer the first time.
         let is_new = |name: &String| !backend.arrived.contains(name);
         let named = spans.iter().find_map(|(name, _)| name.parse().ok().filter(|_| is_new(name)));
-        let poisoned = spans.iter().any(|(name, _)| name == "poison").then_some(StatusCode::BAD_REQUEST).or(named);
+        let has = |wanted| spans.iter().any(|(name, _)| name == wanted);
+        let poisons = [("poison", StatusCode::UNPROCESSABLE_ENTITY), ("huge", StatusCode::TOO_MANY_REQUESTS)];
+        let poisoned = poisons.into_iter().find(|&(name, _)| has(name)).map(|(_, status)| status).or(named);
         backend.arrived.extend(spans.iter().map(|(name, _)| name.clone()));
-        backend.failing_with.or(poisoned).unwrap_or_else(|| {
-            backend.taken.append(&mut spans);
-            StatusCode::OK
-        })
+        if backend.shows_a_page {
+            return Html("<title>Sign in</title>").into_response();
+        }
+        let failure = backend.failing_with.filter(|_| !spans.is_empty()).or(poisoned);
+        failure.into_iter().for_each(|_| spans.clear());
+        backend.taken.append(&mut spans);
+        failure.unwrap_or(StatusCode::OK).into_response()
     };
     let url = serve(axum::Router::new().route("/v1/traces", post(receive))).await;
     let forward_header = vec![("x-token".parse().unwrap(), "secret".parse().unwrap())];
@@ -105,9 +113,17 @@ async fn forwarding_waits_out_failures_and_resumes_after_a_restart() {
 #[tokio::test]
 async fn a_refused_span_is_counted_and_takes_no_others_with_it() {
     let (node, _, backend) = start().await;
-    node.put(&(1..=40).map(|trace| one(trace, 0, if trace == 17 { "poison" } else { "good" })).collect::<Vec<_>>());
-    assert_eq!(taken(&backend, 39).await, ["good"; 39]);
-    until(async || node.ok("/api/v1/forwarding").await["rejected_spans"] == 1).await;
+    let name = |trace, id| if (trace, id) == (17, 5) { "poison" } else { "good" };
+    let spans = |trace| vec![group("h", "s", (1..=9).map(|id| span(id, 0, name(trace, id))))];
+    node.put(&(1..=40).map(|trace| seal(trace, 0, spans(trace))).collect::<Vec<_>>());
+    assert_eq!(taken(&backend, 359).await, ["good"; 359]);
+    // It is given up only once the backend has taken something else between two of its failures.
+    let mut others = 41..;
+    until(async || {
+        node.put(&[one(others.next().unwrap(), 0, "good")]);
+        node.ok("/api/v1/forwarding").await["rejected_spans"] == 1
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -120,25 +136,81 @@ async fn a_large_trace_is_cut_into_requests_that_a_backend_takes() {
 }
 
 #[tokio::test]
-async fn only_what_otlp_calls_retryable_is_sent_again() {
+async fn no_passing_failure_loses_a_span() {
     let (node, _, backend) = start().await;
-    let statuses = ["401", "404", "408", "422", "429", "500", "501", "502", "503", "504"];
+    let statuses = ["400", "401", "403", "404", "408", "422", "429", "500", "501", "502", "503", "504"];
     for (trace, status) in (1..).zip(statuses) {
         let position = node.put(&[one(trace, 0, status)]);
         until(async || node.ok("/api/v1/forwarding").await["revisions"] == position).await;
     }
-    assert_eq!(taken(&backend, 4).await, ["429", "502", "503", "504"]);
-    assert_eq!(backend.lock().unwrap().arrived.len(), statuses.len() + 4);
-    assert_eq!(node.ok("/api/v1/forwarding").await["rejected_spans"], 6);
+    assert_eq!(backend.lock().unwrap().arrived.len(), 2 * statuses.len());
+    assert_eq!(node.ok("/api/v1/forwarding").await["rejected_spans"], 0);
+    assert_eq!(taken(&backend, statuses.len()).await, statuses);
 }
 
 #[tokio::test]
-async fn a_backend_that_refuses_everything_gets_no_spans_until_it_is_mended() {
+async fn a_backend_that_takes_nothing_loses_nothing() {
+    let failures = [StatusCode::BAD_REQUEST, StatusCode::UNAUTHORIZED, StatusCode::INTERNAL_SERVER_ERROR];
+    let case = async |failing_with: Option<StatusCode>| {
+        let (node, _, backend) = start().await;
+        *backend.lock().unwrap() = Backend { failing_with, shows_a_page: failing_with.is_none(), ..Backend::default() };
+        node.put(&[one(1, 0, "a")]);
+        until(async || {
+            let status = node.ok("/api/v1/forwarding").await;
+            assert_eq!([&status["revisions"], &status["rejected_spans"]], [0, 0], "{failing_with:?}");
+            status["retries"].as_u64() >= Some(3)
+        })
+        .await;
+        *backend.lock().unwrap() = Backend::default();
+        assert_eq!(taken(&backend, 1).await, ["a"]);
+    };
+    futures::future::join_all(failures.map(Some).into_iter().chain([None]).map(case)).await;
+}
+
+#[tokio::test]
+async fn a_span_that_never_passes_holds_up_no_other() {
     let (node, _, backend) = start().await;
-    backend.lock().unwrap().failing_with = Some(StatusCode::UNAUTHORIZED);
+    node.put(&[one(1, 0, "huge")]);
+    until(async || node.ok("/api/v1/forwarding").await["retries"] != 0).await;
+    node.put(&(2..=41).map(|trace| one(trace, 0, "good")).collect::<Vec<_>>());
+    assert_eq!(taken(&backend, 40).await, ["good"; 40]);
+}
+
+#[tokio::test]
+async fn a_revision_with_no_new_span_still_brings_its_verdict() {
+    let (node, _, backend) = start().await;
+    node.put(&[Seal { gaps: vec![gap("host-9", GapReason::Unreachable, 0)], ..one(1, 0, "a") }]);
+    node.put(&[seal(1, 1, Vec::new())]);
+    assert_eq!(taken(&backend, 2).await, ["a", "backtrail.revision"]);
+    assert!(backend.lock().unwrap().taken[1].1.contains(&text("backtrail.verdict", "complete")));
+}
+
+#[tokio::test]
+async fn an_orderly_restart_sends_nothing_twice() {
+    let (node, config, backend) = start().await;
     node.put(&[one(1, 0, "a")]);
-    until(async || node.ok("/api/v1/forwarding").await["retries"].as_u64() >= Some(3)).await;
-    assert_eq!(backend.lock().unwrap().arrived, ["a"]);
+    taken(&backend, 1).await;
+    let node = node.restart(config).await;
+    node.put(&[one(1, 1, "b")]);
+    assert_eq!(taken(&backend, 2).await, ["a", "b"]);
+}
+
+#[tokio::test]
+async fn revisions_that_expire_unsent_are_counted() {
+    const REVISIONS: u64 = 40;
+    let (node, _, backend) = start().await;
+    backend.lock().unwrap().failing_with = Some(StatusCode::SERVICE_UNAVAILABLE);
+    // They are of one shard, and more than forwarding holds in memory.
+    let large = |id| Span { attributes: vec![text("padding", &"x".repeat(900_000))], ..span(id, 0, "large") };
+    let put = |base| node.put(&[seal(1, base as u32, vec![group("h", "s", [large(base + 1)])])]);
+    let last = (0..REVISIONS).map(put).max().unwrap();
+    until(async || node.ok("/api/v1/forwarding").await["retries"].as_u64() >= Some(5)).await;
+    node.store.expire_through(last);
     backend.lock().unwrap().failing_with = None;
-    assert_eq!(taken(&backend, 1).await, ["a"]);
+    until(async || {
+        let status = node.ok("/api/v1/forwarding").await;
+        let (sent, expired) = (backend.lock().unwrap().taken.len() as u64, status["expired_revisions"].as_u64());
+        sent < REVISIONS && expired == Some(REVISIONS - sent) && status["lag_ms"] == 0
+    })
+    .await;
 }

@@ -1,0 +1,43 @@
+//! Measuring and cutting an encoded `ExportTraceServiceRequest`.
+
+use backtrail_model::proto::{Fields, Value, write_field};
+use bytes::Bytes;
+
+use crate::otlp::bytes_of;
+
+/// The field that lists the next level, in a request, a `ResourceSpans` and a `ScopeSpans`.
+const PATH_TO_SPANS: [u32; 3] = [1, 2, 2];
+
+/// Each field of a message with its tag and length.
+pub(super) fn each_field(message: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut fields = Fields::new(message);
+    std::iter::from_fn(move || {
+        let before = fields.rest();
+        fields.next().map(|_| &before[..before.len() - fields.rest().len()])
+    })
+}
+
+pub(super) fn count_spans(request: &[u8]) -> u64 {
+    bytes_of(request, 1).flat_map(|resource| bytes_of(resource, 2)).flat_map(|scope| bytes_of(scope, 2)).count() as u64
+}
+
+/// Two requests that share the spans between them, or `None` if there is only one span.
+pub(super) fn halves(request: &[u8]) -> Option<[Bytes; 2]> {
+    halve(request, &PATH_TO_SPANS).map(|both| both.map(Bytes::from))
+}
+
+/// Cuts the outermost list that has several items. Both halves get every other field.
+fn halve(message: &[u8], path: &[u32]) -> Option<[Vec<u8>; 2]> {
+    let (&list, inner) = path.split_first()?;
+    let join = |items: &[&[u8]]| {
+        let mut half = Vec::new();
+        Fields::new(message).filter(|field| field.0 != list).for_each(|field| write_field(&mut half, field.0, field.1));
+        items.iter().for_each(|item| write_field(&mut half, list, Value::Bytes(item)));
+        half
+    };
+    match &bytes_of(message, list).collect::<Vec<_>>()[..] {
+        [] => None,
+        [only] => Some(halve(only, inner)?.map(|half| join(&[&half]))),
+        items => Some(<[_; 2]>::from(items.split_at(items.len() / 2)).map(join)),
+    }
+}

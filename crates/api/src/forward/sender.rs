@@ -1,0 +1,197 @@
+//! Reads one shard's commits in order, and sends their new spans.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use backtrail_model::TraceId;
+use backtrail_pack::Entry;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::time::{sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use super::backlog::Backlog;
+use super::labelled::Labelled;
+use super::outbox::{Origin, Outbox, Request, new_backoff};
+use super::request::{count_spans, each_field};
+use super::{Forwarder, IDLE_INTERVAL, locked};
+use crate::reader::ahead;
+use crate::spans::{self, Window};
+use crate::{Api, Commit, Revision, Unavailable};
+
+/// Requests stay well under the 4 MiB that many backends allow, unless a single span is larger.
+const BATCH_BYTES: usize = 1 << 20;
+pub(super) const COMMITS_AT_ONCE: usize = 32;
+const TRACES_AHEAD: usize = 16;
+
+/// What a shard's sender shares with the tasks beside it.
+pub(super) struct Shard<'a> {
+    pub forwarder: &'a Forwarder,
+    pub api: &'a Api,
+    pub number: u32,
+    /// The backend has taken every commit up to this position.
+    pub cursor: AtomicU64,
+    pub backlog: Mutex<Backlog>,
+}
+
+pub(super) struct Sender<'a> {
+    shard: &'a Shard<'a>,
+    outbox: Outbox,
+    /// Spans that have not been sent once, and the first commit among them.
+    batch: Vec<u8>,
+    batch_origin: Option<Origin>,
+    /// The position and the number of revisions of each commit that has been read and is after the cursor.
+    unconfirmed: VecDeque<(u64, u64)>,
+}
+
+impl<'a> Sender<'a> {
+    pub fn new(shard: &'a Shard<'a>) -> Self {
+        let outbox = Outbox::new(Instant::now());
+        Self { shard, outbox, batch: Vec::new(), batch_origin: None, unconfirmed: VecDeque::new() }
+    }
+
+    /// Once told to stop, it ends at a commit's end, so that the next leader sends nothing twice.
+    pub async fn run(mut self, stop: &CancellationToken) {
+        let mut backoff = new_backoff();
+        while !stop.is_cancelled() {
+            let has_more = self.step(stop).await;
+            self.flush().await;
+            let has_resent = self.resend_one().await;
+            match has_more {
+                Ok(false) if !has_resent => _ = stop.run_until_cancelled(sleep(IDLE_INTERVAL)).await,
+                Ok(_) => backoff.reset(),
+                Err(error) => {
+                    self.shard.forwarder.progress().note_retry(error.0);
+                    stop.run_until_cancelled(backoff.wait()).await;
+                }
+            }
+        }
+    }
+
+    /// Reads some commits, and says whether more are waiting.
+    async fn step(&mut self, stop: &CancellationToken) -> Result<bool, Unavailable> {
+        let Shard { api, number, backlog, forwarder, .. } = self.shard;
+        let after = locked(backlog).read_through();
+        let commits = api.store.commits(*number, after, COMMITS_AT_ONCE).await?;
+        locked(backlog).fetch(commits.iter().map(revisions_in));
+        for commit in commits.iter().take_while(|_| !stop.is_cancelled()) {
+            let origin = Origin { position: commit.position, committed_unix_us: commit.committed_unix_us };
+            self.batch_origin.get_or_insert(origin);
+            self.confirm();
+            let unsent = self.batch.len();
+            let (revisions, has_sent) = self.add(commit, origin).await.inspect_err(|_| {
+                // The commit is read again, so its spans must not stay in the batch.
+                self.batch.truncate(if self.batch_origin == Some(origin) { 0 } else { unsent });
+            })?;
+            let sealed = commit.sealed.len() as u64;
+            let expired = locked(backlog).read(commit.position, sealed) + sealed - revisions;
+            forwarder.progress().note_expired(expired);
+            self.unconfirmed.push_back((commit.position, revisions));
+            // Otherwise the cursor could not pass this commit until the next batch was full.
+            if has_sent {
+                self.flush().await;
+            }
+        }
+        Ok(commits.len() == COMMITS_AT_ONCE)
+    }
+
+    /// Adds what is new in a commit to the batch. Returns how many of its revisions had not expired, and whether a
+    /// full batch was sent.
+    async fn add(&mut self, commit: &Commit, origin: Origin) -> Result<(u64, bool), Unavailable> {
+        let (seals, reader) = (commit.seals()?, self.shard.api.reader());
+        let traces: Vec<TraceId> = seals.iter().map(|(entry, _)| entry.trace).collect();
+        let found = reader.revisions(&traces).await;
+        let open = move |((entry, number), found): ((Entry, u32), Result<Vec<Revision>, Unavailable>)| {
+            let reader = reader.clone();
+            async move {
+                let (all, number) = (found?, number as usize);
+                if all.len() < number {
+                    return Ok(None);
+                }
+                reader.open(entry.trace, all, number).await.map(Some)
+            }
+        };
+        let mut opened = stream::iter(seals.into_iter().zip(found)).map(open).map(ahead).buffered(TRACES_AHEAD).boxed();
+        let (mut revisions, mut has_sent) = (0, false);
+        while let Some(opened) = opened.try_next().await? {
+            let Some(opened) = opened else { continue };
+            let earlier = &opened.revisions[..opened.revision() - 1];
+            let window =
+                Window { after_entries: earlier.iter().flat_map(Revision::entries).count(), ..Window::default() };
+            let mut pieces = spans::render(&opened, window, Labelled::of(&opened));
+            while let Some(piece) = pieces.try_next().await? {
+                for resource_spans in each_field(&piece) {
+                    if self.batch.len() + resource_spans.len() > BATCH_BYTES {
+                        self.flush().await;
+                        (self.batch_origin, has_sent) = (Some(origin), true);
+                    }
+                    self.batch.extend_from_slice(resource_spans);
+                }
+            }
+            revisions += 1;
+        }
+        Ok((revisions, has_sent))
+    }
+
+    /// Sends the batch once, and returns when the outbox has room for another.
+    async fn flush(&mut self) {
+        let body = std::mem::take(&mut self.batch);
+        if let Some(origin) = self.batch_origin.take().filter(|_| !body.is_empty()) {
+            self.send(Request::new(body.into(), origin)).await;
+        }
+        self.confirm();
+        while !self.outbox.has_room() {
+            if !self.resend_one().await {
+                sleep(IDLE_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn resend_one(&mut self) -> bool {
+        let Some(request) = self.outbox.take_due(Instant::now()) else { return false };
+        self.send(request).await;
+        self.confirm();
+        true
+    }
+
+    async fn send(&mut self, request: Request) {
+        if self.outbox.paused_until > Instant::now() {
+            sleep_until(self.outbox.paused_until.into()).await;
+        }
+        let outcome = self.shard.forwarder.backend.send(request.body.clone()).await;
+        let mut progress = self.shard.forwarder.progress();
+        match outcome {
+            Ok(taken) => {
+                progress.taken += 1;
+                progress.note_rejected(taken.rejected_spans, taken.why);
+            }
+            Err(failure) => {
+                let spans = count_spans(&request.body);
+                match self.outbox.gives_up(request, &failure, progress.taken, Instant::now()) {
+                    true => progress.note_rejected(spans, failure.why),
+                    false => progress.note_retry(failure.why),
+                }
+            }
+        }
+    }
+
+    /// Moves the cursor past the commits of which nothing is left to send.
+    fn confirm(&mut self) {
+        let oldest = self.outbox.oldest().into_iter().chain(self.batch_origin).min();
+        let mut progress = self.shard.forwarder.progress();
+        let is_taken = |&mut (position, _): &mut (u64, u64)| oldest.is_none_or(|oldest| position < oldest.position);
+        while let Some((position, revisions)) = self.unconfirmed.pop_front_if(is_taken) {
+            progress.revisions += revisions;
+            self.shard.cursor.store(position, Relaxed);
+        }
+        match oldest {
+            Some(oldest) => progress.waiting_since_unix_us.insert(self.shard.number, oldest.committed_unix_us),
+            None => progress.waiting_since_unix_us.remove(&self.shard.number),
+        };
+    }
+}
+
+pub(super) fn revisions_in(commit: &Commit) -> (u64, u64) {
+    (commit.position, commit.sealed.len() as u64)
+}

@@ -1,0 +1,18 @@
+# Traces that expired before they were forwarded were counted nowhere
+
+**Found by** a tester of the connectors.
+
+**How it showed.** With the backend away for longer than the retention, 900 of 1,000 spans never arrived, and every counter stayed at zero.
+
+**Cause.** The store skips expired commits without a word, and the forwarder only logged the few that it met half expired.
+
+**Fix.** Comparing the cursor with the oldest position does not work, since the log also holds notes, and an idle shard would seem to
+lose something. So while the sender is stuck, a second task counts the revisions ahead of it, one number for each 32 commits. What the
+sender never meets has expired, and goes in `expired_revisions`.
+
+The first version counted some twice: the counting task closed a page that the sender had already fetched, and the sender then found
+the same traces expired. It now leaves those pages to the sender.
+
+**Test.** `revisions_that_expire_unsent_are_counted` demands that sent and expired add up exactly.
+
+**Cost, and what is left.** A backlog's heads are read twice. What expires while no node leads the shard is not counted.
