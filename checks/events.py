@@ -20,6 +20,7 @@ class Setup(NamedTuple):
     overloads: bool
     errors_overload: bool = False  # the errors alone are more than the tier can take
     p99_seconds: float = 0  # the most that the p99 wait may be, if there is a limit
+    all_calls_direct: bool = False  # the coordinators were told that every call is traced and direct
 
 
 class Visit(NamedTuple):

@@ -27,6 +27,7 @@ class Profile:
     overloads: bool = False
     errors_overload: bool = False
     p99_seconds: float = 0
+    all_calls_direct: bool = False
 
 
 AGENTS = ("agent-kill", "agent-term", "agent-pause", "agent-wipe")
@@ -97,6 +98,12 @@ def _slow_profiles(role: str, *kinds: str) -> dict[str, Profile]:
 PROFILES = {
     "calm": Profile("no faults", seconds=20, otlp_rps=10),
     "agents": Profile("agents are killed, stopped, paused and wiped, three at a time", (AGENTS,) * 3),
+    "agents-direct": Profile(
+        "the same where all calls are declared direct",
+        (AGENTS,) * 3,
+        flags=("--coordinator-flags=--all-calls-direct",),
+        all_calls_direct=True,
+    ),
     "coordinators": Profile("coordinators are killed, stopped and paused, alone and all at once", (COORDINATORS,)),
     "pauses": Profile("one coordinator at a time is paused", (("coordinator-pause",),)),
     "lone": Profile(

@@ -29,7 +29,9 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
 
 
 def owes_nothing(facts: Facts, case: Case, body: Body) -> bool:
-    """The revision has every span, from unharmed hosts, and a reply closed every call. No other host matters then."""
+    """All calls are declared direct, a reply closed each, and the revision has every span, from unharmed hosts."""
+    if not facts.setup.all_calls_direct:
+        return False
     is_closed = case.request.via != "otlp" and all(call.dialled and call.replies for call in case.request.visits[1:])
     return is_closed and bool(body.spans) and not case.lacking(body) and not facts.is_harmed(case, body.stored_at)
 

@@ -48,7 +48,7 @@ def counts(**error: int) -> dict[str, dict[str, int]]:
 class Sample:
     def __init__(self) -> None:
         self.events: list[Event] = [
-            Setup("sample", 0, coordinators=2, evicts=False, overloads=False),
+            Setup("sample", 0, coordinators=2, evicts=False, overloads=False, all_calls_direct=True),
             Start(100),
             Request(FLAGGED, "direct", VISITS),
             Request(UNFLAGGED, "direct", VISITS),

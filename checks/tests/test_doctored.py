@@ -119,6 +119,7 @@ class Doctored(unittest.TestCase):
     def test_a_trace_whose_edges_are_closed_owes_nothing_to_another_host(self) -> None:
         sample = Sample().add(Fault("host-9", "kill", 100, 130)).holding(SPANS, ("host-9", "unverified:unreachable"))
         self.shows(sample, "needless gap", "never complete")
+        self.shows(sample.change(Setup, all_calls_direct=False))
         self.shows(sample.change(Request, visits=HIDDEN))
 
     def test_a_stock_sdk_that_is_known_is_waited_for(self) -> None:

@@ -20,6 +20,11 @@ pub struct Settings {
     /// How long to wait for a hop that a trail shows, in case a stock SDK that has never exported holds its span.
     pub export_delay: Duration,
     pub routes: Vec<Route>,
+    /// Seals a trace whose recorded calls all got direct replies without a roll call. That saves 5 bytes to every host for
+    /// each such trace, and keeps it `complete` beside a dead host or a stock SDK. It is off because a call that no SDK saw,
+    /// or a mirror that adds no header, then leaves a `complete` trace short of a visit. Turn it on only where neither can
+    /// happen. See journal/bugs/direct-replies-skipped-the-roll-call.md.
+    pub all_calls_direct: bool,
     pub merger: backtrail_rules::MergerConfig,
 }
 
@@ -33,6 +38,7 @@ impl Default for Settings {
             max_traces: 500_000,
             export_delay: Duration::from_secs(6),
             routes: Vec::new(),
+            all_calls_direct: false,
             merger: backtrail_rules::MergerConfig::default(),
         }
     }

@@ -27,6 +27,8 @@ pub struct Case<'a> {
     pub earlier: Option<&'a Search>,
     /// The latest roll call that had the trace in it.
     pub roll: Option<&'a RollCall>,
+    /// The operator's word that every call is traced, and that a direct reply comes from its call's only receiver.
+    pub all_calls_direct: bool,
     /// The operator's word that none of these calls can reach the stock SDKs of this host.
     pub is_off_route: &'a dyn Fn(HostId, &[&Sent]) -> bool,
 }
@@ -35,7 +37,7 @@ pub struct Case<'a> {
 pub struct Verdict {
     /// Empty exactly when the trace is complete.
     pub open: Vec<Obligation>,
-    /// `None` where crumbs close every edge, so that no other host can have had a part.
+    /// `None` where all calls are declared direct and crumbs close every edge, so that no other host can have had a part.
     pub search: Option<Search>,
     /// The losses that can explain what a named host lacks. The search may reach further back.
     pub since: Option<Since>,
@@ -48,9 +50,13 @@ impl Case<'_> {
             shape.visits.iter().filter(|visit| !visit.is_whole()).map(|&visit| Obligation::Visit(visit)).collect();
         let has_entry = shape.has_root && shape.orphans.is_empty() && shape.outside_parents.is_empty();
         let has_loose_spans = self.facts.loose().next().is_some();
-        // The facts form one tree that accounts for every host in it, so what a trail names no longer matters.
-        let is_closed =
-            open.is_empty() && has_entry && !has_loose_spans && shape.edges.iter().all(|edge| edge.is_closed);
+        // The facts form one tree that accounts for every host in it, so what a trail names no longer matters. No record
+        // shows a call that no SDK saw, so only the operator's word can stand in for the roll call.
+        let is_closed = self.all_calls_direct
+            && open.is_empty()
+            && has_entry
+            && !has_loose_spans
+            && shape.edges.iter().all(|edge| edge.is_closed);
         for lead in leads.clone() {
             open.extend(lead.unread().map(Obligation::Unread));
             if lead.has_evicted() && !(is_closed && self.facts.has_host(lead.host())) {

@@ -13,7 +13,7 @@
 //! | a visit with a marked parent, or a trail without crumbs | the call, and "no more" over all time | the call |
 //! | a crumb | a visit on its host | the same |
 //! | a host's claim to hold records | those records | a piece that leaves nothing behind, from the same pool |
-//! | an open edge, or any obligation above | "no more" from every host | an answer that vouches for the request's whole life |
+//! | anything | "no more" from every host | an answer that vouches for the request's whole life, or closed edges where all calls are declared direct |
 //! | a host with a stock SDK | the same | declared routes that avoid it, if nothing else is owed |
 //!
 //! The crate has no clock, timer, queue or link. It does not know why an obligation is open, or how long to wait.

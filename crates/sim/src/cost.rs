@@ -48,6 +48,9 @@ pub struct Load {
     /// Tells the coordinators that only calls which name a stock service reach it.
     #[arg(long)]
     pub declare_routes: bool,
+    /// Tells the coordinators that every call is traced, and that every proxy marks its replies.
+    #[arg(long)]
+    pub all_calls_direct: bool,
     /// Host 0 falls silent before the first request. The shares leave out the requests that it serves.
     #[arg(long)]
     pub silent_host: bool,
@@ -150,6 +153,7 @@ impl Load {
             skew: 1,
             workload,
             declares_routes: self.declare_routes,
+            all_calls_direct: self.all_calls_direct,
             faults: self.silent_host.then_some(silence).into_iter().collect(),
         }
     }

@@ -30,6 +30,8 @@ pub struct Scenario {
     pub skew: Time,
     /// Coordinators are told that only calls which name a stock service reach it.
     pub declares_routes: bool,
+    /// Coordinators are told that every call is traced, and that every proxy marks its replies.
+    pub all_calls_direct: bool,
     pub workload: Workload,
     pub faults: Vec<Fault>,
 }
@@ -289,6 +291,7 @@ impl Scenario {
             store_delay,
             skew,
             declares_routes: false,
+            all_calls_direct: rng.random_bool(0.3),
             workload,
             faults,
         }

@@ -1,6 +1,6 @@
 //! The seeds that run with every test, and the proof that they would catch a bug.
 
-use backtrail_sim::{Bug, Load, Outcome, Routes, Scenario, Violation, run};
+use backtrail_sim::{Bug, Check, Load, Outcome, Routes, Scenario, Violation, run};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 500;
@@ -68,6 +68,16 @@ fn every_promise_holds_with_a_slow_node() {
 }
 
 #[test]
+fn a_proxy_that_passes_for_direct_hides_no_visit_unless_all_calls_are_declared_direct() {
+    assert_none((0..60).into_par_iter().filter_map(|seed| {
+        let scenario = Scenario { all_calls_direct: false, ..Scenario::of_seed(seed) };
+        let violations = run(&scenario, "forge-direct-reply".parse().ok(), None).violations;
+        let is_hidden = |found: &&Violation| matches!(found.check, Check::FalseComplete | Check::LateWorkLost);
+        violations.iter().find(is_hidden).map(|found| format!("seed {seed}: {found}"))
+    }));
+}
+
+#[test]
 fn a_seed_always_plays_the_same() {
     let differing = (0..40).into_par_iter().filter(|&seed| outcome(seed, None) != outcome(seed, None));
     assert_none(differing.map(|seed| format!("seed {seed} played in two ways")));
@@ -86,7 +96,7 @@ fn every_planted_bug_is_caught() {
 }
 
 fn load(routes: Routes) -> Load {
-    let (stock_percent, declare_routes, silent_host) = Default::default();
+    let (stock_percent, declare_routes, all_calls_direct, silent_host) = Default::default();
     Load {
         hosts: 40,
         coordinators: 2,
@@ -95,6 +105,7 @@ fn load(routes: Routes) -> Load {
         routes,
         stock_percent,
         declare_routes,
+        all_calls_direct,
         silent_host,
         seed: 1,
     }
@@ -109,7 +120,8 @@ fn revision_1_is_whole_in_every_kind_of_fleet_and_complete_where_every_host_can_
         (Load { stock_percent: 5, ..mesh.clone() }, 0.0..=0.0),
         (Load { stock_percent: 5, declare_routes: true, ..mesh.clone() }, 0.2..=0.5),
         (Load { silent_host: true, ..mesh.clone() }, 0.0..=0.0),
-        (Load { silent_host: true, routes: Routes::Direct, ..mesh }, 1.0..=1.0),
+        (Load { silent_host: true, routes: Routes::Direct, ..mesh.clone() }, 0.0..=0.0),
+        (Load { silent_host: true, routes: Routes::Direct, all_calls_direct: true, ..mesh }, 1.0..=1.0),
     ];
     for (load, complete) in fleets {
         let cost = load.measure();
@@ -118,10 +130,12 @@ fn revision_1_is_whole_in_every_kind_of_fleet_and_complete_where_every_host_can_
 }
 
 #[test]
-fn a_roll_call_finds_every_host_and_direct_calls_need_none() {
+fn a_roll_call_finds_every_host_and_only_calls_declared_direct_need_none() {
     for routes in [Routes::Direct, Routes::Mixed, Routes::Mesh, Routes::BlindMesh] {
-        let cost = load(routes).measure();
-        assert_eq!((cost.violations.len(), cost.never_whole), (0, 0.0), "{cost}");
-        assert_eq!(cost.fingerprints_per_s == 0.0, matches!(routes, Routes::Direct), "{cost}");
+        for all_calls_direct in [false, true] {
+            let cost = Load { all_calls_direct, ..load(routes) }.measure();
+            assert_eq!((cost.violations.len(), cost.never_whole), (0, 0.0), "{cost}");
+            assert_eq!(cost.fingerprints_per_s == 0.0, all_calls_direct && matches!(routes, Routes::Direct), "{cost}");
+        }
     }
 }

@@ -137,7 +137,9 @@ fn an_agent_needs_one_first_address_however_it_is_spelled_and_outlives_it() {
 #[test]
 fn a_stopped_agent_leaves_only_if_no_application_uses_it_or_its_machine_shuts_down() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    let up = Up::start(dir.path(), &["--hosts", "4", "--coordinators", "1", "--stores", "1"]);
+    // The last trace must be complete beside the two stopped agents that stay in the roster.
+    let direct = "--coordinator-flags=--all-calls-direct";
+    let up = Up::start(dir.path(), &["--hosts", "4", "--coordinators", "1", "--stores", "1", direct]);
     let [busy, lately_used, powered_off, idle] = [0, 1, 2, 3].map(|host| up.named(&format!("host-{host}")));
     let [_running, ended, ending] = [busy, lately_used, powered_off].map(|agent| {
         let recorder = recorder(agent);

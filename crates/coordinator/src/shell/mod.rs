@@ -57,6 +57,10 @@ pub struct Config {
     /// with no such call can be complete. Repeatable. A wrong route can make a partial trace look complete.
     #[arg(long = "route", env = "BACKTRAIL_ROUTE", value_name = "SERVICE[=ADDRESS]", value_delimiter = ',')]
     pub routes: Vec<Route>,
+    /// Declares that every call is traced, and that every proxy marks its replies. A trace whose calls all got direct
+    /// replies then skips the roll call, and no other host watches it. If that is untrue, a partial trace can look complete.
+    #[arg(long, env = "BACKTRAIL_ALL_CALLS_DIRECT")]
+    pub all_calls_direct: bool,
     #[command(flatten)]
     pub merger: MergerConfig,
 }
@@ -121,6 +125,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         max_traces: config.max_traces as usize,
         export_delay: config.export_delay,
         routes: config.routes.clone(),
+        all_calls_direct: config.all_calls_direct,
         merger: config.merger,
     });
     core.use_threads(config.worker_threads())?;

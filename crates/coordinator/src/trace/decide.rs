@@ -299,6 +299,7 @@ impl Collection {
             before_birth: Since { lost: self.born_at - HORIZON, forgot: self.born_at - DELIVERY },
             earlier: self.base.as_ref().and_then(|base| base.search.as_ref()),
             roll,
+            all_calls_direct: common.settings.all_calls_direct,
             is_off_route: &is_off_route,
         };
         let strays = self.base.iter().flat_map(|base| &base.stray_leads);

@@ -33,8 +33,17 @@ fn chain(via: Via) -> Rig {
 }
 
 #[test]
-fn crumbs_alone_prove_direct_calls_even_with_a_stranger_down() {
-    let mut rig = chain(Via::Direct);
+fn direct_replies_do_not_hide_a_callee_that_got_copied_headers() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Direct);
+    rig.visit(2, entry, &trail);
+    rig.kill(3);
+    assert_eq!(rig.collect(0, 2500), ["3 spans, host-3 unverified"]);
+}
+
+#[test]
+fn crumbs_alone_prove_calls_that_are_declared_direct_even_with_a_stranger_down() {
+    let mut rig = chain(Via::Direct).declaring_all_calls_direct();
     rig.kill(5);
     assert_eq!(rig.collect(0, 100), ["4 spans"]);
     assert!(rig.hosts.iter().all(|host| host.rolls_heard == 0));

@@ -44,7 +44,7 @@ fn a_pool_that_another_has_replaced_is_rejected() {
 
 #[test]
 fn a_span_that_was_read_into_two_pools_is_counted_once() {
-    let mut rig = Rig::new(2);
+    let mut rig = Rig::new(2).declaring_all_calls_direct();
     let entry = rig.begin(0, 0, "");
     let callee = rig.call(entry, 1, Via::Direct);
     let unread = rig.remove(entry, |_| true);

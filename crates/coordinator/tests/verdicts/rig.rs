@@ -130,6 +130,11 @@ impl Rig {
         rig
     }
 
+    pub fn declaring_all_calls_direct(mut self) -> Self {
+        self.replace_coordinator_with(Settings { all_calls_direct: true, ..Settings::default() });
+        self
+    }
+
     pub fn now(&self) -> Duration {
         Duration::from_millis(self.now_ms)
     }

@@ -24,7 +24,7 @@ fn set_entry(rig: &mut Rig, change: impl FnOnce(&mut RosterEntry)) {
 #[test]
 fn a_host_is_listed_however_long_it_is_silent_and_costs_no_wait() {
     for (via, verdict) in [(Via::Proxy, "2 spans, host-2 unverified"), (Via::Direct, "2 spans")] {
-        let mut rig = with_an_expired_host();
+        let mut rig = with_an_expired_host().declaring_all_calls_direct();
         rig.pair(via);
         assert_eq!(rig.collect(0, 100), [verdict]);
     }

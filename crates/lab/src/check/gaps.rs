@@ -27,14 +27,18 @@ impl Case<'_> {
         all.map(|(kind, detail)| (Promise::Declared, kind, detail)).collect()
     }
 
-    /// The revision has every span, from unharmed hosts, and a reply closed every call. No other host matters then.
+    /// The revision has every span, from unharmed hosts, and a reply closed every call. No other host matters then, if
+    /// all calls were declared direct.
     pub(super) fn owes_nothing(&self, revision: &Revision<'_>) -> bool {
         let is_closed = |place: usize| {
             let plan = &self.request.visits[place];
             plan.hop == Hop::Direct && plan.timeout_us.is_none() && !plan.stripped && !plan.calls_outside
         };
         let is_brief = self.ended_ms().saturating_sub(self.began_ms()) < LEAST_PATIENCE_MS;
-        is_brief && !self.is_harmed() && self.places().all(|place| is_closed(place) && self.has_all_of(revision, place))
+        self.circumstances.all_calls_direct
+            && is_brief
+            && !self.is_harmed()
+            && self.places().all(|place| is_closed(place) && self.has_all_of(revision, place))
     }
 
     /// What is wrong with the gaps, if the revision lacks some of this visit.

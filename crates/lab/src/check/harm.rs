@@ -70,6 +70,8 @@ pub struct Circumstances {
     pub refuses: bool,
     /// Applications that die fire for their visits in flight.
     pub fires_on_crash: bool,
+    /// The coordinators were told that every call is traced and direct.
+    pub all_calls_direct: bool,
     /// The store forgets traces after this long.
     pub retention_ms: Option<u32>,
     /// How far the clocks of the lab's machines may disagree.

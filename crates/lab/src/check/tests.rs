@@ -293,8 +293,9 @@ fn only_a_crowd_shares_a_gap_and_each_is_named() {
 }
 
 #[test]
-fn a_trace_whose_edges_are_closed_owes_nothing_to_another_host() {
-    let beside_dead = || World::new().closed().killed(6);
+fn a_trace_whose_edges_are_closed_owes_nothing_to_another_host_if_all_calls_are_declared_direct() {
+    assert_eq!(World::new().closed().killed(6).doubt(6, "unreachable").judged(), [[""; 0]; 2]);
+    let beside_dead = || World::new().closed().killed(6).edit(|world| world.circumstances.all_calls_direct = true);
     assert_eq!(beside_dead().judged(), [[""; 0]; 2]);
     assert_eq!(beside_dead().doubt(6, "unreachable").judged(), [["needless gap"], ["never complete"]]);
 }

@@ -28,6 +28,13 @@ const SILENCE: &[super::Expect] = &[Gap(&["unreachable"]), LaterRevisions];
 
 pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "host-killed", about: "A host dies with its application, and stays dead", ..KILLED },
+    Scenario {
+        name: "host-killed-direct",
+        about: "The same where all calls are declared direct, so that most traces owe the dead host nothing",
+        flags: |_| vec![(Coordinator, "--all-calls-direct".into())],
+        all_calls_direct: true,
+        ..KILLED
+    },
     Scenario { name: "host-chain", about: "Three hosts of one chain of calls die at once", victims: |_| 3, ..KILLED },
     Scenario {
         name: "hosts-killed",

@@ -179,6 +179,8 @@ pub struct Scenario {
     /// Traces may miss their 10 s.
     pub delays: bool,
     pub fires_on_crash: bool,
+    /// Its `flags` tell the coordinators that every call is traced and direct.
+    pub all_calls_direct: bool,
 }
 
 impl Scenario {
@@ -206,9 +208,9 @@ impl Scenario {
 
     /// Before any fault.
     pub(crate) fn circumstances(&self) -> Circumstances {
-        let Self { evicts, refuses, fires_on_crash, retention_s, .. } = *self;
+        let Self { evicts, refuses, fires_on_crash, all_calls_direct, retention_s, .. } = *self;
         let retention_ms = retention_s.map(|seconds| seconds * 1000);
-        Circumstances { evicts, refuses, fires_on_crash, retention_ms, ..Circumstances::default() }
+        Circumstances { evicts, refuses, fires_on_crash, all_calls_direct, retention_ms, ..Circumstances::default() }
     }
 
     /// An agent reserves its whole pool, so many hosts on one machine share `budget`, unless a giant needs the room.
@@ -248,6 +250,7 @@ pub(crate) const STORM: Scenario = Scenario {
     refuses: false,
     delays: false,
     fires_on_crash: false,
+    all_calls_direct: false,
 };
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {

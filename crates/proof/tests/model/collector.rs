@@ -101,6 +101,7 @@ impl Collector {
             before_birth: Since { lost: self.born_at - 2 * look_back, forgot: self.born_at - look_back },
             earlier: self.stored.search.as_ref(),
             roll: self.roll.as_ref(),
+            all_calls_direct: request.all_calls_direct,
             is_off_route: &is_off_route,
         };
         case.judge(self.leads.iter())

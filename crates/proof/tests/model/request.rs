@@ -72,6 +72,8 @@ pub struct Request {
     pub stock_host: Option<usize>,
     /// If the operator has declared routes: the visits whose calls can reach the stock host.
     pub routes: Option<&'static [usize]>,
+    /// The operator has declared that every call is traced and direct.
+    pub all_calls_direct: bool,
 }
 
 /// When a step is taken. Roll calls are asked in between.
@@ -84,7 +86,20 @@ impl Request {
         let numbered = (0..).zip(steps);
         let records = numbered.flat_map(|(step, &(visit, ops))| ops.iter().map(move |&op| Record { step, visit, op }));
         let steps = steps.len() as u8;
-        Self { name, hosts, records: records.collect(), steps, expected, stock_host: None, routes: None }
+        Self {
+            name,
+            hosts,
+            records: records.collect(),
+            steps,
+            expected,
+            stock_host: None,
+            routes: None,
+            all_calls_direct: true,
+        }
+    }
+
+    fn undeclared(self) -> Self {
+        Self { all_calls_direct: false, ..self }
     }
 
     fn with_stock(self, host: usize, routes: Option<&'static [usize]>) -> Self {
@@ -127,6 +142,9 @@ impl Request {
                 (0, &[ROOT, Send(1)]), (1, &[CALLED, Send(1)]), (2, &[Begin(Call(1, 1)), End]),
                 (1, &[Direct(1, 2), End]), (0, &[Direct(1, 1), End]),
             ]),
+            Self::new("copied headers", Complete, &[A, B, C], &[
+                (0, &[ROOT, Send(1)]), (1, &[CALLED, End]), (2, &[CALLED, End]), (0, &[Direct(1, 1), End]),
+            ]).undeclared(),
             Self::new("retry", Complete, &[A, B, C], &[
                 (0, &[ROOT, Send(1)]), (1, &[CALLED, End]), (2, &[CALLED, End]), (0, &[Proxied(1, 2), End]),
             ]),

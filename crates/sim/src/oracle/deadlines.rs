@@ -120,11 +120,13 @@ impl Oracle {
             && trace.calls.iter().enumerate().all(|(place, call)| {
                 call.replied < NEVER && call.replier.is_none() || trace.receivers(place).next().is_some()
             });
-        let awaits_exporter = !trace.is_closed() && truth.hosts.iter().any(|host| host.has_exporter(sealed));
+        let awaits_exporter =
+            !truth.needs_no_roll_call(trace) && truth.hosts.iter().any(|host| host.has_exporter(sealed));
         if !is_settled || awaits_exporter || truth.was_tier_troubled(trace.flagged.min(begun), sealed) {
             return;
         }
-        let is_doubted = !trace.is_closed() && truth.hosts.iter().any(|host| host.was_troubled(trace.flagged, sealed));
+        let is_doubted =
+            !truth.needs_no_roll_call(trace) && truth.hosts.iter().any(|host| host.was_troubled(trace.flagged, sealed));
         let walk = 2 * end.scenario.link_delay * (trace.visits.len() as Time + 4);
         let limit = walk + if is_doubted { DOUBT_LIMIT } else { PROMPT_LIMIT };
         let ready = trace.visits.iter().map(|visit| visit.ended).fold(trigger.at, Time::max);

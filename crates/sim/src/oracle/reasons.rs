@@ -26,7 +26,8 @@ impl Case<'_> {
         self.violation(check, format!("`{}` is not true", describe(gap)))
     }
 
-    /// A trace whose edges are all closed owes nothing to an unrelated host, or to another trace's loss.
+    /// Where all calls are declared direct, a trace whose edges are all closed owes nothing to an unrelated host, or to
+    /// another trace's loss.
     pub fn check_closed(&self) -> Finding {
         let Revision { as_of, sealed, sealer, ref gaps, .. } = *self.revision();
         let is_unharmed = |visit: &Visit| {
@@ -35,7 +36,7 @@ impl Case<'_> {
                 && self.is_in_roster(visit.host)
                 && !self.truth.hosts[visit.host].was_cut_from(sealer, self.trace.begun(), sealed)
         };
-        if !gaps.is_empty() && self.trace.is_closed() && self.trace.visits.iter().all(is_unharmed) {
+        if !gaps.is_empty() && self.truth.needs_no_roll_call(self.trace) && self.trace.visits.iter().all(is_unharmed) {
             return self.violation(Check::NeedlessGap, "its edges are closed and its hosts unharmed");
         }
         Ok(())

@@ -19,6 +19,8 @@ pub struct Truth {
     /// When each coordinator, and the store, was in trouble.
     pub coordinators: Vec<Periods>,
     pub store: Periods,
+    /// The operator has declared that every call is traced and direct.
+    pub all_calls_direct: bool,
     /// When some host had first been asked to watch more traces than its table holds.
     pub watches_overflowed: Option<Time>,
 }
@@ -134,6 +136,11 @@ impl Truth {
         self.was_kept(visit, at) && !self.may_be_evicted(visit, at)
     }
 
+    /// Whether the trace may be sealed without a word from any other host.
+    pub fn needs_no_roll_call(&self, trace: &Trace) -> bool {
+        self.all_calls_direct && trace.is_closed()
+    }
+
     /// Whether any coordinator, or the store, was in trouble.
     pub fn was_tier_troubled(&self, from: Time, to: Time) -> bool {
         self.coordinators.iter().chain([&self.store]).any(|node| node.touch(from, to))
@@ -188,7 +195,7 @@ impl Trace {
     }
 
     /// Whether crumbs alone account for every visit: each call was dialled, and answered by a visit that signed.
-    pub fn is_closed(&self) -> bool {
+    fn is_closed(&self) -> bool {
         !self.is_from_outside
             && self.visits.iter().all(|visit| visit.is_signed && !visit.exported)
             && self.calls.iter().all(|call| call.hop == Hop::Direct && call.replier.is_some() && call.replied < NEVER)

@@ -54,6 +54,7 @@ impl World<'_> {
             cluster_key: KEY,
             sealer: self.rng.random(),
             export_delay: Duration::from_micros(EXPORT_DELAY + 500 * MS),
+            all_calls_direct: self.scenario.all_calls_direct,
             ..Settings::default()
         };
         let workload = &self.scenario.workload;
