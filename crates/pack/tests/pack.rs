@@ -265,7 +265,7 @@ fn digest(pack: &[u8]) -> (usize, u64) {
     (bytes.len(), xxh3_64(&bytes))
 }
 
-/// Each file is named for the release that wrote it. All but the first have the same seals.
+/// Each file is named for the release that wrote it. Those of 0.2.0 and 0.3.0 have the same seals.
 #[test]
 fn released_packs_open_whole_and_their_terms_hash_as_they_did() {
     assert_eq!(digest(include_bytes!("stored/0.1.0.pack")), (7904, 0xfb97528a399429cf));
@@ -277,6 +277,8 @@ fn released_packs_open_whole_and_their_terms_hash_as_they_did() {
     ];
     assert_eq!(later.map(|pack| pack[3]), [2, 2, 3, 3]);
     assert_eq!(later.map(digest), [(19992, 0xc86a057400c10f2a); 4]);
+    let fourth: [&[u8]; 2] = [include_bytes!("stored/0.4.0-lz4.pack"), include_bytes!("stored/0.4.0-zstd.pack")];
+    assert_eq!(fourth.map(|pack| (pack[3], digest(pack))), [(4, (54241, 0xc8773242a46b57ca)); 2]);
 }
 
 #[test]
