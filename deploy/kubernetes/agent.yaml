@@ -33,6 +33,7 @@ spec:
             - --http=0.0.0.0:7410
             - --otlp-grpc=0.0.0.0:4317
             - --otlp-http=0.0.0.0:4318
+            - --otlp-open
           ports:
             - {name: https, containerPort: 7410}
             - {name: otlp-grpc, containerPort: 4317}

@@ -19,6 +19,16 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: []}
 
+  - name: refusals that no agent counts page, and ones that are withdrawn do not
+    interval: 1m
+    input_series:
+      - {series: 'backtrail_store_ledger_refused_triggers{class="error", reason="origin_lost"}', values: 0+0x8 20+0x2}
+      - {series: 'backtrail_store_ledger_refused_triggers{class="error", reason="overload"}', values: 50-1x10}
+    promql_expr_test:
+      - expr: count by (alertname, reason) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="BacktrailErrorsRefused", reason="origin_lost"}', value: 1}]
+
   - name: each kind of trouble raises its alert
     interval: 1m
     input_series:
@@ -39,6 +49,8 @@ tests:
       - {series: 'backtrail_store_repairs_total', values: 0+0x9 1+0x20}
       - {series: 'backtrail_store_failed_repairs_total', values: 0+0x30}
       - {series: 'backtrail_store_disagrees{subject="clock"}', values: 1+0x30}
+      - {series: 'backtrail_store_forward_rejected_spans_total', values: 0+0x30}
+      - {series: 'backtrail_store_forward_expired_revisions_total', values: 0+1x30}
       - {series: 'up{job="backtrail-stores"}', values: 0+0x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -46,6 +58,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="BacktrailErrorsRefused"}', value: 1}
           - {labels: '{alertname="BacktrailSlowRefused"}', value: 1}
+          - {labels: '{alertname="BacktrailForwardingLoses"}', value: 1}
           - {labels: '{alertname="BacktrailPartialTraces"}', value: 1}
           - {labels: '{alertname="BacktrailShortHistory"}', value: 1}
           - {labels: '{alertname="BacktrailRecordsDropped"}', value: 1}

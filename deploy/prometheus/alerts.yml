@@ -5,10 +5,15 @@ groups:
       - alert: BacktrailErrorsRefused
         expr: >-
           sum by (reason) (increase(backtrail_agent_triggers_refused_total{class!="slow", reason!="not_found"}[5m])) > 0
+          or max by (reason) (backtrail_store_ledger_refused_triggers{class!="slow", reason!="not_found"}
+          - min_over_time(backtrail_store_ledger_refused_triggers[5m])) > 0
         labels: {severity: page}
         annotations: {summary: "Traces of failed requests are being refused ({{ $labels.reason }})."}
       - alert: BacktrailSlowRefused
-        expr: sum by (reason) (increase(backtrail_agent_triggers_refused_total{class="slow", reason!="not_found"}[5m])) > 0
+        expr: >-
+          sum by (reason) (increase(backtrail_agent_triggers_refused_total{class="slow", reason!="not_found"}[5m])) > 0
+          or max by (reason) (backtrail_store_ledger_refused_triggers{class="slow", reason!="not_found"}
+          - min_over_time(backtrail_store_ledger_refused_triggers[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Traces of slow requests are being refused ({{ $labels.reason }})."}
@@ -19,6 +24,12 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Triggers are pending and no trace is being stored."}
+      - alert: BacktrailForwardingLoses
+        expr: >-
+          increase(backtrail_store_forward_rejected_spans_total[1h])
+          + increase(backtrail_store_forward_expired_revisions_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} could not forward some spans."}
       - alert: BacktrailPartialTraces
         expr: >-
           sum(rate(backtrail_coordinator_revisions_total{verdict="partial"}[10m]))

@@ -1,12 +1,13 @@
 //! The ledger, the hosts and the thresholds.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use backtrail_model::{Class, Counts, Ledger, RefusalReason};
+use backtrail_node::Metrics;
 use serde_json::{Value, json};
 
 use crate::error::Failure;
@@ -17,8 +18,32 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLES: usize = 720;
 const SILENT_AFTER_MS: u64 = 10_000;
 
-/// The fleet's ledger at past times, oldest first.
-pub(crate) type History = Mutex<VecDeque<(u64, Ledger)>>;
+/// What this node has seen of the fleet's ledger.
+#[derive(Default)]
+pub(crate) struct History {
+    /// With their times, oldest first.
+    samples: Mutex<VecDeque<(u64, Ledger)>>,
+    /// From a sample or from a request, so that the metrics are never behind what the node has answered.
+    latest: Mutex<Option<Ledger>>,
+}
+
+impl History {
+    fn note(&self, fleet: &Fleet) -> Ledger {
+        *self.latest.lock().expect("no holder panics").insert(total(fleet))
+    }
+
+    /// No agent counts a refusal of the API's triggers, or of those that a lost pool had pending.
+    pub(crate) fn export(self: Arc<Self>, metrics: &Metrics) {
+        let help = "The whole fleet's refused triggers. It falls when a refused trace is stored after all.";
+        let refused = metrics.gauge_vec("ledger_refused_triggers", help, &["class", "reason"]);
+        metrics.on_scrape(move || {
+            let latest = *self.latest.lock().expect("no holder panics");
+            for (class, reason, count) in latest.into_iter().flat_map(refusals_by_reason) {
+                refused.with_label_values(&[class.name(), reason.name()]).set(count as i64);
+            }
+        });
+    }
+}
 
 fn sum(ledgers: impl IntoIterator<Item = Ledger>) -> Ledger {
     let mut total = Ledger::default();
@@ -56,10 +81,14 @@ fn by_class(ledger: &Ledger) -> Value {
 }
 
 fn refusals(ledger: Ledger) -> impl Iterator<Item = (Class, RefusalReason, u64)> {
+    refusals_by_reason(ledger).filter(|&(_, _, count)| count > 0)
+}
+
+fn refusals_by_reason(ledger: Ledger) -> impl Iterator<Item = (Class, RefusalReason, u64)> {
     let of_class = |(class, counts): (Class, Counts)| {
         RefusalReason::ALL.into_iter().zip(counts.refused).map(move |(reason, count)| (class, reason, count))
     };
-    Class::ALL.into_iter().zip(ledger).flat_map(of_class).filter(|&(_, _, count)| count > 0)
+    Class::ALL.into_iter().zip(ledger).flat_map(of_class)
 }
 
 async fn sorted_fleet(api: &Api) -> Result<Fleet, Failure> {
@@ -70,7 +99,7 @@ async fn sorted_fleet(api: &Api) -> Result<Fleet, Failure> {
 
 pub(crate) async fn ledger(api: State<Api>) -> Result<Json<Value>, Failure> {
     let fleet = sorted_fleet(&api).await?;
-    let mut answer = by_class(&total(&fleet));
+    let mut answer = by_class(&api.history.note(&fleet));
     let of_origin = |(host, ledger)| {
         refusals(ledger)
             .map(move |(class, reason, count)| json!({"class": class, "reason": reason, "host": host, "count": count}))
@@ -91,11 +120,11 @@ fn unknown(host: &FleetHost) -> Value {
 pub(crate) async fn sample_ledger(api: &Api) {
     loop {
         if let Ok(fleet) = api.store.fleet().await {
-            let mut history = api.history.lock().expect("no holder panics");
+            let mut history = api.history.samples.lock().expect("no holder panics");
             if history.len() == SAMPLES {
                 history.pop_front();
             }
-            history.push_back((api.now_unix_ns(), total(&fleet)));
+            history.push_back((api.now_unix_ns(), api.history.note(&fleet)));
         }
         tokio::time::sleep(SAMPLE_INTERVAL).await;
     }
@@ -110,7 +139,7 @@ pub(crate) async fn history(api: State<Api>) -> Json<Value> {
         sample["refusals"] = json!(by_reason);
         sample
     };
-    let samples: Value = api.history.lock().expect("no holder panics").iter().map(show).collect();
+    let samples: Value = api.history.samples.lock().expect("no holder panics").iter().map(show).collect();
     Json(json!({"samples": samples}))
 }
 

@@ -104,8 +104,9 @@ impl Api {
         self.store.now_unix_us().saturating_mul(1000)
     }
 
-    /// Adds the search index's metrics to the node's, and forwarding's if it is on.
+    /// Adds the ledger's and the search index's metrics to the node's, and forwarding's if it is on.
     pub fn export_metrics(&self, metrics: &Metrics) {
+        self.history.clone().export(metrics);
         let unindexed = metrics.gauge("unindexed_segments", "Search segments that the term index lacks.");
         let index = Arc::downgrade(&self.index);
         metrics

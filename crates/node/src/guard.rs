@@ -56,6 +56,12 @@ pub(crate) struct Tokens {
     pub(crate) metrics: Option<Token>,
 }
 
+/// Who made a request's connection.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    pub(crate) is_own_user: bool,
+}
+
 /// Axum middleware that refuses what a page from another origin makes a browser send. Following a link is allowed,
 /// since the page that holds the link cannot read the answer.
 pub async fn same_origin(request: Request, next: Next) -> Response {
@@ -74,16 +80,22 @@ pub async fn same_origin(request: Request, next: Next) -> Response {
     next.run(request).await
 }
 
-/// Checks the token. A listener without one is on loopback, and checks the `Host` header in its place: otherwise a
-/// page could point its own name at 127.0.0.1 and count as the same origin.
+/// Checks the token. A listener without one is on loopback, and checks the caller's user in its place. It also checks
+/// the `Host` header: otherwise a page could point its own name at 127.0.0.1 and count as the same origin.
 pub(crate) async fn admit(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) -> Response {
+    let is_scrape = request.uri().path() == "/metrics";
     let Some(everything) = &tokens.everything else {
-        if text(request.headers(), "host").is_none_or(names_loopback) {
-            return next.run(request).await;
+        if !text(request.headers(), "host").is_none_or(names_loopback) {
+            return refuse(StatusCode::FORBIDDEN, "without a token, this node answers only to localhost or 127.0.0.1");
         }
-        return refuse(StatusCode::FORBIDDEN, "without a token, this node answers only to localhost or 127.0.0.1");
+        // Metrics hold no trace, and Prometheus has a user of its own.
+        if !is_scrape && !request.extensions().get::<Caller>().is_some_and(|caller| caller.is_own_user) {
+            let reason = "without a token, this node answers only to the user who runs it: give it --token-file";
+            return refuse(StatusCode::FORBIDDEN, reason);
+        }
+        return next.run(request).await;
     };
-    let metrics = tokens.metrics.as_ref().filter(|_| request.uri().path() == "/metrics");
+    let metrics = tokens.metrics.as_ref().filter(|_| is_scrape);
     let shown = shown_token(request.headers()).unwrap_or_default();
     if everything.is(&shown) || metrics.is_some_and(|metrics| metrics.is(&shown)) {
         return next.run(request).await;

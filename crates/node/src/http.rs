@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
@@ -18,9 +18,11 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_http::timeout::RequestBodyTimeoutLayer;
+use tower_layer::Layer;
 
-use crate::Stream;
+use crate::guard::Caller;
 use crate::security::{HANDSHAKE_TIMEOUT, accept};
+use crate::{Stream, local_user};
 
 /// Further connections wait in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 4096;
@@ -66,6 +68,8 @@ impl HttpServer {
 
 /// A failure here is the client's to see, so none is logged.
 async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, app: Router, watcher: Watcher) -> Option<()> {
+    let caller = Caller { is_own_user: tls.is_none() && local_user::is_own(&socket) };
+    let app = Extension(caller).layer(app);
     SockRef::from(&socket).set_tcp_notsent_lowat(BUFFER_BYTES).ok();
     let stream = match tls {
         Some(tls) => Stream::Tls(Box::new(

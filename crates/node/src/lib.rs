@@ -23,6 +23,7 @@ pub mod certificates;
 mod config;
 pub mod guard;
 mod http;
+mod local_user;
 mod metrics;
 mod node;
 pub mod parse;

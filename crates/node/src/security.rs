@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use crate::certificates::{holder, server_name};
 use crate::read_ahead::ReadAhead;
 use crate::tls::Tls;
-use crate::{Role, Stream, throttled};
+use crate::{Role, Stream, local_user, throttled};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A whole fleet dials a coordinator as soon as it restarts.
@@ -122,6 +122,13 @@ impl Incoming {
     pub async fn handshake(self) -> io::Result<(Stream, Peer)> {
         let Self { socket, address, tls, roles } = self;
         let Some(tls) = tls else {
+            if !local_user::is_own(&socket) {
+                return Err(io::Error::new(
+                    ErrorKind::PermissionDenied,
+                    "without --tls-dir, all nodes must run as one user",
+                ))
+                .inspect_err(|error| throttled!(warn, %address, %error, "refused a connection"));
+            }
             return Ok((Stream::Plain(socket), Peer { address, role: None, name: None }));
         };
         let handshake = async {
@@ -146,7 +153,7 @@ impl Incoming {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
     pub address: SocketAddr,
-    /// `None` without TLS, where the peer is on this machine and is taken at its word.
+    /// `None` without TLS, where the peer is this machine's own user and is taken at its word.
     pub role: Option<Role>,
     /// `None` also for a certificate that a role's nodes share.
     pub name: Option<String>,

@@ -45,6 +45,9 @@ pub struct Config {
     /// Where to listen for OTLP over HTTP.
     #[arg(long, env = "BACKTRAIL_OTLP_HTTP", default_value = "127.0.0.1:4318", value_parser = parse::listen_address)]
     pub otlp_http: SocketAddr,
+    /// Let the OTLP ports listen beyond loopback. They have no TLS and no token, so whoever reaches them can add spans.
+    #[arg(long, env = "BACKTRAIL_OTLP_OPEN")]
+    pub otlp_open: bool,
     /// How long a stock SDK on this host may hold a span before it exports it (OTEL_BSP_SCHEDULE_DELAY).
     #[arg(long, env = "BACKTRAIL_OTLP_EXPORT_DELAY", default_value = "5s", value_parser = parse::duration)]
     pub otlp_export_delay: Duration,
@@ -97,7 +100,12 @@ pub struct Intake {
 
 impl Intake {
     pub async fn bind(config: &Config) -> anyhow::Result<Self> {
-        let bind = async |address, flag| {
+        let bind = async |address: SocketAddr, flag| {
+            anyhow::ensure!(
+                config.otlp_open || address.ip().to_canonical().is_loopback(),
+                "{flag} {address} is not a loopback address, and whoever reaches it could add spans with no token: \
+                 if only this host's own containers can, add --otlp-open"
+            );
             TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address} ({flag})"))
         };
         let grpc = bind(config.otlp_grpc, "--otlp-grpc").await?;

@@ -41,6 +41,11 @@ async fn the_ledger_adds_up_every_origin_and_epoch() {
     let host = &node.ok("/api/v1/fleet").await["hosts"][0];
     assert_eq!((&host["state"], &host["fired"], &host["pending"]), (&json!("silent"), &json!(15), &json!(3)));
 
+    let metrics = backtrail_node::Metrics::new(backtrail_node::Role::Store);
+    node.store.state().api.clone().unwrap().export_metrics(&metrics);
+    let line = "\nbacktrail_store_ledger_refused_triggers{class=\"error\",reason=\"origin_lost\"} 2\n";
+    assert!(metrics.render().contains(line));
+
     let node = node.restart(Config::default()).await;
     let by_reason = json!({"overload": 5, "origin_lost": 2});
     until(async || node.ok("/api/v1/ledger/history").await["samples"][0]["refusals"] == by_reason).await;

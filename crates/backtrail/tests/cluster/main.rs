@@ -2,6 +2,7 @@
 
 mod deploying;
 mod disks;
+mod doors;
 mod ledger;
 mod local;
 mod oncall;

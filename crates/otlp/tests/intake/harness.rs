@@ -53,7 +53,8 @@ impl Harness {
     /// An intake whose batches the test must take itself.
     pub async fn unattended() -> (Self, mpsc::Receiver<Batch>) {
         let any = "127.0.0.1:0".parse().unwrap();
-        let config = Config { otlp_grpc: any, otlp_http: any, otlp_export_delay: Duration::from_secs(5) };
+        let config =
+            Config { otlp_grpc: any, otlp_http: any, otlp_open: false, otlp_export_delay: Duration::from_secs(5) };
         let intake = Intake::bind(&config).await.unwrap();
         let (http, grpc) = (intake.http_address().unwrap(), intake.grpc_address().unwrap());
         let harness = Self { http, grpc, counters: intake.counters(), taken: Arc::default() };

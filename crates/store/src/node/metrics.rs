@@ -20,7 +20,8 @@ pub struct Metrics {
     pub failed_repairs: IntCounter,
     pub index_rebuilds: IntCounter,
     pub missing_replicas: IntGauge,
-    pub leaderless_groups: IntGauge,
+    /// It has no value until the node is in a cluster, so that a node outside one cannot mask the others'.
+    pub leaderless_groups: IntGaugeVec,
     pub led_groups: IntGauge,
     pub nodes_down: IntGauge,
     pub nodes_slow: IntGauge,
@@ -50,7 +51,11 @@ impl Metrics {
             failed_repairs: metrics.counter("failed_repairs_total", "Tries to repair an entry that found no copy."),
             index_rebuilds: metrics.counter("index_rebuilds_total", "Damaged indexes rebuilt from the log."),
             missing_replicas: metrics.gauge("missing_replicas", "The cluster's replicas that are down or behind."),
-            leaderless_groups: metrics.gauge("leaderless_groups", "The cluster's groups that cannot take writes."),
+            leaderless_groups: metrics.gauge_vec(
+                "leaderless_groups",
+                "The cluster's groups that cannot take writes.",
+                &[],
+            ),
             led_groups: metrics.gauge("led_groups", "Groups that this node leads."),
             nodes_down: metrics.gauge("nodes_down", "Store nodes that do not answer this one."),
             nodes_slow: metrics.gauge("nodes_slow", "Store nodes that answer, but are much slower than their peers."),

@@ -1,0 +1,59 @@
+//! Who can use a node's ports, and what its metrics tell of the cluster.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use crate::support::*;
+
+const NOBODY: u32 = 65534;
+
+/// Sends a request as a user, and returns the first line of the answer.
+fn ask_as(user: u32, address: &str, request: &str) -> String {
+    let script =
+        r#"exec 3<>"/dev/tcp/${1%:*}/${1#*:}"; printf '%s\r\n\r\n' "$2" >&3; timeout 3 head -n 1 <&3; echo "$?""#;
+    let mut shell = Command::new("/bin/bash");
+    output(shell.args(["-c", script, "-", address, request]).uid(user).current_dir("/")).unwrap()
+}
+
+#[test]
+fn other_users_can_use_no_port_that_has_no_token() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("only root can act as another user");
+    }
+    let (host, dir) = (unused_host(), tempfile::tempdir().unwrap());
+    let (http, link) = (format!("{host}:7431"), format!("{host}:7430"));
+    let mut store = backtrail(&["store", "--http", &http, "--listen", &link]);
+    let _store = Process::start(store.arg("--data-dir").arg(dir.path()));
+    eventually(|| get(&format!("http://{http}/metrics"), 200));
+    let status =
+        |user, path| ask_as(user, &http, &format!("GET {path} HTTP/1.0")).split(' ').nth(1).unwrap().to_owned();
+    assert_eq!([status(NOBODY, "/api/v1/traces"), status(NOBODY, "/metrics")], ["403", "200"]);
+    assert_ne!(status(0, "/api/v1/traces"), "403");
+    // A node waits for the rest of its own user's greeting, or sends its own. It hangs up on another user.
+    let is_cut = |user| ["0\n", "1\n"].contains(&ask_as(user, &link, "").as_str());
+    assert_eq!([is_cut(0), is_cut(NOBODY)], [false, true]);
+}
+
+#[test]
+fn the_otlp_ports_leave_loopback_only_when_told_to() {
+    let dir = tempfile::tempdir().unwrap();
+    for (open, other) in [("--otlp-http", "--otlp-grpc"), ("--otlp-grpc", "--otlp-http")] {
+        let (any, http) = ("127.0.0.1:0", format!("{}:7410", unused_host()));
+        let flags = ["agent", "--pool-size", "16MiB", "--http", &http, open, "0.0.0.0:0", other, any];
+        let mut agent = backtrail(&flags);
+        let mut agent = Process::start(agent.arg("--data-dir").arg(dir.path()).stderr(std::process::Stdio::piped()));
+        eventually(|| holds(agent.0.try_wait().unwrap().is_some(), "it listens"));
+        let complaint = std::io::read_to_string(agent.0.stderr.take().unwrap()).unwrap();
+        assert!(complaint.contains(open) && complaint.contains("add --otlp-open"), "{complaint}");
+    }
+}
+
+#[test]
+fn a_store_node_outside_any_cluster_does_not_say_that_every_shard_has_a_leader() {
+    let (host, dir) = (unused_host(), tempfile::tempdir().unwrap());
+    let [http, link, peer] = [7431, 7430, 7432].map(|port| format!("{host}:{port}"));
+    let mut store = backtrail(&["store", "--http", &http, "--listen", &link, "--peers", &peer]);
+    let _store = Process::start(store.arg("--data-dir").arg(dir.path()));
+    let metrics = eventually(|| get(&format!("http://{http}/metrics"), 200));
+    assert!(metrics.contains("backtrail_store_nodes_down") && !metrics.contains("backtrail_store_leaderless_groups"));
+}
