@@ -16,6 +16,9 @@ use crate::time::{HORIZON, LONG_AGO, NEVER, SILENCE, Time};
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
 const MOST_AWAITED_NAMED: usize = 8;
 
+/// Stored gaps are known by this text, so it must not change.
+pub(super) const UNREAD_PROOF: &str = "the proof of an earlier revision was too large to keep, or in an older format";
+
 /// What a seal in flight will have settled.
 #[derive(Debug, Default)]
 pub(crate) struct Sealed {
@@ -75,6 +78,7 @@ impl Collection {
             return Next::Work(NEVER);
         }
         self.is_over_limit |= self.base.as_ref().is_some_and(|base| base.revision + 1 >= MAX_REVISIONS);
+        self.keep_unread_losses(&mut gaps);
         gaps.extend(self.limits_reached());
         self.sealed = Sealed { class: Some(self.triggers.class), at: shared.now, ..Sealed::default() };
         self.sealed.absent = if is_judged { absent_hosts(&findings) } else { Vec::new() };
@@ -131,10 +135,31 @@ impl Collection {
         let gap =
             |reason, cause, detail: &str| Gap { host: None, reason, cause, detail: detail.into(), parent_span: 0 };
         let over = "the trace has reached its limit of size or of revisions, and nothing more is collected";
-        let unread = "the proof of an earlier revision was too large to keep, or in an older format";
         let lacks_facts = self.base.as_ref().is_some_and(|base| base.lacks_facts);
         let over = self.is_over_limit.then(|| gap(GapReason::Evicted, None, over));
-        over.into_iter().chain(lacks_facts.then(|| gap(GapReason::Unverified, Some(Doubt::Evicted), unread)))
+        over.into_iter().chain(lacks_facts.then(|| gap(GapReason::Unverified, Some(Doubt::Evicted), UNREAD_PROOF)))
+    }
+
+    /// Without an earlier revision's proof, nothing can show that one of its losses has been made good.
+    fn keep_unread_losses(&self, gaps: &mut Vec<Gap>) {
+        let Some(base) = self.base.as_deref().filter(|base| base.lacks_facts) else { return };
+        let is_loss = |gap: &&Gap| matches!(gap.reason, GapReason::Crashed | GapReason::Evicted);
+        let is_new = |old: &&Gap| !gaps.iter().any(|gap| (gap.reason, &gap.host) == (old.reason, &old.host));
+        let kept: Vec<Gap> = base.gaps.iter().filter(is_loss).filter(is_new).cloned().collect();
+        gaps.extend(kept);
+    }
+
+    /// The digest of an unreadable proof is lost with it, so the stored headline stands for those spans.
+    fn with_unread_spans(&self, fresh: Headline) -> Headline {
+        let Some(base) = self.base.as_deref().filter(|base| base.lacks_facts && base.headline.spans > 0) else {
+            return fresh;
+        };
+        let stored = base.headline.clone();
+        if !self.facts.has_work() {
+            return stored;
+        }
+        let Some(later_by_ns @ 1..) = fresh.start_unix_ns.checked_sub(stored.start_unix_ns) else { return fresh };
+        Headline { duration_ns: stored.duration_ns.max(later_by_ns.saturating_add(fresh.duration_ns)), ..stored }
     }
 
     fn send_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Time, shared: &mut Shared) {
@@ -165,8 +190,10 @@ impl Collection {
             search: verdict.search,
             digest,
         };
-        let counts =
-            (self.facts.spans().max(self.base.as_ref().map_or(0, |base| base.spans)), self.facts.serving_hosts());
+        let counts = (
+            self.facts.spans().max(self.base.as_ref().map_or(0, |base| base.headline.spans)),
+            self.facts.serving_hosts(),
+        );
         let seal = Arc::new(Seal {
             trace: self.trace,
             attempt: self.attempt,
@@ -174,7 +201,7 @@ impl Collection {
             class: self.triggers.class,
             chunks: self.spool.chunks,
             spans: self.spool.lend(),
-            headline: Headline { spans: counts.0, hosts: counts.1 as u32, ..headline },
+            headline: Headline { spans: counts.0, hosts: counts.1 as u32, ..self.with_unread_spans(headline) },
             gaps,
             triggers: self.triggers.notes.clone(),
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),

@@ -6,7 +6,7 @@
 use backtrail_digest::Digest;
 use backtrail_model::proto::{self, Fields, Value};
 use backtrail_model::record::kind;
-use backtrail_model::{Class, Crumb, Epoch, Gap, HostId, SpanGroup, Trigger, TriggerId, plain};
+use backtrail_model::{Class, Crumb, Epoch, Gap, Headline, HostId, SpanGroup, Trigger, TriggerId, plain};
 use backtrail_proof::{Facts, Lead, Search, Since, VisitId};
 use backtrail_wire::facts;
 use backtrail_wire::store::Prior;
@@ -73,7 +73,7 @@ pub(crate) struct Base {
     pub(super) class: Class,
     pub(super) bytes: u64,
     pub(super) weight: u64,
-    pub(super) spans: u64,
+    pub(super) headline: Headline,
     pub(super) gaps: Vec<Gap>,
     pub(super) as_of: Time,
     pub(super) as_of_unix_us: u64,
@@ -123,7 +123,9 @@ impl Collection {
 
     /// Builds on a stored revision. Returns false if no later one can be made.
     pub(crate) fn build_on(&mut self, prior: Prior, shared: &mut Shared) -> bool {
-        let (mut stored, mut head, mut lacks_facts) = (Facts::default(), None, false);
+        let (mut stored, mut head) = (Facts::default(), None);
+        // A later skeleton can take the unreadable one's place in the chain, so only the gap remembers it.
+        let mut lacks_facts = prior.gaps.iter().any(|gap| gap.detail == super::seal::UNREAD_PROOF);
         for (layer, skeleton) in Prior::chain(prior.revision).zip(&prior.skeletons) {
             let (its_head, facts) = Head::decode(skeleton).unzip();
             head = head.or(its_head.filter(|_| layer == prior.revision));
@@ -141,7 +143,7 @@ impl Collection {
             class: prior.triggers.iter().map(|note| note.class).fold(Class::Slow, Class::max),
             bytes: 0,
             weight: stored.weight(),
-            spans: prior.headline.spans,
+            headline: prior.headline,
             gaps: prior.gaps,
             as_of: shared.now - millis(prior.age_ms),
             as_of_unix_us: head.as_ref().map_or(0, |head| head.as_of_unix_us),

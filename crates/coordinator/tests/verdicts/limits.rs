@@ -47,3 +47,26 @@ fn hosts_that_the_roster_forgets_give_up_their_places() {
         assert_eq!(rig.core.stats().hosts, 1002);
     }
 }
+
+#[test]
+fn a_trace_stored_in_an_older_format_keeps_its_headline_and_its_gaps_in_every_later_revision() {
+    let mut rig = crate::chain(crate::rig::Via::Direct);
+    rig.lose_pool(2);
+    rig.fire(0, backtrail_model::Class::Slow);
+    rig.run(500);
+    let first = &mut rig.revisions[0].1;
+    first.skeleton[0] = 1;
+    (first.headline.service, first.headline.duration_ns) = ("gateway".into(), 10_000_000);
+    let headline = first.headline.clone();
+    (0..4).for_each(|host| drop(rig.remove(host + 1, |_| true)));
+    for class in [backtrail_model::Class::Error, backtrail_model::Class::Manual] {
+        rig.fire(7, class);
+        rig.run(8000);
+        let last = &rig.revisions.last().unwrap().1;
+        assert_eq!(
+            (last.class, &last.headline.service, last.headline.duration_ns),
+            (class, &headline.service, 10_000_000)
+        );
+        assert!(rig.verdicts().pop().unwrap().contains("host-2 crashed"), "{:?}", rig.verdicts());
+    }
+}
