@@ -105,6 +105,9 @@ impl Collection {
             Some(base) => (gaps, verdict.search, as_of) = (base.gaps.clone(), base.search.clone(), base.as_of),
             None => {}
         }
+        if same.is_some() && !gaps.iter().any(|gap| gap.detail == UNREAD_PROOF) {
+            gaps.extend(self.limits_reached().filter(|gap| gap.detail == UNREAD_PROOF));
+        }
         self.sealed.is_complete = gaps.is_empty();
         self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
         self.send_seal(verdict, gaps, as_of, shared);
