@@ -187,6 +187,24 @@ fn a_failure_is_collected_whole_after_many_pods_have_come_and_gone() {
 }
 
 #[test]
+fn a_host_with_a_stock_sdk_serves_on_when_its_machine_shuts_down() {
+    become_agent_if_asked();
+    let (folder, (sender, events)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+    let coordinator =
+        coordinator(Duration::ZERO, 0, move |event| sender.send(matches!(event, Seen::Trace(..))).unwrap());
+    let mut agent =
+        AgentProcess::start(&["a_host_with_a_stock_sdk"], folder.path(), coordinator, &["--pool-size=8MiB"]);
+    agent.wait_until_ready();
+    let request = |trace, status| from_pod(1, [span(trace, 1, text("http.response.status_code", status))]);
+    agent.export(&request(1, "200"));
+    kill_process(Pid::from_child(&agent.child), Signal::USR1).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(agent.child.try_wait().unwrap().is_none(), "it left while the SDK could still serve");
+    agent.export(&request(2, "503"));
+    assert_eq!(events.recv_timeout(Duration::from_secs(60)), Ok(true), "the failure is collected, before any goodbye");
+}
+
+#[test]
 fn a_span_that_the_pool_cannot_take_is_reported_as_a_partial_success() {
     become_agent_if_asked();
     let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));

@@ -51,6 +51,12 @@ pub struct RosterEntry {
 impl RosterEntry {
     /// The name of the entry that stands for the silent hosts that a coordinator is not told of one by one.
     pub const OTHERS: &str = "(other silent hosts)";
+    /// The name of the entry that stands for the hosts that left long ago. It is dated by the last of them.
+    pub const LEFT: &str = "(hosts that left)";
+
+    pub fn stands_for_many(name: &str) -> bool {
+        [Self::OTHERS, Self::LEFT].contains(&name)
+    }
 }
 
 /// The durations of one operation's requests on one host since its last report.

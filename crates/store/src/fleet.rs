@@ -42,7 +42,8 @@ const MOST_EXPIRED_LISTED: usize = 64;
 const MAX_HOSTS: usize = 100_000;
 /// Further manual triggers are not accepted.
 const MAX_PENDING: usize = 10_000;
-/// Coordinators are told of a departed host for this long, which outlasts what any host remembers of its traces.
+/// Coordinators are told of a departed host by name for this long. Quiet hosts hold its traces for longer, so one entry
+/// then stands for it and the others.
 const DEPARTED_LISTED_MS: u64 = 10 * 60_000;
 const KEPT_EPOCHS: usize = 8;
 const KEPT_OUTCOMES: usize = 4096;
@@ -129,6 +130,16 @@ impl Fleet {
         }
     }
 
+    /// Takes an operator's word that the host is gone. Unlike a goodbye, that does not make its last report final.
+    pub fn remove_host(&mut self, id: HostId, unix_ms: u64) {
+        let is_in_fleet = self.hosts.get(&id).is_some_and(|host| !host.deregistered);
+        self.sync(&Sync { departed: vec![id], ..Sync::default() }, unix_ms);
+        if let Some(host) = self.hosts.get_mut(&id).filter(|host| is_in_fleet && !host.expired) {
+            host.expired = true;
+            self.books.end((id, host.info.epoch), unix_ms, false);
+        }
+    }
+
     /// Whether [`Fleet::sync`] would do more than move the clock by under a second.
     pub fn is_news(&self, sync: &Sync, unix_ms: u64) -> bool {
         let items = sync.registered.len() + sync.departed.len() + sync.statuses.len() + sync.manual_outcomes.len();
@@ -146,21 +157,23 @@ impl Fleet {
 
     /// The hosts that can have a part in a trace that is still being collected.
     fn roster(&self) -> Vec<RosterEntry> {
-        let dated = |host: &Host| {
-            // A host is heard as it leaves.
-            let departed_ms_ago = self.clock_ms.saturating_sub(host.heard_clock_ms + LONGEST_STEP_MS);
-            (departed_ms_ago < DEPARTED_LISTED_MS).then(|| RosterEntry { departed_ms_ago, ..host.entry() })
+        // A host is heard as it leaves.
+        let heard_ms_ago = |host: &Host| self.clock_ms.saturating_sub(host.heard_clock_ms + LONGEST_STEP_MS);
+        let dated = |host: &Host| RosterEntry { departed_ms_ago: heard_ms_ago(host), ..host.entry() };
+        let stand_in = |name: &str| RosterEntry {
+            info: HostInfo { name: name.into(), ..HostInfo::default() },
+            departed: true,
+            ..RosterEntry::default()
         };
         let (mut expired, others): (Vec<&Host>, Vec<&Host>) = self.hosts.values().partition(|it| it.may_be_serving());
         expired.sort_by_key(|host| Reverse(host.heard_clock_ms));
-        let unlisted = (expired.len() > MOST_EXPIRED_LISTED).then(|| RosterEntry {
-            info: HostInfo { name: RosterEntry::OTHERS.into(), ..HostInfo::default() },
-            departed: true,
-            may_be_serving: true,
-            ..RosterEntry::default()
-        });
+        let unlisted = (expired.len() > MOST_EXPIRED_LISTED)
+            .then(|| RosterEntry { may_be_serving: true, ..stand_in(RosterEntry::OTHERS) });
+        let (others, left): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| heard_ms_ago(it) < DEPARTED_LISTED_MS);
+        let left = left.into_iter().map(heard_ms_ago).min();
+        let left = left.map(|departed_ms_ago| RosterEntry { departed_ms_ago, ..stand_in(RosterEntry::LEFT) });
         let listed = expired.into_iter().take(MOST_EXPIRED_LISTED).map(Host::entry);
-        others.into_iter().filter_map(dated).chain(listed).chain(unlisted).collect()
+        others.into_iter().map(dated).chain(listed).chain(unlisted).chain(left).collect()
     }
 
     /// Never zero.
@@ -181,8 +194,9 @@ impl Fleet {
         if host.info.epoch != info.epoch {
             host.lost.push((host.info.epoch, std::mem::take(&mut host.status)));
             host.reported_unix_ms = None;
-            host.abrupt_losses += u32::from(!host.deregistered);
-            self.books.end((id, host.info.epoch), self.synced_unix_ms, host.deregistered);
+            let has_said_goodbye = host.deregistered && self.books.unknown((id, host.info.epoch)).is_none();
+            host.abrupt_losses += u32::from(!has_said_goodbye);
+            self.books.end((id, host.info.epoch), self.synced_unix_ms, has_said_goodbye);
         }
         if host.lost.len() > KEPT_EPOCHS {
             let (epoch, status) = host.lost.remove(0);
@@ -488,5 +502,34 @@ mod tests {
         fleet.trigger(1.into(), &[], 7, 0);
         let counts = fleet.api[Class::Manual as usize];
         assert_eq!([counts.fired, counts.stored, counts.merged], [1, 1, 0]);
+    }
+
+    #[test]
+    fn one_entry_dates_the_last_of_the_departed_hosts_that_are_no_longer_listed() {
+        let mut fleet = Fleet::default();
+        fleet.sync(&register(1), 0);
+        fleet.sync(&Sync { departed: vec![HostId::of("host")], ..Default::default() }, 0);
+        fleet.clock_ms += 2 * DEPARTED_LISTED_MS;
+        let listed: Vec<_> =
+            fleet.roster().into_iter().map(|it| (it.info.name, it.departed, it.departed_ms_ago)).collect();
+        assert_eq!(listed, [(RosterEntry::LEFT.into(), true, 2 * DEPARTED_LISTED_MS - LONGEST_STEP_MS)]);
+    }
+
+    #[test]
+    fn an_operators_removal_is_no_goodbye() {
+        for has_expired in [false, true] {
+            let mut fleet = Fleet::default();
+            fleet.sync(&register(1), 0);
+            fleet.sync(&report(1, 1, 2, 1), 0);
+            fleet.clock_ms += if has_expired { EXPIRE_MS } else { 0 };
+            fleet.sync(&Sync::default(), 1000);
+            fleet.remove_host(HostId::of("host"), 2000);
+            assert!(fleet.roster().iter().all(|entry| entry.departed && !entry.may_be_serving));
+            fleet.clock_ms += EXPIRE_MS;
+            fleet.sync(&Sync::default(), 3000);
+            fleet.sync(&register(2), 4000);
+            let host = &fleet.view(0).hosts[0];
+            assert_eq!((host.unknown.len(), host.abrupt_losses, counts(&fleet)), (1, 1, [2, 1, 1, 0]));
+        }
     }
 }

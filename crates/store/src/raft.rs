@@ -83,6 +83,7 @@ pub enum Note {
     },
     /// All the refusals of these traces, which are not stored.
     Refusals(BTreeMap<TraceId, Filed>),
+    RemoveHost(backtrail_model::HostId),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

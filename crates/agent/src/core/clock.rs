@@ -14,11 +14,14 @@ impl Now {
     pub(super) fn age_of(self, record: &Record<'_>, came_ms: u64) -> u64 {
         let held_ms = self.ms.saturating_sub(came_ms);
         let surely_held_ms = held_ms.saturating_sub(LONGEST_OPEN_MS);
+        // The stamp wraps every 49 days, so it is compared with the arrival, which is always close to it.
+        let waited_ms = |start_ms: u32| i64::from((came_ms as u32).wrapping_sub(start_ms) as i32);
+        // A stamp from after the arrival is of another boot clock, as in a time namespace.
+        let is_this_clocks = |start_ms| waited_ms(start_ms) >= -2 * LONGEST_OPEN_MS as i64;
         match record.body {
-            // The stamp wraps every 49 days, so it is compared with the arrival, which is always close to it.
-            Body::Begin { start_boot_ms: start_ms @ 1.., .. } => held_ms
-                .saturating_add_signed(((came_ms as u32).wrapping_sub(start_ms) as i32).into())
-                .max(surely_held_ms),
+            Body::Begin { start_boot_ms: start_ms @ 1.., .. } if is_this_clocks(start_ms) => {
+                held_ms.saturating_add_signed(waited_ms(start_ms)).max(surely_held_ms)
+            }
             // A sender that does not share the boot clock leaves only the wall clock, which may only add to the age.
             Body::Begin { start_unix_ns: start_ns @ 1.., .. } => {
                 held_ms.max((self.unix_us / 1_000).saturating_sub(start_ns / 1_000_000))

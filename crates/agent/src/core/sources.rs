@@ -19,6 +19,8 @@ use crate::pool::log::LONGEST_OPEN_MS;
 pub const LATELY_HORIZONS: u64 = 10;
 /// A week, which covers a service that is used only on some days.
 const IDLE_EXPORTER_MS: u64 = 7 * 24 * 3_600_000;
+/// The service of a source that stands for stock SDKs whose names are lost. No declared route can clear it.
+const UNNAMED: &str = "(services whose names were lost)";
 /// A coordinator takes no more numbers than this on one link.
 const MOST_NUMBERS: usize = 1 << 16;
 /// Making room reads every pinned record, so it frees this share of the budget at once.
@@ -113,7 +115,7 @@ impl Sources {
     }
 
     pub fn services(&self) -> Vec<Text> {
-        self.services_where(|_| true)
+        self.services_where(|held| held.source.service != UNNAMED)
     }
 
     /// Those of exporters, and of processes that have died.
@@ -204,7 +206,11 @@ impl Agent {
     /// Whether no application has recorded here for a horizon, and no stock SDK may still be running.
     pub fn is_unused(&self) -> bool {
         let recent_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);
-        self.totals.loose_ms.is_none() && self.sources.unused(recent_ms).count() == self.sources.iter().count()
+        !self.may_have_stock_sdk() && self.sources.unused(recent_ms).count() == self.sources.iter().count()
+    }
+
+    pub fn may_have_stock_sdk(&self) -> bool {
+        self.totals.loose_ms.is_some()
     }
 
     /// The processes that have sources here and are not known to have died.
@@ -216,6 +222,10 @@ impl Agent {
     /// [`Agent::keep_translation`] afterwards.
     pub(super) fn translate(&mut self, feed: Feed, sources: &[Source]) -> Vec<Option<u32>> {
         let process = feed.process();
+        // Only a coordinator's word that an earlier pool had exporters comes with no source.
+        if process.is_none() && sources.is_empty() {
+            self.note_unnamed_exporters();
+        }
         let mut numbers = process.and_then(|process| self.sources.translations.remove(&process)).unwrap_or_default();
         numbers.resize(numbers.len().max(sources.len()), None);
         for (number, source) in numbers.iter_mut().zip(sources).filter(|(number, _)| number.is_none()) {
@@ -228,14 +238,31 @@ impl Agent {
         self.sources.translations.extend(feed.process().map(|process| (process, numbers)));
     }
 
+    /// The table may pass its budget by this one small source.
+    fn note_unnamed_exporters(&mut self) {
+        let source = Source { service: UNNAMED.into(), ..Source::default() };
+        if self.find_source(None, &source).is_none() {
+            self.insert_source(None, &source);
+        }
+    }
+
     fn intern(&mut self, process: Option<u64>, source: &Source) -> Option<u32> {
-        if let Some(&number) = self.sources.numbers.get(&process).and_then(|numbers| numbers.get(source)) {
-            self.sources.mark_used(number, self.now.ms);
+        if let Some(number) = self.find_source(process, source) {
             return Some(number);
         }
         if self.sources.bytes + charge(source) > self.sources.budget {
             self.make_room(charge(source))?;
         }
+        self.insert_source(process, source)
+    }
+
+    fn find_source(&mut self, process: Option<u64>, source: &Source) -> Option<u32> {
+        let number = *self.sources.numbers.get(&process)?.get(source)?;
+        self.sources.mark_used(number, self.now.ms);
+        Some(number)
+    }
+
+    fn insert_source(&mut self, process: Option<u64>, source: &Source) -> Option<u32> {
         let number = self.sources.free_number(self.now.ms)?;
         self.sources.put(number, process, Arc::new(source.clone()), self.now.ms, self.now.ms);
         self.sources.unsaved.push(number);
@@ -263,13 +290,16 @@ impl Agent {
             return None;
         }
         victims.sort_unstable();
-        let mut freed = 0;
+        let (mut freed, named) = (0, self.sources.ownerless_services());
         for (_, number, bytes) in victims {
             if freed >= excess + spare {
                 break;
             }
             self.forget_source(number);
             freed += bytes;
+        }
+        if self.may_have_stock_sdk() && self.sources.ownerless_services() != named {
+            self.note_unnamed_exporters();
         }
         Some(())
     }
@@ -290,18 +320,16 @@ impl Agent {
     }
 
     /// Nothing tells when a stock SDK's process ends, and one that is idle may take a call at any moment. So its host
-    /// stays in doubt until the service records through a ring or a spool, or has been silent for a week.
+    /// stays in doubt until it has been silent for a week. Another process of the same service proves nothing about it.
     pub(super) fn expire_sources(&mut self) {
         let long_ago = self.now.ms.saturating_sub(LATELY_HORIZONS * self.settings.horizon_ms);
-        if let Some(seen_ms) = self.totals.loose_ms.filter(|&seen_ms| seen_ms < long_ago) {
-            let counted = self.sources.services_where(|held| held.process.is_some());
-            let has_moved_on = self.sources.ownerless_services().iter().all(|service| counted.contains(service));
-            if !has_moved_on && self.now.ms < seen_ms + IDLE_EXPORTER_MS {
-                return;
-            }
-            (self.totals.exporter, self.totals.loose_ms) = (None, None);
+        let week_ago = self.now.ms.saturating_sub(IDLE_EXPORTER_MS).min(long_ago);
+        if self.totals.loose_ms.take_if(|seen_ms| *seen_ms < week_ago).is_some() {
+            self.totals.exporter = None;
             (self.changes.any, self.reports.info_stale) = (true, true);
         }
+        let unnamed = self.sources.unused(week_ago).find(|(_, held)| held.source.service == UNNAMED);
+        unnamed.map(|(number, _)| number).into_iter().for_each(|number| self.forget_source(number));
         // While there is an exporter, the sources that no process owns are what names its services.
         if self.totals.loose_ms.is_none() && self.sources.unused(long_ago).next().is_some() {
             let unnamed = self.sources.unused(long_ago.min(self.pool.log.oldest_ms().unwrap_or(u64::MAX)));

@@ -154,7 +154,7 @@ impl Stop {
     fn may_leave(self, host: &Host) -> bool {
         match self {
             Self::Leave => true,
-            Self::PowerOff => host.drain.rings() == 0,
+            Self::PowerOff => host.drain.rings() == 0 && !host.agent.may_have_stock_sdk(),
             Self::Restart => host.drain.rings() == 0 && host.agent.is_unused(),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -56,6 +57,8 @@ pub struct Unavailable(String);
 pub struct Client {
     http: reqwest::Client,
     urls: Vec<Url>,
+    /// The place of the node that answered last. It is asked first, so that a hung one costs a command only one wait.
+    preferred: AtomicUsize,
     token: Option<Token>,
 }
 
@@ -79,7 +82,8 @@ impl Client {
         if let Some(url) = urls.iter().find(is_exposed).filter(|_| token.is_some()) {
             bail!("{url} would get the token unencrypted: use https");
         }
-        Ok(Self { http: http.connect_timeout(CONNECT_TIMEOUT).read_timeout(SILENCE_TIMEOUT).build()?, urls, token })
+        let http = http.connect_timeout(CONNECT_TIMEOUT).read_timeout(SILENCE_TIMEOUT).build()?;
+        Ok(Self { http, urls, preferred: AtomicUsize::new(0), token })
     }
 
     /// Gives a success or a 404.
@@ -97,13 +101,16 @@ impl Client {
 
     async fn send(&self, path: &str, request: impl Fn(String) -> RequestBuilder) -> anyhow::Result<Response> {
         let mut failures = String::new();
-        for url in &self.urls {
+        for (place, url) in
+            self.urls.iter().enumerate().cycle().skip(self.preferred.load(Relaxed)).take(self.urls.len())
+        {
             let mut request = request(format!("{}/api/v1/{path}", url.as_str().trim_end_matches('/')));
             if let Some(token) = &self.token {
                 request = request.bearer_auth(token.reveal());
             }
             let failure = match request.send().await {
                 Ok(answer) if answer.status().is_success() || answer.status() == StatusCode::NOT_FOUND => {
+                    self.preferred.store(place, Relaxed);
                     return Ok(answer);
                 }
                 Ok(answer) if answer.status() == StatusCode::UNAUTHORIZED => {

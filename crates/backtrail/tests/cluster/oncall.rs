@@ -37,6 +37,19 @@ fn on_call_finds_the_failure_and_then_the_host_that_died() {
 }
 
 #[test]
+fn a_command_asks_a_store_node_that_has_failed_it_only_once() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "1", "--coordinators", "1", "--stores", "1"]);
+    let (broken, (asked, times)) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::mpsc::channel());
+    let urls = format!("http://{},{}", broken.local_addr().unwrap(), text(&up.named("store-0")["http"]));
+    std::thread::spawn(move || broken.incoming().try_for_each(|_| asked.send(())));
+    let id = "1".repeat(32);
+    // Nothing has this trace, so the command polls until the trigger is refused.
+    output(&mut backtrail(&["trigger", &id, "--wait", "--url", &urls])).unwrap_err();
+    assert_eq!(times.try_iter().count(), 1);
+}
+
+#[test]
 fn a_trace_that_nothing_flagged_can_be_triggered_and_its_escapes_stay_text() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let up = Up::start(dir.path(), &["--hosts", "1", "--stores", "1", "--agent-flags", "--otlp-export-delay 100ms"]);

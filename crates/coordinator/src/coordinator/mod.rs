@@ -161,6 +161,7 @@ impl Coordinator {
         let Common { fleet, store_clock, now, .. } = &mut self.common;
         store_clock.note_pong(self.report.sent_at(), unix_ms, *now);
         if let Some((version, roster)) = roster {
+            self.links.close_removed(&roster, fleet, *now);
             fleet.load_roster(version, roster, *now);
         }
         fleet.stalled_at.take_if(|stalled_at| self.report.sent_at() >= *stalled_at);

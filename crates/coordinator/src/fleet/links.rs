@@ -1,6 +1,6 @@
 //! Agents' links as the core sees them: who is on each, and when what is queued for it goes out.
 
-use backtrail_model::{ClusterKey, Text};
+use backtrail_model::{ClusterKey, HostId, RosterEntry, Text};
 use backtrail_wire::link::{Hello, ToAgent};
 use foldhash::HashMap;
 
@@ -20,6 +20,8 @@ pub(crate) const PHASE_STEP: Time = MAX_FLUSH_INTERVAL / PHASES as Time;
 const AWAIT_ANSWER: Time = millis(150);
 /// A link that owes an answer for this long is closed, which bounds what is queued for it.
 const CLOSE_AFTER: Time = millis(30_000);
+/// An operator can remove only a host that has been silent for longer than this.
+const REMOVED_IF_UNHEARD_FOR: Time = millis(5_000);
 
 /// What the core wants done on a link.
 #[derive(Debug, PartialEq, Eq)]
@@ -101,6 +103,17 @@ impl Links {
             fleet.listening_since = now;
         }
         Some(index)
+    }
+
+    /// A hung agent's link stays open, and would pass for newer than its host's removal. One that lives dials again.
+    pub(crate) fn close_removed(&mut self, roster: &[RosterEntry], fleet: &mut Fleet, now: Time) {
+        for entry in roster.iter().filter(|entry| entry.departed && !entry.may_be_serving) {
+            let host = fleet.get(HostId::of(&entry.info.name)).filter(|host| host.is_registered);
+            let link = host.and_then(|host| host.link.as_deref());
+            if let Some(id) = link.filter(|link| now - link.heard_at > REMOVED_IF_UNHEARD_FOR).map(|link| link.id) {
+                self.close(id, fleet, now);
+            }
+        }
     }
 
     fn close(&mut self, id: LinkId, fleet: &mut Fleet, now: Time) {

@@ -120,6 +120,7 @@ impl Fleet {
             let at = if entry.may_be_serving { NEVER } else { now - millis(entry.departed_ms_ago) };
             let known = host.departure.take().filter(|known| !is_ours_lost && known.at != NEVER);
             let known = known.filter(|_| !entry.may_be_serving || has_said_goodbye && !is_replaced);
+            let known = known.filter(|_| entry.info.name != RosterEntry::LEFT);
             host.departure = stays.then(|| known.unwrap_or(Departure { at, farewell: None }));
             // It is sent no rounds from now on, so its next link must get all that are still watched.
             host.linked_epoch.take_if(|_| stays);

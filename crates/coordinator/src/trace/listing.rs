@@ -22,7 +22,7 @@ pub(super) fn gaps(findings: &[Finding], stored: &[Gap], fleet: &Fleet) -> Vec<G
     let stored_name = |id| stored.iter().filter_map(|gap| gap.host.as_ref()).find(|name| HostId::of(name) == id);
     let name = |id| {
         let name = fleet.get(id).map(|host| &host.info.name).or_else(|| stored_name(id));
-        name.filter(|name| *name != RosterEntry::OTHERS).cloned()
+        name.filter(|name| !RosterEntry::stands_for_many(name)).cloned()
     };
     let gap = |found: &Finding| Gap { host: found.host.and_then(name), ..found.gap.clone() };
     let mut all: Vec<Gap> = findings.iter().filter(is_listed).map(gap).collect();

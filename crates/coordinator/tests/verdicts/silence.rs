@@ -114,3 +114,31 @@ fn a_new_pool_that_leaves_before_it_has_registered_does_not_speak_for_the_old_on
     rig.run(500);
     assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 crashed"]);
 }
+
+#[test]
+fn a_request_from_before_the_last_unlisted_host_left_is_not_complete() {
+    for (left_ms_ago, verdict) in [(1_000, "2 spans, ? unverified"), (9_000, "2 spans")] {
+        let mut rig = Rig::new(4);
+        let info = HostInfo { name: RosterEntry::LEFT.into(), ..HostInfo::default() };
+        rig.roster.push(RosterEntry { info, departed: true, departed_ms_ago: 600_000, ..RosterEntry::default() });
+        rig.roster_version += 1;
+        rig.run(10_000);
+        rig.pair(Via::Proxy);
+        rig.run(5_000);
+        rig.roster.last_mut().unwrap().departed_ms_ago = left_ms_ago;
+        rig.roster_version += 1;
+        rig.run(1000);
+        assert_eq!(rig.collect(0, 500), [verdict]);
+    }
+}
+
+#[test]
+fn a_hung_host_that_is_removed_stays_removed_though_its_link_is_open() {
+    let mut rig = Rig::new(4);
+    rig.hosts[2].is_paused = true;
+    rig.run(12_000);
+    set_entry(&mut rig, |entry| entry.departed = true);
+    rig.run(2_000);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 3_000), ["2 spans"]);
+}

@@ -125,10 +125,7 @@ impl Context {
                 let state = replica.fleet.lock();
                 plain(hosts.into_iter().map(|host| state.fleet.host_name(host)).collect::<Vec<_>>())
             }
-            Inner::RemoveHost(host) => {
-                let sync = Box::new(Sync { departed: vec![host], ..Sync::default() });
-                plain(self.fleet_replica()?.propose(&Note::Sync(sync)).await?)
-            }
+            Inner::RemoveHost(host) => plain(self.fleet_replica()?.propose(&Note::RemoveHost(host)).await?),
             Inner::Fleet => {
                 let replica = self.fleet_replica()?;
                 replica.barrier().await?;

@@ -174,6 +174,7 @@ impl Replica {
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
             Note::Expire(horizon) => self.expiring.advance(horizon),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
+            Note::RemoveHost(host) => self.fleet.lock().fleet.remove_host(host, command.unix_us / 1000),
             Note::FormerSync(sync) => self.fleet.lock().fleet.former_sync(*sync, command.unix_us / 1000),
             Note::Tally(tally) => self.fleet.lock().fleet.tally(*tally),
             Note::FormerTrigger { trace, sequence } => {

@@ -137,3 +137,10 @@ fn a_full_table_keeps_the_watches_that_it_promised_and_promises_no_more() {
     rig.wait(HORIZON_MS + 1);
     assert_eq!(said(rig.call_roll(0, &second)), (HORIZON_MS, true));
 }
+
+#[test]
+fn a_stamp_from_another_boot_clock_does_not_hide_the_time_in_a_ring() {
+    let mut rig = new_pool(at(15_000, LEAD_MS));
+    rig.record(&[begun(1, Now { ms: 3_605_000, ..at(5_000, LEAD_MS) })]);
+    assert_eq!(age_ms(&mut rig, 1), 10_000);
+}

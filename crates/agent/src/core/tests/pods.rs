@@ -77,3 +77,38 @@ fn pinned_and_live_sources_stay_and_the_room_comes_back_with_their_release() {
     assert_eq!(rig.services_of(7_000), (vec![pod(7_000).service], false));
     assert_eq!(rig.services_of(5_000), (vec!["rates".into()], false));
 }
+
+/// Whether the agent tells coordinators of a stock SDK that it cannot name, so that no declared route clears its host.
+fn has_unnamed_stock_sdk(rig: &mut Rig) -> bool {
+    let ToCoordinator::Hello(hello) = rig.agent.hello() else { panic!("not a greeting") };
+    assert!(hello.info.services.iter().all(|service| service.starts_with("pod-")));
+    hello.info.uncounted && hello.stock_services.iter().any(|service| !service.starts_with("pod-"))
+}
+
+#[test]
+fn a_new_pool_doubts_the_old_ones_exporters_for_a_week_whatever_else_exports() {
+    let mut rig = Rig::new(POOL_BYTES);
+    rig.receive(0, ToAgent::HadExporters { delay_ms: 5_500 });
+    rig.wait(30 * HORIZON_MS);
+    rig = rig.restart();
+    rig.export(1);
+    assert!(has_unnamed_stock_sdk(&mut rig));
+    for _ in 0..2 {
+        rig.now.ms += 4 * 24 * 3_600_000;
+        rig.export(1);
+        rig.wait(HORIZON_MS);
+    }
+    assert!(rig.agent.may_have_stock_sdk() && !has_unnamed_stock_sdk(&mut rig));
+}
+
+#[test]
+fn an_exporter_whose_source_made_room_is_still_doubted() {
+    let mut rig = Rig::new(POOL_BYTES);
+    rig.export(1);
+    assert!(!has_unnamed_stock_sdk(&mut rig));
+    for number in 2..200 {
+        rig.wait(1);
+        assert_eq!(rig.export(number), LeftOut::default());
+    }
+    assert!(has_unnamed_stock_sdk(&mut rig));
+}

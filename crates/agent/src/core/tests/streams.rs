@@ -45,7 +45,7 @@ fn a_source_is_defined_once_with_the_host_before_its_first_piece_and_its_service
 }
 
 #[test]
-fn an_idle_exporter_is_announced_until_its_service_keeps_counts() {
+fn an_idle_exporter_is_announced_for_a_week_though_its_service_also_keeps_counts() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     let announced = |rig: &mut Rig| {
         rig.take(|link, message| match message {
@@ -59,7 +59,10 @@ fn an_idle_exporter_is_announced_until_its_service_keeps_counts() {
     assert_eq!(announced(&mut rig).pop(), Some((5_500, true)));
     rig.record(&[span(2, 0, 50)]);
     rig.wait(HORIZON_MS);
-    assert_eq!(announced(&mut rig).pop(), Some((0, false)));
+    assert!(rig.agent.may_have_stock_sdk());
+    rig.now.ms += 7 * 24 * 3_600_000;
+    rig.wait(HORIZON_MS);
+    assert!(matches!(rig.agent.hello(), ToCoordinator::Hello(hello) if !hello.info.uncounted));
 }
 
 #[test]
