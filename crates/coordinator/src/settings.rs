@@ -3,6 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+use backtrail_model::conceal::is_alias;
 use backtrail_model::tier::Identity;
 use backtrail_model::{ClusterKey, Text};
 use backtrail_proof::Sent;
@@ -53,7 +54,7 @@ pub struct Route {
 }
 
 impl Route {
-    /// A call that says nothing of its receiver may be on any route.
+    /// A call that says nothing of its receiver, or has a redacted name for it, may be on any route.
     pub(crate) fn may_carry(&self, call: &Sent) -> bool {
         let Some(target) = call.target.as_deref().filter(|to| !(to.service.is_empty() && to.dialled.is_empty())) else {
             return true;
@@ -61,7 +62,9 @@ impl Route {
         let without_port = target.dialled.rsplit_once(':').map_or("", |(host, _)| host);
         let is_dialled =
             |address: &Text| [&*target.dialled, without_port].iter().any(|name| address.eq_ignore_ascii_case(name));
-        target.service == self.service || self.address.as_ref().is_some_and(is_dialled)
+        [&target.service, &target.dialled].iter().any(|name| is_alias(name.as_bytes()))
+            || target.service == self.service
+            || self.address.as_ref().is_some_and(is_dialled)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Makes the digest of one piece, on its agent.
 
+use backtrail_model::conceal::plainest;
 use backtrail_model::plain::append;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag};
@@ -65,7 +66,7 @@ impl Builder {
                 }
             }
             Body::Call { span, number, dialled, service, .. } if header.flags & flag::MESSAGE == 0 => {
-                let callee: Text = name(if service.is_empty() { dialled } else { service });
+                let callee: Text = name(plainest([service, dialled]).unwrap_or_default());
                 self.digest.calls.push(Call { key: call_key(header.visit, number), span, callee });
                 self.callers.push(span);
             }
@@ -153,11 +154,10 @@ impl Builder {
     }
 }
 
-/// Reads past the span's head only if it has failed, or is of a kind that can fail by its status code alone.
 fn failure_of(span: &[u8], head: &SpanHead<'_>, flags: u8, redactor: &Redactor) -> Option<Box<Failure>> {
     let is_inner = head.kind <= INTERNAL && flags & flag::TOP == 0;
     // ASGI's `http send` span repeats the response's status, so it reports a failure and never causes one.
-    if is_inner && (flags & flag::FAILED == 0 || head.name.ends_with(b"http send")) {
+    if is_inner && head.name.ends_with(b"http send") {
         return None;
     }
     let label = failure(span, redactor)?;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 
+use backtrail_model::conceal::plainest;
 use backtrail_model::{Basis, Class, Gap, GapReason, RootCause, Site, Text, TriggerNote};
 
 use crate::Digest;
@@ -164,7 +165,7 @@ impl<'a> Inquiry<'a> {
         }
         let host = gap.and_then(|gap| gap.host.clone()).unwrap_or_default();
         let names = [call.map(|call| &call.callee), failure.map(|failure| &failure.callee), Some(&host)];
-        let service = names.into_iter().flatten().find(|name| !name.is_empty())?.clone();
+        let service = plainest(names.into_iter().flatten())?.clone();
         Some(Site { service, operation: caller.name.clone(), host, span: caller.id })
     }
 }

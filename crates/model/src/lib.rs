@@ -1,10 +1,12 @@
 //! The vocabulary that every part of Backtrail shares. Nothing here does I/O or reads a clock.
 
+pub mod conceal;
 pub mod cursor;
 pub mod fetch;
 mod fleet;
 pub mod grpc;
 mod id;
+pub mod identity;
 pub mod plain;
 pub mod proto;
 pub mod record;

@@ -58,6 +58,15 @@ impl<'a> Iterator for Fields<'a> {
     }
 }
 
+/// Every repeat of one length-delimited field.
+#[inline]
+pub fn repeated(message: &[u8], number: u32) -> impl Iterator<Item = &[u8]> {
+    Fields::new(message).filter_map(move |field| match field {
+        (found, Value::Bytes(bytes)) if found == number => Some(bytes),
+        _ => None,
+    })
+}
+
 #[inline]
 pub fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
     let mut value = 0;

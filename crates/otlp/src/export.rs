@@ -6,12 +6,12 @@ use backtrail_model::proto::{Fields, Value};
 use backtrail_model::{Source, Text};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Batch;
 use crate::canonical::{self, finished, text_attribute};
 use crate::failure::Failure;
 use crate::resends::Resends;
-use crate::schema::{Message, RESOURCE, SCOPE};
+use crate::schema::{Message, OLD_SCOPE_SPANS, RESOURCE, SCOPE};
 use crate::span::{self, Appended, Rejection};
+use crate::{Batch, Rejected};
 
 /// A batch is made from this much input, so it stays in the cache and the agent's other work waits for little.
 const BATCH_INPUT: usize = 128 << 10;
@@ -41,6 +41,13 @@ pub struct Outlet {
     resends: Mutex<Resends>,
 }
 
+/// What one batch of input gave, beside its records.
+struct Filled {
+    accepted: u64,
+    rejected: Vec<Rejected>,
+    export_delay_ms: u32,
+}
+
 /// `ResourceSpans` or `ScopeSpans`, which have one shape: a head, children and a schema URL.
 struct Group<'a> {
     head: Vec<u8>,
@@ -53,13 +60,13 @@ struct Group<'a> {
 impl<'a> Group<'a> {
     fn read(bytes: &'a [u8], head_schema: &Message, depth: usize) -> Result<Self, Failure> {
         let mut group = Self { head: Vec::new(), schema_url: &[], children: Fields::new(bytes), len: 0 };
-        let mut fields = Fields::new(bytes);
+        let (mut fields, mut head) = (Fields::new(bytes), None);
         for field in &mut fields {
             match field {
-                (1, Value::Bytes(head)) => {
-                    group.len += head.len();
+                (1, Value::Bytes(part)) => {
+                    group.len += part.len();
                     if group.len <= MAX_SOURCE_LEN {
-                        canonical::message(head_schema, head, depth + 1, &mut group.head)?;
+                        canonical::merge(&mut head, part)?;
                     }
                 }
                 (2, Value::Bytes(_)) | (4.., _) => {}
@@ -67,6 +74,7 @@ impl<'a> Group<'a> {
                 _ => return Err(Failure::Malformed),
             }
         }
+        canonical::message(head_schema, &head.unwrap_or_default(), depth + 1, &mut group.head)?;
         group.len += group.schema_url.len();
         finished(&fields).map(|()| group)
     }
@@ -79,13 +87,21 @@ fn repeated(fields: Fields<'_>, number: u32) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// `parts` are those of a `Resource`.
+fn service_name<'a>(parts: impl Iterator<Item = &'a [u8]>) -> &'a [u8] {
+    let attributes = parts.flat_map(|part| repeated(Fields::new(part), 1)).filter_map(text_attribute);
+    attributes.filter(|(key, _)| *key == b"service.name").last().map_or(UNKNOWN_SERVICE, |(_, name)| name)
+}
+
+/// Stands for a source that is too large to keep.
+fn service_alone(resource: &Group) -> Source {
+    Source { service: backtrail_rules::name(service_name(repeated(resource.children.clone(), 1))), ..Source::default() }
+}
+
 fn source(resource: &Group, scope: &Group) -> Source {
-    let attributes = repeated(Fields::new(&resource.head), 1).filter_map(text_attribute);
-    let service =
-        attributes.filter(|(key, _)| *key == b"service.name").last().map_or(UNKNOWN_SERVICE, |(_, name)| name);
     Source {
         host: Text::default(),
-        service: Text::from_utf8_lossy(service),
+        service: Text::from_utf8_lossy(service_name(std::iter::once(&resource.head[..]))),
         resource: resource.head.clone(),
         resource_schema_url: Text::from_utf8_lossy(resource.schema_url),
         scope: scope.head.clone(),
@@ -116,29 +132,29 @@ impl Outlet {
         for resource in repeated(Fields::new(request), 1) {
             tokio::task::coop::consume_budget().await;
             let resource = Group::read(resource, &RESOURCE, 1)?;
-            for scope in repeated(resource.children.clone(), 2) {
+            // An exporter that sends both fields has the same spans in each.
+            let number = if repeated(resource.children.clone(), 2).next().is_some() { 2 } else { OLD_SCOPE_SPANS };
+            for scope in repeated(resource.children.clone(), number) {
                 tokio::task::coop::consume_budget().await;
                 let scope = Group::read(scope, &SCOPE, 2)?;
                 let mut spans = repeated(scope.children.clone(), 2).peekable();
                 if spans.peek().is_none() {
                     continue;
                 }
-                if resource.len + scope.len > MAX_SOURCE_LEN {
-                    tally.reject(Rejection::SourceTooLarge, spans.count() as u64);
-                    continue;
-                }
-                let source = Arc::new(source(&resource, &scope));
+                let is_too_large = resource.len + scope.len > MAX_SOURCE_LEN;
+                let source = Arc::new(if is_too_large { service_alone(&resource) } else { source(&resource, &scope) });
                 buffer.reserve(scope.children.rest().len().min(BATCH_INPUT) * 5 / 4);
                 while spans.peek().is_some() {
                     // Nothing may wait between noting a span as seen and sending it: the client could hang up there.
                     let permit = self.batches.reserve().await.map_err(|_| Failure::Unavailable)?;
-                    let (accepted, export_delay_ms) = self.fill(&mut spans, &mut buffer, tally)?;
-                    if accepted == 0 {
+                    let Filled { accepted, rejected, export_delay_ms } =
+                        self.fill(&mut spans, is_too_large, &mut buffer, tally)?;
+                    if accepted == 0 && rejected.is_empty() {
                         continue;
                     }
                     // A batch of nothing but resends is sent too, so that its answer follows that of the originals.
                     let (taken, answer) = oneshot::channel();
-                    permit.send(Batch { source: source.clone(), records: buffer, export_delay_ms, taken });
+                    permit.send(Batch { source: source.clone(), records: buffer, rejected, export_delay_ms, taken });
                     let left_out;
                     (buffer, left_out) = answer.await.map_err(|_| Failure::Unavailable)?;
                     buffer.clear();
@@ -151,24 +167,32 @@ impl Outlet {
         Ok(())
     }
 
-    /// Appends one batch of records, and returns the number of spans in it and their export delay.
+    /// Appends one batch of records.
     fn fill<'a>(
         &self,
         spans: impl Iterator<Item = &'a [u8]>,
+        is_source_too_large: bool,
         out: &mut Vec<u8>,
         tally: &mut Tally,
-    ) -> Result<(u64, u32), Failure> {
+    ) -> Result<Filled, Failure> {
         let (mut accepted, mut delay_ms, mut input) = (0, 0, 0);
-        let mut counted = false;
+        let (mut counted, mut rejected) = (false, Vec::new());
         for span in spans {
-            match span::append(span, out)? {
+            match if is_source_too_large {
+                Appended::Nothing(Rejection::SourceTooLarge)
+            } else {
+                span::append(span, out)?
+            } {
                 Appended::Loose => (accepted, delay_ms) = (accepted + 1, delay_ms.max(self.stock_delay_ms)),
                 Appended::Counted { export_delay_ms } => {
                     (accepted, delay_ms) = (accepted + 1, delay_ms.max(export_delay_ms));
                     counted = true;
                 }
                 Appended::Copy => {}
-                Appended::Nothing(rejection) => tally.reject(rejection, 1),
+                Appended::Nothing(rejection) => {
+                    tally.reject(rejection, 1);
+                    rejected.extend(Rejected::of(span));
+                }
             }
             input += span.len() + 2;
             if input >= BATCH_INPUT {
@@ -178,6 +202,6 @@ impl Outlet {
         if counted {
             self.resends.lock().unwrap_or_else(PoisonError::into_inner).remove_from(out);
         }
-        Ok((accepted, delay_ms))
+        Ok(Filled { accepted, rejected, export_delay_ms: if accepted == 0 { self.stock_delay_ms } else { delay_ms } })
     }
 }

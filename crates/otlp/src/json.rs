@@ -3,16 +3,19 @@
 //! It takes all that exporters are known to send: 64-bit numbers as strings or numbers, hex in either case, enums
 //! by name, nulls, unknown fields, snake_case keys, and text that is not UTF-8.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use backtrail_model::proto::{Value, write_field};
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
+use serde::Deserialize;
 use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 
 use crate::canonical::nested;
 use crate::failure::Failure;
-use crate::schema::{Field, MAX_DEPTH, Message, REQUEST, Type};
+use crate::schema::{Field, MAX_DEPTH, Message, REQUEST, SPAN, Type};
 
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::STANDARD,
@@ -22,27 +25,72 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
 /// Stands for an ID that is not hex. Its length is wrong, so its span alone is rejected.
 const BAD_ID: &[u8] = &[0xff];
 
+/// The ID that is given to a span with a value of the wrong type, which has the same effect.
+pub const BAD_SPAN: &[u8] = &[0xfe];
+
 /// Returns an `ExportTraceServiceRequest` whose fields are in the order of the JSON.
 pub fn to_protobuf(json: &[u8]) -> Result<Vec<u8>, Failure> {
-    message_to_protobuf(&REQUEST, json)
+    // A parse cannot go on after a bad value, so a request that has one is read again, span by span.
+    message_to_protobuf(&REQUEST, json).or_else(|_| {
+        let (text, mut out) = (String::from_utf8_lossy(json), Vec::new());
+        read(text.as_bytes(), Object { schema: &REQUEST, depth: 0, isolates_spans: true, out: &mut out }).map(|()| out)
+    })
 }
 
-/// The same for any one message.
+/// The same for any one message, which fails as a whole.
 pub fn message_to_protobuf(schema: &'static Message, json: &[u8]) -> Result<Vec<u8>, Failure> {
     let mut out = Vec::with_capacity(json.len() / 2);
     if !json.trim_ascii().is_empty() {
-        let mut reader = serde_json::Deserializer::from_slice(json);
-        // `Object` has the limit that protobuf has, and serde_json skips unknown fields without recursion.
-        reader.disable_recursion_limit();
-        let read = reader.deserialize_map(Object { schema, depth: 0, out: &mut out });
-        read.and_then(|()| reader.end()).map_err(|error| Failure::BadJson(format!("{:.300}", error.to_string())))?;
+        read(json, Object { schema, depth: 0, isolates_spans: false, out: &mut out })?;
     }
     Ok(out)
+}
+
+fn reader(json: &[u8]) -> serde_json::Deserializer<serde_json::de::SliceRead<'_>> {
+    let mut reader = serde_json::Deserializer::from_slice(json);
+    // `Object` has the limit that protobuf has, and serde_json skips unknown fields without recursion.
+    reader.disable_recursion_limit();
+    reader
+}
+
+fn read(json: &[u8], object: Object<'_>) -> Result<(), Failure> {
+    let mut reader = reader(json);
+    let read = reader.deserialize_map(object);
+    read.and_then(|()| reader.end()).map_err(|error| Failure::BadJson(format!("{:.300}", error.to_string())))
+}
+
+/// Appends a span's fields. If one is bad, it appends the others and [`BAD_SPAN`]. Only too deep a nest is an error.
+fn append_isolated_span(json: &str, depth: usize, out: &mut Vec<u8>) -> Result<(), Failure> {
+    let start = out.len();
+    match read(json.as_bytes(), Object { schema: &SPAN, depth, isolates_spans: false, out }) {
+        Ok(()) => return Ok(()),
+        Err(Failure::BadJson(why)) if why.starts_with(&Failure::TooDeep.to_string()) => return Err(Failure::TooDeep),
+        Err(_) => out.truncate(start),
+    }
+    for (key, value) in serde_json::from_str::<BTreeMap<String, &RawValue>>(json).unwrap_or_default() {
+        let (Some(field), start) = (field_named(&SPAN, key.as_bytes()), out.len()) else { continue };
+        let member = Member { field, list: field.repeated, depth, isolates_spans: false, out };
+        if member.deserialize(&mut reader(value.get().as_bytes())).is_err() {
+            out.truncate(start);
+        }
+    }
+    write_field(out, 2, Value::Bytes(BAD_SPAN));
+    Ok(())
+}
+
+fn field_named(schema: &'static Message, key: &[u8]) -> Option<&'static Field> {
+    let is_snake_case_of = |name: &str| {
+        key.iter().copied().filter(|&byte| byte != b'_').eq(name.bytes().map(|byte| byte.to_ascii_lowercase()))
+    };
+    let exact = schema.fields.iter().find(|field| field.json_name.as_bytes() == key);
+    exact.or_else(|| schema.fields.iter().find(|field| is_snake_case_of(field.json_name)))
 }
 
 struct Object<'o> {
     schema: &'static Message,
     depth: usize,
+    /// A bad value inside a span costs only that span.
+    isolates_spans: bool,
     out: &'o mut Vec<u8>,
 }
 
@@ -54,13 +102,15 @@ impl<'de> Visitor<'de> for Object<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
-        let Self { schema, depth, out } = self;
+        let Self { schema, depth, isolates_spans, out } = self;
         if depth > MAX_DEPTH {
             return Err(A::Error::custom(Failure::TooDeep));
         }
         while let Some(field) = map.next_key_seed(Key(schema))? {
             match field {
-                Some(field) => map.next_value_seed(Member { field, list: field.repeated, depth, out })?,
+                Some(field) => {
+                    map.next_value_seed(Member { field, list: field.repeated, depth, isolates_spans, out })?
+                }
                 None => _ = map.next_value::<IgnoredAny>()?,
             }
         }
@@ -86,11 +136,7 @@ impl Visitor<'_> for Key {
     }
 
     fn visit_bytes<E>(self, key: &[u8]) -> Result<Self::Value, E> {
-        let is_snake_case_of = |name: &str| {
-            key.iter().copied().filter(|&byte| byte != b'_').eq(name.bytes().map(|byte| byte.to_ascii_lowercase()))
-        };
-        let exact = self.0.fields.iter().find(|field| field.json_name.as_bytes() == key);
-        Ok(exact.or_else(|| self.0.fields.iter().find(|field| is_snake_case_of(field.json_name))))
+        Ok(field_named(self.0, key))
     }
 }
 
@@ -99,6 +145,7 @@ struct Member<'o> {
     field: &'static Field,
     list: bool,
     depth: usize,
+    isolates_spans: bool,
     out: &'o mut Vec<u8>,
 }
 
@@ -158,8 +205,18 @@ impl<'de> Visitor<'de> for Member<'_> {
     fn visit_some<D: Deserializer<'de>>(self, reader: D) -> Result<(), D::Error> {
         match self.field.of {
             _ if self.list => reader.deserialize_seq(self),
+            Type::Message(schema) if self.isolates_spans && std::ptr::eq(schema, &SPAN) => {
+                let json = <&RawValue>::deserialize(reader)?.get();
+                nested(self.out, self.field.number, |out| append_isolated_span(json, self.depth + 1, out))
+                    .map_err(D::Error::custom)
+            }
             Type::Message(schema) => nested(self.out, self.field.number, |out| {
-                reader.deserialize_map(Object { schema, depth: self.depth + 1, out })
+                reader.deserialize_map(Object {
+                    schema,
+                    depth: self.depth + 1,
+                    isolates_spans: self.isolates_spans,
+                    out,
+                })
             }),
             // Asked for bytes, serde_json does not insist on UTF-8.
             Type::Text | Type::Id | Type::Bytes => reader.deserialize_bytes(self),
@@ -171,8 +228,8 @@ impl<'de> Visitor<'de> for Member<'_> {
         if !self.list {
             return self.write(None);
         }
-        let Self { field, depth, out, .. } = self;
-        while elements.next_element_seed(Member { field, list: false, depth, out })?.is_some() {}
+        let Self { field, depth, isolates_spans, out, .. } = self;
+        while elements.next_element_seed(Member { field, list: false, depth, isolates_spans, out })?.is_some() {}
         Ok(())
     }
 

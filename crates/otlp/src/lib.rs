@@ -10,6 +10,7 @@ mod compression;
 mod export;
 mod failure;
 mod json;
+mod rejected;
 mod reply;
 mod resends;
 mod schema;
@@ -27,6 +28,7 @@ use std::time::Duration;
 use anyhow::Context;
 use backtrail_model::{Crumb, Source};
 use backtrail_node::parse;
+pub use rejected::Rejected;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -60,6 +62,8 @@ pub struct Batch {
     pub source: Arc<Source>,
     /// Whole, well-formed records: about 256 KiB at most, unless one record is larger.
     pub records: Vec<u8>,
+    /// The spans of the same input that were turned away.
+    pub rejected: Vec<Rejected>,
     /// How long the SDK that sent them may hold a span, with a margin for sending it.
     pub export_delay_ms: u32,
     taken: oneshot::Sender<(Vec<u8>, LeftOut)>,

@@ -28,6 +28,13 @@ pub struct Field {
     pub repeated: bool,
 }
 
+impl Field {
+    /// Whether it can come after the field with the number `previous` in a canonical message.
+    pub fn may_follow(&self, previous: u32) -> bool {
+        previous < self.number || (previous == self.number && self.repeated)
+    }
+}
+
 pub struct Message {
     /// In order of number.
     pub fields: &'static [Field],
@@ -61,6 +68,16 @@ pub static REQUEST: Message = Message::new(&[many(1, "resourceSpans", Type::Mess
 pub static RESOURCE_SPANS: Message = Message::new(&[
     one(1, "resource", Type::Message(&RESOURCE)),
     many(2, "scopeSpans", Type::Message(&SCOPE_SPANS)),
+    one(3, "schemaUrl", Type::Text),
+    many(OLD_SCOPE_SPANS, "instrumentationLibrarySpans", Type::Message(&LIBRARY_SPANS)),
+]);
+
+/// The field in which OTLP 0.15 to 0.18 kept the form that `scopeSpans` had before.
+pub const OLD_SCOPE_SPANS: u32 = 1000;
+
+static LIBRARY_SPANS: Message = Message::new(&[
+    one(1, "instrumentationLibrary", Type::Message(&SCOPE)),
+    many(2, "spans", Type::Message(&SPAN)),
     one(3, "schemaUrl", Type::Text),
 ]);
 

@@ -7,7 +7,7 @@ use backtrail_model::record::{self, HEADER_LEN, Header, LOOSE_VISIT, flag, kind}
 use crate::canonical::{self, text_attribute};
 use crate::failure::Failure;
 use crate::schema::SPAN;
-use crate::stamp;
+use crate::{json, stamp};
 
 /// The messages above a span: the request, `ResourceSpans` and `ScopeSpans`.
 const SPAN_DEPTH: usize = 3;
@@ -27,6 +27,8 @@ pub enum Rejection {
     SpanId,
     #[error("the ID of its parent or of a link has the wrong length")]
     Reference,
+    #[error("a field of its JSON has a value of the wrong type")]
+    Json,
     #[error("it is larger than 16 MiB")]
     TooLarge,
     #[error("its resource and scope are larger than 1 MiB")]
@@ -82,7 +84,7 @@ pub fn append(span: &[u8], out: &mut Vec<u8>) -> Result<Appended, Failure> {
     }
 }
 
-/// Appends the canonical span without its trace ID and stamp, unless its fields turn out not to be in order.
+/// Appends the canonical span without its trace ID and stamp, unless its fields turn out to be repeated or out of order.
 #[inline]
 fn copy<'a>(span: &'a [u8], out: &mut Vec<u8>) -> Result<Option<Facts<'a>>, Failure> {
     let (mut facts, mut previous) = (Facts::default(), 0);
@@ -103,10 +105,10 @@ fn copy<'a>(span: &'a [u8], out: &mut Vec<u8>) -> Result<Option<Facts<'a>>, Fail
         }
         let mut fields = Fields::new(rest);
         let (number, value) = fields.next().ok_or(Failure::Malformed)?;
-        if number < previous {
+        if number <= previous && !SPAN.field(number).is_some_and(|field| field.may_follow(previous)) {
             return Ok(None);
         }
-        let overrides = std::mem::replace(&mut previous, number) == number;
+        previous = number;
         let before = &run[..run.len() - rest.len()];
         rest = fields.rest();
         let change = facts.note(number, value);
@@ -116,7 +118,7 @@ fn copy<'a>(span: &'a [u8], out: &mut Vec<u8>) -> Result<Option<Facts<'a>>, Fail
         out.extend_from_slice(before);
         run = rest;
         if let Some(field) = SPAN.field(number).filter(|_| change == Change::Rewrite) {
-            canonical::field(field, value, overrides, SPAN_DEPTH, out)?;
+            canonical::field(field, value, false, SPAN_DEPTH, out)?;
         }
     }
     out.extend_from_slice(run);
@@ -238,6 +240,8 @@ fn finish(facts: &Facts, start: usize, out: &mut Vec<u8>) -> Appended {
     let trace = TraceId(facts.trace.try_into().unwrap_or_default());
     let rejection = if trace.is_zero() {
         Some(Rejection::TraceId)
+    } else if facts.id == json::BAD_SPAN {
+        Some(Rejection::Json)
     } else if facts.id.len() != 8 || facts.id == [0; 8] {
         Some(Rejection::SpanId)
     } else if !matches!(facts.parent.len(), 0 | 8) || facts.bad_link {

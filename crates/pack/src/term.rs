@@ -4,8 +4,10 @@
 
 use std::sync::LazyLock;
 
+pub use backtrail_model::identity::split_pair;
 use backtrail_model::proto::{Fields, Value, read_varint};
 use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
+use backtrail_rules::has_failed;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Outline;
@@ -118,6 +120,14 @@ pub fn of_group(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
 pub(crate) fn of_group_field(service: &[u8], field: (u32, Value<'_>), each: &mut impl FnMut(Term<'_>)) {
     if let (2, Value::Bytes(span)) = field {
         Fields::new(span).for_each(|field| of_span_field(service, field, each));
+        of_outcome(span, each);
+    }
+}
+
+/// Jaeger and its users know a failed span by the tag `error=true`.
+pub(crate) fn of_outcome(span: &[u8], each: &mut impl FnMut(Term<'_>)) {
+    if has_failed(span) {
+        each(Term::Attribute(b"error", b"true"));
     }
 }
 
@@ -141,10 +151,6 @@ pub(crate) fn of_span_field(service: &[u8], field: (u32, Value<'_>), each: &mut 
         (5, Value::Bytes(name)) => of_operation(service, name, each),
         (11, Value::Bytes(event)) => of_attributes(event, 3, each),
         (13, Value::Bytes(link)) => of_attributes(link, 4, each),
-        // Jaeger and its users know a failed span by this tag.
-        (15, Value::Bytes(status)) if Fields::new(status).any(|field| field == (3, Value::Varint(2))) => {
-            each(Term::Attribute(b"error", b"true"));
-        }
         _ => {}
     }
 }
@@ -204,15 +210,6 @@ pub(crate) fn short_bytes(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
         [low, high @ ..0x80, rest @ ..] => rest.split_at_checked(usize::from(low & 0x7f) | usize::from(*high) << 7),
         _ => None,
     }
-}
-
-/// The key and the encoded `AnyValue` of a `KeyValue`.
-pub fn split_pair(pair: &[u8]) -> (&[u8], &[u8]) {
-    Fields::new(pair).fold((&[], &[]), |(key, value), field| match field {
-        (1, Value::Bytes(key)) => (key, value),
-        (2, Value::Bytes(value)) => (key, value),
-        _ => (key, value),
-    })
 }
 
 /// An array has the terms of its elements, and a map those of its members under `key.member`.

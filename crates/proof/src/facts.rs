@@ -5,8 +5,10 @@
 //!
 //! Each fact has a `layer`: the stored revision that it was read from, or [`FRESH`].
 
-use std::borrow::Cow;
+use std::borrow::{Borrow, Cow};
+use std::collections::BTreeSet;
 
+use backtrail_model::identity::{DistinctSpans, SpanIdentity};
 use backtrail_model::record::LOOSE_VISIT;
 use backtrail_model::{Crumb, HostId, Text};
 use serde::{Deserialize, Serialize};
@@ -124,10 +126,11 @@ pub struct Call {
     pub reply: Option<Reply>,
 }
 
-/// A record that an exporter may have sent twice, known by its hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A record that an exporter may have sent twice. Each copy with other bytes has a mark of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mark {
     pub visit: VisitId,
+    /// Of the record's bytes as they left the host.
     #[serde(with = "postcard::fixint::le")]
     pub hash: u64,
     /// Zero unless the record is a span.
@@ -135,8 +138,27 @@ pub struct Mark {
     pub span: u64,
     #[serde(with = "postcard::fixint::le")]
     pub parent_span: u64,
+    /// `None` unless the record is a span, and in the revisions of 0.4.0 and earlier.
+    #[serde(skip)]
+    pub identity: Option<SpanIdentity>,
     #[serde(skip)]
     pub layer: u32,
+}
+
+/// The number of spans among marks in which those of one span ID are in a row.
+fn count_spans<M: Borrow<Mark>>(marks: &[M]) -> u32 {
+    let count = |copies: &[M]| {
+        if copies.len() == 1 {
+            return 1;
+        }
+        let (copies, mut distinct) = (copies.iter().map(M::borrow), DistinctSpans::default());
+        let identified = copies.clone().filter_map(|mark| mark.identity).filter(|&it| distinct.insert(it)).count();
+        // A host sends its spans again for each revision, so those with no identity are most likely among the others.
+        let unidentified: BTreeSet<u64> = copies.filter(|mark| mark.identity.is_none()).map(|mark| mark.hash).collect();
+        identified.max(unidentified.len()) as u32
+    };
+    let by_id = marks.chunk_by(|a, b| a.borrow().span == b.borrow().span);
+    by_id.filter(|copies| copies[0].borrow().span != 0).map(count).sum()
 }
 
 impl Mark {
@@ -183,8 +205,8 @@ impl Facts {
             }
             is_same
         });
-        self.marks.sort();
-        self.marks.dedup_by_key(|mark| (mark.visit, mark.hash));
+        self.marks.sort_by_key(|mark| (mark.visit, mark.span, mark.hash, mark.identity, mark.layer));
+        self.marks.dedup_by_key(|mark| (mark.visit, mark.span, mark.hash, mark.identity));
     }
 
     /// Adds the facts of a stored revision.
@@ -221,11 +243,15 @@ impl Facts {
             // A visit that outlived its pool is dated by the pool that has its beginning.
             let mut best = *streams.iter().find(|visit| visit.begin.is_some()).unwrap_or(&streams[0]);
             streams.iter().for_each(|other| best.absorb(other, u32::max));
-            let first = self.marks.partition_point(|mark| mark.visit < best.id);
-            for mark in self.marks[first..].iter().take_while(|mark| mark.visit == best.id) {
-                best.records += 1;
-                best.spans += u32::from(mark.span != 0);
+            let marks = &self.marks[self.marks.partition_point(|mark| mark.visit < best.id)..];
+            let marks = &marks[..marks.partition_point(|mark| mark.visit == best.id)];
+            let (spans, mut others) = (count_spans(marks), marks.partition_point(|mark| mark.span == 0) as u32);
+            if others > 0 {
+                // Redaction can change a call's bytes between two copies, but not its number.
+                others =
+                    others.min(self.calls_and_replies(best.id).saturating_sub(best.records.saturating_sub(best.spans)));
             }
+            (best.records, best.spans) = (best.records + spans + others, best.spans + spans);
             best
         };
         self.visits.chunk_by(|a, b| a.id == b.id).map(best).collect()
@@ -254,12 +280,18 @@ impl Facts {
 
     /// The number of distinct records, which grows exactly when something new has been collected.
     pub fn weight(&self) -> u64 {
-        self.best_visits().iter().map(Visit::weight).sum::<u64>() + self.loose().count() as u64
+        let loose = self.marks.chunk_by(|a, b| a.visit == b.visit).filter(|marks| marks[0].is_loose());
+        let loose =
+            loose.map(|marks| u64::from(count_spans(marks)) + marks.partition_point(|mark| mark.span == 0) as u64);
+        self.best_visits().iter().map(Visit::weight).chain(loose).sum()
     }
 
+    /// As many as a read gives: a span that an exporter has sent to two hosts is one.
     pub fn spans(&self) -> u64 {
         let counted = self.visits.chunk_by(|a, b| a.id == b.id).map(|streams| self.spans_of(streams));
-        counted.sum::<u64>() + self.marks.iter().filter(|mark| mark.span != 0).count() as u64
+        let mut marks: Vec<&Mark> = self.marks.iter().collect();
+        marks.sort_by_key(|mark| mark.span);
+        counted.sum::<u64>() + u64::from(count_spans(&marks))
     }
 
     /// A visit that outlives its host's pool has its first spans in one pool and its last in the next. Some may have
@@ -270,10 +302,14 @@ impl Facts {
         let Some(records) = streams.iter().filter_map(|visit| visit.end).max().filter(|_| streams.len() > 1) else {
             return sum;
         };
-        let calls = &self.calls[self.calls.partition_point(|call| call.visit < streams[0].id)..];
-        let calls = calls.iter().take_while(|call| call.visit == streams[0].id);
-        let others: u64 = calls.map(|call| u64::from(call.sent.is_some()) + u64::from(call.reply.is_some())).sum();
-        sum.min(u64::from(records).saturating_sub(others))
+        sum.min(records.saturating_sub(self.calls_and_replies(streams[0].id)).into())
+    }
+
+    /// How many of the visit's records are known to be calls or replies.
+    fn calls_and_replies(&self, visit: VisitId) -> u32 {
+        let calls = &self.calls[self.calls.partition_point(|call| call.visit < visit)..];
+        let calls = calls.iter().take_while(|call| call.visit == visit);
+        calls.map(|call| u32::from(call.sent.is_some()) + u32::from(call.reply.is_some())).sum()
     }
 
     /// The number of hosts on which the request ran.

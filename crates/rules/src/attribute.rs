@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+pub use backtrail_model::proto::repeated;
 use backtrail_model::proto::{Fields, Value};
 
 /// Field numbers in OTLP messages.
@@ -10,6 +11,7 @@ pub mod field {
     pub const SPAN_EVENTS: u32 = 11;
     pub const SPAN_LINKS: u32 = 13;
     pub const SPAN_STATUS: u32 = 15;
+    pub const STATUS_MESSAGE: u32 = 2;
     pub const STATUS_CODE: u32 = 3;
     pub const EVENT_ATTRIBUTES: u32 = 3;
     pub const LINK_ATTRIBUTES: u32 = 4;
@@ -25,14 +27,6 @@ pub mod field {
     pub const MAP: u32 = 6;
     /// The elements of an array or map.
     pub const ITEMS: u32 = 1;
-}
-
-/// Every repeat of one length-delimited field.
-pub fn repeated(message: &[u8], number: u32) -> impl Iterator<Item = &[u8]> {
-    Fields::new(message).filter_map(move |field| match field {
-        (found, Value::Bytes(bytes)) if found == number => Some(bytes),
-        _ => None,
-    })
 }
 
 /// The encoded `AnyValue` of the attribute `key`, among those in field `number`.

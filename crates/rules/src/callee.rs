@@ -1,17 +1,23 @@
 //! What a client span says about the server that it called.
 
-use backtrail_model::{Text, grpc};
+use backtrail_model::Text;
+use backtrail_model::conceal::plainest;
 
 use crate::attribute::{self, field};
-use crate::failure::has_http_status;
+use crate::failure::{grpc_code, has_http_status};
 use crate::{Redactor, operations};
 
 const DEADLINE_EXCEEDED: u16 = 4;
 const UNAVAILABLE: u16 = 14;
+/// The attributes that name a callee: the present key of each, and then the old one.
+pub(crate) const SERVICE_KEYS: [&str; 2] = ["service.peer.name", "peer.service"];
+pub(crate) const HOST_KEYS: [&str; 2] = ["server.address", "net.peer.name"];
+pub(crate) const PORT_KEYS: [&str; 2] = ["server.port", "net.peer.port"];
+pub(crate) const URL_KEYS: [&str; 2] = ["url.full", "http.url"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Callee {
-    /// Its service or else its address, or empty. The name leaves the host, so a redacted attribute is never used.
+    /// Its service or else its address, or empty. The name leaves the host, so a redacted attribute gives an alias.
     pub name: Text,
     /// False for an HTTP request with no response, and for a gRPC call that timed out or found no server. `None` for
     /// any other protocol.
@@ -21,22 +27,26 @@ pub struct Callee {
 impl Callee {
     pub fn of(span: &[u8], redactor: &Redactor) -> Self {
         let find = |key: &str| attribute::find(span, field::SPAN_ATTRIBUTES, key).map(attribute::text);
-        let shown = |keys: &[&str]| {
-            let mut values = keys.iter().filter(|key| !redactor.hides(key.as_bytes())).filter_map(|key| find(key));
-            values.find(|value| !value.is_empty()).map(|value| String::from_utf8_lossy(&value).into_owned())
+        // The first value that these keys have, and whether it is redacted.
+        let read = |keys: [&str; 2]| {
+            let values = keys.into_iter().filter_map(|key| Some((find(key)?, redactor.hides(key.as_bytes()))));
+            let (value, is_hidden) =
+                values.filter(|(value, _)| !value.is_empty()).min_by_key(|(_, is_hidden)| *is_hidden)?;
+            Some((Text::from_utf8_lossy(&value), is_hidden))
         };
-        let address = || {
-            let host = shown(&["server.address", "net.peer.name"])?;
-            Some(shown(&["server.port", "net.peer.port"]).map_or(host.clone(), |port| format!("{host}:{port}")))
-        };
-        let authority = || {
-            let url = shown(&["url.full", "http.url"])?;
-            Some(url.split_once("://")?.1.split(['/', '?', '#']).next()?.rsplit('@').next()?.to_owned())
-        };
-        let name = shown(&["service.peer.name", "peer.service"]).or_else(address).or_else(authority);
+        let address = read(HOST_KEYS).map(|(host, is_hidden)| match read(PORT_KEYS) {
+            Some((port, is_port_hidden)) if is_hidden || !is_port_hidden => (host + ":" + &port, is_hidden),
+            _ => (host, is_hidden),
+        });
+        let authority = read(URL_KEYS).and_then(|(url, is_hidden)| {
+            Some((url.split_once("://")?.1.split(['/', '?', '#']).next()?.rsplit('@').next()?.into(), is_hidden))
+        });
+        let names = [read(SERVICE_KEYS), address, authority].into_iter().flatten();
+        let name = plainest(
+            names.map(|(name, is_hidden)| if is_hidden { redactor.cluster_key.conceal_address(&name) } else { name }),
+        );
 
-        let numbered = find("rpc.grpc.status_code").and_then(|code| str::from_utf8(&code).ok()?.parse().ok());
-        let has_answered = match numbered.or_else(|| grpc::code_named(&find("rpc.response.status_code")?)) {
+        let has_answered = match grpc_code(span) {
             Some(code) => Some(![DEADLINE_EXCEEDED, UNAVAILABLE].contains(&code)),
             None if has_http_status(span) => Some(true),
             None => find("http.request.method").or_else(|| find("http.method")).map(|_| false),

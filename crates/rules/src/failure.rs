@@ -1,8 +1,10 @@
 //! Whether a span failed, and a label for the sort of failure, by which failures are grouped and shed fairly.
 //!
 //! OpenTelemetry's conventions ask an instrumentation to set the error status for HTTP 5xx and for the gRPC codes
-//! that blame the server. Many leave it unset, so a span with no status is judged by its protocol's code.
+//! that blame the server. Many leave it unset, so a span with no status is judged by its protocol's code, and
+//! by the tag `error=true`, with which Envoy and OpenTracing mark a failure.
 
+use backtrail_model::identity::REDACTED;
 use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::{Text, grpc};
 
@@ -13,19 +15,22 @@ const MAX_LABEL_LEN: usize = 48;
 const HTTP: &str = "HTTP";
 const GRPC: &str = "gRPC";
 const STATUS_OK: u64 = 1;
-const STATUS_ERROR: u64 = 2;
+pub(crate) const STATUS_ERROR: u64 = 2;
 const HTTP_KEY: &[u8] = b"http.response.status_code";
 const OLD_HTTP_KEY: &[u8] = b"http.status_code";
 const GRPC_KEY: &[u8] = b"rpc.grpc.status_code";
+const ENVOY_GRPC_KEY: &[u8] = b"grpc.status_code";
+const ERROR_KEY: &[u8] = b"error";
 const RPC_KEY: &[u8] = b"rpc.response.status_code";
 
 /// The label of a span that failed, such as `KeyError`, `HTTP 503` or `gRPC 14`, and `None` for any other span.
+/// The label leaves the host, so it is made from the span as `redactor` leaves it.
 pub fn failure(span: &[u8], redactor: &Redactor) -> Option<Text> {
-    let outcome = Outcome::scan(span);
-    outcome.has_failed().then(|| outcome.label(span, redactor))
+    has_failed(span).then(|| label(&redactor.span(span)))
 }
 
-/// Whether the span has the error status, or has no status and a server error as its HTTP or gRPC code.
+/// Whether the span has the error status, or has no status and either `error=true` or a server error as its HTTP or
+/// gRPC code. Triggers, causes, search and every API go by this.
 pub fn has_failed(span: &[u8]) -> bool {
     Outcome::scan(span).has_failed()
 }
@@ -35,28 +40,26 @@ pub fn has_http_status(span: &[u8]) -> bool {
     Outcome::scan(span).http.is_some()
 }
 
-/// Whether an attribute with this key can show that its span failed.
-pub fn is_status_key(key: &[u8]) -> bool {
-    matches!(key, HTTP_KEY | OLD_HTTP_KEY | GRPC_KEY | RPC_KEY)
+pub(crate) fn grpc_code(span: &[u8]) -> Option<u16> {
+    Outcome::scan(span).grpc
 }
 
-/// A protocol's status code, and the attribute that gave it.
-#[derive(Clone, Copy)]
-struct Code<'a> {
-    number: u16,
-    key: &'a [u8],
+/// Whether an attribute with this key can show that its span failed.
+pub fn is_status_key(key: &[u8]) -> bool {
+    matches!(key, HTTP_KEY | OLD_HTTP_KEY | GRPC_KEY | ENVOY_GRPC_KEY | RPC_KEY | ERROR_KEY)
 }
 
 /// What a span says about how it ended.
 #[derive(Default)]
-struct Outcome<'a> {
+struct Outcome {
     status: u64,
-    http: Option<Code<'a>>,
-    grpc: Option<Code<'a>>,
+    http: Option<u16>,
+    grpc: Option<u16>,
+    has_error_tag: bool,
 }
 
-impl<'a> Outcome<'a> {
-    fn scan(span: &'a [u8]) -> Self {
+impl Outcome {
+    fn scan(span: &[u8]) -> Self {
         let mut outcome = Self::default();
         for field in Fields::new(span) {
             match field {
@@ -75,16 +78,16 @@ impl<'a> Outcome<'a> {
     }
 
     #[inline]
-    fn note_attribute(&mut self, pair: &'a [u8]) {
+    fn note_attribute(&mut self, pair: &[u8]) {
         let Some(key) = attribute::repeated(pair, field::KEY).next() else { return };
         let value = || attribute::repeated(pair, field::VALUE).last().unwrap_or_default();
         let number = || attribute::whole_number(value())?.try_into().ok();
-        let code = |number| Code { number, key };
         match key {
-            HTTP_KEY | OLD_HTTP_KEY => self.http = number().map(code),
-            GRPC_KEY => self.grpc = number().map(code),
+            HTTP_KEY | OLD_HTTP_KEY => self.http = number().or(self.http),
+            GRPC_KEY | ENVOY_GRPC_KEY => self.grpc = number().or(self.grpc),
             // Every RPC system uses this key, and gRPC's values are the names of its codes.
-            RPC_KEY => self.grpc = grpc::code_named(&attribute::text(value())).map(code).or(self.grpc),
+            RPC_KEY => self.grpc = grpc::code_named(&attribute::text(value())).or(self.grpc),
+            ERROR_KEY => self.has_error_tag = *attribute::text(value()) == *b"true",
             _ => {}
         }
     }
@@ -94,36 +97,36 @@ impl<'a> Outcome<'a> {
             STATUS_ERROR => true,
             STATUS_OK => false,
             _ => {
-                self.http.is_some_and(|code| (500..600).contains(&code.number))
-                    || self.grpc.is_some_and(|code| grpc::blames_server(code.number))
+                self.has_error_tag
+                    || self.http.is_some_and(|code| (500..600).contains(&code))
+                    || self.grpc.is_some_and(grpc::blames_server)
             }
         }
     }
+}
 
-    /// The most specific of the exception's type, `error.type`, the protocol's code and the status message.
-    /// The label leaves the host, so a redacted attribute is never used.
-    fn label(&self, span: &[u8], redactor: &Redactor) -> Text {
-        let read = |message, number, key: &str| {
-            let value = attribute::find(message, number, key).filter(|_| !redactor.hides(key.as_bytes()));
-            value.map(attribute::text).filter(|text| !text.is_empty())
-        };
-        let exception = attribute::repeated(span, field::SPAN_EVENTS)
-            .filter_map(|event| read(event, field::EVENT_ATTRIBUTES, "exception.type"))
-            .last();
-        // A gRPC call fails inside an HTTP 200, and a code that means success explains nothing.
-        let codes =
-            [(GRPC, self.grpc.filter(|code| code.number != 0)), (HTTP, self.http.filter(|code| code.number >= 400))];
-        let code = codes.into_iter().find_map(|(protocol, code)| {
-            code.filter(|code| !redactor.hides(code.key)).map(|code| format!("{protocol} {}", code.number))
-        });
-        // Where nothing else is known, the conventions put the code itself or `_OTHER` in `error.type`.
-        let adds_to_code = |name: &[u8]| !name.iter().all(u8::is_ascii_digit) && grpc::code_named(name).is_none();
-        let error_type = read(span, field::SPAN_ATTRIBUTES, "error.type")
-            .filter(|name| **name != *b"_OTHER" && (code.is_none() || adds_to_code(name)));
-        match (exception.or(error_type), code) {
-            (Some(name), _) => shortened(&name, MAX_LABEL_LEN),
-            (None, Some(code)) => code.into(),
-            (None, None) => failure_label(SpanHead::scan(span).status_message),
+/// The most specific of the exception's type, `error.type`, the protocol's code and the status message.
+fn label(span: &[u8]) -> Text {
+    let is_shown = |text: &[u8]| !text.is_empty() && text != REDACTED.as_bytes();
+    let read = |message, number, key: &str| {
+        attribute::find(message, number, key).map(attribute::text).filter(|text| is_shown(text))
+    };
+    let exception = attribute::repeated(span, field::SPAN_EVENTS)
+        .filter_map(|event| read(event, field::EVENT_ATTRIBUTES, "exception.type"))
+        .last();
+    // A gRPC call fails inside an HTTP 200, and a code that means success explains nothing.
+    let Outcome { http, grpc, .. } = Outcome::scan(span);
+    let codes = [(GRPC, grpc.filter(|&code| code != 0)), (HTTP, http.filter(|&code| code >= 400))];
+    let code = codes.into_iter().find_map(|(protocol, code)| Some(format!("{protocol} {}", code?)));
+    // Where nothing else is known, the conventions put the code itself or `_OTHER` in `error.type`.
+    let adds_to_code = |name: &[u8]| !name.iter().all(u8::is_ascii_digit) && grpc::code_named(name).is_none();
+    let error_type = read(span, field::SPAN_ATTRIBUTES, "error.type")
+        .filter(|name| **name != *b"_OTHER" && (code.is_none() || adds_to_code(name)));
+    match (exception.or(error_type), code) {
+        (Some(name), _) => shortened(&name, MAX_LABEL_LEN),
+        (None, Some(code)) => code.into(),
+        (None, None) => {
+            failure_label(Some(SpanHead::scan(span).status_message).filter(|text| is_shown(text)).unwrap_or_default())
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
-use backtrail_model::{Class, Source, Text};
+use backtrail_model::{Class, ClusterKey, Source, Text};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 use toml::Spanned;
@@ -109,6 +109,12 @@ impl Rules {
         }
         file.rules.sort_by_key(|rule| std::cmp::Reverse(rule.get_ref().class()));
         Ok(file)
+    }
+
+    /// The key under which redacted names get their aliases.
+    pub fn with_key(mut self, key: ClusterKey) -> Self {
+        self.redact.cluster_key = key;
+        self
     }
 
     /// Errors first, and otherwise in the file's order.

@@ -1,14 +1,15 @@
 //! The agent's side: which spans fire a trigger, and the durations that it reports.
 
 use std::cell::LazyCell;
+use std::collections::BTreeMap;
 
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
-use backtrail_model::{Cause, Class, Sketch, Source, Threshold, TraceId};
+use backtrail_model::{Cause, Class, Sketch, Source, Text, Threshold, TraceId};
 
 use crate::file::BuiltIn;
 use crate::operations::{self, Map, Operations};
-use crate::{Redactor, Rules, bucket, failure, has_failed, routine};
+use crate::{Redactor, Rules, bucket, failure, failure_label, has_failed, routine};
 
 const MAX_OPERATIONS: usize = 2048;
 const MAX_OPERATIONS_PER_SERVICE: usize = 256;
@@ -24,6 +25,8 @@ const FORGET_UNJUDGED_MS: u64 = 30_000;
 const FORGET_JUDGED_MS: u64 = 600_000;
 const COUNTED_TOGETHER: usize = 256;
 const RECENT_TRACES: usize = 256;
+/// More labels than a ring has room for triggers. Those past it are of triggers that a full ring refused.
+const MOST_LABELS: usize = 1 << 16;
 const FAILED_RULE: &str = "failed";
 const REQUEST: u8 = flag::ENTRY | flag::TOP;
 
@@ -37,6 +40,9 @@ pub struct Judge {
     has_samples: bool,
     /// Traces for which an inner span has just fired, so that its thousand siblings do not.
     recent: Vec<Option<(TraceId, Class)>>,
+    /// The labels of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
+    labels: BTreeMap<(TraceId, u64), Text>,
+    labels_made: u64,
 }
 
 #[derive(Debug, Default)]
@@ -80,6 +86,8 @@ impl Default for Judge {
             operations: Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE),
             has_samples: false,
             recent: vec![None; RECENT_TRACES],
+            labels: BTreeMap::new(),
+            labels_made: 0,
         };
         judge.set_rules(Rules::default());
         judge
@@ -87,8 +95,11 @@ impl Default for Judge {
 }
 
 impl Judge {
-    /// Thresholds and unreported durations stay.
+    /// Thresholds and unreported durations stay, unless services now leave the host under other names.
     pub fn set_rules(&mut self, rules: Rules) {
+        if rules.redact.hides_service != self.rules.redact.hides_service {
+            self.operations = Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE);
+        }
         self.wanted = std::array::from_fn(|flags| {
             let flags = flags as u8;
             flags & flag::AUTOMATIC != 0
@@ -112,6 +123,20 @@ impl Judge {
         !self.rules.ignores(BuiltIn::StillOpen, service, operation)
     }
 
+    /// The cause of a trigger from an SDK as it may leave the host, or `None` if the rules turn that trigger off.
+    pub fn sdk_cause(&mut self, trace: TraceId, cause: &Cause) -> Option<Cause> {
+        if self.ignores(cause) {
+            return None;
+        }
+        let (redactor, is_spans) = (&self.rules.redact, cause.rule == FAILED_RULE);
+        let waiting = self.labels.range((trace, 0)..=(trace, u64::MAX)).next().map(|(&key, _)| key);
+        let label = waiting.filter(|_| is_spans).and_then(|key| self.labels.remove(&key));
+        // Without its span, nothing tells whether a status message repeats a hidden value.
+        let is_hidden = if is_spans { !redactor.is_empty() } else { redactor.hides_messages() };
+        let error = label.unwrap_or_else(|| failure_label(if is_hidden { b"" } else { cause.error.as_bytes() }));
+        Some(Cause { error, service: redactor.service(&cause.service).into_owned(), ..cause.clone() })
+    }
+
     /// Whether a trigger from an SDK is one of its built-in ones, for an operation where the rules turn that off.
     pub fn ignores(&self, cause: &Cause) -> bool {
         let trigger = match cause.rule.as_str() {
@@ -133,6 +158,11 @@ impl Judge {
         let failed = LazyCell::new(|| header.flags & flag::FAILED != 0 || has_failed(span));
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
+            if self.labels.len() == MOST_LABELS {
+                self.labels.retain(|&(_, number), _| number + MOST_LABELS as u64 / 2 > self.labels_made);
+            }
+            self.labels_made += 1;
+            self.labels.insert((header.trace, self.labels_made), failure(span, &self.rules.redact).unwrap_or_default());
             return None;
         }
         let (class, rule, threshold_ns) =
@@ -165,7 +195,7 @@ impl Judge {
     pub fn cause(&self, rule: &str, span: &[u8], source: &Source) -> Cause {
         Cause {
             rule: rule.into(),
-            service: operations::name(source.service.as_bytes()),
+            service: operations::name(self.redactor().service(&source.service).as_bytes()),
             operation: operations::name(SpanHead::scan(span).name),
             error: failure(span, self.redactor()).unwrap_or_default(),
             ..Cause::default()
@@ -175,13 +205,14 @@ impl Judge {
     /// Counts a request's duration, and returns the threshold if it is over it.
     fn time_request(&mut self, head: &SpanHead<'_>, source: &Source, now_ms: u64) -> Option<u64> {
         let duration_ns = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS)?;
+        let service = self.rules.redact.service(&source.service);
         if let Ok(name) = str::from_utf8(head.name)
-            && let Some(operation) = self.operations.get_mut(&source.service, name)
+            && let Some(operation) = self.operations.get_mut(&service, name)
         {
             self.has_samples = true;
             return operation.time(duration_ns, now_ms);
         }
-        let (service, name) = (operations::name(source.service.as_bytes()), operations::name(head.name));
+        let (service, name) = (operations::name(service.as_bytes()), operations::name(head.name));
         // Even without room: the next report is what forgets idle operations.
         self.has_samples = true;
         self.operations.entry(service, name)?.time(duration_ns, now_ms)

@@ -1,23 +1,53 @@
-//! Replaces the values of named attributes.
+//! Keeps the values of named attributes on their host: in spans and sources, and wherever Backtrail repeats them.
 
-use backtrail_model::Source;
-use backtrail_model::proto::{Fields, Value, write_field};
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use backtrail_model::identity::REDACTED;
+use backtrail_model::proto::{Fields, SpanHead, Value, write_field};
 use backtrail_model::record::{self, Body, Record};
+use backtrail_model::{ClusterKey, Source, Text};
 use serde::Deserialize;
 
 use crate::attribute::{self, field};
+use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
+use crate::failure::{STATUS_ERROR, has_failed};
 use crate::pattern::Pattern;
 
-/// An encoded `AnyValue`.
-const MARK: &[u8] = b"\x0a\x0a[redacted]";
-/// Values nested deeper than this are not searched, so they are left out.
+/// Values nested deeper than this many messages are not searched, so they are hidden.
 const MAX_DEPTH: u32 = 64;
+/// So are the members of a map whose dotted path is longer than this.
+const MAX_PATH_LEN: usize = 1024;
+/// A shorter value, such as `1`, is in a status message by chance.
+const SHORTEST_REPEATED: usize = 3;
+/// A status message is hidden if searching it for the span's hidden values would compare more bytes than this.
+const MOST_COMPARED: usize = 1 << 22;
+/// OpenTelemetry's name for the status message, and the attribute that its SDKs copy there.
+const STATUS_KEYS: [&str; 2] = ["otel.status_description", "exception.message"];
+const SERVICE_NAME: &str = "service.name";
 
-/// Hides attributes by key, in any letter case, wherever they occur: maps inside other attributes too.
+/// Hides attributes by key, in any letter case, wherever they occur. A member of a map is also known by its dotted
+/// path, so `user.email` hides the member `email` of the attribute `user`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(transparent)]
+#[serde(from = "Vec<String>")]
 pub struct Redactor {
-    keys: Vec<Pattern>,
+    /// Their case is folded.
+    keys: Arc<[Pattern]>,
+    /// Makes the aliases of hidden names.
+    pub(crate) cluster_key: ClusterKey,
+    pub(crate) hides_service: bool,
+}
+
+impl From<Vec<String>> for Redactor {
+    fn from(keys: Vec<String>) -> Self {
+        let redactor = Self { keys: keys.iter().map(|key| fold_case(key).into()).collect(), ..Self::default() };
+        Self { hides_service: redactor.hides_any(&[SERVICE_NAME]), ..redactor }
+    }
+}
+
+/// Going through upper case makes `ß` the same as `SS`, and `ς` as `σ`.
+fn fold_case(text: &str) -> String {
+    text.chars().flat_map(char::to_lowercase).flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect()
 }
 
 /// The OTLP messages that can lead to an attribute.
@@ -52,7 +82,22 @@ impl Redactor {
     }
 
     pub(crate) fn hides(&self, key: &[u8]) -> bool {
-        self.keys.iter().any(|pattern| pattern.matches_any_case(key))
+        let folded = (!key.is_ascii()).then(|| fold_case(&String::from_utf8_lossy(key)));
+        self.keys.iter().any(|pattern| pattern.matches_any_case(folded.as_ref().map_or(key, String::as_bytes)))
+    }
+
+    fn hides_any(&self, keys: &[&str]) -> bool {
+        keys.iter().any(|key| self.hides(key.as_bytes()))
+    }
+
+    /// Whether every status message is hidden, and not only those that repeat a hidden value of their span.
+    pub(crate) fn hides_messages(&self) -> bool {
+        self.hides_any(&STATUS_KEYS)
+    }
+
+    /// A `service.name` as it may leave the host.
+    pub fn service<'a>(&self, name: &'a Text) -> Cow<'a, Text> {
+        if self.hides_service { Cow::Owned(self.cluster_key.conceal(name.as_bytes())) } else { Cow::Borrowed(name) }
     }
 
     /// Appends a redacted copy of whole records, whose length may differ. Malformed bytes cannot be searched, so
@@ -61,52 +106,138 @@ impl Redactor {
         if self.is_empty() {
             return out.extend_from_slice(records);
         }
-        for (record, bytes) in record::records(records).flatten() {
-            let Body::Span(span) = record.body else {
-                out.extend_from_slice(bytes);
-                continue;
-            };
-            let mut redacted = self.rewrite(span, Message::Span, MARK, 0);
-            if redacted.as_ref().is_some_and(|span| span.len() > record::MAX_LEN - record::HEADER_LEN) {
-                redacted = self.rewrite(span, Message::Span, &[], 0);
+        for (record @ Record { header, .. }, bytes) in record::records(records).flatten() {
+            match record.body {
+                Body::Span(span) => Record { header, body: Body::Span(&self.span(span)) }.append_to(out),
+                // A client takes these from the span's attributes, and the record does not say from which.
+                Body::Call { span, number, dialled, service } => {
+                    let address = [HOST_KEYS, PORT_KEYS, URL_KEYS].iter().any(|keys| self.hides_any(keys));
+                    let address = address.then(|| self.cluster_key.conceal_address(&String::from_utf8_lossy(dialled)));
+                    let name = (self.hides_service || self.hides_any(&SERVICE_KEYS))
+                        .then(|| self.cluster_key.conceal(service));
+                    let dialled = address.as_ref().map_or(dialled, |alias| alias.as_bytes());
+                    let service = name.as_ref().map_or(service, |alias| alias.as_bytes());
+                    let service = &service[..service.len().min(MAX_PATH_LEN)];
+                    Record { header, body: Body::Call { span, number, dialled, service } }.append_to(out);
+                }
+                _ => out.extend_from_slice(bytes),
             }
-            Record { header: record.header, body: Body::Span(redacted.as_deref().unwrap_or(span)) }.append_to(out);
         }
     }
 
+    /// A span as it may leave the host. It fits in a record if the original does.
+    pub(crate) fn span<'a>(&self, span: &'a [u8]) -> Cow<'a, [u8]> {
+        if self.is_empty() {
+            return span.into();
+        }
+        let marked = self.span_with_mark(span, REDACTED);
+        if marked.len() <= record::MAX_LEN - record::HEADER_LEN { marked } else { self.span_with_mark(span, "") }
+    }
+
+    /// With an empty `mark`, the result is never longer than `span`.
+    fn span_with_mark<'a>(&self, span: &'a [u8], mark: &str) -> Cow<'a, [u8]> {
+        let mut search = Search::new(self, mark);
+        let redacted = search.rewrite(span, Message::Span, 0).map_or(Cow::Borrowed(span), Cow::Owned);
+        let statuses = || attribute::repeated(span, field::SPAN_STATUS);
+        let mut messages = statuses().flat_map(|status| attribute::repeated(status, field::STATUS_MESSAGE));
+        let hides_message =
+            messages.any(|text| !text.is_empty() && (self.hides_messages() || search.is_repeated_in(text)));
+        // A span that failed by a code which is now hidden must still count as failed.
+        let hides_failure = !mark.is_empty() && !search.hidden.is_empty() && has_failed(span) && !has_failed(&redacted);
+        if !(hides_message || hides_failure) {
+            return redacted;
+        }
+        let code = statuses().flat_map(Fields::new).filter(|(number, _)| *number == field::STATUS_CODE).last();
+        let code = if hides_failure { Some(Value::Varint(STATUS_ERROR)) } else { code.map(|(_, code)| code) };
+        let message = if hides_message { mark.as_bytes() } else { SpanHead::scan(span).status_message };
+        let (mut status, mut out) = (Vec::new(), Vec::new());
+        if !message.is_empty() {
+            write_field(&mut status, field::STATUS_MESSAGE, Value::Bytes(message));
+        }
+        code.into_iter().for_each(|code| write_field(&mut status, field::STATUS_CODE, code));
+        let others = Fields::new(&redacted).filter(|(number, _)| *number != field::SPAN_STATUS);
+        for (number, value) in others.chain([(field::SPAN_STATUS, Value::Bytes(&status))]) {
+            write_field(&mut out, number, value);
+        }
+        out.into()
+    }
+
     pub fn source(&self, source: &Source) -> Source {
-        let mut source = source.clone();
+        let mut source = Source { service: self.service(&source.service).into_owned(), ..source.clone() };
         let parts = [(&mut source.resource, field::RESOURCE_ATTRIBUTES), (&mut source.scope, field::SCOPE_ATTRIBUTES)];
         for (bytes, number) in parts.into_iter().filter(|_| !self.is_empty()) {
-            if let Some(redacted) = self.rewrite(bytes, Message::Attributes(number), MARK, 0) {
+            let redacted = Search::new(self, REDACTED).rewrite(bytes, Message::Attributes(number), 0);
+            if let Some(redacted) = redacted {
                 *bytes = redacted;
             }
         }
         source
     }
+}
 
-    /// `None` where nothing changes. With an empty `mark`, the result is never longer than `bytes`.
-    fn rewrite(&self, bytes: &[u8], message: Message, mark: &[u8], depth: u32) -> Option<Vec<u8>> {
-        if depth > MAX_DEPTH {
-            return Some(Vec::new());
+/// One walk through the attributes of a span, resource or scope.
+struct Search<'a> {
+    redactor: &'a Redactor,
+    /// The encoded `AnyValue` that replaces a hidden one, or nothing.
+    mark: Vec<u8>,
+    /// The keys that lead to the present value, each followed by a dot, and where each begins.
+    path: Vec<u8>,
+    starts: Vec<usize>,
+    /// The encoded `AnyValue`s that were replaced.
+    hidden: Vec<&'a [u8]>,
+}
+
+impl<'a> Search<'a> {
+    fn new(redactor: &'a Redactor, text: &str) -> Self {
+        let mut mark = Vec::new();
+        if !text.is_empty() {
+            write_field(&mut mark, field::STRING, Value::Bytes(text.as_bytes()));
         }
-        let keys = attribute::repeated(bytes, field::KEY);
-        if message == Message::Pair
-            && let Some(key) = keys.into_iter().find(|key| self.hides(key))
-        {
+        Self { redactor, mark, path: Vec::new(), starts: Vec::new(), hidden: Vec::new() }
+    }
+
+    /// Whether a rule names the key by itself, or after any of the keys that lead to it.
+    fn hides(&self, key: &[u8]) -> bool {
+        self.path.len() > MAX_PATH_LEN
+            || self.redactor.hides(key)
+            || self.starts.iter().any(|&start| self.redactor.hides(&[&self.path[start..], key].concat()))
+    }
+
+    /// `None` where nothing changes.
+    fn rewrite(&mut self, bytes: &'a [u8], message: Message, depth: u32) -> Option<Vec<u8>> {
+        if message == Message::Value && depth > MAX_DEPTH {
+            self.hidden.push(bytes);
+            return Some(self.mark.clone());
+        }
+        if message != Message::Pair {
+            return self.rewrite_fields(bytes, message, depth);
+        }
+        let keys = || attribute::repeated(bytes, field::KEY);
+        if let Some(key) = keys().find(|key| self.hides(key)) {
+            self.hidden.extend(attribute::repeated(bytes, field::VALUE));
             let mut pair = Vec::new();
             write_field(&mut pair, field::KEY, Value::Bytes(key));
-            if !mark.is_empty() {
-                write_field(&mut pair, field::VALUE, Value::Bytes(mark));
+            if !self.mark.is_empty() {
+                write_field(&mut pair, field::VALUE, Value::Bytes(&self.mark));
             }
             return Some(pair);
         }
+        let start = self.path.len();
+        self.starts.push(start);
+        self.path.extend(keys().last().unwrap_or_default().iter().take(MAX_PATH_LEN).chain(b"."));
+        let rewritten = self.rewrite_fields(bytes, message, depth);
+        self.starts.pop();
+        self.path.truncate(start);
+        rewritten
+    }
+
+    fn rewrite_fields(&mut self, bytes: &'a [u8], message: Message, depth: u32) -> Option<Vec<u8>> {
         let (mut fields, mut out, mut copied) = (Fields::new(bytes), Vec::new(), 0);
         let mut start = 0;
         while let Some((number, value)) = fields.next() {
             let end = bytes.len() - fields.rest().len();
             if let (Some(child), Value::Bytes(inner)) = (message.child(number), value)
-                && let Some(redacted) = self.rewrite(inner, child, mark, depth + 1)
+                && let Some(redacted) = self.rewrite(inner, child, depth + 1)
             {
                 out.extend_from_slice(&bytes[copied..start]);
                 write_field(&mut out, number, Value::Bytes(&redacted));
@@ -115,5 +246,24 @@ impl Redactor {
             start = end;
         }
         (copied > 0 || start < bytes.len()).then(|| [&out, &bytes[copied..start]].concat())
+    }
+
+    /// Whether `message` has the text of a hidden value, or of anything in one.
+    fn is_repeated_in(&self, message: &[u8]) -> bool {
+        let (mut unread, mut compared) = (self.hidden.clone(), 0);
+        while let Some(value) = unread.pop() {
+            let items =
+                |number| attribute::repeated(value, number).flat_map(|all| attribute::repeated(all, field::ITEMS));
+            unread.extend(items(field::ARRAY));
+            unread.extend(items(field::MAP).flat_map(|pair| attribute::repeated(pair, field::VALUE)));
+            let text = attribute::text(value);
+            if text.len() >= SHORTEST_REPEATED {
+                compared += message.len();
+                if compared > MOST_COMPARED || memchr::memmem::find(message, &text).is_some() {
+                    return true;
+                }
+            }
+        }
+        false
     }
 }

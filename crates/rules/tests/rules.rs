@@ -214,7 +214,8 @@ fn a_failure_is_labelled_without_ids_or_redacted_values() {
     let exception = message(&[(11, Bytes(&attribute(3, "exception.type", (1, Bytes(b"KeyError")))))]);
     for (rules, extra, expected) in [
         ("# none", exception.clone(), "KeyError"),
-        ("redact = ['exception.*']", exception, "parcel of not found"),
+        ("redact = ['exception.type']", exception.clone(), "parcel of not found"),
+        ("redact = ['exception.*']", exception, ""),
         ("# none", attribute(9, "http.response.status_code", (3, Varint(503))), "HTTP 503"),
     ] {
         let span = [extra, failure("parcel 8812 of a@b.example not found: Jo Smith")].concat();

@@ -8,6 +8,7 @@
 //! pool   a crumb: 9 bytes. They are numbered from 1, and 0 is the writer's own.
 //! visit  flags, pool, ID, records, spans    [end]    [parent span  [call's span] [call's number]  [caller's pool]]
 //! call   flags, visit's place or [host, ID]    callee's place, or number [span] [replier's pool]    [target]
+//! mark   visit, hash, span, parent span    [identity, if their count has the bit `IDENTIFIED`]
 //! ```
 //!
 //! Each part is postcard. A part in brackets is there if a flag says so.
@@ -42,6 +43,9 @@ mod call_flag {
     pub const MESSAGE: u16 = 128;
     pub const VISIT_UNLISTED: u16 = 256;
 }
+
+/// Set in the count of marks. The revisions of 0.4.0 and earlier lack it.
+const IDENTIFIED: u64 = 1 << 32;
 
 pub type Crumbs = SmallVec<[Crumb; 32]>;
 
@@ -88,7 +92,8 @@ pub fn write(facts: &Facts, mut crumbs: Crumbs, out: &mut Vec<u8>) {
         let visit = facts.visits.binary_search_by_key(&call.visit, |visit| visit.id).ok();
         write_call(call, visit, callee, place, out);
     }
-    append(&facts.marks, out);
+    append(&(facts.marks.len() as u64 | if facts.marks.is_empty() { 0 } else { IDENTIFIED }), out);
+    facts.marks.iter().for_each(|mark| append(&(mark, mark.identity), out));
 }
 
 fn write_visit(visit: &Visit, place: impl Fn(Crumb) -> usize, out: &mut Vec<u8>) {
@@ -207,9 +212,15 @@ impl Reader<'_> {
         for _ in 0..self.take::<usize>()? {
             facts.calls.push(self.call(&facts.visits[first..])?);
         }
-        for _ in 0..self.take::<usize>()? {
-            let mark: Mark = self.take()?;
-            facts.marks.push(Mark { visit: self.placed(mark.visit), layer: FRESH, ..mark });
+        let marks: u64 = self.take()?;
+        for _ in 0..marks & !IDENTIFIED {
+            let (mark, identity): (Mark, _) = (self.take()?, self.optional(marks & IDENTIFIED != 0, Self::take)?);
+            facts.marks.push(Mark {
+                visit: self.placed(mark.visit),
+                identity: identity.flatten(),
+                layer: FRESH,
+                ..mark
+            });
         }
         self.rest.is_empty().then_some(())
     }

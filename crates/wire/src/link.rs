@@ -150,6 +150,8 @@ pub struct Piece {
     /// The template of each templated record, in order. The numbers in those records mean nothing here.
     #[serde(skip)]
     pub templates: SmallVec<[Arc<Template>; 4]>,
+    #[serde(skip)]
+    pub originals: crate::uplink::Originals,
     /// About how many record bytes are still to be sent. It is zero exactly when there are none.
     pub left: u64,
     /// Where some are left: the hosts that they name, so that the walk never waits for bytes. Each is sent once.

@@ -1,5 +1,6 @@
 //! Facts come back from their compact form as they went in.
 
+use backtrail_model::identity::Identifier;
 use backtrail_model::{Crumb, HostId};
 use backtrail_proof::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Target, Visit, VisitId};
 use backtrail_wire::facts::{self, Crumbs};
@@ -40,7 +41,15 @@ fn any_facts(random: &mut SmallRng) -> Facts {
             is_direct: random.random(),
         });
         facts.calls.push(Call { visit: id(random), number: few(random) as u32, layer: FRESH, sent, reply });
-        facts.marks.push(Mark { visit: id(random), hash: random.random(), span: 1, parent_span: 2, layer: FRESH });
+        let identity = maybe(random, |random| Identifier::default().identify(&random.random::<[u8; 4]>()));
+        facts.marks.push(Mark {
+            visit: id(random),
+            hash: random.random(),
+            span: 1,
+            parent_span: 2,
+            identity,
+            layer: FRESH,
+        });
     }
     facts.tidy();
     facts
@@ -83,4 +92,35 @@ fn a_closed_visit_takes_under_forty_bytes_with_its_call() {
     }
     chain.tidy();
     assert!(written(&chain).len() < 12 * 40, "{}", written(&chain).len());
+}
+
+/// A plug-in's visit of one span and one call, each under two sets of rules.
+#[test]
+fn copies_of_a_record_count_once_whether_or_not_their_revision_kept_identities() {
+    let visit = VisitId { host: pool(0).host, id: 1 };
+    let mark = |hash, span, identity| Mark { visit, hash, span, parent_span: 0, identity, layer: FRESH };
+    let identity = |message: &[u8]| {
+        let status = [&[0x7a, 2 + message.len() as u8, 0x12, message.len() as u8], message].concat();
+        Some(Identifier::default().identify(&status))
+    };
+    for stored_identity in [None, identity(b"secret")] {
+        let sent = Some(Sent { span: 5, is_message: false, target: None });
+        let stored = Facts {
+            visits: vec![Visit { end: Some(2), ..Visit::new(visit) }],
+            calls: vec![Call { visit, number: 1, layer: FRESH, sent, reply: None }],
+            marks: vec![mark(1, 0, None), mark(2, 5, stored_identity)],
+        };
+        let mut facts = Facts::default();
+        let mut bytes = written(&stored);
+        if stored_identity.is_none() {
+            // As 0.4.0 wrote them: a plain list, with no identities.
+            bytes = written(&Facts { marks: Vec::new(), ..stored.clone() });
+            bytes.pop();
+            backtrail_model::plain::append(&stored.marks, &mut bytes);
+        }
+        facts::read(&bytes, NOBODY, 0, &mut facts).unwrap();
+        facts.marks.extend([mark(3, 0, None), mark(4, 5, identity(b"[redacted]"))]);
+        facts.tidy();
+        assert_eq!((facts.spans(), facts.best_visits()[0].records, facts.weight()), (1, 2, stored.weight()));
+    }
 }

@@ -1,8 +1,8 @@
 //! The way of a record into the pool.
 
 use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, Record, flag, kind};
-use backtrail_model::{Cause, RefusalReason, TraceId};
-use backtrail_otlp::LeftOut;
+use backtrail_model::{RefusalReason, Source, TraceId};
+use backtrail_otlp::{LeftOut, Rejected};
 use backtrail_ring::Fired;
 use backtrail_span::inline;
 
@@ -48,11 +48,8 @@ impl Agent {
             self.visits.doubt_process(process, now.ms);
         }
         for Fired { trace, class, unix_us, cause } in batch.triggers {
-            if self.judge.ignores(cause) {
-                continue;
-            }
-            let error = backtrail_rules::failure_label(cause.error.as_bytes());
-            self.fire(*trace, *class, *unix_us, Cause { error, ..cause.clone() });
+            let Some(shown) = self.judge.sdk_cause(*trace, cause) else { continue };
+            self.fire(*trace, *class, *unix_us, shown);
             self.fire_related(*trace, &cause.related);
         }
         for (counts, dropped) in self.totals.ledger.iter_mut().zip(batch.dropped_triggers) {
@@ -66,6 +63,19 @@ impl Agent {
             self.sources.disown(process, now.ms);
         }
         left_out
+    }
+
+    /// Takes note of spans that the OTLP ports turned away: each leaves a gap in its trace, and still fires its rules.
+    pub fn note_rejected(&mut self, now: Now, source: &Source, spans: &[Rejected]) {
+        self.now = now;
+        for Rejected { header, outline } in spans {
+            self.changes.any = true;
+            self.start_run(header.trace);
+            self.note_left_out(header.trace);
+            if let Some((class, cause)) = self.judge.span(header, outline, source, now.ms) {
+                self.fire(header.trace, class, now.unix_us, cause);
+            }
+        }
     }
 
     /// Appends the records and fires the rules that they meet. Returns the spans that could not be kept, and whether

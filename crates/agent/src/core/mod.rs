@@ -25,7 +25,7 @@ mod watch;
 
 use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, TraceId};
 use backtrail_ring::Fired;
-use backtrail_rules::{Judge, Rules};
+use backtrail_rules::Judge;
 use backtrail_span::{Learner, Template};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 pub use links::SILENT_AFTER_MS;
@@ -204,12 +204,6 @@ impl Agent {
 
     pub fn is_pinned(&self, trace: TraceId) -> bool {
         self.pins.get(self.settings.key.hash(trace)).is_some_and(|pin| pin.trace == trace)
-    }
-
-    pub fn set_rules(&mut self, rules: Rules) {
-        self.judge.set_rules(rules);
-        // What is redacted may have changed.
-        self.links.iter_mut().for_each(|link| link.sources_sent.clear());
     }
 
     /// A number of the caller's that commits with the records, to tell after a restart how far it had got.

@@ -3,6 +3,7 @@
 //! Each gets an ordinary trigger from this host, which says what it relates to. A trace that has only such triggers
 //! brings no others, so collection stops after one hop.
 
+use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, Header, Record, flag};
 use backtrail_model::{Cause, Class, MAX_RELATED, TraceId};
 use backtrail_span::Learner;
@@ -40,8 +41,9 @@ impl Linked {
 /// The consumer's own records belong to another trace, so without this no roll call for the sender could find them.
 #[cold]
 pub fn append_receipts(header: Header, span: &[u8], now: Now, out: &mut Vec<u8>) {
-    // A span that is exported twice makes the same visits twice.
-    let seed = xxh3_64_with_seed(span, 0);
+    // A span that is exported twice makes the same visits twice. Their IDs leave the host, so no attribute goes into them.
+    let SpanHead { id, start_unix_ns, .. } = SpanHead::scan_timing(span);
+    let seed = xxh3_64_with_seed(&id.to_le_bytes(), header.trace.spread(start_unix_ns));
     for (place, link) in backtrail_rules::received_links(header.trace, span).enumerate() {
         let visit = xxh3_64_with_seed(&place.to_le_bytes(), seed).max(1);
         let header = Header { trace: link.trace, visit, flags: flag::RECEIPT, ..header };

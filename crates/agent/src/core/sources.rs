@@ -4,11 +4,13 @@
 //! or sooner if a new one needs its room, least recently used first. Records that outlive their source count as
 //! evicted: [`Sources::named`] does not find it, even after its number has been given to another.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use backtrail_model::proto::{Fields, Value, write_field};
 use backtrail_model::{ClusterKey, Source, Text};
+use backtrail_rules::{Redactor, Rules};
 
 use super::{Agent, Feed, Map, new_map};
 use crate::pool::Unusable;
@@ -63,6 +65,7 @@ pub struct Sources {
     /// No search for room is made before this time.
     retry_ms: u64,
     pub unsaved: Vec<u32>,
+    pub redactor: Redactor,
 }
 
 /// More than the length of the source's journal entry, and enough that a full table uses under half of the numbers.
@@ -84,6 +87,7 @@ impl Sources {
             budget,
             retry_ms: 0,
             unsaved: Vec::new(),
+            redactor: Redactor::default(),
         }
     }
 
@@ -114,6 +118,7 @@ impl Sources {
         }
     }
 
+    /// As they may leave the host.
     pub fn services(&self) -> Vec<Text> {
         self.services_where(|held| held.source.service != UNNAMED)
     }
@@ -125,7 +130,8 @@ impl Sources {
 
     fn services_where(&self, is_wanted: impl Fn(&Held) -> bool) -> Vec<Text> {
         let wanted = self.iter().filter(|(_, held)| is_wanted(held));
-        BTreeSet::from_iter(wanted.map(|(_, held)| &held.source.service)).into_iter().cloned().collect()
+        let names = BTreeSet::from_iter(wanted.map(|(_, held)| self.redactor.service(&held.source.service)));
+        names.into_iter().map(Cow::into_owned).collect()
     }
 
     /// Makes sure that the table has a slot for a number that the pool uses. False if no table has such a number.
@@ -203,6 +209,13 @@ impl Sources {
 }
 
 impl Agent {
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.judge.set_rules(rules.with_key(self.settings.key));
+        // What is redacted may have changed.
+        self.links.iter_mut().for_each(|link| link.sources_sent.clear());
+        (self.sources.redactor, self.reports.info_stale) = (self.judge.redactor().clone(), true);
+    }
+
     /// Whether no application has recorded here for a horizon, and no stock SDK may still be running.
     pub fn is_unused(&self) -> bool {
         let recent_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);

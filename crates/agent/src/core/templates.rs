@@ -81,10 +81,10 @@ pub fn append_outbound(
     (record, bytes): (Record<'_>, &[u8]),
     piece: &mut Piece,
 ) -> Option<usize> {
-    let (start, out) = (piece.records.len(), &mut piece.records);
+    let start = piece.records.len();
     let Body::Templated { template, values } = record.body else {
-        redactor.records(bytes, out);
-        return Some(out.len() - start);
+        append_redacted(redactor, bytes, piece);
+        return Some(piece.records.len() - start);
     };
     let template = templates.get(template).filter(|_| values.len() >= FIXED_LEN)?;
     if !redactor.is_empty() {
@@ -92,15 +92,25 @@ pub fn append_outbound(
         template.decode(values, &mut unredacted).ok()?;
         let header = record.header.to_bytes(kind::SPAN, unredacted.len());
         unredacted[..HEADER_LEN].copy_from_slice(&header);
-        redactor.records(&unredacted, out);
-        if out[start..] != unredacted {
-            return Some(out.len() - start);
+        if append_redacted(redactor, &unredacted, piece) {
+            return Some(piece.records.len() - start);
         }
-        out.truncate(start);
+        piece.records.truncate(start);
     }
-    out.extend_from_slice(bytes);
+    piece.records.extend_from_slice(bytes);
     piece.templates.push(template.clone());
     Some(bytes.len() + template.as_bytes().len())
+}
+
+/// Returns whether redaction changed the record.
+fn append_redacted(redactor: &Redactor, record: &[u8], piece: &mut Piece) -> bool {
+    let start = piece.records.len();
+    redactor.records(record, &mut piece.records);
+    let is_changed = !redactor.is_empty() && piece.records[start..] != *record;
+    if is_changed && record[3] == kind::SPAN {
+        piece.originals.keep(start, &record[HEADER_LEN..], redactor);
+    }
+    is_changed
 }
 
 impl Agent {

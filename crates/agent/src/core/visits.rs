@@ -158,7 +158,7 @@ impl Agent {
         for (trace, visit) in open {
             if visit.flags & flag::AUTOMATIC != 0 {
                 let cause = Cause { error: "the process died".into(), ..self.describe(trace, visit.id, "crash") };
-                self.fire(trace, Class::Error, self.now.unix_us, cause);
+                self.fire_for_visit(trace, Class::Error, cause);
             }
             let header = Header { trace, visit: visit.id, source: 0, flags: flag::CRASHED };
             if visit.doubted_ms.is_some() {
@@ -208,11 +208,16 @@ impl Agent {
             }
             let cause = self.describe(trace, visit.id, "still_open");
             if self.judge.watches_open(&cause.service, cause.operation.as_bytes()) {
-                self.fire(trace, Class::Slow, self.now.unix_us, cause);
+                self.fire_for_visit(trace, Class::Slow, cause);
             }
         }
         ended.into_iter().for_each(|trace| self.pins.touch(self.settings.key.hash(trace)));
         forgotten.into_iter().for_each(|trace| self.give_up_on_end(trace));
+    }
+
+    fn fire_for_visit(&mut self, trace: TraceId, class: Class, cause: Cause) {
+        let service = self.judge.redactor().service(&cause.service).into_owned();
+        self.fire(trace, class, self.now.unix_us, Cause { service, ..cause });
     }
 
     /// No End will come to replace a stored `running` gap, so the trace is offered for a verdict without it.

@@ -71,6 +71,7 @@ impl Host {
         let left_out = self
             .agent
             .ingest(now, &Batch { sources: std::slice::from_ref(&export.source), records: &export.records, ..batch });
+        self.agent.note_rejected(now, &export.source, &export.rejected);
         self.agent.commit();
         export.taken(left_out);
     }

@@ -142,9 +142,12 @@ impl Trace {
         tags.extend((head.kind != 0).then(|| Tag::text("span.kind", kind_name(head.kind))));
         if head.failed {
             tags.push(Tag::text("otel.status_code", "ERROR"));
-            tags.push(Tag { key: "error".into(), r#type: "bool", value: true.into() });
         } else if Fields::new(first(span, 15)).any(|field| field == (3, Value::Varint(1))) {
             tags.push(Tag::text("otel.status_code", "OK"));
+        }
+        if backtrail_rules::has_failed(span) {
+            tags.retain(|tag| tag.key != "error" || tag.value != true && tag.value != "true");
+            tags.push(Tag { key: "error".into(), r#type: "bool", value: true.into() });
         }
         tags.extend(nonempty_tags([
             ("otel.status_description", head.status_message),

@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::{Source, Text, TraceId};
 use backtrail_pack::SpanSet;
+use backtrail_rules::has_failed;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
 use crate::error::Failure;
@@ -60,9 +61,9 @@ pub(super) async fn skim(opened: &Opened) -> Result<Vec<Skimmed>, Unavailable> {
     let (mut contents, mut set, mut spans) = (opened.contents(), SpanSet::default(), Vec::new());
     while let Some(content) = contents.try_next().await? {
         for group in &content.spans {
-            for SpanHead { id, parent, name, kind, start_unix_ns, end_unix_ns, failed, .. } in
-                set.add(group).map(SpanHead::scan)
-            {
+            for span in set.add(group) {
+                let (SpanHead { id, parent, name, kind, start_unix_ns, end_unix_ns, .. }, failed) =
+                    (SpanHead::scan(span), has_failed(span));
                 let head = SpanHead { id, parent, kind, start_unix_ns, end_unix_ns, failed, ..SpanHead::default() };
                 spans.push(Skimmed { source: group.source.clone(), name: String::from_utf8_lossy(name).into(), head });
                 if spans.len() as u64 == SPANS_IN_SEARCH {

@@ -58,7 +58,10 @@ async fn resent_spans_appear_once_and_spans_that_share_an_id_all_appear() {
     std::sync::Arc::make_mut(&mut by_another_agent.source).host = "host-9".into();
     let first = seal(1, 0, vec![named("host-0", &[(3, "c"), (1, "a"), (1, "a's twin"), (3, "c")]), by_another_agent]);
     node.put_chunked(first, [named("host-0", &[(1, "a"), (2, "b")]), named("host-0", &[(2, "b")])]);
-    node.put(&[seal(1, 1, vec![named("host-0", &[(1, "a's twin"), (4, "d")]), named("host-1", &[(4, "d")])])]);
+    let mut of_another_service = named("host-1", &[(4, "d")]);
+    of_another_service.source = source("host-1", "another").into();
+    let resent = [named("host-0", &[(1, "a's twin"), (4, "d")]), named("host-1", &[(4, "d")])];
+    node.put(&[seal(1, 1, [&resent[..], &[of_another_service]].concat())]);
 
     assert_eq!(names(&node.ok("/api/v1/traces/1").await), ["a", "b", "c", "a's twin"]);
     assert_eq!(names(&node.ok("/api/v1/traces/1?revision=2").await), ["a", "b", "c", "a's twin", "d", "d"]);

@@ -18,16 +18,16 @@ fn cluster() -> Arc<Cluster> {
     Cluster::shared(&SHARED, &["--agent-flags", "--otlp-export-delay 0s"])
 }
 
-fn new_id() -> String {
+pub fn new_id() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
-fn now_ns() -> u64 {
+pub fn now_ns() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64
 }
 
 /// Span 1 is a root that failed, and the others are its children.
-fn span(trace: &str, id: u64) -> Value {
+pub fn span(trace: &str, id: u64) -> Value {
     let now = now_ns();
     json!({
         "traceId": trace, "spanId": format!("{id:016x}"), "name": "work",
@@ -36,12 +36,23 @@ fn span(trace: &str, id: u64) -> Value {
     })
 }
 
-fn with(mut span: Value, changes: Value) -> Value {
+pub fn with(mut span: Value, changes: Value) -> Value {
     span.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
     span
 }
 
-fn request(service: &str, spans: &[Value]) -> String {
+/// An object's members as OTLP attributes.
+pub fn tags(object: Value) -> Value {
+    let typed = |value: &Value| match value {
+        Value::Bool(_) => json!({"boolValue": value}),
+        Value::Number(_) => json!({"intValue": value}),
+        Value::Object(_) => json!({"kvlistValue": {"values": tags(value.clone())}}),
+        _ => json!({"stringValue": value}),
+    };
+    object.as_object().unwrap().iter().map(|(key, value)| json!({"key": key, "value": typed(value)})).collect()
+}
+
+pub fn request(service: &str, spans: &[Value]) -> String {
     let resource = json!({"attributes": [{"key": "service.name", "value": {"stringValue": service}}]});
     json!({"resourceSpans": [{"resource": resource, "scopeSpans": [{"spans": spans}]}]}).to_string()
 }
@@ -51,7 +62,7 @@ impl Cluster {
         client().post(self.field(host, "otlp_http") + "/v1/traces").header("content-type", content_type)
     }
 
-    async fn send(&self, host: &str, body: impl Into<reqwest::Body>) -> Value {
+    pub async fn send(&self, host: &str, body: impl Into<reqwest::Body>) -> Value {
         self.export(host, JSON).body(body).send().await.unwrap().error_for_status().unwrap().json().await.unwrap()
     }
 
@@ -81,6 +92,74 @@ async fn a_late_span_makes_a_revision_and_resent_spans_are_kept_once() {
     let latest = cluster.latest_with(&id, 4).await;
     assert_eq!((spans(&latest).len(), &latest["span_count"]), (4, &4.into()));
     assert_eq!(cluster.stored(&id).await["resourceSpans"], first["resourceSpans"]);
+}
+
+#[tokio::test]
+async fn a_batch_that_is_sent_again_to_another_agent_is_read_and_counted_once() {
+    let cluster = cluster();
+    for own_name in [None, Some("pod-7"), Some("host-0")] {
+        let id = new_id();
+        let mut batch: Value = serde_json::from_str(&request("shop", &[span(&id, 2), span(&id, 1)])).unwrap();
+        own_name.inspect(|name| batch["resourceSpans"][0]["resource"]["attributes"] = tags(json!({"host.name": name})));
+        for host in ["host-0", "host-1"] {
+            cluster.send(host, batch.to_string()).await;
+        }
+        cluster.send("host-1", request("shop", &[span(&id, 3)])).await;
+        let latest = cluster.latest_with(&id, 3).await;
+        assert_eq!((spans(&latest).len(), &latest["span_count"]), (3, &3.into()), "{own_name:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_same_bytes_from_another_service_are_another_span_in_a_later_revision_too() {
+    let (cluster, id) = (cluster(), new_id());
+    let root = [span(&id, 1)];
+    cluster.send("host-0", request("shop", &root)).await;
+    cluster.stored(&id).await;
+    cluster.send("host-0", request("other", &root)).await;
+    assert_eq!(cluster.latest_with(&id, 2).await["span_count"], 2);
+}
+
+#[tokio::test]
+async fn a_rejected_span_costs_no_other_leaves_a_gap_and_still_fires() {
+    let cluster = cluster();
+    let faults = [json!({"name": 4711}), json!({"events": [{"name": {}}]}), json!({"links": [{"traceId": "ab"}]})];
+    for fault in faults {
+        let (child, entry, good) = (new_id(), new_id(), new_id());
+        let all = [with(span(&child, 2), fault.clone()), span(&child, 1), with(span(&entry, 1), fault), span(&good, 1)];
+        let answer = cluster.send("host-1", request("shop", &all)).await;
+        assert_eq!(answer["partialSuccess"]["rejectedSpans"], "2");
+        for (id, count, has_gap) in [(child, 1, true), (entry, 0, true), (good, 1, false)] {
+            let trace = cluster.stored(&id).await;
+            assert_eq!((spans(&trace).len(), gaps(&trace).contains(&"evicted host-1".into())), (count, has_gap));
+        }
+    }
+    let id = new_id();
+    cluster.send("host-1", request(&"x".repeat(1 << 20), &[span(&id, 1)])).await;
+    assert!(gaps(&cluster.stored(&id).await).contains(&"evicted host-1".into()));
+}
+
+#[tokio::test]
+async fn every_mark_of_failure_fires_and_is_an_error_in_search_and_in_jaeger() {
+    let cluster = cluster();
+    let cases = [
+        (json!({"http.response.status_code": 503}), "HTTP 503"),
+        (json!({"http.status_code": "200", "grpc.status_code": "13"}), "gRPC 13"),
+        (json!({"http.status_code": "0", "error": "true"}), ""),
+        (json!({"error": true}), ""),
+    ];
+    for (marks, label) in cases {
+        let id = new_id();
+        let body = request(&id, &[with(span(&id, 1), json!({"status": null, "attributes": tags(marks)}))]);
+        // The key that `scopeSpans` had in old exporters.
+        cluster.send("host-0", body.replace("scopeSpans", "instrumentationLibrarySpans")).await;
+        let cause = &cluster.stored(&id).await["cause"];
+        assert_eq!((&cause["basis"], cause["error"].as_str().unwrap_or_default()), (&"failure".into(), label));
+        let path = format!("/jaeger/api/traces?service={id}&tag=error:true");
+        let found = cluster.wait_for(&path, |found| found["data"][0]["traceID"] == id).await;
+        let errors = list(&found["data"][0]["spans"][0], "tags").filter(|tag| tag["key"] == "error");
+        assert_eq!(Vec::from_iter(errors.map(|tag| &tag["value"])), [true]);
+    }
 }
 
 #[tokio::test]

@@ -7,4 +7,5 @@ mod cluster;
 mod deaths;
 mod inputs;
 mod packages;
+mod redaction;
 mod services;

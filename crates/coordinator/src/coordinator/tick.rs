@@ -23,7 +23,7 @@ impl Coordinator {
         self.set_time(now);
         let now = self.common.now;
         self.ticked_at = now;
-        self.common.fleet.refresh();
+        self.common.fleet.refresh(self.common.settings.cluster_key);
         if now >= self.chores_at {
             self.chores_at = now + PERIOD;
             self.do_chores();

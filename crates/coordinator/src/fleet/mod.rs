@@ -8,6 +8,7 @@ mod links;
 mod roster;
 mod rounds;
 
+use backtrail_model::conceal::without_port;
 use backtrail_model::fetch::fetch_end;
 use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_model::{HostId, Site, Text};
@@ -78,10 +79,6 @@ impl std::ops::IndexMut<HostIndex> for Fleet {
     fn index_mut(&mut self, index: HostIndex) -> &mut Host {
         &mut self.hosts[index as usize]
     }
-}
-
-fn without_port(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
 impl Fleet {

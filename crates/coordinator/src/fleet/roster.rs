@@ -1,6 +1,6 @@
 //! Who is in the fleet: what hosts say of themselves, and the store's roster.
 
-use backtrail_model::{Epoch, HostId, HostInfo, RosterEntry, Text};
+use backtrail_model::{ClusterKey, Epoch, HostId, HostInfo, RosterEntry, Text};
 use backtrail_wire::link::{Hello, ToAgent};
 use foldhash::HashSet;
 
@@ -165,7 +165,7 @@ impl Fleet {
     }
 
     /// Brings the lookups up to date with the registrations.
-    pub(crate) fn refresh(&mut self) {
+    pub(crate) fn refresh(&mut self, key: ClusterKey) {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
@@ -176,8 +176,11 @@ impl Fleet {
         hosts.sort_by_key(|(_, host)| host.departure.is_some());
         for (index, host) in hosts {
             for address in host.info.addresses.iter().chain([&host.info.name]) {
-                let owner = by_address.entry(address.clone()).or_insert(Some(index));
-                *owner = owner.filter(|&owner| owner == index || host.departure.is_some());
+                // A caller that redacts addresses sends the alias.
+                for name in [address.clone(), key.conceal_address(address)] {
+                    let owner = by_address.entry(name).or_insert(Some(index));
+                    *owner = owner.filter(|&owner| owner == index || host.departure.is_some());
+                }
             }
         }
         self.services = self.hosts.iter().flat_map(|host| &host.info.services).cloned().collect();

@@ -4,6 +4,7 @@
 //! [`Prior::parent`] lack.
 
 use backtrail_digest::Digest;
+use backtrail_model::identity::{Identifier, SpanIdentity};
 use backtrail_model::proto::{self, Fields, Value};
 use backtrail_model::record::kind;
 use backtrail_model::{Class, Crumb, Epoch, Gap, Headline, HostId, SpanGroup, Trigger, TriggerId, plain};
@@ -84,8 +85,8 @@ pub(crate) struct Base {
     pub(super) lacks_facts: bool,
     /// Sorted.
     hosts: Vec<HostId>,
-    /// The spans that came through an exporter, by their visit and hash.
-    marks: HashSet<(VisitId, u64)>,
+    /// The spans that came through an exporter, by their visit, hash and identity.
+    marks: HashSet<(VisitId, u64, Option<SpanIdentity>)>,
 }
 
 impl Base {
@@ -106,8 +107,14 @@ impl Base {
         let Some(marks) = base.map(|base| &base.marks).filter(|marks| !marks.is_empty()) else { return Some(group) };
         // A mark is the hash of a span as OTLP, so a resent span is known under any template.
         let (group, mut bytes, mut count) = (backtrail_pack::as_otlp(group), Vec::new(), 0);
+        let identifier = Identifier::new(&group.source);
+        // A copy with other bytes is stored again, and readers leave it out.
+        let is_stored = |span: &[u8]| {
+            let hash = mark_hash(kind::SPAN, span);
+            [Some(identifier.identify(span)), None].into_iter().any(|identity| marks.contains(&(visit, hash, identity)))
+        };
         for (number, span) in Fields::new(&group.bytes) {
-            if !matches!(span, Value::Bytes(span) if marks.contains(&(visit, mark_hash(kind::SPAN, span)))) {
+            if !matches!(span, Value::Bytes(span) if is_stored(span)) {
                 proto::write_field(&mut bytes, number, span);
                 count += 1;
             }
@@ -151,7 +158,12 @@ impl Collection {
             stray_leads: Vec::new(),
             lacks_facts,
             hosts: stored.hosts().into_vec(),
-            marks: stored.marks.iter().filter(|mark| mark.span != 0).map(|mark| (mark.visit, mark.hash)).collect(),
+            marks: stored
+                .marks
+                .iter()
+                .filter(|mark| mark.span != 0)
+                .map(|mark| (mark.visit, mark.hash, mark.identity))
+                .collect(),
         };
         let whole = stored.whole_visits();
         self.spool.sift(|visit, group| Base::unstored(Some(&base), &whole, visit, group), shared);

@@ -131,6 +131,29 @@ async fn field_order_explicit_defaults_and_unknown_fields_do_not_change_the_byte
 }
 
 #[tokio::test]
+async fn a_single_field_that_comes_twice_does_not_change_the_bytes() {
+    let intake = Harness::start().await;
+    let status = Some(Status { message: "boom".into(), code: 2 });
+    let plain = Span { kind: 2, attributes: vec![text("k", "v")], status, ..span(1) }.encode_to_vec();
+    intake.post(&[PROTOBUF], wrap(&[1, 2, 2], &plain)).await;
+    let expected = intake.take();
+
+    let earlier_choice = [wrap(&[1], b"old"), wrap(&[1], b"k"), wrap(&[2], &[0x18, 1]), wrap(&[2, 1], b"v")].concat();
+    let changes = [(5, wrap(&[5], b"old"), true), (6, vec![0x30, 3], true), (15, wrap(&[15], &[0x18, 1]), true)];
+    for (number, extra, keeps_field) in changes.into_iter().chain([(9, wrap(&[9], &earlier_choice), false)]) {
+        let mut span = Vec::new();
+        for (found, value) in Fields::new(&plain) {
+            span.extend(extra.iter().filter(|_| found == number));
+            if found != number || keeps_field {
+                write_field(&mut span, found, value);
+            }
+        }
+        assert_eq!(intake.post(&[PROTOBUF], wrap(&[1, 2, 2], &span)).await.status, 200);
+        assert_eq!(intake.take(), expected, "field {number}");
+    }
+}
+
+#[tokio::test]
 async fn a_second_status_overrides_the_first_even_with_defaults() {
     let intake = Harness::start().await;
     let failed = Span { status: Some(Status { message: "boom".into(), code: 2 }), ..span(1) }.encode_to_vec();

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use backtrail_model::proto::{Fields, read_varint};
 use backtrail_model::record::steps_between;
+use backtrail_rules::is_status_key;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::head::{Head, Kind};
@@ -34,10 +35,21 @@ struct Stem {
     key: Key,
     next: u16,
     kind: Kind,
+    /// Its field can show that the span failed.
+    tells_outcome: bool,
 }
 
 /// Stands before each span's first field. No field matches it.
-const ROOT: Stem = Stem { last: 0, head_len: u32::MAX, field_len: 0, form: 0, key: Key(0), next: 0, kind: Kind::Other };
+const ROOT: Stem = Stem {
+    last: 0,
+    head_len: u32::MAX,
+    field_len: 0,
+    form: 0,
+    key: Key(0),
+    next: 0,
+    kind: Kind::Other,
+    tells_outcome: false,
+};
 
 /// Splits the spans of one block after another, reusing its buffers.
 #[derive(Default)]
@@ -144,6 +156,7 @@ fn part(bytes: &[u8], range: Range<u32>) -> &[u8] {
 #[inline(never)]
 fn split_span(input: &Input<'_>, span: Range<u32>, stems: &mut Stems, out: &mut Output) {
     let (bytes, mut at, mut previous) = (input.bytes, span.start, 0);
+    let mut tells_outcome = false;
     while at < span.end {
         let mut number = stems.get(previous).next;
         let foreseen = stems.get(number);
@@ -151,12 +164,13 @@ fn split_span(input: &Input<'_>, span: Range<u32>, stems: &mut Stems, out: &mut 
         let mut same = if fits { common_len(bytes, foreseen.last, at, foreseen.field_len) } else { 0 };
         if same < foreseen.head_len {
             let Some(found) = stems.find(bytes, at..span.end, previous, out) else {
-                at = out.raw(input, at..span.end, Level::Span);
+                (at, tells_outcome) = (out.raw(input, at..span.end, Level::Span), true);
                 continue;
             };
             (number, same) = found;
         }
         let stem = stems.get(number);
+        tells_outcome |= stem.tells_outcome;
         let (value, end) = (at + stem.head_len, at + stem.field_len);
         let op = match stem.kind {
             _ if same >= stem.field_len => out.same(input, stem, at),
@@ -175,6 +189,9 @@ fn split_span(input: &Input<'_>, span: Range<u32>, stems: &mut Stems, out: &mut 
         };
         out.shape.push(op);
         (stem.last, previous, at) = (at, number, end);
+    }
+    if tells_outcome {
+        term::of_outcome(part(bytes, span), &mut |term: Term<'_>| out.terms.push(term.hash()));
     }
     out.shape.push(op::END);
 }
@@ -207,7 +224,17 @@ impl Stems {
             let mut slots = (first..first + STEM_PROBES).map(|slot| slot % STEM_SLOTS);
             let slot = slots.find(|&slot| self.slots[slot] == 0 || is_it(self.get(self.slots[slot])))?;
             if self.slots[slot] == 0 {
-                let stem = Stem { last: at, head_len, field_len, form: head.form, key, next: 0, kind: head.kind };
+                let tells_outcome = head.kind == Kind::Other || is_status_key(&bytes[at as usize..][head.key.clone()]);
+                let stem = Stem {
+                    last: at,
+                    head_len,
+                    field_len,
+                    form: head.form,
+                    key,
+                    next: 0,
+                    kind: head.kind,
+                    tells_outcome,
+                };
                 return self.add(stem, slot, previous, out).map(|number| (number, 0));
             }
             number = self.slots[slot];

@@ -258,7 +258,14 @@ impl Collector {
             Op::Export(parent) => {
                 let (span, parent_span) = (span_of(record.visit), parent.map_or(0, span_of));
                 let visit = VisitId { id: LOOSE_VISIT, ..id };
-                return self.facts.marks.push(Mark { visit, hash: span, span, parent_span, layer: FRESH });
+                return self.facts.marks.push(Mark {
+                    visit,
+                    hash: span,
+                    span,
+                    parent_span,
+                    identity: None,
+                    layer: FRESH,
+                });
             }
         }
         if call.number != 0 {

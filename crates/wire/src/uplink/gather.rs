@@ -1,5 +1,6 @@
 //! Gathers the facts of one piece from its records, on its agent.
 
+use backtrail_model::identity::Identifier;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{self, Body, Header, LOOSE_VISIT, Record, flag};
 use backtrail_model::trail::{self, Trail};
@@ -30,8 +31,8 @@ impl Gatherer {
         header.visit == LOOSE_VISIT || header.flags & flag::REPEATABLE != 0
     }
 
-    /// `body` is the record's bytes after its header.
-    pub(super) fn add(&mut self, record: &Record<'_>, kind: u8, body: &[u8]) {
+    /// `body` is the record's bytes after its header, and `identifier` is its source's.
+    pub(super) fn add(&mut self, record: &Record<'_>, (kind, body): (u8, &[u8]), identifier: Identifier) {
         let (flags, visit) = (record.header.flags, VisitId { host: HostId(0), id: record.header.visit });
         let (is_loose, is_marked) = (visit.id == LOOSE_VISIT, Self::is_marked(&record.header));
         let (mut head, call) = (SpanHead::default(), Call { visit, number: 0, layer: FRESH, sent: None, reply: None });
@@ -68,8 +69,15 @@ impl Gatherer {
             }
         }
         if is_marked {
-            let hash = mark_hash(kind, body);
-            self.facts.marks.push(Mark { visit, hash, span: head.id, parent_span: head.parent, layer: FRESH });
+            let (hash, identity) = (mark_hash(kind, body), (head.id != 0).then(|| identifier.identify(body)));
+            self.facts.marks.push(Mark {
+                visit,
+                hash,
+                span: head.id,
+                parent_span: head.parent,
+                identity,
+                layer: FRESH,
+            });
         }
         if !is_loose {
             let visit = self.visit(visit);

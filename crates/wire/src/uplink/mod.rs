@@ -4,12 +4,14 @@
 //! is sent a template's definition just before the first piece that needs it.
 
 mod gather;
+mod originals;
 mod sender;
 
 use backtrail_model::Ticket;
 use serde::{Deserialize, Serialize};
 
 pub use self::gather::mark_hash;
+pub use self::originals::Originals;
 pub use self::sender::{Sender, Shared};
 use crate::frame::{Codec, FrameError};
 use crate::link::ToCoordinator;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use backtrail_digest::Outline;
 use backtrail_model::Source;
+use backtrail_model::identity::Identifier;
 use backtrail_model::plain::append;
 use backtrail_model::record::{self, Body, HEADER_LEN, Header, Record, kind};
 use backtrail_rules::{Redactor, is_status_key};
@@ -24,11 +25,17 @@ const WORTH_COMPRESSING: usize = 512;
 /// What one connection has been sent. A new connection starts from the default.
 #[derive(Debug, Default)]
 pub struct Shared {
-    sources: HashMap<u32, Box<Source>>,
+    sources: HashMap<u32, SentSource>,
     /// By [`Template::id`].
     defined: HashMap<u64, Defined>,
     definer: Definer,
     template_bytes: usize,
+}
+
+#[derive(Debug, Default)]
+struct SentSource {
+    source: Box<Source>,
+    identifier: Identifier,
 }
 
 #[derive(Debug)]
@@ -98,6 +105,7 @@ pub struct Sender {
     facts: Vec<u8>,
     digest: Vec<u8>,
     scratch: Vec<u8>,
+    no_redaction: Redactor,
 }
 
 impl Sender {
@@ -113,7 +121,9 @@ impl Sender {
             batch.compress = !messages.iter().any(|message| matches!(message, ToCoordinator::Piece(_)));
             for message in messages.drain(..) {
                 if let ToCoordinator::Source { number, source } = &message {
-                    shared.sources.insert(*number, source.clone());
+                    shared
+                        .sources
+                        .insert(*number, SentSource { source: source.clone(), identifier: Identifier::new(source) });
                 }
                 match message {
                     ToCoordinator::Piece(piece) => self.send_piece(piece, shared, batch),
@@ -128,12 +138,14 @@ impl Sender {
             *shared = Shared { sources: std::mem::take(&mut shared.sources), ..Shared::default() };
             batch.push(&Received::NoTemplates);
         }
-        let (mut templates, nowhere) = (piece.templates.iter(), Source::default());
+        let (mut templates, nowhere) = (piece.templates.iter(), SentSource::default());
         let sources = std::mem::take(&mut shared.sources);
+        let mut place = 0;
         for (record, bytes) in record::records(&piece.records).flatten() {
+            let original = piece.originals.at(place);
+            place += bytes.len();
             let source = record.body.has_source().then(|| sources.get(&record.header.source)).flatten();
-            let (source, header, body) =
-                (source.map_or(&nowhere, |source| source), &record.header, &bytes[HEADER_LEN..]);
+            let (source, header, body) = (source.unwrap_or(&nowhere), &record.header, &bytes[HEADER_LEN..]);
             match record.body {
                 Body::Templated { values, .. } => {
                     let template = templates.next().expect("each templated record has its template");
@@ -147,7 +159,13 @@ impl Sender {
                 }
                 _ => {}
             }
-            self.read(&record, (bytes[3], body), source);
+            match original {
+                Some((span, redactor)) => {
+                    self.gatherer.add(&record, (bytes[3], body), source.identifier);
+                    self.digests.add(&Record { header: *header, body: Body::Span(span) }, &source.source, redactor);
+                }
+                None => self.read(&record, (bytes[3], body), source),
+            }
         }
         shared.sources = sources;
         self.finish(piece, batch);
@@ -155,22 +173,26 @@ impl Sender {
 
     /// Gives a record to the facts and the digest.
     #[inline]
-    fn read(&mut self, record: &Record<'_>, (kind, body): (u8, &[u8]), source: &Source) {
-        self.gatherer.add(record, kind, body);
+    fn read(&mut self, record: &Record<'_>, bytes: (u8, &[u8]), source: &SentSource) {
+        self.gatherer.add(record, bytes, source.identifier);
         // The agent has redacted the record already.
-        self.digests.add(record, source, &Redactor::default());
+        self.digests.add(record, &source.source, &self.no_redaction);
     }
 
     /// A span is decoded only if its template leaves something in doubt. Returns whether it is worth compressing.
-    fn add_values(&mut self, header: &Header, defined: &Defined, values: &[u8], source: &Source) -> bool {
+    fn add_values(&mut self, header: &Header, defined: &Defined, values: &[u8], source: &SentSource) -> bool {
         let Defined { template, number, outline } = defined;
         let size = template.as_bytes().len() + values.len();
         let is_long =
             self.groups.add(header, size, |writer, out| writer.values(*number, values, &mut self.scratch, out));
         match outline.as_ref().filter(|_| !Gatherer::is_marked(header)).zip(timing(values)) {
             Some((outline, timing)) => {
-                self.gatherer.add(&Record { header: *header, body: Body::Span(&[]) }, kind::SPAN, &[]);
-                self.digests.add_outlined(header.flags, &timing, outline, source);
+                self.gatherer.add(
+                    &Record { header: *header, body: Body::Span(&[]) },
+                    (kind::SPAN, &[]),
+                    source.identifier,
+                );
+                self.digests.add_outlined(header.flags, &timing, outline, &source.source);
             }
             None => {
                 // Values that cannot be decoded count as an empty span, and readers report them as malformed.
@@ -187,7 +209,7 @@ impl Sender {
     fn finish(&mut self, piece: Piece, batch: &mut Batch<'_>) {
         let record_bytes = piece.size() as u32;
         let Piece { ticket, asks, left, crumbs, began_at_ms, newest_at_ms, evicted, is_stored, .. } = piece;
-        let Self { gatherer, digests, groups, facts, digest, scratch } = self;
+        let Self { gatherer, digests, groups, facts, digest, scratch, .. } = self;
         gatherer.crumbs.extend(crumbs);
         let longest_loose_ms = gatherer.finish(facts);
         if record_bytes > 0 {

@@ -4,6 +4,7 @@ mod clocks;
 mod kills;
 mod offers;
 mod pods;
+mod redaction;
 mod related;
 mod room;
 mod streams;
@@ -13,6 +14,7 @@ mod visits;
 
 use backtrail_model::record::{Body, Header, Record, records};
 use backtrail_model::{Cause, Counts, RefusalReason, Ticket, Trigger, TriggerId, rendezvous};
+use backtrail_rules::Rules;
 use backtrail_wire::link::{Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};

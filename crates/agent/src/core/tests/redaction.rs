@@ -1,0 +1,99 @@
+//! What a link carries where rules redact.
+
+use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::flag;
+use backtrail_wire::frame::Codec;
+use backtrail_wire::uplink::{self, Sender};
+
+use super::*;
+
+const MARKER: &[u8] = b"xqzmarker";
+const REQUEST: u8 = flag::AUTOMATIC | flag::ENTRY | flag::TOP;
+
+/// `bytes` as the field that `path` leads to, outermost number first.
+fn wrap(path: &[u32], bytes: &[u8]) -> Vec<u8> {
+    path.iter().rev().fold(bytes.to_vec(), |inner, &number| {
+        let mut outer = Vec::new();
+        write_field(&mut outer, number, Value::Bytes(&inner));
+        outer
+    })
+}
+
+fn pair(path: &[u32], key: &str, value: &[u8]) -> Vec<u8> {
+    wrap(path, &[wrap(&[1], key.as_bytes()), wrap(&[2], value)].concat())
+}
+
+/// A client span that lasts a nanosecond, and has failed with this message.
+fn failed_span(attributes: &[u8], message: &[u8]) -> Vec<u8> {
+    let mut span = wrap(&[2], &[7; 8]);
+    for (number, value) in [(6, Value::Varint(3)), (7, Value::Fixed64(1)), (8, Value::Fixed64(2))] {
+        write_field(&mut span, number, value);
+    }
+    [&span, attributes, &wrap(&[15], &[&wrap(&[2], message)[..], &[0x18, 2]].concat())].concat()
+}
+
+/// All that the links would carry, before compression.
+fn traffic(rig: &mut Rig) -> Vec<u8> {
+    let mut messages = rig.sent.drain(..).map(|(_, message)| message).collect();
+    let (mut codec, mut frames, mut plain) = (Codec::default(), Vec::new(), Vec::new());
+    Sender::default().encode(&mut codec, &mut uplink::Shared::default(), &mut messages, &mut frames);
+    let read = uplink::receive(&mut codec, &frames, |received| backtrail_model::plain::append(&received, &mut plain));
+    assert_eq!(read.unwrap(), frames.len());
+    plain
+}
+
+#[test]
+fn a_redacted_value_is_in_no_byte_that_a_link_carries() {
+    let text = wrap(&[1], MARKER);
+    let resource = pair(&[1], "service.name", &text);
+    let named = Source { resource, ..source(str::from_utf8(MARKER).unwrap()) };
+    let plain = |attributes: Vec<u8>| (source("rates"), failed_span(&attributes, b""), Vec::new());
+    let call = |dialled, service| {
+        let call = record(1, 1, 0, Body::Call { span: 1, number: 1, dialled, service });
+        (source("rates"), failed_span(&[], b""), call)
+    };
+    let cases = [
+        ("user.email", plain(pair(&[9], "user", &pair(&[6, 1], "email", &text)))),
+        ("user.email", plain(pair(&[11, 3], "all", &pair(&[5, 1, 6, 1], "User", &pair(&[6, 1], "email", &text))))),
+        ("клиент.*", plain(pair(&[13, 4], "Клиент.имя", &text))),
+        ("server.address", plain(pair(&[9], "server.address", &text))),
+        ("error.type", plain(pair(&[9], "error.type", &text))),
+        ("user.name", (source("rates"), failed_span(&pair(&[9], "user.name", &text), MARKER), Vec::new())),
+        ("exception.*", (source("rates"), failed_span(&[], MARKER), Vec::new())),
+        ("otel.status_description", (source("rates"), failed_span(&[], MARKER), Vec::new())),
+        ("server.address", call(MARKER, b"")),
+        ("url.full", call(MARKER, b"")),
+        ("peer.service", call(b"", MARKER)),
+        ("service.name", (named, failed_span(&[], b""), Vec::new())),
+    ];
+    for (key, (source, span, other)) in cases {
+        for (rule, is_sent) in [("other", true), (key, false)] {
+            let mut rig = Rig::new(MIN_POOL_BYTES);
+            rig.agent.set_rules(Rules::parse(&format!("redact = [{rule:?}]")).unwrap());
+            // The agent judges the first request, the Rust SDK has fired for the second, and the third's process dies.
+            let spans =
+                [(1, 0), (2, flag::FIRED)].map(|(trace, fired)| record(trace, 1, REQUEST | fired, Body::Span(&span)));
+            let records = [spans.concat(), other.clone(), begin(3, 1, REQUEST)].concat();
+            let error = Text::from_utf8_lossy(backtrail_model::proto::SpanHead::scan(&span).status_message);
+            let cause = Cause { rule: "failed".into(), service: source.service.clone(), error, ..Cause::default() };
+            let triggers = &[Fired { cause, ..fired(2, Class::Error) }];
+            let sources = std::slice::from_ref(&source);
+            rig.agent
+                .ingest(rig.now, &Batch { sources, records: &records, triggers, closed: true, ..Batch::new(PROCESS) });
+            (1..=3).for_each(|trace| rig.ask(0, trace, Class::Error));
+            rig.wait(2_000);
+            assert_eq!(traffic(&mut rig).windows(MARKER.len()).any(|bytes| bytes == MARKER), is_sent, "{key} {rule}");
+        }
+    }
+}
+
+#[test]
+fn a_trigger_of_the_rust_sdk_takes_its_label_from_its_span() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let span = failed_span(&pair(&[9], "http.response.status_code", &wrap(&[1], b"502")), b"upstream failed");
+    rig.record(&[record(1, 1, REQUEST | flag::FAILED | flag::FIRED, Body::Span(&span))]);
+    let cause = Cause { rule: "failed".into(), error: "upstream failed".into(), ..Cause::default() };
+    rig.ingest(Batch { triggers: &[Fired { cause, ..fired(1, Class::Error) }], ..Batch::new(PROCESS) });
+    let [(_, Offer { reason: OfferReason::Fired { cause, .. }, .. })] = &rig.offers()[..] else { panic!() };
+    assert_eq!(cause.error, "HTTP 502");
+}

@@ -1,0 +1,61 @@
+//! What the agent is told of a span that is turned away, so that its trace has a gap and its failure still fires.
+
+use backtrail_model::TraceId;
+use backtrail_model::proto::{Fields, Value, repeated, write_field};
+use backtrail_model::record::{self, Body, Header, Record};
+
+use crate::canonical::text_attribute;
+use crate::span::{self, Appended};
+use crate::stamp;
+
+/// A longer field is left out of an outline.
+const LONGEST_FIELD: usize = 4 << 10;
+const LONGEST_OUTLINE: usize = 1 << 20;
+/// Stands for an ID that may be the span's fault.
+const ANY_ID: Value<'_> = Value::Bytes(&[1; 8]);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rejected {
+    /// As the span's record would have had it.
+    pub header: Header,
+    /// The span without its IDs, links and long fields, for the trigger rules.
+    pub outline: Vec<u8>,
+}
+
+impl Rejected {
+    /// `None` if the span names no trace, or its plug-in has delivered it by another way.
+    pub(crate) fn of(span: &[u8]) -> Option<Self> {
+        let trace = TraceId(repeated(span, 1).last()?.try_into().ok()?);
+        if trace.is_zero() || repeated(span, 9).any(|pair| text_attribute(pair) == Some((stamp::KEY, stamp::COPY))) {
+            return None;
+        }
+        let mut outline = Vec::new();
+        for (number, value) in Fields::new(span).chain([(2, ANY_ID)]) {
+            match (number, value) {
+                (4, Value::Bytes(parent)) if !matches!(parent.len(), 0 | 8) => write_field(&mut outline, 4, ANY_ID),
+                (13, _) => {}
+                (15, Value::Bytes(status)) if status.len() > LONGEST_FIELD => {
+                    let mut code = Vec::new();
+                    Fields::new(status)
+                        .filter(|(number, _)| *number == 3)
+                        .last()
+                        .inspect(|&(_, value)| write_field(&mut code, 3, value));
+                    write_field(&mut outline, 15, Value::Bytes(&code));
+                }
+                (_, Value::Bytes(bytes)) if bytes.len() > LONGEST_FIELD => {}
+                (9 | 11, _) if outline.len() > LONGEST_OUTLINE => {}
+                _ => write_field(&mut outline, number, value),
+            }
+        }
+        let mut records = Vec::new();
+        let is_read = matches!(span::append(&outline, &mut records), Ok(Appended::Loose | Appended::Counted { .. }));
+        let found =
+            record::records(&records).filter(|_| is_read).flatten().find_map(
+                |(Record { header, body }, _)| match body {
+                    Body::Span(span) => Some(Self { header, outline: span.to_vec() }),
+                    _ => None,
+                },
+            );
+        Some(found.unwrap_or(Self { header: Header { trace, visit: 0, source: 0, flags: 0 }, outline: Vec::new() }))
+    }
+}

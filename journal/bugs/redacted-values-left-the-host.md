@@ -1,0 +1,22 @@
+# Redacted values left the host, and redaction changed the cause
+
+**Found by** a tester of reads.
+
+**How it showed.** A redacted address was in the cause, a gap and the kinds of failure. A redacted exception came back as the status message and the
+trigger's label. A member of a map escaped `user.email`, and `EMPFÄNGER.NAME` escaped its lower-case rule. A redacted `service.name` left as the
+source's service. With `http.*` redacted, a callee that answered 503 was `missing`.
+
+**Cause.** Only the attributes of spans and sources were rewritten, by their innermost key, in ASCII case. Every copy that Backtrail or an SDK makes of a value
+went as it was. The digest then read the redacted span, and took the mark for a value.
+
+**Fix.** The redactor matches dotted paths and folds case by Unicode. It hides a status message that the rules cover or that repeats a hidden value, and labels
+are made from the redacted span. Calls' targets and service names leave as keyed hashes, which a coordinator matches against its roster. The digest gets a failed span's
+original, and a span that failed by a hidden code gets the error status. Reading for other copies found one more: a receipt's visit ID was a plain hash of the whole span.
+
+Leaving a hidden name out was the first plan. Then a cause has no callee to name, and changes from `missing` to `failure`, so the name is an alias.
+
+**Tests.** `a_redacted_value_is_in_no_byte_that_a_link_carries` plants a marker in each place, with and without its rule.
+`a_redacted_value_is_in_no_answer_and_no_file_of_the_store` does so on a cluster, and checks the gap and the causes.
+
+**Cost, and what is left.** Rules that hide `exception.message` now hide every status message. A call's record does not say which attribute its address came from, so hiding
+`url.full` alone makes it an alias in gaps. Span names and `tracestate` are not attributes, and no rule covers them.

@@ -1,0 +1,15 @@
+# A rejected span left no gap, and one bad JSON value cost its batch
+
+**Found by** a tester of the connectors.
+
+**How it showed.** A span of 17 MiB, one with a short link ID and one with a resource over 1 MiB were dropped, and their traces had "nothing known to be missing".
+A JSON span with a number for its name got its batch a 400, and 100 failed requests were lost. A batch under `instrumentationLibrarySpans` got 200 and kept nothing.
+
+**Cause.** Intake counted a rejection, and did not tell the agent. One pass parsed the whole JSON. The old key was an unknown field.
+
+**Fix.** A batch lists its rejected spans, each with its short fields. The agent marks the trace as evicted and runs the trigger rules on those fields. JSON that fails is parsed again, span by span.
+The first pass stays as it was, because isolating a span needs valid UTF-8 and intake keeps text that is not. The old key is read in JSON, and as field 1000 in protobuf.
+
+**Tests.** `a_rejected_span_costs_no_other_leaves_a_gap_and_still_fires`, and `every_mark_of_failure_fires_and_is_an_error_in_search_and_in_jaeger` for the old key.
+
+**Cost, and what is left.** A batch with a bad value is parsed up to three times, and its invalid UTF-8 is replaced. A bad value in a resource or scope still gets 400.
