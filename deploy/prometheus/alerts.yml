@@ -73,7 +73,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its disk."}
       - alert: BacktrailDiskDamaged
-        expr: increase(backtrail_store_repairs_total[1h]) + increase(backtrail_store_failed_repairs_total[1h]) > 0
+        expr: >-
+          increase(backtrail_store_repairs_total[1h]) + increase(backtrail_store_failed_repairs_total[1h]) > 0
+          or increase(backtrail_store_index_rebuilds_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} found damaged data on its disk."}
       - alert: BacktrailStoreDisagrees

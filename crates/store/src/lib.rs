@@ -4,7 +4,7 @@
 //! there until it expires. The leader decides which of a pack's seals win before it proposes the entry, so the index
 //! is only a cache of the log. One more group keeps the fleet's state and the placement of every group.
 //!
-//! [`shard`], [`fleet`], `agreement`, `layout`, `space`, `delays`, `hearing` and `steering` hold the decisions, and do no I/O.
+//! [`shard`], [`fleet`], `agreement`, `past`, `layout`, `space`, `delays`, `hearing` and `steering` hold the decisions, and do no I/O.
 
 pub mod admin;
 mod agreement;
@@ -20,6 +20,7 @@ mod hearing;
 mod lane;
 mod layout;
 mod node;
+mod past;
 mod placement;
 mod protocol;
 mod raft;

@@ -16,6 +16,7 @@ use crate::fleet::Question;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
 use crate::node::proxy::Get;
+use crate::past::Past;
 use crate::placement::Body;
 use crate::raft::{Group, LogId, Types, Vote};
 use crate::shard::Horizon;
@@ -72,7 +73,7 @@ pub enum Inner {
     },
     /// A part of a pack that is kept for another shard.
     BodyExtent(Body, Extent),
-    /// The entry, for a replica whose own copy is damaged.
+    /// A `repair::Copy`, for a replica that cannot read its own.
     Entry(Group, LogId),
     /// With a question for the API: its answer.
     Ask(Group),
@@ -158,6 +159,8 @@ pub struct Status {
     /// The node's own clock and setting.
     pub unix_us: u64,
     pub retention: Duration,
+    /// With its steady times counted from now.
+    pub past: Past,
     pub is_stopping: bool,
     pub disk: Disk,
     pub delays: Vec<Delay>,

@@ -44,6 +44,10 @@ impl Command {
         Self { unix_us, note: crate::encode(note).into(), pack }
     }
 
+    pub fn is_lost(&self) -> bool {
+        self.note == crate::encode(&Note::Lost)
+    }
+
     pub fn of(entry: &Entry) -> Option<&Self> {
         if let EntryPayload::Normal(command) = &entry.payload { Some(command) } else { None }
     }
@@ -84,6 +88,8 @@ pub enum Note {
     /// All the refusals of these traces, which are not stored.
     Refusals(BTreeMap<TraceId, Filed>),
     RemoveHost(backtrail_model::HostId),
+    /// Stands in for an entry that was damaged on every replica, and may have held traces.
+    Lost,
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

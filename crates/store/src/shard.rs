@@ -92,6 +92,8 @@ pub enum History {
     Revisions(Vec<Revision>),
     /// A trace expires whole, with its oldest part.
     Expired,
+    /// It has no whole revision, but a log entry that may have held one was damaged on every replica.
+    MaybeLost,
 }
 
 impl History {
@@ -178,7 +180,7 @@ fn settled<C: Catalog>(catalog: &C, entry: &Entry, horizon: Horizon) -> Result<O
     };
     let latest = match history(catalog, entry.trace, horizon)? {
         History::Revisions(revisions) => revisions.len() as u32,
-        History::Expired => 0,
+        History::Expired | History::MaybeLost => 0,
     };
     if base != latest {
         let is_repeat = base < latest && catalog.get(Key::of(entry))?.is_some_and(|won| won.attempt == entry.attempt);

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// From these shares of its capacity, a disk has no room for slow traces, for errors, and for anything.
 const REFUSING: [f64; 3] = [0.80, 0.95, 0.98];
+/// Records of refusals stop at this share, which leaves errors their room however many slow traces are refused.
+const RECORDING: f64 = 0.81;
 /// A node is given replicas up to this share of its capacity. The gap to the first refusal is room to grow, and keeps a
 /// replica that left a crowded node from moving back.
 const ROOMY: f64 = 0.75;
@@ -23,6 +25,10 @@ impl Disk {
     pub fn admits(self) -> Option<Class> {
         let fits = |share| (self.used as f64) < self.capacity as f64 * share;
         Class::ALL.into_iter().zip(REFUSING).find(|&(_, share)| fits(share)).map(|(class, _)| class)
+    }
+
+    pub fn takes_refusals(self) -> bool {
+        (self.used as f64) < self.capacity as f64 * RECORDING
     }
 
     /// Whether it may be given more than its own share.

@@ -135,9 +135,21 @@ impl ShardIndex {
             Some(segments) => segments,
             None => {
                 let dir = self.dir.clone();
-                let segments;
-                (segments, self.runs) = blocking(move || io::Result::Ok((load(&dir)?, load_runs(&dir)?))).await?;
-                self.draft = Draft::after(segments.values().last().map_or(0, |last| last.table.through)).into();
+                let (mut segments, runs) = blocking(move || io::Result::Ok((load(&dir)?, load_runs(&dir)?))).await?;
+                // Two logs that share an entry share all before it, so the newest segment that fits vouches for the rest.
+                while let Some(newest) = segments.last_entry() {
+                    if fits(store, self.shard, newest.get(), oldest_position).await? {
+                        break;
+                    }
+                    tracing::warn!(path = %newest.get().path.display(), "a search segment does not fit the log");
+                    tokio::fs::remove_file(&newest.remove().path).await?;
+                }
+                let end = segments.values().last().map_or(0, |last| last.table.through);
+                runs.iter()
+                    .filter(|run| run.segments().iter().any(|&(_, through)| through > end))
+                    .for_each(|run| run.retire());
+                self.runs = runs.into_iter().filter(|run| !run.is_retired()).collect();
+                self.draft = Draft::after(end).into();
                 segments
             }
         };
@@ -175,6 +187,34 @@ impl ShardIndex {
         let dir = self.dir.clone();
         blocking(move || draft.write(&dir).map(Arc::new)).await
     }
+}
+
+/// Whether the segment was made from this replica's log, and not from a longer one that a restore has replaced.
+async fn fits(
+    store: &dyn Store,
+    shard: u32,
+    segment: &Arc<Segment>,
+    oldest_position: u64,
+) -> Result<bool, Unavailable> {
+    let scanned = segment.clone();
+    let last_row = blocking(move || {
+        let mut last = None;
+        scanned.scan(&Vec::new(), &mut Default::default(), |row, _| _ = last.get_or_insert(row)).map(|()| last)
+    });
+    let row = match last_row.await {
+        Ok(Some(row)) => row,
+        Err(error) if error.raw_os_error().is_some() => return Err(error.into()),
+        _ => return Ok(false),
+    };
+    let commit_at = async |position: u64| {
+        let next = store.commits(shard, position.saturating_sub(1), 1).await?.pop();
+        Ok::<_, Unavailable>(next.filter(|commit| commit.position == position))
+    };
+    let seals = commit_at(row.position).await?.map(|commit| commit.seals()).transpose()?.unwrap_or_default();
+    let has_row = seals.iter().any(|(entry, revision)| (entry.trace, *revision) == (row.trace, row.revision));
+    let through = segment.table.through;
+    Ok((has_row || row.position < oldest_position)
+        && (through < oldest_position || commit_at(through).await?.is_some()))
 }
 
 /// The folder's files of one kind, in order of name.

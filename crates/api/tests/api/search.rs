@@ -233,6 +233,28 @@ async fn the_index_survives_restarts_damage_and_retention() {
 }
 
 #[tokio::test]
+async fn segments_of_a_log_that_a_restore_replaced_are_dropped() {
+    let fill = |node: &Node, traces: std::ops::Range<u64>| {
+        for trace in traces {
+            node.put(&[tagged(trace, 20_000)]);
+            node.put(&(1..20).map(|base| seal(trace, base, Vec::new())).collect::<Vec<_>>());
+        }
+    };
+    let mut node = Node::start().await;
+    fill(&node, 1..37);
+    // The first log that takes its place has other traces at the same positions, and the second is shorter.
+    for traces in [101..140, 201..204] {
+        all_pages(&node, "").await;
+        assert!(segments(&node).len() >= 3);
+        let dir = node.dir.clone();
+        drop(node);
+        node = Node::over(Default::default(), dir, Config::default()).await;
+        fill(&node, traces.clone());
+        assert_eq!(all_pages(&node, "").await, traces.rev().collect::<Vec<_>>());
+    }
+}
+
+#[tokio::test]
 async fn confirming_a_large_trace_reads_only_the_chunks_that_may_match() {
     let node = Node::start().await;
     let positions = node.put_chunked(seal(1, 0, Vec::new()), (1..=50).flat_map(|chunk| tagged(chunk, 10).spans));

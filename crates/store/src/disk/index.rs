@@ -5,7 +5,7 @@
 
 use std::hash::Hash;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use backtrail_model::TraceId;
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::fleet::Filed;
+use crate::raft::LogId;
 use crate::shard::{Catalog, Horizon, Key, Placed};
 
 /// Longer than every other key, and after them all.
@@ -31,9 +32,20 @@ pub struct Progress {
     pub next: u64,
     pub forwarded: u64,
     pub horizon: Horizon,
+    /// The entry before `next`, which ties the index to its log. Versions before 0.5.0 wrote none.
+    pub last: Option<LogId>,
+    /// The position of the newest pack that was lost before it was indexed, or zero.
+    pub lost: u64,
+}
+
+/// The keys that one save writes.
+pub struct Saving {
+    placed: Arc<HashMap<Key, Placed>>,
+    refusals: Arc<HashMap<TraceId, (u64, Filed)>>,
 }
 
 pub struct Index {
+    dir: PathBuf,
     tree: AnyTree,
     sequence: SequenceNumberCounter,
     forget: Forget,
@@ -98,12 +110,15 @@ impl Index {
         // Deep levels outgrow the cache, so a lookup there reads one page of a filter and not all of it.
         let paged = || PinningPolicy::new([false, false, true]);
         let config = config.filter_block_partitioning_policy(paged()).index_block_partitioning_policy(paged());
-        let tree = config.open().map_err(io::Error::other)?;
+        let tree = config.open().map_err(damage)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        // Versions before 0.4.0 wrote no horizon. Two zeros after their value are the default one, and are otherwise unread.
-        let padded = |value: Slice| Slice::from([&value[..], &[0, 0]].concat());
+        // Older versions wrote fewer fields. Zeros after their value are the defaults, and are otherwise unread.
+        let padded = |value: Slice| Slice::from([&value[..], &[0; 4]].concat());
         let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
-        Ok((Self { tree, sequence, forget, placed: Unsaved::new(), refusals: Unsaved::new() }, progress))
+        Ok((
+            Self { dir: dir.into(), tree, sequence, forget, placed: Unsaved::new(), refusals: Unsaved::new() },
+            progress,
+        ))
     }
 
     pub fn insert(&self, placed: impl IntoIterator<Item = (Key, Placed)>) {
@@ -125,10 +140,32 @@ impl Index {
         self.placed.len() + self.refusals.len()
     }
 
-    /// Writes what is in memory, and merges tables. Merging drops the keys that the horizon lets go.
-    pub fn save(&self, progress: Progress) -> io::Result<()> {
+    /// Sets aside the keys that are in memory now. Later ones wait for the next save.
+    pub fn begin_save(&self) -> Saving {
+        Saving { placed: self.placed.begin_save(), refusals: self.refusals.begin_save() }
+    }
+
+    /// Writes the keys, which are those of the entries up to `progress`, and merges tables. Merging drops the keys that
+    /// the horizon lets go.
+    pub fn save(&self, saving: Saving, progress: Progress) -> io::Result<()> {
+        self.write(saving, progress).inspect_err(|_| _ = self.remove_unfinished_tables())
+    }
+
+    /// The engine leaves the files of a failed write until it is opened again. Tables are numbered in order.
+    fn remove_unfinished_tables(&self) -> io::Result<()> {
+        let newest = self.tree.current_version().iter_tables().map(lsm_tree::Table::id).max();
+        for file in std::fs::read_dir(self.dir.join("tables"))? {
+            let file = file?;
+            if file.file_name().to_str().and_then(|name| name.parse().ok()) > newest {
+                super::remove(&file.path())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, Saving { placed, refusals }: Saving, progress: Progress) -> io::Result<()> {
         *self.forget.0.lock().expect("no holder panics") = progress.horizon;
-        let (placed, refusals, mut value) = (self.placed.begin_save(), self.refusals.begin_save(), [0; 96]);
+        let mut value = [0; 96];
         let placed = placed.iter().map(|(key, placed)| {
             (encode_key(*key), Slice::from(&*postcard::to_slice(placed, &mut value).expect("the longest value fits")))
         });
@@ -170,8 +207,13 @@ fn damage(error: lsm_tree::Error) -> io::Error {
     }
 }
 
+/// Whether the error says that the index's files are damaged, and not that the process lacks something to read them with.
+pub fn is_damage(error: &io::Error) -> bool {
+    error.raw_os_error().is_none() || error.kind() == io::ErrorKind::NotFound || super::is_device_error(error)
+}
+
 fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<Slice>>) -> io::Result<Option<T>> {
-    found.map_err(io::Error::other)?.map(|value| postcard::from_bytes(&value)).transpose().map_err(io::Error::other)
+    found.map_err(damage)?.map(|value| postcard::from_bytes(&value)).transpose().map_err(io::Error::other)
 }
 
 /// A key is the trace's ID and a number, and for a chunk its attempt too.
@@ -250,7 +292,7 @@ mod tests {
                 (0..50).map(|_| (Key::Revision(random.random_range(0..400).into(), 1), placed(round))).collect();
             model.extend(new.clone());
             index.insert(new);
-            index.save(Progress { next: round + 1, forwarded: 0, horizon }).unwrap();
+            index.save(index.begin_save(), Progress { next: round + 1, horizon, ..Progress::default() }).unwrap();
         }
         model
     }
@@ -276,12 +318,30 @@ mod tests {
             let (index, _) = open(&dir).unwrap();
             index.insert([(Key::Revision(5.into(), 1), placed(position))]);
             index.insert_refusals(position, [(u128::from(position).into(), Filed::default())]);
-            index.save(Progress { horizon, ..Progress::default() }).unwrap();
+            index.save(index.begin_save(), Progress { horizon, ..Progress::default() }).unwrap();
         }
         let (index, _) = open(&dir).unwrap();
         let has =
             |trace: u128, position| index.refusals(trace.into(), Horizon { position, ..horizon }).unwrap().is_some();
         assert_eq!([has(4, 0), has(5, 4), has(5, 5)], [false, true, false]);
+    }
+
+    #[test]
+    fn a_save_that_fails_leaves_no_file_and_loses_no_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, key) = (dir.path().join("index"), Key::Revision(1000.into(), 1));
+        fill(&dir, 2, Horizon::default());
+        let (index, progress) = open(&dir).unwrap();
+        let tables = || std::fs::read_dir(dir.join("tables")).unwrap().count();
+        let (before, next_manifest) = (tables(), dir.join(format!("v{}", index.tree.current_version().id() + 1)));
+        std::fs::create_dir(&next_manifest).unwrap();
+        index.insert([(key, placed(7))]);
+        (0..3).for_each(|_| _ = index.save(index.begin_save(), progress).unwrap_err());
+        assert_eq!(tables(), before);
+        std::fs::remove_dir(&next_manifest).unwrap();
+        index.save(index.begin_save(), progress).unwrap();
+        drop(index);
+        assert_eq!(open(&dir).unwrap().0.get(key).unwrap(), Some(placed(7)));
     }
 
     #[test]

@@ -6,9 +6,11 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use backtrail_node::throttled;
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
@@ -18,8 +20,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::record::{self, FIRST_READ, PACK_OFFSET, PAGE, Records};
 use super::segment::{self, Segment};
-use super::small;
 use super::writer::{self, Job};
+use super::{chain, small};
 use crate::hearing::Testimony;
 use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len, membership_of};
 
@@ -54,7 +56,12 @@ pub struct Limits {
 pub enum ReadError {
     /// The log does not reach the entry, or no longer has it.
     Absent,
+    /// Its bytes are missing, or fail their checksum.
     Damaged(LogId),
+    /// The disk cannot read it, and reads other parts of the file.
+    BadSector(LogId),
+    /// The read failed for a reason that says nothing about the entry, such as too many open files.
+    Unreadable(LogId),
 }
 
 pub struct Log {
@@ -69,6 +76,8 @@ pub(super) struct Shared {
     pub files: Mutex<()>,
     /// Cancelled once a write has failed.
     pub failed: CancellationToken,
+    /// The length of the append that is under way or has failed, and otherwise zero.
+    pub appending_bytes: AtomicUsize,
     /// The lock on the data folder, held for as long as anything may write.
     _lock: Arc<File>,
 }
@@ -91,6 +100,7 @@ pub(super) struct State {
     /// A membership that this replica learned from others: as it rejoined, or when it was dropped from the group.
     parting: Membership,
     pub committed: Option<LogId>,
+    committed_at_start: Option<LogId>,
     /// No entry before this index is wanted in memory.
     wanted_from: u64,
 }
@@ -156,6 +166,11 @@ impl State {
 
 impl Log {
     pub fn open(dir: &Path, limits: Limits, lock: Arc<File>) -> io::Result<Self> {
+        Self::open_for(None, dir, limits, lock)
+    }
+
+    /// Opens the log of this node's replica. If the node is its group's only one, damage cuts off no intact entry.
+    pub fn open_for(node: Option<u64>, dir: &Path, limits: Limits, lock: Arc<File>) -> io::Result<Self> {
         super::create_dir(dir)?;
         let base: Base = small::load(&dir.join("base"))?.unwrap_or_default();
         let mark = writer::load_mark(dir)?;
@@ -166,33 +181,21 @@ impl Log {
             base,
             ..State::default()
         };
-        let mut next = state.purged.next_index();
-        for first in segment::list(dir)? {
-            let mut segment = Segment::load(dir, first, mark.index())?;
-            let follows = if state.segments.is_empty() { first <= next } else { first == next };
-            if !follows || segment.next() <= next {
-                if first > next {
-                    tracing::warn!(dir = %dir.display(), first, "dropping a segment that follows a damaged one");
-                }
-                segment::remove(dir, first)?;
-                continue;
-            }
-            if !segment.is_closed {
-                segment.close(dir)?;
-            }
-            (next, state.disk_bytes) = (segment.next(), state.disk_bytes + segment.len());
-            state.segments.push_back(segment);
-        }
+        state.segments = chain::load(dir, &state.base, mark, node)?;
+        state.disk_bytes = state.segments.iter().map(Segment::len).sum();
         let known = state.segments.iter().map(|segment| segment.committed).chain([mark]).flatten();
         state.committed = known.filter_map(|id| state.shared_with(id)).max().max(state.purged);
-        let (files, failed) = <_>::default();
-        let shared = Arc::new(Shared { dir: dir.into(), state: state.into(), files, failed, _lock: lock });
+        state.committed_at_start = state.committed;
+        let (files, failed, appending_bytes) = <_>::default();
+        let shared =
+            Arc::new(Shared { dir: dir.into(), state: state.into(), files, failed, appending_bytes, _lock: lock });
         Ok(Self { jobs: writer::start(shared.clone(), limits)?, shared })
     }
 
     /// Empties a closed log's folder, but for its vote and the membership that no longer has this replica in it.
     pub fn erase(dir: &Path, parting: &Membership) -> io::Result<()> {
         small::save(&dir.join("parting"), parting)?;
+        super::remove(&dir.join("committed"))?;
         segment::list(dir)?.into_iter().rev().try_for_each(|first| segment::remove(dir, first))?;
         super::remove(&dir.join("base"))
     }
@@ -247,6 +250,10 @@ impl Log {
         self.shared.state.lock().base.clone()
     }
 
+    pub fn base_last(&self) -> Option<LogId> {
+        self.shared.state.lock().base.last
+    }
+
     pub fn membership_at(&self, index: u64) -> Membership {
         self.shared.state.lock().membership_at(index)
     }
@@ -254,6 +261,11 @@ impl Log {
     /// The last entry known to be committed. It is saved within a second, without a sync.
     pub fn committed(&self) -> Option<LogId> {
         self.shared.state.lock().committed
+    }
+
+    /// A replica has replayed its log once it has applied this.
+    pub fn committed_at_start(&self) -> Option<LogId> {
+        self.shared.state.lock().committed_at_start
     }
 
     pub fn set_committed(&self, id: Option<LogId>) {
@@ -273,6 +285,12 @@ impl Log {
 
     pub fn disk_bytes(&self) -> u64 {
         self.shared.state.lock().disk_bytes
+    }
+
+    /// The index after the last entry that is on the disk, or that the base stands for.
+    pub fn durable_next(&self) -> u64 {
+        let state = self.shared.state.lock();
+        state.durable_next().max(state.base.last.next_index())
     }
 
     pub fn unwritten_bytes(&self) -> usize {
@@ -336,6 +354,11 @@ impl Log {
         self.shared.failed.cancelled().await;
     }
 
+    /// The length of the append that failed, or zero.
+    pub fn failed_bytes(&self) -> usize {
+        self.shared.appending_bytes.load(Relaxed)
+    }
+
     /// Writes what is queued, and then nothing more.
     pub async fn close(&self) {
         self.run(Job::Close).await.ok();
@@ -384,6 +407,19 @@ impl Log {
         state.purged = state.purged.max(Some(last));
     }
 
+    /// Deletes the segments that the base stands for, even from a disk that has no room to save the base. Raft must not
+    /// be running.
+    pub fn shed(&self, base: Base) -> io::Result<()> {
+        let spent = |segment: &&Segment| segment.next() <= base.last.next_index();
+        let firsts: Vec<_> = self.shared.state.lock().segments.iter().take_while(spent).map(|it| it.first).collect();
+        let mut firsts = firsts.into_iter();
+        while let Err(error) = self.save_base(base.clone()) {
+            segment::hollow(&self.shared.dir, firsts.next().filter(|_| super::is_full(&error)).ok_or(error)?)?;
+        }
+        base.last.into_iter().for_each(|last| self.purge(last));
+        self.remove_purged_segments()
+    }
+
     pub fn has_purged_segments(&self) -> bool {
         self.shared.state.lock().purged_segments() > 0
     }
@@ -421,9 +457,20 @@ impl Log {
             (segment.first, indexes.map(place).collect::<Vec<_>>())
         };
         let (id, Range { start, end }) = places.first().ok_or(ReadError::Absent)?.clone();
-        let file = segment::open(&segment::path(&self.shared.dir, first), false).map_err(|_| ReadError::Damaged(id))?;
-        let all = segment::read(&file, start..places[places.len() - 1].1.end);
-        let bytes = all.or_else(|_| segment::read(&file, start..end)).unwrap_or_default();
+        let read = || {
+            let file = segment::open(&segment::path(&self.shared.dir, first), false)?;
+            let all = segment::read(&file, start..places[places.len() - 1].1.end);
+            all.map(Some).or_else(|_| segment::read_unless_bad(&file, start..end))
+        };
+        let bytes = read().map_err(|error| match error.kind() {
+            _ if self.place(id.index).is_none() => ReadError::Absent,
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => ReadError::Damaged(id),
+            _ => {
+                throttled!(warn, dir = %self.shared.dir.display(), %error, "cannot read the log");
+                ReadError::Unreadable(id)
+            }
+        })?;
+        let bytes = bytes.ok_or(ReadError::BadSector(id))?;
         let entries = places.into_iter().map_while(|(id, place)| {
             let record = bytes.get((place.start - start) as usize..(place.end - start) as usize)?;
             record::decode(&bytes.slice_ref(record)).filter(|entry| entry.log_id == id)
@@ -444,7 +491,7 @@ impl Log {
     }
 
     /// A durable entry's segment, its ID, and where it starts and ends.
-    fn place(&self, index: u64) -> Option<(u64, LogId, u64, u64)> {
+    pub(super) fn place(&self, index: u64) -> Option<(u64, LogId, u64, u64)> {
         let state = self.shared.state.lock();
         let segment = state.segment(index)?;
         Some((segment.first, segment.log_id(index), segment.offset(index), segment.offset(index + 1)))
@@ -467,14 +514,14 @@ impl Log {
         Some(bytes.into())
     }
 
-    /// Writes a good copy of an entry over the log's own.
-    pub fn repair(&self, entry: &Entry) -> io::Result<()> {
+    /// Writes a good copy of an entry over the log's own. False if the log has no record of that ID and length.
+    pub fn repair(&self, entry: &Entry) -> io::Result<bool> {
         let (_files, mut record) = (self.shared.files.lock(), Records::default());
         let (len, index) = (record.push(entry) as u64, entry.log_id.index);
         let place = self.place(index).filter(|&(_, id, start, end)| id == entry.log_id && end - start == len);
-        let Some((first, _, start, _)) = place else { return Ok(()) };
+        let Some((first, _, start, _)) = place else { return Ok(false) };
         let file = segment::open(&segment::path(&self.shared.dir, first), true)?;
         record.write(&file, start)?;
-        file.sync_data()
+        file.sync_data().map(|()| true)
     }
 }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use super::log::{Base, Limits, Log, ReadError};
 use super::segment;
-use crate::raft::{Command, Entry, founding_entry, log_id, membership_of};
+use crate::raft::{Command, Entry, founding_entry, log_id, membership_of, node_id};
 
 fn open(dir: &Path) -> Log {
     Log::open(dir, Limits { bytes: 40_000, age: Duration::MAX }, File::open(dir).unwrap().into()).unwrap()
@@ -83,7 +83,7 @@ async fn a_bad_record_is_cut_off_if_it_may_be_torn_and_otherwise_kept_for_repair
     assert_eq!((log.committed().index(), log.last().index()), (Some(2), Some(3)));
     assert_eq!(log.read(0..4).unwrap(), entries[..1]);
     assert_eq!(log.read(1..4), Err(ReadError::Damaged(entries[1].log_id)));
-    log.repair(&entries[1]).unwrap();
+    assert!(log.repair(&entries[1]).unwrap());
     assert_eq!(log.read(0..4).unwrap(), entries[..4]);
 }
 
@@ -116,4 +116,98 @@ async fn a_membership_that_was_heard_outlives_a_restart_until_the_log_has_passed
     assert_eq!(log.testimony().membership, heard);
     log.append(vec![entry(2, 1, 0)], || {});
     assert_eq!(Some(log.testimony().membership), membership_of(&alone));
+}
+
+/// A log of one node, or of three, whose entries after the first take two pages each. All are committed.
+async fn committed_log(dir: &Path, nodes: &[String]) -> Vec<Entry> {
+    let founding = founding_entry(log_id(1, 1, 0), nodes);
+    let (log, entries) = (open(dir), [founding].into_iter().chain((1..5).map(|index| entry(1, index, 5000))));
+    let entries: Vec<_> = entries.collect();
+    log.append(entries.clone(), || {});
+    log.set_committed(log.last());
+    log.close().await;
+    entries
+}
+
+fn open_as_a(dir: &Path) -> Log {
+    let limits = Limits { bytes: u64::MAX, age: Duration::MAX };
+    Log::open_for(Some(node_id("a")), dir, limits, File::open(dir).unwrap().into()).unwrap()
+}
+
+fn zero(dir: &Path, bytes: std::ops::Range<usize>) {
+    let mut file = std::fs::read(segment::path(dir, 0)).unwrap();
+    file[bytes].fill(0);
+    std::fs::write(segment::path(dir, 0), file).unwrap();
+}
+
+#[tokio::test]
+async fn a_lost_header_leaves_a_hole_that_can_be_repaired() {
+    let dir = tempfile::tempdir().unwrap();
+    let entries = committed_log(dir.path(), &["a", "b", "c"].map(String::from)).await;
+    zero(dir.path(), 3 * 4096..3 * 4096 + 512);
+    let log = open_as_a(dir.path());
+    assert_eq!(log.read(2..5), Err(ReadError::Damaged(entries[2].log_id)));
+    assert_eq!(log.read(3..5).unwrap(), entries[3..]);
+    assert!(!log.repair(&entry(1, 2, 9000)).unwrap() && log.repair(&entries[2]).unwrap());
+    assert_eq!(log.read(0..5).unwrap(), entries);
+}
+
+#[tokio::test]
+async fn only_a_replica_that_has_others_cuts_its_log_at_entries_whose_ids_are_lost() {
+    for (nodes, zeroed, last) in [("abc", 1..4, 0), ("a", 1..4, 4), ("a", 7..9, 4)] {
+        let dir = tempfile::tempdir().unwrap();
+        let entries = committed_log(dir.path(), &nodes.chars().map(String::from).collect::<Vec<_>>()).await;
+        zero(dir.path(), zeroed.start * 4096..zeroed.end * 4096);
+        for _ in 0..2 {
+            let log = open_as_a(dir.path());
+            assert_eq!((log.last().index(), log.committed().index()), (Some(last), Some(last)));
+            assert!(last == 0 || log.read(3..4).unwrap() == entries[3..4]);
+            log.close().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_membership_is_made_again_from_the_table() {
+    let dir = tempfile::tempdir().unwrap();
+    let entries = committed_log(dir.path(), &["a".into()]).await;
+    open_as_a(dir.path()).close().await;
+    flip(dir.path(), 0, 130);
+    assert_eq!(open_as_a(dir.path()).stand_in(entries[0].log_id).as_ref(), Some(&entries[0]));
+}
+
+#[tokio::test]
+async fn expired_segments_are_freed_where_there_is_no_room_for_the_base() {
+    let dir = tempfile::tempdir().unwrap();
+    let entries = committed_log(dir.path(), &["a".into()]).await;
+    let (log, draft) = (open(dir.path()), dir.path().join("base.new"));
+    let base = Base { last: Some(entries[4].log_id), ..Base::default() };
+    std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+    log.shed(base.clone()).unwrap_err();
+    assert_eq!(segment::path(dir.path(), 0).metadata().unwrap().len(), 0);
+    std::fs::remove_file(draft).unwrap();
+    log.shed(base.clone()).unwrap();
+    assert_eq!((segment::list(dir.path()).unwrap(), open(dir.path()).last()), (vec![], base.last));
+}
+
+#[tokio::test]
+async fn a_backlog_is_split_into_segments_by_its_dates() {
+    let dir = tempfile::tempdir().unwrap();
+    let limits = Limits { bytes: u64::MAX, age: Duration::from_secs(3600) };
+    let log = Log::open(dir.path(), limits, File::open(dir.path()).unwrap().into()).unwrap();
+    let dated = |(minutes, index): (u64, u64)| {
+        let command = Command { unix_us: minutes * 60_000_000, ..Command::default() };
+        Entry { log_id: log_id(1, 1, index), payload: EntryPayload::Normal(command) }
+    };
+    log.append([0, 1000, 1060, 0, 1061, 1100, 2000].into_iter().zip(0..).map(dated).collect(), || {});
+    log.flush().await.unwrap();
+    assert_eq!(segment::list(dir.path()).unwrap(), [0, 4, 6]);
+}
+
+#[test]
+fn a_folder_whose_files_take_writes_but_no_sync_is_not_writable() {
+    let dir = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("/dev/null", dir.path().join("probe.log")).unwrap();
+    super::check_writable(dir.path(), 0).unwrap_err();
+    super::check_writable(dir.path(), 0).unwrap();
 }

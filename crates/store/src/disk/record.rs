@@ -67,6 +67,10 @@ impl Header {
         (PACK_OFFSET + self.pack_len + self.note_len).next_multiple_of(PAGE)
     }
 
+    pub fn has_pack(&self) -> bool {
+        self.pack_len > 0
+    }
+
     pub fn is_membership(&self) -> bool {
         self.kind == MEMBERSHIP
     }
@@ -92,7 +96,7 @@ pub fn decode(record: &Bytes) -> Option<Entry> {
 /// record. `None` if the entry has no pack, or what was read is damaged.
 pub fn decode_head(read: impl Fn(Range<usize>) -> Option<Bytes>) -> Option<Entry> {
     let start = read(0..FIRST_READ)?;
-    let header = Header::parse(&start).filter(|header| header.pack_len > 0)?;
+    let header = Header::parse(&start).filter(Header::has_pack)?;
     let part = |range: Range<usize>| if range.end <= start.len() { Some(start.slice(range)) } else { read(range) };
     let directory = Directory::parse(&start[PACK_OFFSET..]).ok()?;
     let pack = part(PACK_OFFSET..PACK_OFFSET + directory.head_len())?;
@@ -101,6 +105,15 @@ pub fn decode_head(read: impl Fn(Range<usize>) -> Option<Bytes>) -> Option<Entry
     let is_whole = are_notes_intact && xxh3_64(&note) << 16 >> 16 == header.note_checksum;
     let payload = EntryPayload::Normal(Command { unix_us: header.unix_us, note, pack });
     is_whole.then_some(Entry { log_id: header.id, payload })
+}
+
+/// A pack's entry whose damage, if any, is in the pack's blocks. Each block has its own checksum, so the others still read.
+pub fn decode_despite_blocks(record: &Bytes) -> Option<Entry> {
+    let header = Header::parse(record).filter(|header| header.record_len() == record.len())?;
+    let mut entry = decode_head(|range| (range.start == 0).then(|| record.clone()))?;
+    let EntryPayload::Normal(command) = &mut entry.payload else { return None };
+    command.pack = record.slice(PACK_OFFSET..PACK_OFFSET + header.pack_len);
+    Some(entry)
 }
 
 /// A buffer for a pack of this length, placed so that [`Records`] can write it from where it lies. The pack begins at

@@ -11,9 +11,11 @@ use std::path::{Path, PathBuf};
 use super::direct;
 use bytes::Bytes;
 use openraft::EntryPayload;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::record::{self, Header, PAGE, Pages};
+use super::record::{PAGE, Pages};
+use super::scan::scan;
 use super::small;
 use crate::raft::{Entry, LogId, Membership, membership_of};
 
@@ -29,6 +31,12 @@ pub struct Segment {
     pub is_closed: bool,
     /// What was known to be committed when it was closed.
     pub committed: Option<LogId>,
+    /// Some records could not be read. It then gets no table, so that the next start tries them again.
+    #[serde(skip)]
+    has_holes: bool,
+    /// The first hole whose ID, length or membership is not known for certain.
+    #[serde(skip)]
+    pub guessed_from: Option<u64>,
 }
 
 impl Segment {
@@ -36,29 +44,20 @@ impl Segment {
         Self { first, ..Self::default() }
     }
 
-    /// Reads the table, or else finds the records. Those after `trusted` may be torn, so they are checked whole, and
-    /// the first that fails ends the segment. Damage to an earlier one is left to be repaired.
-    pub fn load(dir: &Path, first: u64, trusted: Option<u64>) -> io::Result<Self> {
-        if let Some(segment) = small::load_or_forget(&table_path(dir, first))? {
-            return Ok(segment);
+    /// Stands for entries that no file holds, as if `leader`'s leader had written them.
+    pub fn missing(indexes: Range<u64>, leader: LogId, newest_unix_us: u64) -> Self {
+        let mut segment = Self { newest_unix_us, is_closed: true, ..Self::new(indexes.start) };
+        segment.push_holes(leader, indexes.end, 0, false);
+        segment
+    }
+
+    /// Reads the table, or else [`scan`]s the file. The next segment begins where `indexes` ends.
+    pub fn load(dir: &Path, indexes: Range<u64>, trusted: Option<u64>) -> io::Result<Self> {
+        match small::load_or_forget(&table_path(dir, indexes.start)) {
+            Ok(Some(segment)) => Ok(segment),
+            Err(error) if !is_device_error(&error) => Err(error),
+            _ => scan(&open(&path(dir, indexes.start), false)?, indexes, trusted),
         }
-        let (file, mut segment) = (open(&path(dir, first), false)?, Self::new(first));
-        let file_len = file.metadata()?.len();
-        while segment.len() + PAGE as u64 <= file_len {
-            let start = segment.len();
-            let Some(header) = Header::parse(&read(&file, start..start + PAGE as u64)?) else { break };
-            let end = start + header.record_len() as u64;
-            if header.id.index != segment.next() || end > file_len {
-                break;
-            }
-            let mut entry = Entry { log_id: header.id, payload: EntryPayload::Blank };
-            if header.is_membership() || Some(header.id.index) > trusted {
-                let Some(whole) = record::decode(&read(&file, start..end)?) else { break };
-                entry = whole;
-            }
-            segment.push(&entry, header.unix_us, header.record_len());
-        }
-        Ok(segment)
     }
 
     /// The index after the last record's.
@@ -92,6 +91,16 @@ impl Segment {
         self.newest_unix_us = self.newest_unix_us.max(unix_us);
     }
 
+    /// Adds unreadable records up to the index `end`, which take so many pages together, under the leader of `leader`.
+    pub fn push_holes(&mut self, leader: LogId, end: u64, pages: usize, is_certain: bool) {
+        self.has_holes = true;
+        self.guessed_from = self.guessed_from.or((!is_certain).then_some(self.next()));
+        for index in self.next()..end {
+            let entry = Entry { log_id: LogId { index, ..leader }, payload: EntryPayload::Blank };
+            self.push(&entry, 0, if index + 1 == end { pages * PAGE } else { 0 });
+        }
+    }
+
     /// Forgets the records from `index` on.
     pub fn cut(&mut self, index: u64) {
         self.ends.truncate((index - self.first) as usize);
@@ -109,7 +118,9 @@ impl Segment {
         file.sync_data()?;
         self.is_closed = true;
         // A segment without a table is scanned when it is loaded, so a log also opens on a full disk.
-        small::save(&table_path(dir, self.first), self).ok();
+        if !self.has_holes {
+            small::save(&table_path(dir, self.first), self).ok();
+        }
         Ok(())
     }
 }
@@ -137,6 +148,11 @@ pub fn remove(dir: &Path, first: u64) -> io::Result<()> {
     super::remove(&path(dir, first))
 }
 
+/// Frees a segment's room and keeps its table, which needs no room itself.
+pub fn hollow(dir: &Path, first: u64) -> io::Result<()> {
+    open(&path(dir, first), true)?.set_len(0)
+}
+
 /// Opens a segment for whole records. They bypass the page cache where the file system can, since nearly all are
 /// never read again.
 pub fn open(path: &Path, to_write: bool) -> io::Result<File> {
@@ -147,4 +163,38 @@ pub fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
     let (mut pages, len) = (Pages::default(), (range.end - range.start) as usize);
     file.read_exact_at(pages.first(len), range.start)?;
     Ok(pages.into_bytes(len))
+}
+
+pub fn is_device_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// `None` if the range has a bad sector: it fails twice, and between the two the file's first or last page reads.
+/// A disk that reads nothing gives an error, since it says nothing about the data.
+pub fn read_unless_bad(file: &File, range: Range<u64>) -> io::Result<Option<Bytes>> {
+    let error = match read(file, range.clone()) {
+        Err(error) if is_device_error(&error) => error,
+        result => return result.map(Some),
+    };
+    let last_page = (file.metadata()?.len() / PAGE as u64).saturating_sub(1) * PAGE as u64;
+    if [0, last_page].into_iter().all(|start| read(file, start..start + PAGE as u64).is_err()) {
+        return Err(error);
+    }
+    match read(file, range) {
+        Err(error) if is_device_error(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// The range, with zeros for each page that is on a bad sector or past the file's end.
+pub fn read_around_bad(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+    let (mut bytes, file_len) = (vec![0; (range.end - range.start) as usize], file.metadata()?.len());
+    for (page, start) in bytes.chunks_mut(PAGE).zip(range.step_by(PAGE)) {
+        if start + PAGE as u64 <= file_len
+            && let Some(read) = read_unless_bad(file, start..start + PAGE as u64)?
+        {
+            page.copy_from_slice(&read);
+        }
+    }
+    Ok(bytes.into())
 }

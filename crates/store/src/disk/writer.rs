@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -69,6 +70,19 @@ struct Open {
     next: u64,
     len: u64,
     since: Instant,
+    /// The date of its first dated entry.
+    first_unix_us: Option<u64>,
+}
+
+impl Open {
+    /// Whether the entry is near enough in date to share the segment. A replica that catches up gets days of entries in
+    /// minutes, and a segment is deleted only when its last entry has expired.
+    fn suits(&mut self, entry: &Entry, age: Duration) -> bool {
+        let date = Command::of(entry).map(|command| command.unix_us).filter(|&date| date > 0);
+        date.is_none_or(|date| {
+            Duration::from_micros(date.saturating_sub(*self.first_unix_us.get_or_insert(date))) <= age
+        })
+    }
 }
 
 impl Writer {
@@ -122,7 +136,13 @@ impl Writer {
     /// Writes at least the first of the entries, and says how many.
     fn append(&mut self, entries: &[Entry]) -> io::Result<usize> {
         let first = entries[0].log_id.index;
-        if self.open.as_ref().is_some_and(|open| open.next != first || open.len >= self.limits.bytes) {
+        self.shared.appending_bytes.store(entries.iter().map(entry_len).sum(), Relaxed);
+        let Limits { bytes, age } = self.limits;
+        if self
+            .open
+            .as_mut()
+            .is_some_and(|open| open.next != first || open.len >= bytes || !open.suits(&entries[0], age))
+        {
             self.close_segment()?;
         }
         let open = match &mut self.open {
@@ -132,10 +152,11 @@ impl Writer {
                 let path = segment::path(&self.shared.dir, first);
                 let file = segment::open(&path, true)?;
                 super::sync_parent(&path)?;
-                vacant.insert(Open { file, first, next: first, len: 0, since: Instant::now() })
+                vacant.insert(Open { file, first, next: first, len: 0, since: Instant::now(), first_unix_us: None })
             }
         };
-        let count = entries.iter().zip(first..).take_while(|(entry, index)| entry.log_id.index == *index).count();
+        let belongs = |(entry, index): &(&Entry, u64)| entry.log_id.index == *index && open.suits(entry, age);
+        let count = entries.iter().zip(first..).take_while(belongs).count();
         let (mut lens, mut total, mut buffered) = (Vec::new(), 0, 0);
         for entry in &entries[..count] {
             let len = self.records.push(entry);
@@ -147,6 +168,7 @@ impl Writer {
             }
         }
         open.file.sync_data()?;
+        self.shared.appending_bytes.store(0, Relaxed);
 
         let state = &mut *self.shared.state.lock();
         if open.len == 0 {

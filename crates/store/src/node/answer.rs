@@ -97,11 +97,7 @@ impl Context {
             Inner::BodyExtent(body, extent) => {
                 Ok(Message::answer((), [Box::pin(self.replica(body.shard)?.body_extent(body, extent)).await?]))
             }
-            Inner::Entry(group, id) => {
-                let entries = self.replica(group)?.own_entries(id.index..id.index.saturating_add(1)).await;
-                let entry = entries.into_iter().flatten().find(|entry| entry.log_id == id);
-                plain(entry.ok_or_else(|| unavailable("this replica has no intact copy"))?)
-            }
+            Inner::Entry(group, id) => plain(Box::pin(self.replica(group)?.copy_of(id)).await?),
             Inner::Ask(shard) => Ok(Message::answer((), [Box::pin(self.ask_here(shard, only(packs)?)).await?])),
             Inner::Get(get) => Box::pin(self.get_here(get)).await,
             Inner::Forwarded { shard, position } => {

@@ -1,24 +1,35 @@
 //! A node's wall clock, and how the node gathers the others' to find an [`Agreement`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_node::throttled;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::agreement::{Agreement, Dissent, Opinion, micros};
+use crate::beat::{self, BEAT};
+use crate::blocking;
+use crate::disk::small;
+use crate::past::Past;
 use crate::view::Seen;
 
 /// A node's last reading counts for this long, carried forward on this node's steady clock, so that a late status does
 /// not hold up writes.
 const READING_LIFE: Duration = Duration::from_secs(10);
+const TIME_FILE: &str = "time";
+/// After a reboot, up to this much of the time before it does not count toward the retention.
+const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The system's clock. Tests run several nodes in one process, and set one of them wrong through a clone of this.
 #[derive(Clone, Debug, Default)]
 pub struct WallClock {
     error_s: Arc<AtomicI64>,
+    skipped_s: Arc<AtomicI64>,
 }
 
 impl WallClock {
@@ -26,8 +37,46 @@ impl WallClock {
         self.error_s.store(seconds, Relaxed);
     }
 
+    /// Has the node find that so much more time has really passed.
+    pub fn set_skipped(&self, seconds: i64) {
+        self.skipped_s.store(seconds, Relaxed);
+    }
+
     pub(crate) fn unix_us(&self) -> u64 {
-        crate::unix_us().saturating_add_signed(self.error_s.load(Relaxed).saturating_mul(1_000_000))
+        let ahead_s = self.error_s.load(Relaxed).saturating_add(self.skipped_s.load(Relaxed));
+        crate::unix_us().saturating_add_signed(ahead_s.saturating_mul(1_000_000))
+    }
+
+    /// The time since the machine booted, which nothing can set.
+    fn steady_us(&self) -> i64 {
+        let now = clock_gettime(ClockId::Boottime);
+        (now.tv_sec + self.skipped_s.load(Relaxed)) * 1_000_000 + now.tv_nsec / 1000
+    }
+}
+
+/// What a node keeps of the agreed time, also across restarts.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct TimeMemory {
+    /// The boot that the steady times count from, and the steady time at which this was saved.
+    boot_id: String,
+    saved_us: i64,
+    past: Past,
+    /// The last confirmed time less the steady time, if that was during this boot.
+    confirmed_offset_us: Option<i64>,
+    /// The nodes whose clocks were wrong when they were last compared with a confirmed time.
+    wrong_clocks: BTreeSet<String>,
+}
+
+impl TimeMemory {
+    /// Nothing tells for how long a machine was off, so the time across a reboot counts as none.
+    pub fn load(data_dir: &Path, clock: &WallClock) -> Self {
+        let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let saved: Self = small::load(&data_dir.join(TIME_FILE)).ok().flatten().unwrap_or_default();
+        let now_us = clock.steady_us();
+        if !boot_id.is_empty() && saved.boot_id == boot_id && saved.saved_us <= now_us {
+            return saved;
+        }
+        Self { boot_id, past: saved.past.shifted(now_us - saved.saved_us), confirmed_offset_us: None, ..saved }
     }
 }
 
@@ -35,6 +84,7 @@ impl WallClock {
 pub struct Poll {
     pub opinions: BTreeMap<String, Opinion>,
     pub agreement: Agreement,
+    steady_us: i64,
 }
 
 impl Poll {
@@ -59,15 +109,67 @@ impl Context {
         let others = layout.iter().flat_map(|layout| layout.members.keys()).filter(|other| **other != self.address);
         let heard = |address: &String| Some((address.clone(), opinion(&self.view.peer(address).seen())?));
         let mut opinions: BTreeMap<String, Opinion> = others.filter_map(heard).collect();
-        let own_us = self.wall_clock.unix_us();
+        let (own_us, steady_us) = (self.wall_clock.unix_us(), self.wall_clock.steady_us());
         let own = Opinion { earliest_us: own_us, latest_us: own_us, retention: self.retention };
         let all: Vec<Opinion> = [own].into_iter().chain(opinions.values().copied()).collect();
-        let agreement = Agreement::of(&all, || self.expected_us());
-        if agreement.is_confirmed {
-            *self.confirmed_time.lock() = Some((agreement.unix_us, Instant::now()));
-        }
         opinions.insert(self.address.clone(), own);
-        Poll { opinions, agreement }
+        let agreement = Agreement::of(&all, || self.expected_us(&opinions, steady_us));
+        if agreement.is_confirmed {
+            let memory = &mut *self.time.lock();
+            memory.confirmed_offset_us = Some(agreement.unix_us as i64 - steady_us);
+            for (address, opinion) in &opinions {
+                _ = match agreement.dissent(opinion).is_clock_wrong {
+                    true => memory.wrong_clocks.insert(address.clone()),
+                    false => memory.wrong_clocks.remove(address),
+                };
+            }
+        }
+        Poll { opinions, agreement, steady_us }
+    }
+
+    /// The agreement of a poll that reached a quorum, by which entries are dated and expire. However the clocks have
+    /// jumped, it lets nothing expire until its retention has really passed.
+    pub fn act_on(&self, poll: &Poll) -> Agreement {
+        let Poll { agreement, steady_us, .. } = *poll;
+        if self.time.lock().past.is_empty() {
+            self.learn_past(agreement.retention);
+        }
+        let past = &mut self.time.lock().past;
+        past.observe(steady_us, agreement.unix_us, agreement.retention);
+        let earliest_us = past.earliest_within(steady_us, agreement.retention).unwrap_or(0);
+        Agreement { expired_before_us: agreement.expired_before_us.min(earliest_us), ..agreement }
+    }
+
+    /// For this node's status.
+    pub(super) fn past(&self) -> Past {
+        self.time.lock().past.shifted(-self.wall_clock.steady_us())
+    }
+
+    /// Takes the past of a node that has seen more time pass, as one that stayed up while this one was off.
+    fn learn_past(&self, retention: Duration) {
+        for peer in self.view.peers() {
+            let (seen, now_us) = (peer.seen(), self.wall_clock.steady_us());
+            let Some(status) = seen.fresh().filter(|status| status.address != self.address) else { continue };
+            let theirs = status.past.shifted(now_us - micros(seen.answered.elapsed()) as i64);
+            self.time.lock().past.take_if_further(theirs, now_us, retention);
+        }
+    }
+
+    pub(super) async fn remember_time(&self) {
+        let (mut saved, mut saved_at) = (<_>::default(), Instant::now());
+        loop {
+            beat::next(BEAT * 2).await;
+            self.learn_past(self.poll_clocks().agreement.retention);
+            let memory = TimeMemory { saved_us: self.wall_clock.steady_us(), ..self.time.lock().clone() };
+            let lasting = (memory.past.clone(), memory.wrong_clocks.clone());
+            if lasting != saved || saved_at.elapsed() > SAVE_INTERVAL {
+                let (path, lock) = (self.data_dir.join(TIME_FILE), self.lock.clone());
+                match blocking(move || small::save(&path, &memory).map(|()| drop(lock))).await {
+                    Ok(()) => (saved, saved_at) = (lasting, Instant::now()),
+                    Err(error) => throttled!(error, %error, "cannot save the agreed time"),
+                }
+            }
+        }
     }
 
     /// The cluster's time. Whatever compares with the date of a log entry uses this.
@@ -75,10 +177,16 @@ impl Context {
         self.poll_clocks().agreement.unix_us
     }
 
-    /// The last confirmed time plus the time since, or after a restart the date of the newest entry.
-    fn expected_us(&self) -> Option<u64> {
-        let carried = self.confirmed_time.lock().map(|(unix_us, at)| unix_us.saturating_add(micros(at.elapsed())));
-        carried.or_else(|| self.replicas().iter().filter_map(|replica| replica.log.newest_unix_us()).max())
+    /// The last confirmed time plus the time since. After a reboot, the clock of a node that was right when another was
+    /// wrong, or else the date of the newest entry.
+    fn expected_us(&self, opinions: &BTreeMap<String, Opinion>, steady_us: i64) -> Option<u64> {
+        let memory = self.time.lock();
+        let carried = memory.confirmed_offset_us.map(|offset_us| (steady_us + offset_us) as u64);
+        let (wrong, right): (Vec<_>, Vec<_>) =
+            opinions.iter().partition(|(node, _)| memory.wrong_clocks.contains(*node));
+        drop(memory);
+        let trusted = right.first().filter(|_| !wrong.is_empty()).map(|(_, opinion)| opinion.earliest_us);
+        carried.or(trusted).or_else(|| self.replicas().iter().filter_map(|replica| replica.log.newest_unix_us()).max())
     }
 
     /// Shows in metrics and in the log where this node differs from the others.

@@ -8,15 +8,15 @@ use std::time::{Duration, Instant};
 
 use backtrail_api::{Api, Unavailable};
 use backtrail_model::ClusterKey;
-use backtrail_node::{Node, throttled};
+use backtrail_node::Node;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::WallClock;
+use super::clock::TimeMemory;
 use super::metrics::Metrics;
 use super::notes::Notes;
-use crate::beat::{self, BEAT};
 use crate::delays::{Delay, Kind};
 use crate::fleet::Dispatcher;
 use crate::gathering::Gathering;
@@ -27,7 +27,7 @@ use crate::replica::Replica;
 use crate::rpc::Dialer;
 use crate::space::Disk;
 use crate::view::View;
-use crate::{Config, blocking, disk, unavailable};
+use crate::{Config, unavailable};
 
 const INDEX_CACHE_BYTES: u64 = 64 << 20;
 /// Left free on the file system, for votes, index merges and writes that are under way.
@@ -43,8 +43,7 @@ pub struct Context {
     /// This node's own setting and clock, which are only its opinion.
     pub retention: Duration,
     pub(super) wall_clock: WallClock,
-    /// The last time that the nodes agreed on, and when that was.
-    pub(super) confirmed_time: Mutex<Option<(u64, Instant)>>,
+    pub(super) time: Mutex<TimeMemory>,
     pub rebuild_after: Duration,
     max_disk: u64,
     pub started: Instant,
@@ -84,7 +83,7 @@ impl Context {
             lock,
             retention: config.retention,
             wall_clock: config.wall_clock.clone(),
-            confirmed_time: <_>::default(),
+            time: TimeMemory::load(&config.data_dir, &config.wall_clock).into(),
             rebuild_after: config.rebuild_after,
             max_disk: config.max_disk.unwrap_or(u64::MAX),
             started: Instant::now(),
@@ -169,18 +168,10 @@ impl Context {
         Disk { used, capacity: if self.unwritable.lock().is_empty() { capacity } else { 0 } }
     }
 
-    /// Returns once the group's folder takes writes, and says whether it had to wait. Meanwhile the node reports a
-    /// capacity of zero.
-    pub async fn wait_until_writable(&self, group: Group) -> bool {
-        loop {
-            let dir = self.group_dir(group);
-            let Err(error) = blocking(move || disk::check_writable(&dir)).await else {
-                return self.unwritable.lock().remove(&group);
-            };
-            self.unwritable.lock().insert(group);
-            throttled!(error, %error, "the disk takes no writes, so the other store nodes go on without this one");
-            beat::next(BEAT * 4).await;
-        }
+    /// While any group's folder takes no writes, the node reports a capacity of zero.
+    pub fn set_writable(&self, group: Group, is_writable: bool) {
+        let mut unwritable = self.unwritable.lock();
+        _ = if is_writable { unwritable.remove(&group) } else { unwritable.insert(group) };
     }
 
     pub fn status(&self, known_version: u64) -> Status {
@@ -193,6 +184,7 @@ impl Context {
             uptime_ms: self.started.elapsed().as_millis() as u64,
             unix_us: self.wall_clock.unix_us(),
             retention: self.retention,
+            past: self.past(),
             is_stopping: self.stopping.is_cancelled(),
             disk: self.disk(),
             delays: self.delays(),

@@ -86,6 +86,9 @@ fn lock(data_dir: &Path) -> anyhow::Result<Arc<File>> {
         Err(TryLockError::WouldBlock) => bail!("another store node is using --data-dir {}", data_dir.display()),
         result => result?,
     }
+    if let Err(error) = disk::make_private(data_dir) {
+        tracing::warn!(dir = %data_dir.display(), %error, "cannot close the data folder to other users");
+    }
     Ok(file.into())
 }
 

@@ -242,6 +242,11 @@ impl Store for Context {
         }
         // One may have been stored since the caller looked, which is why it is no longer being collected.
         let histories = self.current(shard, traces, PATIENCE).await?;
+        if pending.iter().zip(&histories).any(|both| both == (&None, &History::MaybeLost)) {
+            return Err(unavailable(format!(
+                "shard {shard} has lost a log entry to damage, which may have held the trace"
+            )));
+        }
         let explain = |both| match both {
             (Some(pending), _) => pending,
             (None, History::Expired) => Absence::Expired,

@@ -37,6 +37,7 @@ pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken)
             context.tend_layout(),
             context.measure(),
             context.scrub(),
+            context.remember_time(),
             context.keep_tally(),
             context.hear_of_coordinators(),
             async {

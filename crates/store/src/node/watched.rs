@@ -6,7 +6,6 @@ use backtrail_wire::store::Watched;
 use openraft::LogIdOptionExt;
 
 use super::Context;
-use crate::disk::log::Log;
 use crate::fleet::EXPIRE_MS;
 use crate::raft::Group;
 use crate::{blocking, unavailable};
@@ -32,7 +31,7 @@ impl Context {
             let purged = log.purged().index().unwrap_or(0);
             let first = from.unwrap_or_else(|| log.last_older(purged, oldest_us, now_us).unwrap_or(purged) + 1);
             let positions = first..end.min(first + MOST_ENTRIES);
-            (positions.clone().map(|position| (position, directory_alone(log, position))).collect(), positions.end)
+            (positions.clone().map(|position| (position, reader.directory(position))).collect(), positions.end)
         };
         let (directories, next): (Vec<_>, _) = blocking(read).await;
         let mut watched = Vec::new();
@@ -51,10 +50,4 @@ impl Context {
         }
         Ok((watched, (next < end).then_some(next)))
     }
-}
-
-/// Leaves the pack's notes unread, which are most of its head.
-fn directory_alone(log: &Log, position: u64) -> Option<Directory> {
-    let len = Directory::len(&log.read_part(position, 0..Directory::PREFIX_LEN)?).ok()?;
-    Directory::parse(&log.read_part(position, 0..len)?).ok()
 }

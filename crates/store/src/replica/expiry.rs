@@ -1,7 +1,7 @@
 //! How a shard dates its entries and lets them expire.
 //!
 //! The leader takes both times from the nodes' [`Agreement`], and commits a [`Horizon`] like any other entry. A replica
-//! hides and deletes only by a committed one, and never by a clock or a setting of its own.
+//! hides and deletes by a committed one, and never by a clock or a setting of its own.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use super::Replica;
 use crate::agreement::{Agreement, micros};
 use crate::beat::{self, BEAT};
 use crate::blocking;
+use crate::disk::log::Base;
 use crate::placement::max_body_age;
 use crate::raft::{Command, LogId, Note, node_id};
 use crate::shard::Horizon;
@@ -96,7 +97,10 @@ impl Replica {
         let heard: Vec<u64> = poll.opinions.keys().map(|address| node_id(address)).collect();
         let mut configs = membership.get_joint_config().iter();
         let has_quorum = configs.all(|voters| 2 * heard.iter().filter(|id| voters.contains(id)).count() > voters.len());
-        has_quorum.then_some(poll.agreement).ok_or_else(|| self.problem("has not heard the time from a quorum"))
+        if !has_quorum || membership.voter_ids().next().is_none() {
+            return Err(self.problem("has not heard the time from a quorum"));
+        }
+        Ok(self.context.act_on(&poll))
     }
 
     /// A command with the agreed date.
@@ -107,6 +111,43 @@ impl Replica {
     pub(super) fn horizon(&self) -> Horizon {
         let committed = self.expiring.0.lock().committed;
         Horizon { position: committed.position.max(self.log.purged().index().unwrap_or(0)), ..committed }
+    }
+
+    /// Takes a horizon that the shard has committed, as far as this replica's own committed entries reach. If the group is
+    /// founded anew, the later positions are used again, by traces that have not expired.
+    pub(super) fn follow_horizon(&self, horizon: Horizon) {
+        let position = horizon.position.min(self.log.committed().index().unwrap_or(0));
+        self.expiring.advance(Horizon { position, ..horizon });
+    }
+
+    /// A follower with a full disk takes no entries, and has to delete before it can. The leader's status tells it what
+    /// is committed. `None` if there is no leader.
+    fn follow_leaders_horizon(&self) -> Option<()> {
+        self.follow_horizon(self.context.view.leader(self.group)?.fresh()?.replica(self.group)?.horizon);
+        Some(())
+    }
+
+    /// A shard's base that stands for the segments that can go.
+    pub(super) fn expired_base(&self) -> Base {
+        let last = self.spent().min(self.applied());
+        let membership = last.map(|id| self.log.membership_at(id.index)).unwrap_or_default();
+        Base { last, membership, state: crate::encode(&self.horizon()).into() }
+    }
+
+    /// Deletes a shard's expired segments while its disk is too full for Raft to run. If that leaves the shard without a
+    /// leader, nothing can commit a horizon, so the replica finds the one that a leader would.
+    pub(super) async fn shed_expired(self: &Arc<Self>) -> std::io::Result<()> {
+        if self.index.is_none() {
+            return Ok(());
+        }
+        if self.follow_leaders_horizon().is_none()
+            && let Ok(agreement) = self.agreement()
+            && let Some(horizon) = self.next_horizon(agreement).await
+        {
+            self.follow_horizon(horizon);
+        }
+        let (replica, base) = (self.clone(), self.expired_base());
+        if base.last > self.log.base_last() { blocking(move || replica.log.shed(base)).await } else { Ok(()) }
     }
 
     /// The last entry of the segments that can go: a shard's expired ones, or the fleet's closed ones.
@@ -123,33 +164,33 @@ impl Replica {
             if self.index.is_none() {
                 continue;
             }
-            // A follower with a full disk takes no entries, and has to delete before it can. The leader's status tells
-            // it what is committed.
-            let leader = self.context.view.leader(self.group).and_then(|leader| leader.fresh());
-            if let Some(replica) = leader.as_ref().and_then(|status| status.replica(self.group)) {
-                self.expiring.advance(replica.horizon);
-            }
+            self.follow_leaders_horizon();
             self.propose_horizon(&mut examined).await.ok();
         }
     }
 
     /// As the leader, commits a new horizon if some entry has become old enough. `examined` is when it last looked.
     async fn propose_horizon(self: &Arc<Self>, examined: &mut Instant) -> Result<(), Unavailable> {
-        let leader = self.leadership()?;
-        let Agreement { unix_us, expired_before_us, retention, .. } = self.agreement()?;
-        if examined.elapsed() < step(retention) {
+        // Followers ask too, so that every node sees each jump of the agreed time.
+        let (agreement, leader) = (self.agreement()?, self.leadership()?);
+        if examined.elapsed() < step(agreement.retention) {
             return Ok(());
         }
         *examined = Instant::now();
-        let (replica, after) = (self.clone(), self.horizon().position);
-        let Some(position) = blocking(move || replica.log.last_older(after, expired_before_us, unix_us)).await else {
-            return Ok(());
-        };
-        let forget_before_us = expired_before_us.saturating_sub(micros(retention.max(REMEMBER_EXPIRED)));
+        let Some(horizon) = self.next_horizon(agreement).await else { return Ok(()) };
         // The entry has no date, so it never calls for another.
-        let command = Command::new(&Note::Expire(Horizon { position, forget_before_us }), Bytes::new(), 0);
+        let command = Command::new(&Note::Expire(horizon), Bytes::new(), 0);
         let committing = tokio::time::timeout(COMMIT_PATIENCE, self.propose_as(leader, command));
         committing.await.map_err(|_| self.problem("has no quorum"))?.map(drop)
+    }
+
+    /// A later horizon, if some entry has become old enough.
+    async fn next_horizon(self: &Arc<Self>, agreement: Agreement) -> Option<Horizon> {
+        let Agreement { unix_us, expired_before_us, retention, .. } = agreement;
+        let (replica, after) = (self.clone(), self.horizon().position);
+        let position = blocking(move || replica.log.last_older(after, expired_before_us, unix_us)).await?;
+        let forget_before_us = expired_before_us.saturating_sub(micros(retention.max(REMEMBER_EXPIRED)));
+        Some(Horizon { position, forget_before_us })
     }
 }
 

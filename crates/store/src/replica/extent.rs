@@ -8,7 +8,6 @@ use bytes::Bytes;
 use openraft::LogIdOptionExt;
 
 use super::Replica;
-use crate::blocking;
 use crate::placement::Body;
 use crate::raft::{Command, Note};
 
@@ -41,9 +40,8 @@ impl Replica {
     }
 
     async fn find(self: &Arc<Self>, position: u64, extent: Extent) -> Result<Found, Unavailable> {
-        let replica = self.clone();
         let part = match self.log.read_recent_part(position, extent.range()) {
-            None => blocking(move || replica.log.read_part(position, extent.range())).await,
+            None => self.read_disk(move |replica| replica.log.read_part(position, extent.range())).await?,
             recent => recent,
         };
         if let Some(part) = part.filter(|part| is_intact(part)) {

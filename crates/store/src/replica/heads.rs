@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_api::{Commit, Unavailable};
-use backtrail_pack::{Directory, Part};
+use backtrail_pack::{Directory, Part, is_intact};
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 
@@ -55,10 +55,15 @@ pub fn commit(command: &Command, position: u64, mut written: Vec<u32>, directory
 
 fn commit_of(entry: &Entry) -> Option<Commit> {
     let command = Command::of(entry)?;
-    let Ok(Note::Written(written) | Note::WrittenHead(written, _)) = postcard::from_bytes(&command.note) else {
+    let Ok(Note::Written(mut written) | Note::WrittenHead(mut written, _)) = postcard::from_bytes(&command.note) else {
         return None;
     };
-    Some(commit(command, entry.log_id.index, written, &Directory::parse(&command.pack).ok()?))
+    let directory = Directory::parse(&command.pack).ok()?;
+    // Only what is left of a damaged entry has such blocks. Whoever follows the commits must not wait for their traces.
+    let blocks = directory.entries.iter().filter(|entry| entry.location.slot == 0).map(|entry| entry.location.block);
+    let lost: Vec<_> = blocks.filter(|block| block.of(&command.pack).is_ok_and(|bytes| !is_intact(bytes))).collect();
+    written.retain(|&place| directory.entries.get(place as usize).is_some_and(|it| !lost.contains(&it.location.block)));
+    Some(commit(command, entry.log_id.index, written, &directory))
 }
 
 impl Replica {
@@ -72,6 +77,9 @@ impl Replica {
         let (mut next, end, mut commits) = (after.saturating_add(1), self.applied().next_index(), Vec::new());
         loop {
             next = next.max(self.log.purged().next_index());
+            if next >= end && commits.is_empty() && end < self.log.committed_at_start().next_index() {
+                return Err(self.problem("is still replaying its log"));
+            }
             if next >= end || commits.len() >= limit {
                 return Ok(commits);
             }

@@ -58,8 +58,8 @@ impl Replica {
     }
 
     pub async fn propose_as(&self, leader: Leader, command: Command) -> Result<LogId, Unavailable> {
-        if !command.pack.is_empty() && self.context.disk().is_full() {
-            return Err(self.problem("has a full disk"));
+        if !command.pack.is_empty() && (self.context.disk().is_full() || self.needs_full_voter()) {
+            return Err(self.problem("has a full disk, or needs a follower that has one"));
         }
         let (responder, applied) = ProgressResponder::complete_only();
         let write = self.raft()?.write(command).with_leader(leader).responder(responder);

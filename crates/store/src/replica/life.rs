@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,23 +17,24 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::network::Network;
+use super::opening::{index_dir, open};
 use super::storage::Storage;
 use super::{Raft, Replica};
 use crate::beat::{self, BEAT};
 use crate::disk::index::{Index, Progress};
-use crate::disk::log::{Limits, Log};
+use crate::disk::log::{Base, Log};
 use crate::hearing::{Finding, judge};
 use crate::node::Context;
 use crate::raft::{Group, Membership, Vote, founding_entry, log_id, node_id};
 use crate::{blocking, disk};
 
-const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
-const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
 /// The index is saved when it holds this many keys in memory, when a restart would read this much of the log, or when it
 /// has had changes for this long.
 const SAVE_KEYS: usize = 24_000;
 const SAVE_LOG_BYTES: u64 = 48 << 20;
 const SAVE_TIME: Duration = Duration::from_secs(30);
+/// After a save has failed, the next waits this long.
+const SAVE_PAUSE: Duration = Duration::from_secs(5);
 /// A replica is erased once the group has done without it for this long.
 const ERASE_AFTER: Duration = Duration::from_secs(3);
 /// A slow node calls an election only when the others have had time for two of theirs: it may have the only log that can win.
@@ -45,12 +45,16 @@ enum End {
     Stop,
     Reopen,
     Reindex,
+    /// It cannot read an entry that the others have dropped, and goes on from their base.
+    Skip(Base),
     Erase(Membership),
 }
 
 /// Keeps this node's replica of the group going until `stop`. Every node has one of every group, empty where the node
 /// is not a member.
 pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) -> anyhow::Result<()> {
+    // The length of an append that failed. The disk counts as mended once it takes as many bytes.
+    let mut failed_bytes = 0;
     loop {
         let Some(replica) = stop.run_until_cancelled(open(&context, group)).await else { return Ok(()) };
         let replica = replica.with_context(|| format!("cannot open {}", context.group_dir(group).display()))?;
@@ -58,12 +62,13 @@ pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) 
         let disk_work = TaskTracker::new();
         let end = tokio::select! {
             () = replica.log.failure() => End::Reopen,
-            end = replica.live() => end.unwrap_or_else(|error| {
+            end = replica.live(&mut failed_bytes) => end.unwrap_or_else(|error| {
                 throttled!(error, group, error = format!("{error:#}"), "a replica failed, and starts again");
                 End::Reopen
             }),
             () = replica.tidy(&disk_work) => End::Reindex,
             () = replica.index_damaged.cancelled() => End::Reindex,
+            base = replica.damage.superseding_base() => End::Skip(base),
             () = stop.cancelled() => End::Stop,
         };
         context.set_replica(group, None);
@@ -72,6 +77,10 @@ pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) 
             raft.shutdown().await.ok();
         }
         replica.log.close().await;
+        if replica.log.failed_bytes() > 0 {
+            failed_bytes = replica.log.failed_bytes();
+            context.set_writable(group, false);
+        }
         disk_work.close();
         disk_work.wait().await;
         if let Err(error) = blocking(move || replica.finish(&end)).await {
@@ -83,63 +92,19 @@ pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) 
     }
 }
 
-/// A replica that needs to write before it can open, as a new one does, waits for a disk that takes no writes.
-async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replica>> {
-    let attempt = || {
-        let context = context.clone();
-        blocking(move || Replica::open(context, group))
-    };
-    loop {
-        match attempt().await {
-            Err(_) if context.wait_until_writable(group).await => {}
-            // Room may have appeared between the failure and the check.
-            Err(_) => return attempt().await,
-            replica => return replica,
-        }
-    }
-}
-
 impl Replica {
-    pub(super) fn open(context: Arc<Context>, group: Group) -> io::Result<Arc<Self>> {
-        let is_shard = context.view.layout().is_some_and(|layout| group < layout.shards());
-        let limits = Limits {
-            bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
-            age: (context.retention / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
-        };
-        let log = Log::open(&context.group_dir(group), limits, context.lock.clone())?;
-        let (index, progress) = is_shard.then(|| open_index(&context, group)).transpose()?.unzip();
-        let (progress, base): (Progress, _) = (progress.unwrap_or_default(), log.base());
-        let indexed = progress.next.min(log.committed().next_index()).checked_sub(1).and_then(|last| log.log_id(last));
-        let replica = Self {
-            group,
-            log,
-            context,
-            index,
-            fleet: <_>::default(),
-            forwarded: progress.forwarded.into(),
-            expiring: <_>::default(),
-            unsaved_bytes: <_>::default(),
-            applied: <_>::default(),
-            applied_membership: <_>::default(),
-            appended: <_>::default(),
-            raft: <_>::default(),
-            floor: <_>::default(),
-            leading: <_>::default(),
-            claims: <_>::default(),
-            gathering: <_>::default(),
-            heads: <_>::default(),
-            index_damaged: <_>::default(),
-            closing: <_>::default(),
-        };
-        replica.expiring.advance(progress.horizon);
-        replica.restore(base.last.max(indexed), &base.state)?;
-        Ok(replica.into())
-    }
-
     fn finish(&self, end: &End) -> io::Result<()> {
         let index_dir = index_dir(&self.context, self.group);
         match end {
-            End::Stop | End::Reopen => self.save_index().or_else(|_| remove_index(&self.context, self.group)),
+            End::Stop | End::Reopen => match self.save_index() {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => disk::remove(&index_dir),
+                result => result,
+            },
+            End::Skip(base) => {
+                tracing::warn!(group = self.group, "a damaged entry has expired elsewhere; going on from a snapshot");
+                self.context.metrics.repairs.inc();
+                self.log.save_base(base.clone())
+            }
             End::Reindex => {
                 tracing::warn!(group = self.group, "the index is damaged; rebuilding it from the log");
                 self.context.metrics.index_rebuilds.inc();
@@ -153,10 +118,11 @@ impl Replica {
         }
     }
 
-    async fn live(self: &Arc<Self>) -> anyhow::Result<End> {
+    async fn live(self: &Arc<Self>, failed_bytes: &mut usize) -> anyhow::Result<End> {
         let opened = Instant::now();
         self.replay().await?;
-        self.context.wait_until_writable(self.group).await;
+        self.wait_until_writable(*failed_bytes).await;
+        *failed_bytes = 0;
         self.hear(opened).await?;
         let raft = self.start_raft().await?;
         let steering = async {
@@ -312,7 +278,7 @@ impl Replica {
             if began.elapsed() < BEAT * 3 / 2 && may_stand && is_first && raft.current_leader().await.is_none() {
                 raft.trigger().elect(true).await?;
             }
-            if self.spent() > self.log.base().last {
+            if self.spent() > self.log.base_last() {
                 raft.trigger().snapshot().await?;
             }
             match self.membership_without_me() {
@@ -335,12 +301,13 @@ impl Replica {
 
     /// Deletes purged segments and saves the index. It returns if the index fails.
     async fn tidy(self: &Arc<Self>, disk_work: &TaskTracker) {
-        let mut saved = Instant::now();
+        let (mut saved, mut failed) = (Instant::now(), None::<Instant>);
         loop {
             beat::next(BEAT).await;
             let unsaved = self.index.as_ref().map_or(0, Index::unsaved_keys);
             let is_much = unsaved > SAVE_KEYS || self.unsaved_bytes.load(Relaxed) > SAVE_LOG_BYTES;
-            let is_due = is_much || (unsaved > 0 && saved.elapsed() > SAVE_TIME);
+            let may_save = failed.is_none_or(|failed| failed.elapsed() > SAVE_PAUSE);
+            let is_due = may_save && (is_much || (unsaved > 0 && saved.elapsed() > SAVE_TIME));
             if !is_due && !self.log.has_purged_segments() {
                 continue;
             }
@@ -352,6 +319,7 @@ impl Replica {
                 Ok(Ok(())) if is_due => saved = Instant::now(),
                 Ok(Ok(())) => {}
                 Ok(Err(error)) if error.kind() != io::ErrorKind::InvalidData => {
+                    failed = Some(Instant::now());
                     throttled!(error, group = self.group, %error, "cannot tidy a replica's files");
                 }
                 _ => return,
@@ -359,33 +327,19 @@ impl Replica {
         }
     }
 
+    /// The saved index has the keys of exactly the entries up to one that is on the disk.
     fn save_index(&self) -> io::Result<()> {
         let Some(index) = &self.index else { return Ok(()) };
+        let applying = self.applying.lock();
         self.unsaved_bytes.store(0, Relaxed);
-        index.save(Progress {
-            next: self.applied().next_index(),
-            forwarded: self.forwarded.load(Relaxed),
-            horizon: self.horizon(),
-        })
+        let (saving, last) = (index.begin_save(), self.applied());
+        let (forwarded, lost) = (self.forwarded.load(Relaxed), self.lost.load(Relaxed));
+        let progress = Progress { next: last.next_index(), forwarded, horizon: self.horizon(), last, lost };
+        drop(applying);
+        // An entry is applied once a quorum has it, which may be before this disk does.
+        if self.log.durable_next() < progress.next {
+            futures::executor::block_on(self.log.flush())?;
+        }
+        index.save(saving, progress)
     }
-}
-
-fn index_dir(context: &Context, group: Group) -> PathBuf {
-    context.group_dir(group).join("index")
-}
-
-/// Removes an index that has failed, unless the failure may be that of a disk that takes no writes.
-fn remove_index(context: &Context, group: Group) -> io::Result<()> {
-    disk::check_writable(&context.group_dir(group))?;
-    disk::remove(&index_dir(context, group))
-}
-
-fn open_index(context: &Context, group: Group) -> io::Result<(Index, Progress)> {
-    let dir = index_dir(context, group);
-    Index::open(&dir, context.index_cache.clone()).or_else(|error| {
-        remove_index(context, group)?;
-        tracing::warn!(group, %error, "the index is damaged; rebuilding it from the log");
-        context.metrics.index_rebuilds.inc();
-        Index::open(&dir, context.index_cache.clone())
-    })
 }

@@ -7,42 +7,41 @@ mod heads;
 mod ingest;
 mod lead;
 mod life;
+mod lookup;
 mod network;
+mod opening;
 mod pipeline;
 mod refusals;
+mod repair;
+mod room;
 mod storage;
 #[cfg(test)]
 mod storage_tests;
 mod succession;
 
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use backtrail_api::{Glance, Unavailable};
-use backtrail_model::TraceId;
-use backtrail_node::throttled;
+use backtrail_api::Unavailable;
 use backtrail_pack::Directory;
 pub use catch_up::CatchUp;
 pub use life::keep;
-use openraft::{EntryPayload, LogIdOptionExt};
+use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::index::Index;
-use crate::disk::log::{Log, ReadError};
+use crate::disk::log::Log;
 use crate::fleet::Fleet;
 use crate::layout::Layout;
 use crate::node::Context;
-use crate::protocol::{Inner, ReplicaStatus, Request};
+use crate::protocol::ReplicaStatus;
 use crate::raft::{Command, Entry, Group, LogId, Membership, Note, Types, membership_of};
-use crate::rpc::Message;
-use crate::shard::{self, History, Horizon, Key, Placed};
-use crate::{blocking, unavailable};
+use crate::shard::{Key, Placed};
+use crate::unavailable;
 
 type Raft = openraft::Raft<Types, storage::Storage>;
 
@@ -57,6 +56,10 @@ pub struct Replica {
     expiring: expiry::Expiring,
     /// The bytes of pack heads applied since the index was last saved, which a restart would read again.
     unsaved_bytes: AtomicU64,
+    /// The position of the newest pack that was lost before it was indexed, or zero.
+    lost: AtomicU64,
+    /// Held while an entry is applied, so that the index is saved between two entries.
+    applying: Mutex<()>,
     applied: watch::Sender<Option<LogId>>,
     /// The newest membership among the applied entries.
     applied_membership: Mutex<Membership>,
@@ -69,6 +72,7 @@ pub struct Replica {
     claims: ingest::Claims,
     gathering: ingest::Gathering,
     heads: Mutex<heads::Heads>,
+    damage: repair::Damage,
     index_damaged: CancellationToken,
     closing: CancellationToken,
 }
@@ -139,10 +143,10 @@ impl Replica {
     }
 
     fn apply(&self, entry: &Entry) -> io::Result<()> {
-        let mut is_kept = false;
+        let (_applying, mut is_kept) = (self.applying.lock(), false);
         if let Some(command) = Command::of(entry) {
             let note = postcard::from_bytes(&command.note).map_err(io::Error::other)?;
-            is_kept = !command.pack.is_empty() || matches!(note, Note::Refusals(_));
+            is_kept = !command.pack.is_empty() || matches!(note, Note::Refusals(_) | Note::Lost);
             self.apply_command(note, command, entry.log_id.index)?;
         } else if let Some(membership) = membership_of(entry) {
             *self.applied_membership.lock() = membership;
@@ -170,6 +174,7 @@ impl Replica {
                 index.insert_refusals(position, filed);
                 self.unsaved_bytes.fetch_add(command.note.len() as u64, Relaxed);
             }
+            Note::Lost => self.lost.store(position, Relaxed),
             Note::Body => self.expiring.may_hold_body(position),
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
             Note::Expire(horizon) => self.expiring.advance(horizon),
@@ -193,8 +198,9 @@ impl Replica {
 
     /// Takes the state that a base stands for.
     fn restore(&self, last: Option<LogId>, state: &[u8]) -> io::Result<()> {
+        self.log.set_committed(last);
         if !state.is_empty() && self.index.is_some() {
-            self.expiring.advance(postcard::from_bytes(state).map_err(io::Error::other)?);
+            self.follow_horizon(postcard::from_bytes(state).map_err(io::Error::other)?);
         } else if !state.is_empty() {
             let state = FleetState::decode(state).map_err(io::Error::other)?;
             state.layout.iter().for_each(|layout| self.context.view.offer(layout));
@@ -203,78 +209,7 @@ impl Replica {
         *self.applied_membership.lock() = last.map(|id| self.log.membership_at(id.index)).unwrap_or_default();
         // The entries up to here are not applied again, so their notes are unknown.
         self.expiring.may_hold_body(last.index().unwrap_or(0));
-        self.log.set_committed(last);
         self.applied.send_replace(last);
         Ok(())
-    }
-
-    /// Reads the index off the runtime's threads. Any failure has the index rebuilt.
-    async fn with_index<T: Send + 'static>(
-        self: &Arc<Self>,
-        read: impl FnOnce(&Index, Horizon) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Unavailable> {
-        let replica = self.clone();
-        blocking(move || replica.read_index(read)).await
-    }
-
-    fn read_index<T>(&self, read: impl FnOnce(&Index, Horizon) -> io::Result<T>) -> Result<T, Unavailable> {
-        read(self.index.as_ref().ok_or_else(|| self.problem("holds no traces"))?, self.horizon()).map_err(|error| {
-            self.index_damaged.cancel();
-            self.problem(format!("has a damaged index, and is rebuilding it: {error}"))
-        })
-    }
-
-    /// By what this replica has applied. It may wait for the disk.
-    pub fn glance(&self, trace: TraceId) -> Option<Glance> {
-        Some(Glance::of(&self.read_index(|index, horizon| shard::history(index, trace, horizon)).ok()?.revisions()))
-    }
-
-    /// By what this replica has applied, which may not be all that is committed.
-    pub async fn histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
-        if traces.is_empty() {
-            return Ok(Vec::new());
-        }
-        self.with_index(|index, horizon| {
-            traces.into_iter().map(|trace| shard::history(index, trace, horizon)).collect()
-        })
-        .await
-    }
-
-    /// At least one entry from the start of the range. A damaged one is repaired from another replica.
-    pub async fn entries(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Entry>, ReadError> {
-        match self.own_entries(range).await {
-            Err(ReadError::Damaged(id)) => Ok(vec![self.repair(id).await.ok_or(ReadError::Damaged(id))?]),
-            result => result,
-        }
-    }
-
-    pub async fn own_entries(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Entry>, ReadError> {
-        if let Some(entries) = self.log.read_recent(range.clone()) {
-            return Ok(entries);
-        }
-        let replica = self.clone();
-        blocking(move || replica.log.read(range)).await
-    }
-
-    async fn repair(self: &Arc<Self>, id: LogId) -> Option<Entry> {
-        let (context, position) = (&self.context, id.index);
-        let request = Message::new(&Request::from(Inner::Entry(self.group, id)), []);
-        for (peer, _) in context.view.live().into_iter().filter(|(_, status)| status.address != context.address) {
-            let Ok(entry) = peer.call_bulk::<Entry>(request.clone(), Duration::from_secs(3)).await else {
-                continue;
-            };
-            let (replica, copy) = (self.clone(), entry.clone());
-            match blocking(move || replica.log.repair(&copy)).await {
-                Ok(()) => throttled!(warn, group = self.group, position, from = peer.address, "repaired a log entry"),
-                Err(error) => throttled!(error, group = self.group, position, %error, "cannot rewrite a log entry"),
-            }
-            context.metrics.repairs.inc();
-            return Some(entry);
-        }
-        context.metrics.failed_repairs.inc();
-        throttled!(error, group = self.group, position, "a log entry is damaged, and no replica that answers has it");
-        // With no other replica, its traces are lost, and the rest of the log must stay usable.
-        let is_alone = self.log.membership_at(u64::MAX).nodes().count() == 1 && self.index.is_some();
-        is_alone.then_some(Entry { log_id: id, payload: EntryPayload::Blank })
     }
 }

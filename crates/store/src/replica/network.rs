@@ -17,17 +17,18 @@ use openraft::raft::{
 };
 use openraft::{BasicNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::pipeline::pipeline;
 use super::{Replica, storage};
+use crate::beat::BEAT;
 use crate::disk::log::LONGEST_ELECTION;
 use crate::node::Context;
 use crate::protocol::{Appended, Inner, RaftRequest, Request};
-use crate::raft::{Command, Entry, Group, LogId, Types, Vote};
+use crate::raft::{Command, Entry, Group, LogId, Types, Vote, node_id};
 use crate::rpc::Message;
 use crate::space::Disk;
-use crate::view::{Peer, View};
+use crate::view::Peer;
 
 const SMALL_PATIENCE: Duration = Duration::from_secs(1);
 /// A node that stops answering has its connections reset long before this.
@@ -74,16 +75,14 @@ fn is_catching_up(request: &AppendEntriesRequest<Types>, follower: &Peer, contex
         && (follower.is_slow() || is_far_behind())
 }
 
-/// Whether a follower with this disk has to do without the entries.
+/// Whether the follower with this ID and disk has to do without the entries.
 ///
-/// A full disk takes no packs. The exception is those that the group cannot commit without it: their leader admits no
-/// more, and they would block the expiry that makes room.
-fn lacks_room(disk: Disk, request: &AppendEntriesRequest<Types>, view: &View, group: Group) -> bool {
-    let is_needed = || {
-        request.entries.first().map(|first| first.log_id) > request.leader_commit
-            && view.lead(group).is_some_and(|lead| lead.admits.is_none())
-    };
-    disk.is_full() && request.entries.iter().filter_map(Command::of).any(|it| !it.pack.is_empty()) && !is_needed()
+/// A full disk takes no packs. The exception is a voter's, while the group cannot commit without a full one: its leader
+/// then proposes no more packs, and those in the log would block the expiry that makes room.
+fn lacks_room(follower: u64, disk: Disk, request: &AppendEntriesRequest<Types>, replica: &Replica) -> bool {
+    let is_voter = || replica.log.membership_at(u64::MAX).voter_ids().any(|voter| voter == follower);
+    let has_packs = request.entries.iter().filter_map(Command::of).any(|it| !it.pack.is_empty());
+    disk.is_full() && has_packs && !(is_voter() && replica.needs_full_voter())
 }
 
 impl Client {
@@ -110,13 +109,29 @@ impl Client {
         request: AppendEntriesRequest<Types>,
         may_overtake: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        if self.peer.fresh().is_some_and(|status| lacks_room(status.disk, &request, &self.context.view, self.group)) {
+        let replica = self.context.replica(self.group).map_err(|error| Unreachable::new(&error))?;
+        if self.peer.fresh().is_some_and(|status| lacks_room(node_id(&status.address), status.disk, &request, &replica))
+        {
             return Err(Unreachable::new(&crate::unavailable("the follower has a full disk")).into());
         }
-        if !is_catching_up(&request, &self.peer, &self.context) {
-            return self.append_now(request, may_overtake).await;
+        let (is_paced, previous) = (is_catching_up(&request, &self.peer, &self.context), request.prev_log_id);
+        // The library purges nothing that it is sending. Once the stream has failed, it purges and sends a snapshot.
+        let expiring = async {
+            sleep(if is_paced { Duration::ZERO } else { SMALL_PATIENCE }).await;
+            while previous >= replica.log.base_last() {
+                sleep(BEAT).await;
+            }
+            Err(Unreachable::new(&crate::unavailable("the entries that the follower lacks have expired")).into())
+        };
+        let sending = async {
+            let append = self.append_now(request, may_overtake);
+            if is_paced { Box::pin(self.peer.catch_up.pace(append)).await } else { append.await }
+        };
+        tokio::select! {
+            biased;
+            answer = sending => answer,
+            failure = expiring => failure,
         }
-        Box::pin(self.peer.catch_up.pace(self.append_now(request, may_overtake))).await
     }
 
     async fn append_now(
@@ -201,9 +216,7 @@ impl Replica {
             RaftRequest::Append(mut request) => {
                 let mut beside = beside.into_iter();
                 packs(&mut request.entries).zip(&mut beside).for_each(|(place, pack)| *place = pack);
-                if !request.entries.is_empty()
-                    && lacks_room(self.context.disk(), &request, &self.context.view, self.group)
-                {
+                if !request.entries.is_empty() && lacks_room(self.context.id, self.context.disk(), &request, self) {
                     return Err(self.problem("has a full disk"));
                 }
                 if beside.next().is_some() {

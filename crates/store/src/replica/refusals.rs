@@ -18,7 +18,7 @@ impl Replica {
         if rows.is_empty() {
             return Ok(Refusals::default());
         }
-        self.admits().ok_or_else(|| self.problem("has no room for refusals"))?;
+        self.has_room_for_refusals().then_some(()).ok_or_else(|| self.problem("has no room for refusals"))?;
         let _claim = self.claim(rows.iter().map(|(_, row)| row.trace).collect()).await?;
         let leader = self.leadership()?;
         let sifting = self.with_index(move |index, horizon| {

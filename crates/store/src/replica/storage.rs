@@ -43,7 +43,7 @@ impl RaftLogReader<Types> for Storage {
     }
 
     /// The library forbids an empty answer, and asks only for entries that it has not purged or truncated. So an absent
-    /// entry is an error, which has the replica opened again. A damaged one is waited for until it is repaired.
+    /// entry is an error, which has the replica opened again. One that is damaged or cannot be read is waited for.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         if start >= end {
             return Ok(Vec::new());
@@ -52,10 +52,8 @@ impl RaftLogReader<Types> for Storage {
             match self.0.entries(start..end).await {
                 Ok(entries) => return Ok(entries),
                 Err(ReadError::Absent) => return Err(io::Error::other(format!("the log lacks entry {start}"))),
-                Err(ReadError::Damaged(id)) if self.0.closing.is_cancelled() => {
-                    return Err(io::Error::other(format!("entry {id} is damaged")));
-                }
-                Err(ReadError::Damaged(_)) => tokio::time::sleep(Duration::from_millis(250)).await,
+                Err(error) if self.0.closing.is_cancelled() => return Err(io::Error::other(format!("{error:?}"))),
+                Err(_) => tokio::time::sleep(Duration::from_millis(250)).await,
             }
         }
     }
@@ -130,9 +128,7 @@ impl RaftStateMachine<Types> for Storage {
     async fn get_snapshot_builder(&mut self) -> NextBase {
         let replica = self.0.clone();
         let base = if replica.index.is_some() {
-            let last = replica.spent().min(replica.applied());
-            let membership = last.map(|id| replica.log.membership_at(id.index)).unwrap_or_default();
-            Base { last, membership, state: crate::encode(&replica.horizon()).into() }
+            replica.expired_base()
         } else {
             let (last, membership) = (replica.applied(), replica.applied_membership.lock().clone());
             Base { last, membership, state: replica.fleet.lock().encode().into() }

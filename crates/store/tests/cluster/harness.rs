@@ -260,9 +260,9 @@ impl Cluster {
         }
     }
 
-    /// Moves every node's clock to this many seconds ahead.
-    pub fn set_clocks(&self, error_s: i64) {
-        self.stores.iter().for_each(|store| store.config.wall_clock.set_error(error_s));
+    /// Moves every node's time to this many seconds ahead, as if they had really passed.
+    pub fn set_clocks(&self, seconds: i64) {
+        self.stores.iter().for_each(|store| store.config.wall_clock.set_skipped(seconds));
     }
 
     /// The addresses of each group's nodes.

@@ -1,5 +1,7 @@
 //! Whole store clusters, written to as a coordinator would and read over HTTP.
 
+mod clocks;
+mod damage;
 mod expiry;
 mod faults;
 mod harness;
@@ -7,6 +9,8 @@ mod ledger;
 mod membership;
 mod old_disks;
 mod relay;
+mod restore;
+mod room;
 mod service;
 mod slow;
 mod space;

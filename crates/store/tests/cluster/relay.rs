@@ -18,6 +18,8 @@ const DETOUR: Duration = Duration::from_millis(200);
 pub struct Faults {
     /// They take `DETOUR` longer.
     pub is_far: AtomicBool,
+    /// How many have taken the detour.
+    pub far_bytes: AtomicUsize,
     /// Packs wait until this is cleared, so the node lags by more than any load could explain.
     pub holds_packs: AtomicBool,
     /// Reads by ID that a slow node passes on wait until this is cleared.
@@ -66,6 +68,7 @@ async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, faults:
     let mut bytes = Vec::with_capacity(64 << 10);
     while from.read_buf(&mut bytes).await? > 0 {
         if faults.is_far.load(Relaxed) {
+            faults.far_bytes.fetch_add(bytes.len(), Relaxed);
             sleep(DETOUR).await;
         }
         let has_read = || bytes.windows(8).any(|path| path == b"/traces/");

@@ -1,0 +1,63 @@
+//! Joining a folder's segments into one log with consecutive indexes, when the log is opened.
+//!
+//! Damage can hide the IDs of some entries. A replica that has others in its group cuts its log there, and gets the rest
+//! from them, as it would with an old disk. A group's only replica keeps every intact record, and guesses those IDs.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::Path;
+
+use openraft::LogIdOptionExt;
+
+use super::log::Base;
+use super::segment::{self, Segment};
+use crate::raft::LogId;
+
+/// The closed segments that follow the base. `mark` was both committed and durable, and `node` is this replica's.
+///
+/// Nothing is changed until every file has been read, so a read that fails costs nothing.
+pub fn load(dir: &Path, base: &Base, mark: Option<LogId>, node: Option<u64>) -> io::Result<VecDeque<Segment>> {
+    let firsts = segment::list(dir)?;
+    let ends = firsts.iter().skip(1).copied().chain([u64::MAX]);
+    let found = firsts.iter().zip(ends).map(|(&first, end)| Segment::load(dir, first..end, mark.index()));
+    let found = found.collect::<io::Result<Vec<_>>>()?;
+    let memberships = found.iter().flat_map(|segment| &segment.memberships).chain([&base.membership]);
+    let newest = memberships.max_by_key(|membership| membership.log_id().index());
+    let is_alone = newest.is_some_and(|newest| node.is_some() && newest.nodes().map(|(id, _)| *id).eq(node));
+    // A snapshot from another replica can end among entries that never committed. None of those follows it.
+    let conflicts = |segment: &Segment| {
+        let last = base.last.filter(|last| (segment.first..segment.next()).contains(&last.index));
+        last.is_some_and(|last| segment.log_id(last.index) != last)
+    };
+
+    let (mut chain, mut last, mut is_cut) = (VecDeque::new(), base.last, !is_alone && found.iter().any(conflicts));
+    for mut segment in found {
+        let next = last.next_index();
+        if let Some(index) = segment.guessed_from.filter(|_| !is_alone && segment.next() > next) {
+            tracing::warn!(dir = %dir.display(), index, "the log is damaged; it will get the rest from other replicas");
+            segment.cut(index);
+        }
+        if segment.next() <= next.max(segment.first) {
+            segment::remove(dir, segment.first)?;
+            continue;
+        }
+        if is_alone && segment.first > next {
+            let leader = last.unwrap_or(segment.log_id(segment.first));
+            chain.push_back(Segment::missing(next..segment.first, leader, segment.newest_unix_us));
+        } else if is_cut || segment.first > next || (segment.first < next && !chain.is_empty()) {
+            tracing::warn!(dir = %dir.display(), segment.first, "dropping a segment that does not follow the log");
+            segment::remove(dir, segment.first)?;
+            is_cut = true;
+            continue;
+        }
+        if !segment.is_closed {
+            segment.close(dir)?;
+        }
+        last = Some(segment.log_id(segment.next() - 1));
+        chain.push_back(segment);
+    }
+    if let Some(mark) = mark.filter(|mark| is_alone && mark.index >= last.next_index()) {
+        chain.push_back(Segment::missing(last.next_index()..mark.index + 1, mark, 0));
+    }
+    Ok(chain)
+}

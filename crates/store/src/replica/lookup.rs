@@ -1,0 +1,103 @@
+//! Looking traces up in a shard's index, and checking what it says against the log.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use backtrail_api::{Glance, Revision, Stored, Unavailable};
+use backtrail_model::TraceId;
+use backtrail_pack::Directory;
+use foldhash::HashMap;
+
+use super::Replica;
+use crate::blocking;
+use crate::disk::index::{self, Index};
+use crate::shard::{self, Catalog, History, Horizon, Key};
+
+impl Replica {
+    /// Reads the index off the runtime's threads. Damage has the index rebuilt.
+    pub(super) async fn with_index<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Index, Horizon) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let replica = self.clone();
+        blocking(move || replica.read_index(read)).await
+    }
+
+    fn read_index<T>(&self, read: impl FnOnce(&Index, Horizon) -> io::Result<T>) -> Result<T, Unavailable> {
+        read(self.index.as_ref().ok_or_else(|| self.problem("holds no traces"))?, self.horizon()).map_err(|error| {
+            if !index::is_damage(&error) {
+                return self.problem(format!("cannot read its index: {error}"));
+            }
+            self.index_damaged.cancel();
+            self.problem(format!("has a damaged index, and is rebuilding it: {error}"))
+        })
+    }
+
+    /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it.
+    fn history(&self, index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<History> {
+        let history = shard::history(index, trace, horizon)?;
+        let is_found = matches!(&history, History::Revisions(revisions) if !revisions.is_empty());
+        if is_found || self.lost.load(Relaxed) <= horizon.position {
+            return Ok(history);
+        }
+        let has_expired = index.get(Key::Revision(trace, 1))?.is_some_and(|it| it.stored.position <= horizon.position);
+        Ok(if has_expired { history } else { History::MaybeLost })
+    }
+
+    /// By what this replica has applied. It may wait for the disk.
+    pub fn glance(&self, trace: TraceId) -> Option<Glance> {
+        let history = self.read_index(|index, horizon| self.history(index, trace, horizon)).ok()?;
+        (history != History::MaybeLost).then(|| Glance::of(&history.revisions()))
+    }
+
+    /// By what this replica has applied, which may not be all that is committed. Every read of a trace begins here.
+    pub async fn histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
+        if traces.is_empty() {
+            return Ok(Vec::new());
+        }
+        let look_up = move |replica: &Replica| {
+            replica.read_index(|index, horizon| {
+                let histories = traces.iter().map(|&trace| replica.history(index, trace, horizon));
+                let histories = histories.collect::<io::Result<Vec<_>>>()?;
+                replica.check_owners(&traces, &histories).map(|()| histories)
+            })
+        };
+        self.read_disk(look_up).await?
+    }
+
+    /// Fails unless each pack's own directory lists each part under its trace's ID, since a block does not say whose it
+    /// is. A directory that cannot be read proves nothing, and is left to the read that repairs it.
+    fn check_owners(&self, traces: &[TraceId], histories: &[History]) -> io::Result<()> {
+        let mut by_position = HashMap::<u64, HashMap<_, TraceId>>::default();
+        for (&trace, history) in traces.iter().zip(histories) {
+            let History::Revisions(revisions) = history else { continue };
+            for Stored { position, location } in revisions.iter().flat_map(Revision::entries) {
+                let other = by_position.entry(position).or_default().insert((location.block, location.slot), trace);
+                if other.is_some_and(|other| other != trace) {
+                    return Err(io::Error::other(format!("two traces share a place at position {position}")));
+                }
+            }
+        }
+        for (position, mut claims) in by_position {
+            let Some(directory) = self.directory(position) else { continue };
+            for entry in &directory.entries {
+                let place = (entry.location.block, entry.location.slot);
+                if claims.get(&place) == Some(&entry.trace) {
+                    claims.remove(&place);
+                }
+            }
+            if let Some(trace) = claims.values().next() {
+                return Err(io::Error::other(format!("the pack at position {position} does not hold trace {trace}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// The directory of the pack at a position, without the pack's notes, which are most of its head. It may wait for
+    /// the disk.
+    pub fn directory(&self, position: u64) -> Option<Directory> {
+        let read = |len| self.log.read_recent_part(position, 0..len).or_else(|| self.log.read_part(position, 0..len));
+        Directory::parse(&read(Directory::len(&read(Directory::PREFIX_LEN)?).ok()?)?).ok()
+    }
+}

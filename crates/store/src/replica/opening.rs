@@ -1,0 +1,125 @@
+//! Opening a replica's files, and making sure that its index belongs to its log.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backtrail_node::throttled;
+use openraft::LogIdOptionExt;
+
+use super::Replica;
+use crate::beat::{self, BEAT};
+use crate::disk::index::{self, Index, Progress};
+use crate::disk::log::{Limits, Log};
+use crate::node::Context;
+use crate::raft::{Command, Group};
+use crate::{blocking, disk};
+
+const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
+const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
+/// Files that have been damaged or unreadable for this long are given up, if two other replicas are current.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+
+/// Tries until the replica opens. Meanwhile the node reports no capacity, and answers from the other replicas.
+/// It fails only on files that waiting cannot help: those of another format, and damaged ones that no other node has.
+pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replica>> {
+    let began = Instant::now();
+    loop {
+        let opener = context.clone();
+        let error = match blocking(move || Replica::open(opener, group)).await {
+            Err(error) => error,
+            replica => return replica,
+        };
+        let has_others = context.view.layout().is_some_and(|layout| layout.members.len() > 1);
+        let is_damage = has_others && (error.kind() == io::ErrorKind::InvalidData || disk::is_device_error(&error));
+        if error.raw_os_error().is_none() && !is_damage {
+            return Err(error);
+        }
+        context.set_writable(group, false);
+        throttled!(error, group, %error, "cannot open a replica, so the other store nodes go on without this one");
+        if is_damage && began.elapsed() > GIVE_UP_AFTER && context.view.lead(group).is_some_and(|it| it.current >= 2) {
+            let dir = context.group_dir(group);
+            if blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.is_ok() {
+                tracing::warn!(group, "a replica's files are damaged; rebuilding it from the others");
+                context.metrics.repairs.inc();
+            }
+        }
+        beat::next(BEAT * 4).await;
+    }
+}
+
+impl Replica {
+    pub(super) fn open(context: Arc<Context>, group: Group) -> io::Result<Arc<Self>> {
+        let is_shard = context.view.layout().is_some_and(|layout| group < layout.shards());
+        let limits = Limits {
+            bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
+            age: (context.retention / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
+        };
+        let log = Log::open_for(Some(context.id), &context.group_dir(group), limits, context.lock.clone())?;
+        let (index, progress) = is_shard.then(|| open_index(&context, group, &log)).transpose()?.unzip();
+        let (progress, base): (Progress, _) = (progress.unwrap_or_default(), log.base());
+        let indexed = progress.next.min(log.committed().next_index()).checked_sub(1).and_then(|last| log.log_id(last));
+        let replica = Self {
+            group,
+            log,
+            context,
+            index,
+            fleet: <_>::default(),
+            forwarded: progress.forwarded.into(),
+            expiring: <_>::default(),
+            unsaved_bytes: <_>::default(),
+            lost: progress.lost.into(),
+            applying: <_>::default(),
+            applied: <_>::default(),
+            applied_membership: <_>::default(),
+            appended: <_>::default(),
+            raft: <_>::default(),
+            floor: <_>::default(),
+            leading: <_>::default(),
+            claims: <_>::default(),
+            gathering: <_>::default(),
+            heads: <_>::default(),
+            damage: <_>::default(),
+            index_damaged: <_>::default(),
+            closing: <_>::default(),
+        };
+        replica.follow_horizon(progress.horizon);
+        replica.restore(base.last.max(indexed), &base.state)?;
+        Ok(replica.into())
+    }
+}
+
+pub fn index_dir(context: &Context, group: Group) -> PathBuf {
+    context.group_dir(group).join("index")
+}
+
+/// Opens the index, or an empty one in place of one that is damaged or does not fit the log.
+fn open_index(context: &Context, group: Group, log: &Log) -> io::Result<(Index, Progress)> {
+    let dir = index_dir(context, group);
+    let open = || Index::open(&dir, context.index_cache.clone());
+    let problem = match open() {
+        Ok((index, progress)) if fits(progress, log) => return Ok((index, progress)),
+        Ok(_) => "it was made from another state of the log".to_string(),
+        Err(error) if index::is_damage(&error) => error.to_string(),
+        Err(error) => return Err(error),
+    };
+    // The failure may be that of a disk that takes no writes.
+    disk::check_writable(&context.group_dir(group), 0)?;
+    disk::remove(&dir)?;
+    tracing::warn!(group, problem, "rebuilding an index from the log");
+    context.metrics.index_rebuilds.inc();
+    open()
+}
+
+/// Whether the log has the last entry that the index has, and has not got back a pack that the index lacks. An index that
+/// is ahead, as after a restore, would point at positions that the log is going to use for other traces.
+fn fits(progress: Progress, log: &Log) -> bool {
+    let is_in_log = |last: u64| {
+        Some(last) <= log.purged().index()
+            || log.log_id(last).is_some_and(|id| progress.last.is_none_or(|indexed| indexed == id))
+    };
+    let lost = log.read(progress.lost..progress.lost + 1).unwrap_or_default();
+    let has_returned = progress.lost > 0 && lost.iter().filter_map(Command::of).any(|it| !it.pack.is_empty());
+    progress.next.checked_sub(1).is_none_or(is_in_log) && !has_returned
+}

@@ -1,0 +1,91 @@
+//! Clocks that are wrong together delete nothing, and restarts do not make a wrong one win.
+
+use std::time::{Duration, SystemTime};
+
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, until};
+
+const FOUR_DAYS: i64 = 4 * 86_400;
+/// Leaders look for expired entries several times in this time.
+const LONG_ENOUGH: Duration = Duration::from_secs(3);
+
+fn set_errors(cluster: &Cluster, error_s: i64) {
+    cluster.stores.iter().for_each(|store| store.config.wall_clock.set_error(error_s));
+}
+
+/// Makes the node's saved time look like that of an earlier boot.
+fn reboot(cluster: &Cluster, node: usize) {
+    let (path, boot_id) = (cluster.data(node).join("time"), std::fs::read("/proc/sys/kernel/random/boot_id").unwrap());
+    let mut copy = std::fs::read(&path).unwrap();
+    copy.truncate(copy.len() / 2);
+    let place = copy.windows(boot_id.len()).position(|bytes| bytes == boot_id).unwrap();
+    copy[place] = b'x';
+    let checksum = xxhash_rust::xxh3::xxh3_64(&copy[8..]);
+    copy[..8].copy_from_slice(&checksum.to_le_bytes());
+    std::fs::write(path, copy.repeat(2)).unwrap();
+}
+
+#[tokio::test]
+async fn all_clocks_days_ahead_delete_nothing_even_across_a_reboot_and_real_time_still_does() {
+    let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(600)).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    set_errors(&cluster, FOUR_DAYS);
+    sleep(LONG_ENOUGH).await;
+    cluster.check(&[0], &writer.stored).await;
+    for node in 0..3 {
+        until("the time is saved", async || cluster.data(node).join("time").exists()).await;
+        cluster.crash(node).await;
+        reboot(&cluster, node);
+    }
+    set_errors(&cluster, 2 * FOUR_DAYS);
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    sleep(LONG_ENOUGH).await;
+    cluster.check(&[0], &writer.stored).await;
+
+    cluster.set_clocks(700);
+    for &trace in writer.stored.keys() {
+        until("it expires", async || cluster.read(0, trace, "1").await == Err((404, "expired".into()))).await;
+    }
+}
+
+#[tokio::test]
+async fn a_clock_that_is_behind_does_not_date_traces_after_an_outage() {
+    const BEHIND_S: i64 = 4000;
+    const OUTAGE_S: i64 = 3000;
+    for is_reboot in [false, true] {
+        let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(86_400)).await;
+        let mut writer = cluster.writer();
+        cluster.stores[1].config.wall_clock.set_error(-BEHIND_S);
+        writer.store(3).await;
+        for node in 0..2 {
+            let names_wrong = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).contains(&cluster.address(1));
+            let is_saved = async || std::fs::read(cluster.data(node).join("time")).is_ok_and(names_wrong);
+            until("the wrong clock is noted", is_saved).await;
+        }
+        cluster.stop(2).await;
+        until("the stopped node has lost its votes", async || {
+            let groups = cluster.get(0, "/api/v1/cluster").await.1["groups"].take();
+            groups.as_array().unwrap().iter().all(|group| group["voters"].as_array().is_some_and(|it| it.len() == 2))
+        })
+        .await;
+        for node in 0..2 {
+            cluster.crash(node).await;
+            if is_reboot {
+                reboot(&cluster, node);
+            }
+        }
+        cluster.set_clocks(OUTAGE_S);
+        (0..2).for_each(|node| cluster.run(node));
+        let now = SystemTime::now() + Duration::from_secs(OUTAGE_S as u64);
+        writer.stored.clear();
+        writer.store(6).await;
+        for trace in writer.stored.keys() {
+            let body = cluster.answer(0, &format!("/api/v1/traces/{trace}")).await.1;
+            let stored_at = humantime::parse_rfc3339(body["stored_at"].as_str().unwrap()).unwrap();
+            assert!(stored_at > now - Duration::from_secs(60), "{}", body["stored_at"]);
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! A damaged record costs only itself, a failed read costs nothing, and neither stops a node.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use backtrail_model::{Seal, TraceId};
+use backtrail_wire::store::SealResult;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, PATIENCE, files, until};
+use crate::writer::{Writer, spans};
+
+const FLEET: u32 = 1;
+const PAGE: usize = 4096;
+
+/// One shard, whose log has a pack of two pages for each of six traces.
+async fn six_packs(nodes: usize) -> (Cluster, Writer) {
+    let mut cluster = Cluster::plan(nodes, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    for _ in 0..6 {
+        let seal = Seal { trace: TraceId(rand::random()), ..writer.seal() };
+        let name = seal.attempt.ticket.0.to_string();
+        writer.stored.insert(seal.trace, name.clone());
+        assert_eq!(writer.commit(Seal { spans: spans(&name, 6000), ..seal }).await, SealResult::Committed);
+    }
+    cluster.settle().await;
+    (cluster, writer)
+}
+
+/// The file and offset of the first record that has these bytes in its first page.
+fn record_with(cluster: &Cluster, node: usize, group: u32, wanted: &[u8]) -> Option<(PathBuf, u64)> {
+    let mut logs = cluster.logs(node, group);
+    logs.sort();
+    logs.into_iter().find_map(|log| {
+        let place = std::fs::read(&log).ok()?.windows(wanted.len()).position(|bytes| bytes == wanted)?;
+        Some((log, (place / PAGE * PAGE) as u64))
+    })
+}
+
+fn zero(file: &Path, offset: u64, len: usize) {
+    std::fs::File::options().write(true).open(file).unwrap().write_all_at(&vec![0; len], offset).unwrap();
+}
+
+/// Takes the trace of the third pack out of those that must be read.
+fn third(stored: &mut BTreeMap<TraceId, String>) -> TraceId {
+    stored.extract_if(.., |_, name| name == "4").next().unwrap().0
+}
+
+#[tokio::test]
+async fn a_lone_node_loses_only_the_record_whose_header_is_gone_says_so_and_still_grows() {
+    let (mut cluster, mut writer) = six_packs(1).await;
+    let victim = third(&mut writer.stored);
+    cluster.stop(0).await;
+    let (log, offset) = record_with(&cluster, 0, 0, &victim.0).unwrap();
+    zero(&log, offset, 512);
+    std::fs::remove_dir_all(cluster.data(0).join("group-0/index")).unwrap();
+    cluster.run(0);
+    cluster.settle().await;
+    writer.store(10).await;
+    cluster.check(&[0], &writer.stored).await;
+    assert_eq!(cluster.try_read(0, victim).await.unwrap_err().0, 503);
+
+    for _ in 0..2 {
+        let node = cluster.add();
+        cluster.run(node);
+    }
+    cluster.introduce_all_to(0).await;
+    cluster.settle().await;
+    assert_eq!(cluster.try_read(0, victim).await.unwrap_err().0, 503);
+    cluster.crash(0).await;
+    cluster.check(&[1, 2], &writer.stored).await;
+    assert_eq!(cluster.try_read(1, victim).await.unwrap_err().0, 503);
+}
+
+#[tokio::test]
+async fn a_lone_node_waits_for_a_segment_that_it_cannot_read() {
+    let (mut cluster, writer) = six_packs(1).await;
+    // A start closes the segment, so the next one reads it only to replay it.
+    cluster.stop(0).await;
+    cluster.run(0);
+    cluster.settle().await;
+    cluster.stop(0).await;
+    std::fs::remove_dir_all(cluster.data(0).join("group-0/index")).unwrap();
+    let (log, _) = record_with(&cluster, 0, 0, &writer.stored.first_key_value().unwrap().0.0).unwrap();
+    let aside = cluster.dir.path().join("aside");
+    std::fs::rename(&log, &aside).unwrap();
+    std::os::unix::fs::symlink(&log, &log).unwrap();
+    cluster.run(0);
+    until("it serves its API", async || cluster.get(0, "/api/v1/cluster").await.0 == 200).await;
+    sleep(Duration::from_secs(1)).await;
+    std::fs::rename(&aside, &log).unwrap();
+    cluster.check(&[0], &writer.stored).await;
+}
+
+/// Commits a manual trigger, and gives bytes that only its entry in the fleet's log has.
+async fn trigger(cluster: &Cluster, node: usize) -> [u8; 16] {
+    let (trace, http) = (TraceId(rand::random()), reqwest::Client::builder().no_proxy().build().unwrap());
+    let body = serde_json::json!({ "trace_id": trace.to_string() });
+    let send = async || http.post(cluster.url(node, "/api/v1/triggers")).json(&body).send().await;
+    until("the trigger is accepted", async || send().await.is_ok_and(|answer| answer.status() == 202)).await;
+    trace.0
+}
+
+#[tokio::test]
+async fn a_lone_node_goes_on_without_a_damaged_entry_of_the_fleet() {
+    let (mut cluster, mut writer) = six_packs(1).await;
+    let marker = trigger(&cluster, 0).await;
+    cluster.stop(0).await;
+    let (log, offset) = record_with(&cluster, 0, FLEET, &marker).unwrap();
+    zero(&log, offset + 128, 16);
+    cluster.run(0);
+    cluster.settle().await;
+    assert!(cluster.metric(0, "failed_repairs_total").await > 0);
+    trigger(&cluster, 0).await;
+    writer.store(3).await;
+    cluster.check(&[0], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_damaged_entry_that_the_others_have_dropped_is_replaced_by_their_snapshot() {
+    // The fleet's segments close after a sixteenth of the retention.
+    let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(48)).await;
+    let (fleet, mut found) = (crate::harness::SHARDS, None);
+    until("a stopped node has a committed entry", async || {
+        let marker = trigger(&cluster, 0).await;
+        cluster.settle().await;
+        cluster.stop(2).await;
+        found = record_with(&cluster, 2, fleet, &marker).map(|record| (record, marker));
+        found.is_some() || (cluster.run(2), false).1
+    })
+    .await;
+    let ((log, offset), marker) = found.unwrap();
+    zero(&log, offset + 128, 16);
+    let is_dropped = async || (0..2).all(|node| record_with(&cluster, node, fleet, &marker).is_none());
+    until("the others have dropped it", is_dropped).await;
+    cluster.run(2);
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_node_answers_while_a_replica_cannot_open_and_rebuilds_one_whose_base_is_damaged() {
+    let (mut cluster, writer) = six_packs(3).await;
+    cluster.stop(2).await;
+    let [unreadable, damaged] = ["group-0/parting", "group-1/base"].map(|name| cluster.data(2).join(name));
+    std::fs::create_dir(&unreadable).unwrap();
+    std::fs::write(&damaged, [0; 512]).unwrap();
+    cluster.run(2);
+    cluster.check(&[2], &writer.stored).await;
+    until("it reports no capacity", async || cluster.describe(2).await["disk_capacity_bytes"] == 0).await;
+    std::fs::remove_dir(&unreadable).unwrap();
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_folder_that_was_open_to_other_users_is_closed_to_them() {
+    let (mut cluster, mut writer) = six_packs(1).await;
+    cluster.stop(0).await;
+    let paths = |dir: PathBuf| {
+        let files = files(&dir);
+        let paths = files.iter().flat_map(|file| file.ancestors().take_while(|path| path.starts_with(&dir)));
+        paths.map(PathBuf::from).collect::<Vec<_>>()
+    };
+    for path in paths(cluster.data(0)) {
+        std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    cluster.run(0);
+    writer.store(3).await;
+    cluster.stop(0).await;
+    for path in paths(cluster.data(0)) {
+        let mode = path.metadata().unwrap().permissions().mode() & 0o777;
+        assert_eq!(mode, if path.is_dir() { 0o700 } else { 0o600 }, "{path:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_reads_hang_answers_from_the_other_replicas() {
+    let (mut cluster, writer) = six_packs(3).await;
+    cluster.stop(2).await;
+    cluster.run(2);
+    cluster.settle().await;
+    let (&trace, name) = writer.stored.first_key_value().unwrap();
+    let ((log, _), [aside, pipe]) =
+        (record_with(&cluster, 2, 0, &trace.0).unwrap(), ["aside", "pipe"].map(|name| cluster.dir.path().join(name)));
+    // Opening a pipe waits until it has a writer.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    std::fs::hard_link(&pipe, &aside).unwrap();
+    std::fs::rename(&aside, &log).unwrap();
+    let read = tokio::time::timeout(PATIENCE, cluster.read(2, trace, "1")).await;
+    std::fs::remove_file(&log).unwrap();
+    let _writer = std::fs::File::options().read(true).write(true).open(pipe).unwrap();
+    drop(cluster);
+    assert_eq!(read.unwrap(), Ok(vec![name.clone()]));
+}

@@ -1,0 +1,107 @@
+//! Backups as docs/backup.md makes them, and copies that mix files of different ages.
+
+use std::path::PathBuf;
+
+use backtrail_model::Seal;
+use backtrail_wire::store::SealResult;
+
+use crate::harness::{Cluster, copy};
+use crate::writer::Writer;
+
+fn backup(cluster: &Cluster, node: usize) -> PathBuf {
+    cluster.dir.path().join(format!("backup-{node}"))
+}
+
+/// Packs that are alike, so that one trace's place in a pack is also another's.
+async fn store_one_by_one(writer: &mut Writer, count: usize) {
+    for _ in 0..count {
+        let seal = writer.seal();
+        let name = seal.attempt.ticket.0.to_string();
+        writer.stored.insert(seal.trace, name.clone());
+        assert_eq!(writer.commit(Seal { spans: crate::writer::spans(&name, 0), ..seal }).await, SealResult::Committed);
+    }
+}
+
+#[tokio::test]
+async fn copies_of_nodes_that_were_stopped_in_turn_restore_all_that_was_stored_before_the_first() {
+    let mut cluster = Cluster::start(4, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(20).await;
+    let before = writer.stored.clone();
+    for node in 0..4 {
+        cluster.stop(node).await;
+        copy(&cluster.data(node), &backup(&cluster, node));
+        cluster.run(node);
+        writer.store(5).await;
+        cluster.settle().await;
+    }
+    for node in 0..4 {
+        cluster.crash(node).await;
+    }
+    (0..4).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
+    (0..4).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    let during = std::mem::replace(&mut writer.stored, before.clone());
+    writer.store(20).await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+    drop(writer);
+    for (trace, name) in during {
+        let read = cluster.read(0, trace, "1").await;
+        assert!(read == Ok(vec![name]) || read == Err((404, "unknown".into())), "{trace}: {read:?}");
+    }
+    let found = cluster.answer(0, "/api/v1/traces?limit=1000").await.1["traces"].take();
+    let found: Vec<_> = found.as_array().unwrap().iter().map(|trace| trace["trace_id"].as_str().unwrap()).collect();
+    assert!(before.keys().all(|trace| found.contains(&&*trace.to_string())));
+}
+
+/// A lone node of one shard, stopped, with a backup from before its last ten traces.
+async fn lone_with_backup() -> (Cluster, Writer, Vec<backtrail_model::TraceId>) {
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    store_one_by_one(&mut writer, 10).await;
+    cluster.stop(0).await;
+    copy(&cluster.data(0), &backup(&cluster, 0));
+    cluster.run(0);
+    let before = std::mem::take(&mut writer.stored);
+    store_one_by_one(&mut writer, 10).await;
+    cluster.stop(0).await;
+    let later = std::mem::replace(&mut writer.stored, before).into_keys().collect();
+    (cluster, writer, later)
+}
+
+async fn check_restored(cluster: &Cluster, writer: Writer, later: Vec<backtrail_model::TraceId>) {
+    let stored = writer.stored.clone();
+    drop(writer);
+    for trace in later {
+        assert_eq!(cluster.read(0, trace, "1").await, Err((404, "unknown".into())));
+    }
+    cluster.check(&[0], &stored).await;
+}
+
+#[tokio::test]
+async fn an_index_that_is_newer_than_its_log_is_rebuilt_at_the_start() {
+    let (mut cluster, mut writer, later) = lone_with_backup().await;
+    copy(&cluster.data(0).join("group-0/index"), &backup(&cluster, 0).join("group-0/index"));
+    copy(&backup(&cluster, 0), &cluster.data(0));
+    cluster.run(0);
+    cluster.settle().await;
+    assert_eq!(cluster.metric(0, "index_rebuilds_total").await, 1);
+    store_one_by_one(&mut writer, 12).await;
+    check_restored(&cluster, writer, later).await;
+}
+
+#[tokio::test]
+async fn an_index_of_another_log_with_the_same_entry_ids_gives_no_foreign_spans() {
+    let (mut cluster, mut writer, later) = lone_with_backup().await;
+    let (index, aside) = (cluster.data(0).join("group-0/index"), cluster.dir.path().join("index"));
+    copy(&index, &aside);
+    // The restored node leads the same term again, and gives the same IDs to other packs.
+    copy(&backup(&cluster, 0), &cluster.data(0));
+    cluster.run(0);
+    store_one_by_one(&mut writer, 12).await;
+    cluster.stop(0).await;
+    copy(&aside, &index);
+    cluster.run(0);
+    check_restored(&cluster, writer, later).await;
+}
