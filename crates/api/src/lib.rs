@@ -22,7 +22,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
-use axum::middleware::from_fn_with_state;
+use axum::http::StatusCode;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use backtrail_node::Metrics;
 use bytes::Bytes;
@@ -82,11 +83,8 @@ impl Api {
             .route_layer(from_fn_with_state(self.clone(), search::on_search_threads))
             .with_state(self.for_searches());
         Router::new()
-            .route("/api/v1/traces/{id}", get(traces::trace))
-            .route("/api/v1/traces/{id}/outline", get(traces::outline))
             .route("/api/v1/triggers", post(traces::trigger))
             .route("/api/v1/bulk/status", post(bulk::status))
-            .route("/api/v1/bulk/traces", post(bulk::traces))
             .route("/api/v1/ledger", get(fleet::ledger))
             .route("/api/v1/ledger/history", get(fleet::history))
             .route("/api/v1/fleet", get(fleet::hosts))
@@ -94,26 +92,30 @@ impl Api {
             .route("/api/v1/thresholds", get(fleet::thresholds))
             .route("/api/v1/cluster", get(fleet::cluster))
             .route("/api/v1/forwarding", get(forward::status))
+            .route_layer(from_fn_with_state(self.clone(), error::without_parameters))
+            .route("/api/v1/traces/{id}", get(traces::trace))
+            .route("/api/v1/traces/{id}/outline", get(traces::outline))
+            .route("/api/v1/bulk/traces", post(bulk::traces))
             .merge(compat::reads())
             .with_state(self.clone())
             .merge(searches)
             .merge(web::router())
+            .fallback(StatusCode::NOT_FOUND)
+            .layer(from_fn(error::in_json))
     }
 
     fn now_unix_ns(&self) -> u64 {
         self.store.now_unix_us().saturating_mul(1000)
     }
 
-    /// Adds the ledger's and the search index's metrics to the node's, and forwarding's if it is on.
+    /// Adds the metrics of the ledger, the search index and forwarding to the node's.
     pub fn export_metrics(&self, metrics: &Metrics) {
         self.history.clone().export(metrics);
         let unindexed = metrics.gauge("unindexed_segments", "Search segments that the term index lacks.");
         let index = Arc::downgrade(&self.index);
         metrics
             .on_scrape(move || unindexed.set(index.upgrade().map_or(0, |index| index.unindexed.load(Relaxed) as i64)));
-        if let Some(forwarder) = self.forwarder.clone() {
-            forwarder.export(metrics, Arc::downgrade(&self.store));
-        }
+        forward::export(self.forwarder.clone(), metrics, Arc::downgrade(&self.store));
     }
 
     /// Indexes, forwards and samples the ledger until `shutdown`.

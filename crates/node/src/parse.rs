@@ -11,9 +11,22 @@ pub fn size(text: &str) -> Result<u64, String> {
     size.map(|size| size.0).ok_or_else(|| "give a size such as 64MiB or 2GB".into())
 }
 
-/// A duration, such as `250ms`, `1.5s` or `7d`.
+/// No clock or count of nanoseconds overflows by this, and it outlasts anything that is timed.
+const LONGEST_DURATION: Duration = Duration::from_secs(200 * 365 * 24 * 3600);
+
+/// A duration, such as `250ms`, `1.5s` or `7d`. A longer one than [`LONGEST_DURATION`] is cut to that.
 pub fn duration(text: &str) -> Result<Duration, String> {
-    humantime::parse_duration(text.trim()).map_err(|_| "give a duration with its unit, such as 250ms, 30s or 7d".into())
+    // `humantime` panics on some sums that overflow, so it gets one number and unit at a time.
+    let mut has_unit = false;
+    let starts_part = |&(_, letter): &(usize, char)| {
+        has_unit |= letter.is_alphabetic();
+        letter.is_ascii_digit() && std::mem::take(&mut has_unit)
+    };
+    let starts = text.char_indices().filter(starts_part).map(|(place, _)| place);
+    let cuts: Vec<usize> = [0].into_iter().chain(starts).chain([text.len()]).collect();
+    let mut parts = cuts.array_windows().map(|&[from, to]| humantime::parse_duration(text[from..to].trim()));
+    let sum = parts.try_fold(Duration::ZERO, |sum, part| Some(sum.saturating_add(part.ok()?)));
+    Ok(sum.ok_or("give a duration with its unit, such as 250ms, 30s or 7d")?.min(LONGEST_DURATION))
 }
 
 /// An address to bind.
@@ -75,6 +88,17 @@ mod tests {
         for bad in ["", "..", "a/b", "a b", "*"] {
             assert!(name(bad).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn a_duration_is_the_sum_of_its_parts_and_fits_any_clock() {
+        assert_eq!(
+            ["1h30m", "1h 30 min"].map(duration),
+            [Ok(Duration::from_secs(5400)), Ok(Duration::from_secs(5400))]
+        );
+        assert!(duration("").is_err() && duration("1h 30").is_err());
+        let longest = duration("18446744073709551615s 1000ms").unwrap();
+        assert!(std::time::Instant::now().checked_add(longest).is_some() && u64::try_from(longest.as_nanos()).is_ok());
     }
 
     proptest! {

@@ -7,12 +7,12 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use backtrail_model::{Text, TraceId};
-use foldhash::HashMap;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::census::Census;
 use super::model::Trace;
-use super::survey::{Found, Query, Skimmed, take_attributes};
+use super::survey::{Found, Listed, Query, SPANS_IN_SEARCH, durations, take_attributes};
 use super::viewable::NeverEmpty;
 use super::warned::Warned;
 use crate::error::Failure;
@@ -55,9 +55,12 @@ fn envelope(total: usize, errors: Value) -> Value {
     json!({"total": total, "limit": 0, "offset": 0, "errors": errors})
 }
 
-fn listed<T: Serialize>(items: impl IntoIterator<Item = T>) -> Json<Value> {
-    let items: Vec<T> = items.into_iter().collect();
-    let mut body = envelope(items.len(), Value::Null);
+fn caveat_as_error(caveat: &String) -> Value {
+    json!({"code": 503, "msg": caveat})
+}
+
+fn listed<T: Serialize>(Listed { items, caveat }: Listed<T>) -> Json<Value> {
+    let mut body = envelope(items.len(), json!(caveat.as_ref().map(|caveat| [caveat_as_error(caveat)])));
     body["data"] = json!(items);
     Json(body)
 }
@@ -67,13 +70,13 @@ fn opening(errors: Value) -> Vec<u8> {
     json::open_with(&envelope(0, errors), "data")
 }
 
-fn render(opened: &Opened, caveat: Option<&str>) -> NeverEmpty<Warned<Trace>> {
-    NeverEmpty::new(opened, Warned::new(opened, caveat, Trace::new(opened)))
+fn render(opened: &Opened, caveat: Option<&str>, most_spans: usize) -> NeverEmpty<Warned<Trace>> {
+    NeverEmpty::new(opened, Warned::new(opened, caveat, most_spans, Trace::new(opened)))
 }
 
 pub(super) async fn trace(api: State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
     let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
-    let inner = render(&opened, None);
+    let inner = render(&opened, None, usize::MAX);
     let render = Framed { before: opening(Value::Null), inner, after: ["]}"; 2] };
     Ok(api.respond(&opened, Window::default(), render, JSON).await?)
 }
@@ -91,7 +94,7 @@ fn query(params: &mut Params) -> Result<Query, Failure> {
     let (shortest, longest) = (params.duration_ns("minDuration")?, params.duration_ns("maxDuration")?);
     let bounds = Bounds {
         active_unix_ns: start_us.saturating_mul(1000)..=end_us.saturating_mul(1000).saturating_add(999),
-        duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
+        duration_ns: durations(shortest, longest),
         ..Bounds::default()
     };
     Ok(Query { bounds, terms, limit: params.number("limit")? })
@@ -109,9 +112,9 @@ async fn search(api: State<Api>, mut params: Params) -> Result<Response, Error> 
         }
         Found { traces, caveat: None }
     };
-    errors.extend(caveat.as_ref().map(|caveat| json!({"code": 503, "msg": caveat})));
+    errors.extend(caveat.as_ref().map(caveat_as_error));
     let errors = if errors.is_empty() { Value::Null } else { errors.into() };
-    let render = move |opened: &Opened| render(opened, caveat.as_deref());
+    let render = move |opened: &Opened| render(opened, caveat.as_deref(), SPANS_IN_SEARCH);
     Ok(api.list(opening(errors), traces, render, "]}").await?)
 }
 
@@ -122,16 +125,18 @@ async fn services(api: State<Api>) -> Result<Json<Value>, Error> {
 async fn operation_names(api: State<Api>, Path(path): Path<String>) -> Result<Json<Value>, Error> {
     let service =
         path.strip_suffix("/operations").ok_or_else(|| Failure::bad("ask for /services/{name}/operations"))?;
-    Ok(listed(api.operations(service).await?.into_iter().map(|(name, _)| name).collect::<BTreeSet<_>>()))
+    let Listed { items, caveat } = api.operations(service).await?;
+    let names: BTreeSet<String> = items.into_iter().map(|(name, _)| name).collect();
+    Ok(listed(Listed { items: names.into_iter().collect(), caveat }))
 }
 
 /// The operations that the parameters ask for, as both APIs show them.
-pub(super) async fn operations_asked(api: &Api, mut params: Params) -> Result<Vec<Value>, Failure> {
+pub(super) async fn operations_asked(api: &Api, mut params: Params) -> Result<Listed<Value>, Failure> {
     let service = params.text("service")?.ok_or_else(|| Failure::bad("service is required"))?;
     let wanted = params.text("spanKind")?.or(params.text("span_kind")?);
-    let mut operations = api.operations(&service).await?;
-    operations.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
-    Ok(operations.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind})).collect())
+    let Listed { mut items, caveat } = api.operations(&service).await?;
+    items.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
+    Ok(Listed { items: items.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind})).collect(), caveat })
 }
 
 async fn operations(api: State<Api>, params: Params) -> Result<Json<Value>, Error> {
@@ -147,17 +152,12 @@ async fn dependencies(api: State<Api>, mut params: Params) -> Result<Json<Value>
     let terms = Terms { service: service.clone(), ..Terms::default() };
 
     let mut calls = BTreeMap::<(Text, Text), u64>::new();
-    let count = |_: &Opened, spans: Vec<Skimmed>| {
-        let services: HashMap<u64, &Text> = spans.iter().map(|span| (span.head.id, &span.source.service)).collect();
-        for span in spans.iter().filter(|span| span.head.parent != 0) {
-            if let Some(&caller) = services.get(&span.head.parent).filter(|&&caller| *caller != span.source.service) {
-                *calls.entry((caller.clone(), span.source.service.clone())).or_default() += 1;
-            }
-        }
+    let count = |_: &Opened, census: &Census| {
+        census.calls().for_each(|(caller, callee)| *calls.entry((caller.clone(), callee.clone())).or_default() += 1);
     };
-    api.survey(Query { bounds, terms, limit: Some(MAX_LIMIT) }, count).await?;
+    let caveat = api.survey(Query { bounds, terms, limit: Some(MAX_LIMIT) }, count).await?;
     calls.retain(|(parent, child), _| service.as_deref().is_none_or(|service| parent == service || child == service));
-    Ok(listed(
-        calls.iter().map(|((parent, child), count)| json!({"parent": parent, "child": child, "callCount": count})),
-    ))
+    let items =
+        calls.iter().map(|((parent, child), count)| json!({"parent": parent, "child": child, "callCount": count}));
+    Ok(listed(Listed { items: items.collect(), caveat }))
 }

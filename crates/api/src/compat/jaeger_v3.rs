@@ -1,16 +1,14 @@
 //! Jaeger's third HTTP API, which speaks OTLP/JSON.
 
-use std::collections::BTreeMap;
-
 use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use foldhash::HashSet;
 use serde_json::{Value, json};
 
+use super::census::{Census, Service};
 use super::jaeger::operations_asked;
-use super::survey::{Found, Query, Skimmed, take_attributes};
+use super::survey::{Found, Listed, Query, SPANS_IN_SEARCH, durations, take_attributes};
 use super::viewable::{NeverEmpty, Strict};
 use super::warned::Warned;
 use crate::Api;
@@ -48,14 +46,14 @@ impl IntoResponse for Error {
     }
 }
 
-fn render(opened: &Opened, caveat: Option<&str>) -> NeverEmpty<Warned<Strict<otlp::Json>>> {
+fn render(opened: &Opened, caveat: Option<&str>, most_spans: usize) -> NeverEmpty<Warned<Strict<otlp::Json>>> {
     let json = Strict::new(opened, otlp::Json::new(opened.trace, Dialect::Otlp));
-    NeverEmpty::new(opened, Warned::new(opened, caveat, json))
+    NeverEmpty::new(opened, Warned::new(opened, caveat, most_spans, json))
 }
 
 pub(super) async fn trace(api: State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
     let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
-    let render = Framed { before: BEFORE.into(), inner: render(&opened, None), after: [AFTER; 2] };
+    let render = Framed { before: BEFORE.into(), inner: render(&opened, None, usize::MAX), after: [AFTER; 2] };
     Ok(api.respond(&opened, Window::default(), render, JSON).await?)
 }
 
@@ -72,7 +70,7 @@ fn query(mut params: Params) -> Result<Query, Failure> {
     let (shortest, longest) = (params.duration_ns("query.durationmin")?, params.duration_ns("query.durationmax")?);
     let bounds = Bounds {
         active_unix_ns: start.unwrap_or(0)..=end.unwrap_or(u64::MAX),
-        duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
+        duration_ns: durations(shortest, longest),
         ..Bounds::default()
     };
     Ok(Query { bounds, terms, limit: params.number("query.searchdepth")?.or(params.number("query.numtraces")?) })
@@ -83,42 +81,42 @@ async fn search(api: State<Api>, params: Params) -> Result<Response, Error> {
     if traces.is_empty() {
         return Err(Error(Failure::Absent { message: "No traces found".into(), body: Value::Null }));
     }
-    Ok(api.list(BEFORE.into(), traces, move |opened| render(opened, caveat.as_deref()), AFTER).await?)
+    Ok(api.list(BEFORE.into(), traces, move |opened| render(opened, caveat.as_deref(), SPANS_IN_SEARCH), AFTER).await?)
 }
 
 async fn summaries(api: State<Api>, params: Params) -> Result<Json<Value>, Error> {
-    let mut summaries = Vec::new();
-    let caveat = api.survey(query(params)?, |opened, spans| summaries.push(summary(opened, &spans))).await?;
-    let mut body = json!({"summaries": summaries});
-    caveat.into_iter().for_each(|caveat| body["warnings"] = json!([caveat]));
-    Ok(Json(body))
+    let mut items = Vec::new();
+    let caveat = api.survey(query(params)?, |opened, census| items.push(summary(opened, census))).await?;
+    Ok(listed("summaries", Listed { items, caveat }))
 }
 
-fn summary(opened: &Opened, spans: &[Skimmed]) -> Value {
-    let mut services = BTreeMap::<&str, (u64, u64)>::new();
-    for span in spans {
-        let (count, failed) = services.entry(&span.source.service).or_default();
-        (*count, *failed) = (*count + 1, *failed + u64::from(span.head.failed));
-    }
-    let ids: HashSet<u64> = spans.iter().map(|span| span.head.id).chain([0]).collect();
-    let (start, duration) = (opened.outline.start_unix_ns, opened.outline.duration_ns);
-    let end = spans.iter().map(|span| span.head.end_unix_ns).fold(start.saturating_add(duration), u64::max);
-    let service = |(name, (count, failed)): (&&str, &(u64, u64))| json!({"name": name, "spanCount": count, "errorSpanCount": failed});
+fn listed<T: serde::Serialize>(name: &str, Listed { items, caveat }: Listed<T>) -> Json<Value> {
+    let mut body = json!({name: items});
+    caveat.into_iter().for_each(|caveat| body["warnings"] = json!([caveat]));
+    Json(body)
+}
+
+fn summary(opened: &Opened, census: &Census) -> Value {
+    let mut services: Vec<&Service> = census.services.iter().collect();
+    services.sort_by_key(|service| &service.name);
+    let start = opened.outline.start_unix_ns;
+    let end = census.end_unix_ns.max(start.saturating_add(opened.outline.duration_ns));
+    let service = |it: &&Service| json!({"name": it.name, "spanCount": it.spans, "errorSpanCount": it.failed});
     json!({
         "traceId": opened.trace.to_string(),
         "rootServiceName": opened.evidence.headline.service, "rootOperationName": opened.evidence.headline.operation,
         "minStartTimeUnixNano": start.to_string(), "maxEndTimeUnixNano": end.to_string(),
         "spanCount": opened.outline.spans,
-        "errorSpanCount": spans.iter().filter(|span| span.head.failed).count(),
-        "orphanSpanCount": spans.iter().filter(|span| !ids.contains(&span.head.parent)).count(),
+        "errorSpanCount": services.iter().map(|service| service.failed).sum::<u64>(),
+        "orphanSpanCount": census.orphans(),
         "services": services.iter().map(service).collect::<Value>(),
     })
 }
 
 async fn services(api: State<Api>) -> Result<Json<Value>, Error> {
-    Ok(Json(json!({"services": api.services().await?})))
+    Ok(listed("services", api.services().await?))
 }
 
 async fn operations(api: State<Api>, params: Params) -> Result<Json<Value>, Error> {
-    Ok(Json(json!({"operations": operations_asked(&api, params).await?})))
+    Ok(listed("operations", operations_asked(&api, params).await?))
 }

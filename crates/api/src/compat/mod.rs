@@ -1,5 +1,6 @@
 //! Other products' query APIs. They always give a trace's latest revision.
 
+mod census;
 mod jaeger;
 mod jaeger_v3;
 mod model;

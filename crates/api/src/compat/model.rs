@@ -25,6 +25,17 @@ pub(super) fn kind_name(kind: u8) -> &'static str {
     ["internal", "internal", "server", "client", "producer", "consumer"].get(usize::from(kind)).unwrap_or(&"internal")
 }
 
+/// Bridges from OpenTracing write a span's references as links, and mark those to a parent.
+fn is_to_parent(link: &[u8]) -> bool {
+    bytes_of(link, 4).map(split_pair).any(|(key, any)| key == b"opentracing.ref_type" && first(any, 1) == b"child_of")
+}
+
+pub(super) fn parent_of(head: &SpanHead<'_>, span: &[u8]) -> Option<u64> {
+    let linked =
+        || Some(u64::from_be_bytes(first(bytes_of(span, 13).find(|link| is_to_parent(link))?, 2).try_into().ok()?));
+    Some(head.parent).filter(|&parent| parent != 0).or_else(linked)
+}
+
 #[derive(Clone, Serialize)]
 struct Tag {
     key: String,
@@ -161,7 +172,8 @@ impl Trace {
         let reference =
             |kind, trace: &str, span: &[u8]| json!({"refType": kind, "traceID": trace, "spanID": hex(span, 8)});
         let parent = (head.parent != 0).then(|| reference("CHILD_OF", &self.id, &head.parent.to_be_bytes()));
-        let links = bytes_of(span, 13).map(|link| reference("FOLLOWS_FROM", &hex(first(link, 1), 16), first(link, 2)));
+        let kind = |link| if is_to_parent(link) { "CHILD_OF" } else { "FOLLOWS_FROM" };
+        let links = bytes_of(span, 13).map(|link| reference(kind(link), &hex(first(link, 1), 16), first(link, 2)));
         Span {
             trace_id: &self.id,
             span_id: format!("{:016x}", head.id),

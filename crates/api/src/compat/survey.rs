@@ -1,16 +1,18 @@
 //! What both of Jaeger's APIs ask: which traces match, and which services, operations and calls there are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use backtrail_model::proto::SpanHead;
-use backtrail_model::{Source, Text, TraceId};
+use backtrail_model::{Text, TraceId};
 use backtrail_pack::SpanSet;
-use backtrail_rules::has_failed;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
+use super::census::Census;
+use super::model::kind_name;
 use crate::error::Failure;
 use crate::json::time_ns;
 use crate::params::Params;
@@ -22,7 +24,7 @@ use crate::{Api, Unavailable, send};
 
 const DEFAULT_LIMIT: usize = 100;
 /// Jaeger's search returns whole traces, and its page holds them all at once.
-const SPANS_IN_SEARCH: u64 = 5000;
+pub(super) const SPANS_IN_SEARCH: usize = 5000;
 /// The lists of services and operations look at this many recent traces.
 const SURVEYED_TRACES: usize = 200;
 const TRACES_AHEAD: usize = 16;
@@ -39,6 +41,17 @@ pub(super) struct Found {
     pub caveat: Option<String>,
 }
 
+pub(super) struct Listed<T> {
+    pub items: Vec<T>,
+    /// As [`Found::caveat`].
+    pub caveat: Option<String>,
+}
+
+/// The bounds of a trace's duration. Jaeger takes a longest of zero for none.
+pub(super) fn durations(shortest: Option<u64>, longest: Option<u64>) -> RangeInclusive<u64> {
+    shortest.unwrap_or(0)..=longest.filter(|&longest| longest > 0).unwrap_or(u64::MAX)
+}
+
 /// Adds the attributes in a parameter that holds a JSON object of strings.
 pub(super) fn take_attributes(params: &mut Params, name: &str, terms: &mut Terms) -> Result<(), Failure> {
     for object in params.all(name) {
@@ -49,30 +62,20 @@ pub(super) fn take_attributes(params: &mut Params, name: &str, terms: &mut Terms
     Ok(())
 }
 
-/// A span without its attributes.
-pub(super) struct Skimmed {
-    pub source: Arc<Source>,
-    pub name: String,
-    pub head: SpanHead<'static>,
-}
-
-/// The revision's first spans.
-pub(super) async fn skim(opened: &Opened) -> Result<Vec<Skimmed>, Unavailable> {
-    let (mut contents, mut set, mut spans) = (opened.contents(), SpanSet::default(), Vec::new());
-    while let Some(content) = contents.try_next().await? {
+/// Calls `each` with the service and the bytes of the revision's first spans.
+async fn walk(opened: &Opened, most: usize, mut each: impl FnMut(&Text, &[u8])) -> Result<(), Unavailable> {
+    let (mut contents, mut set, mut left) = (opened.contents(), SpanSet::default(), most);
+    while left > 0
+        && let Some(content) = contents.try_next().await?
+    {
         for group in &content.spans {
-            for span in set.add(group) {
-                let (SpanHead { id, parent, name, kind, start_unix_ns, end_unix_ns, .. }, failed) =
-                    (SpanHead::scan(span), has_failed(span));
-                let head = SpanHead { id, parent, kind, start_unix_ns, end_unix_ns, failed, ..SpanHead::default() };
-                spans.push(Skimmed { source: group.source.clone(), name: String::from_utf8_lossy(name).into(), head });
-                if spans.len() as u64 == SPANS_IN_SEARCH {
-                    return Ok(spans);
-                }
+            for span in set.add(group).take(left) {
+                each(&group.source.service, span);
+                left -= 1;
             }
         }
     }
-    Ok(spans)
+    Ok(())
 }
 
 impl Api {
@@ -121,10 +124,9 @@ impl Api {
         let client = Arc::default();
         let reservation = self.list_memory.reserve(&client, Reader::cache_bytes(traces.len())).await?;
         let (api, receiver, mut started) = (self.clone(), client.clone(), false);
-        let window = Window { limit: Some(SPANS_IN_SEARCH), ..Window::default() };
         let each = move |opened: Opened| {
             let (render, api, receiver) = (render(&opened), api.clone(), receiver.clone());
-            async move { api.render_listed(&receiver, &opened, window, render).await?.try_concat().await }
+            async move { api.render_listed(&receiver, &opened, Window::default(), render).await?.try_concat().await }
         };
         let separate = move |trace: Vec<u8>| {
             let needs_comma = !trace.is_empty() && std::mem::replace(&mut started, true);
@@ -135,44 +137,59 @@ impl Api {
         Ok(([(header::CONTENT_TYPE, JSON)], send::body(client, reservation, pieces).await?).into_response())
     }
 
-    /// Calls `each` with the first spans of every trace that the query finds. Returns [`Found::caveat`].
+    /// Calls `each` with the counts of every trace that the query finds. Returns [`Found::caveat`].
     pub(super) async fn survey(
         &self,
         query: Query,
-        mut each: impl FnMut(&Opened, Vec<Skimmed>) + Send,
+        mut each: impl FnMut(&Opened, &Census) + Send,
     ) -> Result<Option<String>, Unavailable> {
-        let Found { traces, caveat } = self.find(query).await?;
+        let (Found { traces, caveat }, client) = (self.find(query).await?, Arc::default());
         let mut traces = self.latest(traces).boxed();
         while let Some(opened) = traces.try_next().await? {
-            each(&opened, skim(&opened).await?);
+            let bytes = Window::default().memory_bytes(&opened) + opened.outline.spans * Census::BYTES_PER_SPAN;
+            let (_reservation, mut census) = (self.trace_memory.reserve(&client, bytes).await?, Census::default());
+            walk(&opened, usize::MAX, |service, span| census.add(service, span)).await?;
+            each(&opened, &census);
         }
         Ok(caveat)
     }
 
+    /// Calls `each` with the first spans of the newest traces that have the terms. Returns [`Found::caveat`].
+    async fn sample(
+        &self,
+        terms: Terms,
+        mut each: impl FnMut(&Text, &[u8]) + Send,
+    ) -> Result<Option<String>, Unavailable> {
+        let found = self.find(Query { bounds: Bounds::default(), terms, limit: Some(SURVEYED_TRACES) }).await?;
+        let mut traces = self.latest(found.traces).boxed();
+        while let Some(opened) = traces.try_next().await? {
+            walk(&opened, SPANS_IN_SEARCH, &mut each).await?;
+        }
+        Ok(found.caveat)
+    }
+
     /// The services that the fleet has registered, and those of recent traces.
-    pub(super) async fn services(&self) -> Result<BTreeSet<Text>, Unavailable> {
+    pub(super) async fn services(&self) -> Result<Listed<Text>, Unavailable> {
         let hosts = self.store.fleet().await?.hosts;
         let mut services: BTreeSet<Text> = hosts.into_iter().flat_map(|host| host.entry.info.services).collect();
-        let recent = Query { bounds: Bounds::default(), terms: Terms::default(), limit: Some(SURVEYED_TRACES) };
-        self.survey(recent, |_, spans| services.extend(spans.iter().map(|span| span.source.service.clone()))).await?;
+        let caveat = self.sample(Terms::default(), |service, _| _ = services.insert(service.clone())).await?;
         services.remove("");
-        Ok(services)
+        Ok(Listed { items: services.into_iter().collect(), caveat })
     }
 
     /// The (name, kind) of a service's spans in its recent traces, and of the operations that have a threshold.
-    pub(super) async fn operations(&self, service: &str) -> Result<BTreeSet<(String, &'static str)>, Unavailable> {
-        let mut operations = BTreeSet::new();
-        let terms = Terms { service: Some(service.into()), ..Terms::default() };
-        let collect = |_: &Opened, spans: Vec<Skimmed>| {
-            let own = spans.into_iter().filter(|span| span.source.service == service);
-            operations.extend(own.map(|span| (span.name, super::model::kind_name(span.head.kind))));
+    pub(super) async fn operations(&self, service: &str) -> Result<Listed<(String, &'static str)>, Unavailable> {
+        let mut operations = BTreeSet::<(String, &str)>::new();
+        let collect = |of: &Text, span: &[u8]| {
+            let head = (of == service).then(|| SpanHead::scan(span));
+            operations.extend(head.map(|head| (String::from_utf8_lossy(head.name).into(), kind_name(head.kind))));
         };
-        self.survey(Query { bounds: Bounds::default(), terms, limit: Some(SURVEYED_TRACES) }, collect).await?;
+        let caveat = self.sample(Terms { service: Some(service.into()), ..Terms::default() }, collect).await?;
         for threshold in self.store.fleet().await?.thresholds {
             if threshold.service == service && operations.iter().all(|(name, _)| name != threshold.operation.as_str()) {
                 operations.insert((threshold.operation.into(), "server"));
             }
         }
-        Ok(operations)
+        Ok(Listed { items: operations.into_iter().collect(), caveat })
     }
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use backtrail_model::Source;
 use backtrail_model::proto::{SpanHead, Value};
+use backtrail_model::{Source, Text};
 use backtrail_pack::Verdict;
 
+use super::model::parent_of;
 use crate::head::warnings;
 use crate::otlp::{SPAN, text_array, tidy, write_attribute};
 use crate::reader::Opened;
@@ -14,21 +15,36 @@ use crate::spans::Render;
 /// The span attribute in which Jaeger keeps warnings.
 pub(super) const WARNINGS: &str = "@jaeger@warnings";
 
-/// Puts each gap on the span under which it belongs, and all of them on one *top* span: the first without a parent,
-/// or else the first. That span is held back to the end, when everything to warn of is known.
+/// Puts each gap on the span under which it belongs, and all of them on one *top* span. The best candidate for that is
+/// held back to the end, when everything to warn of is known.
 pub(super) struct Warned<R> {
     inner: R,
     verdict: Verdict,
+    /// The service and operation of the request's entry.
+    entry: (Text, Text),
     /// Each with its parent span.
     warnings: Vec<(u64, String)>,
-    top: Option<(Arc<Source>, Vec<u8>)>,
-    has_root: bool,
+    top: Option<(Rank, Arc<Source>, Vec<u8>)>,
+    /// How many more spans it writes besides the top one, and whether it has left any out.
+    room: usize,
+    is_cut: bool,
 }
 
+/// Whether a span has no parent, whether it is named like the entry, and how long it is. The greatest is the top.
+type Rank = (bool, bool, Option<u64>);
+
 impl<R: Render> Warned<R> {
-    pub fn new(opened: &Opened, also: Option<&str>, inner: R) -> Self {
+    /// It writes at most `most_spans`, the top one among them.
+    pub fn new(opened: &Opened, also: Option<&str>, most_spans: usize, inner: R) -> Self {
         let warnings = warnings(&opened.evidence.gaps).chain(also.map(|text| (0, text.to_owned()))).collect();
-        Self { inner, verdict: opened.outline.verdict, warnings, top: None, has_root: false }
+        let entry = (opened.evidence.headline.service.clone(), opened.evidence.headline.operation.clone());
+        Self { inner, verdict: opened.outline.verdict, entry, warnings, top: None, room: most_spans - 1, is_cut: false }
+    }
+
+    fn take_room(&mut self) -> bool {
+        self.is_cut |= self.room == 0;
+        self.room = self.room.saturating_sub(1);
+        !self.is_cut
     }
 
     fn write(&mut self, source: &Arc<Source>, span: &[u8], is_top: bool, out: &mut Vec<u8>) {
@@ -55,11 +71,15 @@ impl<R: Render> Render for Warned<R> {
         let mut plain = Vec::new();
         for &span in spans {
             let head = SpanHead::scan(span);
-            if self.top.is_none() || (head.parent == 0 && !self.has_root) {
-                self.has_root = head.parent == 0;
-                if let Some((source, span)) = self.top.replace((source.clone(), span.to_vec())) {
+            let is_entry = source.service == self.entry.0 && head.name == self.entry.1.as_bytes();
+            let rank = (parent_of(&head, span).is_none(), is_entry, head.duration_ns());
+            if self.top.as_ref().is_none_or(|(best, ..)| rank > *best) {
+                let former = self.top.replace((rank, source.clone(), span.to_vec()));
+                if let Some((_, source, span)) = former.filter(|_| self.take_room()) {
                     self.write(&source, &span, false, out);
                 }
+            } else if !self.take_room() {
+                continue;
             } else if self.warnings.iter().any(|&(parent, _)| parent == head.id) {
                 self.write(source, span, false, out);
             } else {
@@ -72,10 +92,10 @@ impl<R: Render> Render for Warned<R> {
     }
 
     fn close(&mut self, more: bool, out: &mut Vec<u8>) {
-        if more {
+        if self.is_cut {
             self.warnings.push((0, "a search shows only the start of a large trace: open it by its ID".into()));
         }
-        if let Some((source, span)) = self.top.take() {
+        if let Some((_, source, span)) = self.top.take() {
             self.write(&source, &span, true, out);
         }
         self.inner.close(more, out);

@@ -20,7 +20,7 @@ pub use backend::Config;
 use backlog::Backlog;
 use futures::future::join_all;
 use progress::Progress;
-pub(crate) use progress::status;
+pub(crate) use progress::{export, status};
 use sender::{COMMITS_AT_ONCE, Sender, Shard, revisions_in};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;

@@ -55,22 +55,21 @@ impl Progress {
     }
 }
 
-impl Forwarder {
-    pub fn export(self: Arc<Self>, metrics: &Metrics, store: Weak<dyn Store>) {
-        let revisions = metrics.counter("forwarded_revisions_total", "Revisions that this node has forwarded.");
-        let rejected = metrics.counter("forward_rejected_spans_total", "Spans that the backend refused for good.");
-        let expired = metrics.counter("forward_expired_revisions_total", "Revisions that expired before being sent.");
-        let retries = metrics.counter("forward_retries_total", "Failed attempts to forward, each tried again.");
-        let lag = metrics.float_gauge("forward_lag_seconds", "The age of the oldest commit waiting to be forwarded.");
-        metrics.on_scrape(move || {
-            let progress = self.progress();
-            Metrics::advance(&revisions, progress.revisions);
-            Metrics::advance(&rejected, progress.rejected_spans);
-            Metrics::advance(&expired, progress.expired_revisions);
-            Metrics::advance(&retries, progress.retries);
-            lag.set(progress.lag_ms(store.upgrade().map_or(0, |store| store.now_unix_us())) as f64 / 1000.0);
-        });
-    }
+/// They stay at zero without a forwarder, so that the alert rules find them.
+pub(crate) fn export(forwarder: Option<Arc<Forwarder>>, metrics: &Metrics, store: Weak<dyn Store>) {
+    let revisions = metrics.counter("forwarded_revisions_total", "Revisions that this node has forwarded.");
+    let rejected = metrics.counter("forward_rejected_spans_total", "Spans that the backend refused for good.");
+    let expired = metrics.counter("forward_expired_revisions_total", "Revisions that expired before being sent.");
+    let retries = metrics.counter("forward_retries_total", "Failed attempts to forward, each tried again.");
+    let lag = metrics.float_gauge("forward_lag_seconds", "The age of the oldest commit waiting to be forwarded.");
+    metrics.on_scrape(move || {
+        let Some(progress) = forwarder.as_ref().map(|forwarder| forwarder.progress()) else { return };
+        Metrics::advance(&revisions, progress.revisions);
+        Metrics::advance(&rejected, progress.rejected_spans);
+        Metrics::advance(&expired, progress.expired_revisions);
+        Metrics::advance(&retries, progress.retries);
+        lag.set(progress.lag_ms(store.upgrade().map_or(0, |store| store.now_unix_us())) as f64 / 1000.0);
+    });
 }
 
 pub(crate) async fn status(api: State<Api>) -> Json<serde_json::Value> {

@@ -2,7 +2,8 @@
 
 use backtrail_model::{GapReason, Seal, Source};
 use opentelemetry_proto::tonic::common::v1::any_value::Value::DoubleValue;
-use opentelemetry_proto::tonic::trace::v1::{Span, TracesData};
+use opentelemetry_proto::tonic::trace::v1::span::Link;
+use opentelemetry_proto::tonic::trace::v1::{Span, Status, TracesData};
 use prost::Message;
 use serde_json::{Value, json};
 
@@ -183,4 +184,58 @@ async fn every_result_of_a_jaeger_search_has_a_span() {
     let found = node.ok("/jaeger/api/v3/traces").await["result"]["resourceSpans"].take();
     assert_eq!(spans_in(&found).len(), 3);
     assert!(!found.to_string().contains("doubleValue"), "Grafana cannot parse \"NaN\" as a number");
+}
+
+fn with_verdict(spans: &Value) -> Vec<&Value> {
+    let has_verdict = |span: &&Value| items(&span["tags"]).any(|tag| tag["key"] == "backtrail.verdict");
+    items(spans).filter(has_verdict).map(|span| &span["operationName"]).collect()
+}
+
+#[tokio::test]
+async fn the_verdict_is_on_the_entry_whose_parent_is_outside_the_fleet() {
+    let node = Node::start().await;
+    let spans = [span(3, 2, "query"), span(2, 1, "call"), span(1, 99, "quote"), span(4, 1, "audit")];
+    node.put(&[seal(1, 0, vec![group("h", "gateway", spans)])]);
+    assert_eq!(with_verdict(&node.ok("/jaeger/api/traces/1").await["data"][0]["spans"]), ["quote"]);
+}
+
+#[tokio::test]
+async fn a_link_that_says_child_of_names_a_parent() {
+    let node = Node::start().await;
+    let (trace_id, span_id) = (1u128.to_be_bytes().into(), 1u64.to_be_bytes().into());
+    let link =
+        Link { trace_id, span_id, attributes: vec![text("opentracing.ref_type", "child_of")], ..Link::default() };
+    let child = Span { links: vec![link], ..span(2, 0, "step") };
+    node.put(&[seal(1, 0, vec![group("h", "gateway", [child, span(1, 0, "entry")])])]);
+    let spans = &node.ok("/jaeger/api/traces/1").await["data"][0]["spans"];
+    assert_eq!(spans[0]["references"][0]["refType"], "CHILD_OF");
+    assert_eq!(with_verdict(spans), ["entry"]);
+    assert_eq!(node.ok("/jaeger/api/v3/trace-summaries").await["summaries"][0]["orphanSpanCount"], 0);
+}
+
+#[tokio::test]
+async fn a_large_trace_is_summed_up_whole_and_listed_with_its_root() {
+    let node = Node::start().await;
+    let failed = |span| Span { status: Some(Status { code: 2, ..Status::default() }), ..span };
+    let steps = (2..=6000).map(|id| span(id, 1, "step")).chain([failed(span(6001, 1, "step"))]);
+    node.put(&[seal(1, 0, vec![group("h", "rates", steps), group("h", "gateway", [failed(span(1, 0, "quote"))])])]);
+    let summary = &node.ok("/jaeger/api/v3/trace-summaries").await["summaries"][0];
+    assert_eq!([&summary["errorSpanCount"], &summary["orphanSpanCount"]], [2, 0]);
+    let spans = &node.ok("/jaeger/api/traces?service=gateway&maxDuration=0s").await["data"][0]["spans"];
+    assert_eq!((items(spans).count(), with_verdict(spans)), (5000, vec![&json!("quote")]));
+    let calls = node.ok("/jaeger/api/dependencies?endTs=1800000001000&lookback=5000").await["data"].take();
+    assert_eq!(calls, json!([{"parent": "gateway", "child": "rates", "callCount": 6000}]));
+}
+
+#[tokio::test]
+async fn lists_from_a_search_that_was_not_whole_say_so() {
+    let node = node().await;
+    node.put(
+        &(3..40).map(|trace| seal(trace, 0, vec![group("h", "gateway", [span(1, 0, "quote")])])).collect::<Vec<_>>(),
+    );
+    node.store.state().down.insert(1);
+    for list in ["dependencies?endTs=1800000001000", "services", "services/gateway/operations"] {
+        let errors = node.ok(&format!("/jaeger/api/{list}")).await["errors"].to_string();
+        assert!(errors.contains("could not reach 1 of"), "{list}: {errors}");
+    }
 }

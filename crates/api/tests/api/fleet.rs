@@ -68,3 +68,24 @@ async fn a_trigger_is_accepted_only_once_it_is_committed() {
     assert_eq!(post(r#"{"trace_id": "cd"}"#).await, 503);
     assert_eq!(node.store.state().triggered, [0xab, 1, 2].map(TraceId::from));
 }
+
+#[tokio::test]
+async fn every_refusal_is_json_and_no_filter_is_ignored() {
+    let node = Node::start().await;
+    for (path, status) in [
+        ("traces/%ff", 400),
+        ("trace/1", 404),
+        ("triggers", 405),
+        ("ledger?host=a", 400),
+        ("ledger/history?host=a", 400),
+        ("fleet?state=silent", 400),
+        ("thresholds?service=a", 400),
+        ("cluster?node=a", 400),
+        ("forwarding?shard=1", 400),
+    ] {
+        let (got, body) = node.get(&format!("/api/v1/{path}")).await;
+        assert!(got == status && body["error"].as_str().is_some_and(|why| !why.is_empty()), "{path}: {got} {body}");
+    }
+    let status = node.client.post(format!("{}/api/v1/bulk/status?revision=2", node.url)).body(vec![1; 16]);
+    assert_eq!(status.send().await.unwrap().status(), 400);
+}

@@ -204,7 +204,11 @@ async fn revisions_that_expire_unsent_are_counted() {
     let large = |id| Span { attributes: vec![text("padding", &"x".repeat(900_000))], ..span(id, 0, "large") };
     let put = |base| node.put(&[seal(1, base as u32, vec![group("h", "s", [large(base + 1)])])]);
     let last = (0..REVISIONS).map(put).max().unwrap();
-    until(async || node.ok("/api/v1/forwarding").await["retries"].as_u64() >= Some(5)).await;
+    until(async || node.ok("/api/v1/forwarding").await["retries"] != 0).await;
+    // The backlog is counted in its second round of a second. These timers are on the same thread, and slip with it.
+    for _ in 0..4 {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
     node.store.expire_through(last);
     backend.lock().unwrap().failing_with = None;
     until(async || {

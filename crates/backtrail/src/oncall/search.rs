@@ -266,10 +266,12 @@ fn api_times(start: Option<String>, end: Option<String>, now: SystemTime) -> (Op
     };
     let since = start.as_deref().and_then(|text| {
         let ago = || now.checked_sub(backtrail_node::parse::duration(text).ok()?);
-        last_by(text, now).or_else(ago).or_else(|| humantime::parse_rfc3339(text).ok())
+        last_by(text, now).or_else(ago).or_else(|| Some(text.parse::<jiff::Timestamp>().ok()?.into()))
     });
     let dated = |text: String, limit| {
-        last_by(&text, limit).map_or(text, |time| humantime::format_rfc3339_seconds(time).to_string())
+        last_by(&text, limit)
+            .and_then(|time| jiff::Timestamp::try_from(time).ok())
+            .map_or(text, |time| time.to_string())
     };
     (start.map(|text| dated(text, now)), end.map(|text| dated(text, since.map_or(now, |since| since + DAY))))
 }
@@ -311,6 +313,12 @@ mod tests {
             read,
             ["2027-01-05T03:05:00Z", "2027-01-05T03:05:00Z", "2027-01-05T03:05:00Z", "2027-01-02T03:05:00Z"]
         );
+    }
+
+    #[test]
+    fn a_start_may_have_an_offset_or_lie_at_the_end_of_time() {
+        assert_eq!(at_three(Some("2027-01-02T02:00:00+01:00"), Some("01:10")).1.unwrap(), "2027-01-02T01:10:00Z");
+        assert!(at_three(Some("9999-12-31T23:00:00Z"), Some("02:55")).1.is_some());
     }
 
     #[test]
