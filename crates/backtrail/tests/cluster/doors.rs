@@ -7,12 +7,10 @@ use crate::support::*;
 
 const NOBODY: u32 = 65534;
 
-/// Sends a request as a user, and returns the first line of the answer.
-fn ask_as(user: u32, address: &str, request: &str) -> String {
-    let script =
-        r#"exec 3<>"/dev/tcp/${1%:*}/${1#*:}"; printf '%s\r\n\r\n' "$2" >&3; timeout 3 head -n 1 <&3; echo "$?""#;
-    let mut shell = Command::new("/bin/bash");
-    output(shell.args(["-c", script, "-", address, request]).uid(user).current_dir("/")).unwrap()
+/// Connects as a user, and runs a shell command with the connection as descriptor 3. Returns what that prints.
+fn connect_as(user: u32, address: &str, then: &str) -> String {
+    let script = format!("exec 3<>/dev/tcp/{}; {then}", address.replace(':', "/"));
+    output(Command::new("/bin/bash").args(["-c", &script]).uid(user).current_dir("/")).unwrap()
 }
 
 #[test]
@@ -25,13 +23,17 @@ fn other_users_can_use_no_port_that_has_no_token() {
     let mut store = backtrail(&["store", "--http", &http, "--listen", &link]);
     let _store = Process::start(store.arg("--data-dir").arg(dir.path()));
     eventually(|| get(&format!("http://{http}/metrics"), 200));
-    let status =
-        |user, path| ask_as(user, &http, &format!("GET {path} HTTP/1.0")).split(' ').nth(1).unwrap().to_owned();
+    let status = |user, path| {
+        connect_as(user, &http, &format!(r"printf 'GET {path} HTTP/1.0\r\n\r\n' >&3; head -n 1 <&3 | cut -d ' ' -f 2"))
+            .trim()
+            .to_owned()
+    };
     assert_eq!([status(NOBODY, "/api/v1/traces"), status(NOBODY, "/metrics")], ["403", "200"]);
     assert_ne!(status(0, "/api/v1/traces"), "403");
-    // A node waits for the rest of its own user's greeting, or sends its own. It hangs up on another user.
-    let is_cut = |user| ["0\n", "1\n"].contains(&ask_as(user, &link, "").as_str());
-    assert_eq!([is_cut(0), is_cut(NOBODY)], [false, true]);
+    // A node hangs up on another user without a word. Its own user is greeted, or waited for.
+    let is_cut =
+        |user, seconds| connect_as(user, &link, &format!("(timeout {seconds} cat <&3 || echo open) | wc -c")) == "0\n";
+    assert_eq!([is_cut(0, 1), is_cut(NOBODY, 60)], [false, true]);
 }
 
 #[test]
