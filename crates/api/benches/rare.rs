@@ -25,7 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const LOADERS: u64 = 4;
 const UNIQUE_TERMS: u64 = 10;
-const FIRST_START_UNIX_NS: u64 = 1_800_000_000_000_000_000;
+const FIRST_START_UNIX_NS: u64 = 1_700_000_000_000_000_000;
 const CROWD_TIME: Duration = Duration::from_secs(12);
 
 #[derive(Parser)]

@@ -95,8 +95,8 @@ impl Summary {
             class: outline.class,
             kind: format!("{:016x}", outline.kind),
             cause: ShownCause::of(evidence),
-            time: time_ns(outline.listed_unix_ns()),
-            last: time_ns(outline.last_unix_ns()),
+            time: time_ns(opened.searched_outline().listed_unix_ns()),
+            last: time_ns(opened.searched_outline().last_unix_ns()),
             response_ns: evidence.headline.response_ns,
             longest_wait: wait.map(|wait| ShownWait { site: wait.site.into(), duration_ns: wait.duration_ns }),
         }

@@ -13,8 +13,8 @@ use crate::error::Failure;
 /// The parameters that have not been taken yet. Empty ones, which forms send, are left out.
 pub(crate) struct Params {
     pairs: Vec<(String, String)>,
-    /// The store whose time a "duration ago" counts from.
-    api: Api,
+    /// The time that a "duration ago" counts from. It begins as the store's.
+    pub now_unix_ns: u64,
 }
 
 impl FromRequestParts<Api> for Params {
@@ -23,7 +23,7 @@ impl FromRequestParts<Api> for Params {
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, Failure> {
         let Query::<Vec<(String, String)>>(mut pairs) = Query::try_from_uri(&parts.uri).map_err(Failure::bad)?;
         pairs.retain(|(_, value)| !value.is_empty());
-        Ok(Self { pairs, api: api.clone() })
+        Ok(Self { pairs, now_unix_ns: api.now_unix_ns() })
     }
 }
 
@@ -71,13 +71,13 @@ impl Params {
     }
 
     pub fn time_ns(&mut self, name: &str) -> Result<Option<u64>, Failure> {
-        let api = self.api.clone();
+        let now_unix_ns = self.now_unix_ns;
         self.take(name, "a time such as 2027-01-05T02:40:00Z, or a duration ago such as 15m", |text| {
             // The plus sign of an offset arrives as a space unless the client escaped it.
             let time = text.parse::<jiff::Timestamp>().or_else(|_| text.replace(' ', "+").parse());
             match time {
                 Ok(time) => Some(time.as_nanosecond().clamp(0, u64::MAX.into()) as u64),
-                Err(_) => Some(api.now_unix_ns().saturating_sub(duration_ns(text)?)),
+                Err(_) => Some(now_unix_ns.saturating_sub(duration_ns(text)?)),
             }
         })
     }

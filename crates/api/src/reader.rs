@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::{Arc, Mutex};
 
-use backtrail_model::{Class, HostId, Text, TraceId};
+use backtrail_model::{Class, HostId, Source, Text, TraceId};
 use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline, salted};
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::future::{FutureExt, join_all};
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use sbbf_rs_safe::Filter;
@@ -23,6 +23,8 @@ use crate::{Absence, Revision, Store, Stored, Unavailable};
 const INLINE_BYTES: usize = 128 << 10;
 /// Blocks up to this size hold several traces, and so are worth keeping for the rest of a request.
 const SHARED_BLOCK_BYTES: u32 = 128 << 10;
+/// A block or seal that is larger than this once decompressed is not kept, however well it was compressed.
+const MOST_KEPT_BYTES: usize = 1 << 20;
 /// The cache of one request starts again when it holds this many decompressed bytes.
 const CACHE_BYTES: usize = 32 << 20;
 /// How many larger blocks a node loads at once. Each takes a few MiB meanwhile, before any answer has reserved memory.
@@ -190,8 +192,9 @@ impl Reader {
         evidence.skeleton = Vec::new();
         let class = evidence.triggers.iter().map(|trigger| trigger.class).max().unwrap_or(Class::Slow);
         let outline = Outline::of(class, &evidence.headline, &evidence.triggers, &evidence.gaps);
-        let seal_bytes = seal.size();
-        let seal = (all[number - 1].seal.location.block.len <= SHARED_BLOCK_BYTES).then_some(seal);
+        let seal_bytes = held_bytes(&seal);
+        let is_small = all[number - 1].seal.location.block.len <= SHARED_BLOCK_BYTES && seal_bytes <= MOST_KEPT_BYTES;
+        let seal = is_small.then_some(seal);
         Ok(Opened { trace, latest_revision, evidence, outline, revisions: all, seal, seal_bytes, reader: self.clone() })
     }
 
@@ -205,7 +208,9 @@ impl Reader {
             let _permit = if is_shared { None } else { self.large_loads.acquire().await.ok() };
             let bytes = self.store.read(shard, position, location.block).await?;
             let block = offload(bytes.len(), move || Block::open(&bytes)).await?;
-            if is_shared {
+            if block.size() > MOST_KEPT_BYTES {
+                cache().blocks.remove(&key);
+            } else if is_shared {
                 let mut cache = cache();
                 cache.bytes += block.size();
                 if cache.bytes > CACHE_BYTES {
@@ -240,18 +245,35 @@ impl Opened {
         self.revisions.len()
     }
 
-    /// About the memory of the entries that are loaded at once, and of their output, which is twice their size.
+    /// The outline by which search finds and lists it.
+    pub fn searched_outline(&self) -> Outline {
+        let (first, last) = (&self.revisions[0], &self.revisions[self.revision() - 1]);
+        self.outline.as_stored(first.committed_unix_us, last.committed_unix_us)
+    }
+
+    pub fn entries(&self) -> Entries {
+        let large_seal = self.revisions.last().map(|revision| revision.seal).filter(|_| self.seal.is_none());
+        let stored = Revision::entries_before_last(&self.revisions).chain(large_seal).collect();
+        Entries { reader: self.reader.clone(), trace: self.trace, stored, seal: self.seal.clone() }
+    }
+
+    /// About the memory of the entries that are loaded at once and of their output, which is twice an entry's size.
     pub fn working_bytes(&self) -> u64 {
         let chunks = Revision::entries_before_last(&self.revisions).take(ENTRIES_AHEAD).count();
         3 * (self.seal_bytes + chunks * CHUNK_BYTES) as u64
     }
 
-    /// Every entry's content in order, a few being loaded ahead.
-    pub fn contents(&self) -> Contents {
-        self.contents_of(stream::iter(self.earlier_entries()))
+    /// The largest entry that [`Self::working_bytes`] allows for. A chunk passes its usual size by up to a span.
+    pub fn largest_entry_bytes(&self) -> usize {
+        self.seal_bytes.max(2 * CHUNK_BYTES)
     }
 
-    /// The content of the seal, and of the other entries whose filters may hold one of the terms.
+    /// Every entry's content in order, a few being loaded ahead.
+    pub fn contents(&self) -> Contents {
+        self.entries().contents_from(0)
+    }
+
+    /// The content of the seal if it is loaded, and of the other entries whose filters may hold one of the terms.
     pub fn contents_with_any(&self, hashes: Vec<u64>) -> Contents {
         let (store, hashes) = (self.reader.store.clone(), Arc::new(hashes));
         let (trace, shard) = (self.trace, self.trace.shard(store.shards()));
@@ -264,23 +286,39 @@ impl Opened {
                     .then_some(entry)
             }
         };
-        self.contents_of(
-            stream::iter(self.earlier_entries()).map(check).map(ahead).buffered(NOTES_AT_ONCE).filter_map(ready),
-        )
+        let entries = self.entries();
+        let checks = stream::iter(entries.stored.clone()).map(check).map(ahead);
+        entries.load(checks.buffered(NOTES_AT_ONCE).filter_map(ready))
+    }
+}
+
+/// A revision's entries, which can be loaded from any one on.
+pub(crate) struct Entries {
+    reader: Reader,
+    trace: TraceId,
+    stored: Vec<Stored>,
+    /// It follows `stored`, if it is not among them.
+    seal: Option<Content>,
+}
+
+impl Entries {
+    /// About the memory of so large an entry, of those that are loaded ahead of it, and of its output.
+    pub fn working_bytes(entry_bytes: usize) -> u64 {
+        ((1 + ENTRIES_AHEAD + 2) * entry_bytes) as u64
     }
 
-    fn earlier_entries(&self) -> Vec<Stored> {
-        Revision::entries_before_last(&self.revisions).collect()
+    /// The contents in order, a few being loaded ahead.
+    pub fn contents_from(&self, first: usize) -> Contents {
+        self.load(stream::iter(self.stored[first..].to_vec()))
     }
 
-    fn contents_of(&self, earlier: impl Stream<Item = Stored> + Send + 'static) -> Contents {
+    fn load(&self, stored: impl Stream<Item = Stored> + Send + 'static) -> Contents {
         let (reader, trace) = (self.reader.clone(), self.trace);
         let load = move |entry| {
             let reader = reader.clone();
             ahead(async move { reader.content(trace, entry).await })
         };
-        let large_seal = self.revisions.last().map(|revision| revision.seal).filter(|_| self.seal.is_none());
-        let loaded = earlier.chain(stream::iter(large_seal)).map(load).buffered(ENTRIES_AHEAD);
+        let loaded = stored.map(load).buffered(ENTRIES_AHEAD);
         loaded.chain(stream::iter(self.seal.clone().map(Ok))).boxed()
     }
 }
@@ -291,6 +329,22 @@ impl Stored {
         let note = store.read(shard, self.position, self.location.note).await.ok();
         note.and_then(|note| Some(note.slice_ref(Note::parse(&note).ok()?.filter))).unwrap_or(MATCH_ALL)
     }
+}
+
+fn source_bytes(source: &Source) -> usize {
+    source.resource.len() + source.scope.len() + source.resource_schema_url.len() + source.scope_schema_url.len()
+}
+
+/// The memory of an entry's spans and sources.
+pub(crate) fn held_bytes(content: &Content) -> usize {
+    let mut seen = HashSet::default();
+    let sources = content.spans.iter().map(|group| &group.source).filter(|source| seen.insert(Arc::as_ptr(source)));
+    content.size() + sources.map(|source| source_bytes(source)).sum::<usize>()
+}
+
+/// About the size of an entry as OTLP, where each group repeats its source.
+pub(crate) fn unpacked_bytes(content: &Content) -> usize {
+    content.size() + content.spans.iter().map(|group| source_bytes(&group.source)).sum::<usize>()
 }
 
 /// Runs work on `bytes` bytes: at once if they are few, and otherwise on the blocking pool.

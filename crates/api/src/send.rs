@@ -67,6 +67,11 @@ struct Claim {
 }
 
 impl Claims {
+    fn remove(&mut self, arrival: u64) {
+        self.waiting.remove(&arrival);
+        self.granted_bytes -= self.granted.remove(&arrival).map_or(0, |claim| claim.bytes);
+    }
+
     /// Grants waiting claims, newest first, and evicts stalled clients for the first one that does not fit.
     fn settle(&mut self) -> bool {
         let waiting = self.waiting.len();
@@ -105,13 +110,39 @@ impl Claims {
 pub(crate) struct Reservation {
     budget: Arc<Budget>,
     arrival: u64,
+    client: Arc<Client>,
+}
+
+impl Reservation {
+    /// Gives back what it has, and waits in its old place until the budget has `bytes`.
+    pub async fn renew(&self, bytes: u64) -> Result<(), Unavailable> {
+        {
+            let mut claims = self.budget.claims();
+            claims.remove(self.arrival);
+            claims.waiting.insert(self.arrival, Claim { bytes: bytes.min(BUDGET_BYTES), client: self.client.clone() });
+        }
+        let deadline = Instant::now() + LONGEST_WAIT;
+        loop {
+            let changed = self.budget.changed.notified();
+            let (is_granted, is_waiting) = {
+                let mut claims = self.budget.claims();
+                self.budget.settle(&mut claims);
+                (claims.granted.contains_key(&self.arrival), claims.waiting.contains_key(&self.arrival))
+            };
+            if is_granted {
+                return Ok(());
+            } else if !is_waiting || Instant::now() >= deadline {
+                return Err(Unavailable("this node is busy sending other large answers: try again".into()));
+            }
+            timeout(STALL_CHECK_INTERVAL, changed).await.ok();
+        }
+    }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
         let mut claims = self.budget.claims();
-        claims.waiting.remove(&self.arrival);
-        claims.granted_bytes -= claims.granted.remove(&self.arrival).map_or(0, |claim| claim.bytes);
+        claims.remove(self.arrival);
         self.budget.settle(&mut claims);
     }
 }
@@ -132,34 +163,21 @@ impl Budget {
         let arrival = {
             let mut claims = self.claims();
             claims.arrivals += 1;
-            let arrival = claims.arrivals;
-            claims.waiting.insert(arrival, Claim { bytes: bytes.min(BUDGET_BYTES), client: client.clone() });
-            arrival
+            claims.arrivals
         };
-        let (reservation, deadline) = (Reservation { budget: self.clone(), arrival }, Instant::now() + LONGEST_WAIT);
-        loop {
-            let changed = self.changed.notified();
-            let (is_granted, is_waiting) = {
-                let mut claims = self.claims();
-                self.settle(&mut claims);
-                (claims.granted.contains_key(&arrival), claims.waiting.contains_key(&arrival))
-            };
-            if is_granted {
-                return Ok(reservation);
-            } else if !is_waiting || Instant::now() >= deadline {
-                return Err(Unavailable("this node is busy sending other large answers: try again".into()));
-            }
-            timeout(STALL_CHECK_INTERVAL, changed).await.ok();
-        }
+        let reservation = Reservation { budget: self.clone(), arrival, client: client.clone() };
+        reservation.renew(bytes).await?;
+        Ok(reservation)
     }
 }
 
 /// A response body that cannot be taken for whole unless it is. It keeps `reservation` until the last slice has left.
 pub(crate) async fn body(
     client: Arc<Client>,
-    reservation: Reservation,
+    reservation: impl Into<Arc<Reservation>>,
     pieces: impl Stream<Item = Result<Vec<u8>, Unavailable>> + Send + 'static,
 ) -> Result<Body, Unavailable> {
+    let reservation = reservation.into();
     let (mut pieces, mut first) = (pieces.fuse().boxed(), Vec::new());
     while first.len() <= WHOLE_ANSWER_BYTES {
         match pieces.try_next().await? {

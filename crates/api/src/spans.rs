@@ -7,14 +7,17 @@ use backtrail_model::proto::SpanHead;
 use backtrail_pack::{Content, SpanSet};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 
-use crate::reader::{Opened, offload};
-use crate::send::Client;
+use crate::reader::{Entries, Opened, held_bytes, offload, unpacked_bytes};
+use crate::send::{Client, Reservation};
 use crate::{Api, Unavailable};
 
 /// The span set is sized in advance, up to this, since growing it takes half as much memory again.
 const MOST_SPANS_EXPECTED: u64 = 1 << 21;
 /// The most that the span set takes for each span.
 const SET_BYTES_PER_SPAN: u64 = 50;
+/// A piece ends with the group that takes it past this size. An entry's output can be thousands of times the entry's
+/// size, since each group repeats its resource.
+const PIECE_BYTES: usize = 4 << 20;
 
 /// An output format.
 pub(crate) trait Render: Send + 'static {
@@ -68,9 +71,13 @@ impl Window {
         opened.outline.spans.min(last_wanted.unwrap_or(u64::MAX))
     }
 
-    /// About the most memory that [`render`] holds for these spans.
+    fn set_bytes(&self, opened: &Opened) -> u64 {
+        self.spans_read(opened).saturating_mul(SET_BYTES_PER_SPAN)
+    }
+
+    /// About the most memory that [`render`] holds for these spans, unless it meets an unusually large entry.
     pub fn memory_bytes(&self, opened: &Opened) -> u64 {
-        self.spans_read(opened).saturating_mul(SET_BYTES_PER_SPAN).saturating_add(opened.working_bytes())
+        self.set_bytes(opened).saturating_add(opened.working_bytes())
     }
 }
 
@@ -82,10 +89,14 @@ struct Writer<R> {
 }
 
 impl<R: Render> Writer<R> {
-    fn write(&mut self, content: &Content, out: &mut Vec<u8>) {
+    /// Writes a piece of an entry from one of its groups on. Returns the group with which the next piece begins.
+    fn write(&mut self, content: &Content, first: usize, out: &mut Vec<u8>) -> Option<usize> {
         let Window { after_entries, span: id, offset, limit } = &mut self.window;
         let mut chosen = Vec::new();
-        for group in &content.spans {
+        for (place, group) in content.spans.iter().enumerate().skip(first) {
+            if place > first && out.len() >= PIECE_BYTES {
+                return Some(place);
+            }
             chosen.clear();
             for span in self.set.add(group) {
                 if *after_entries > 0 || id.is_some_and(|id| SpanHead::scan(span).id != id) {
@@ -104,33 +115,84 @@ impl<R: Render> Writer<R> {
             }
         }
         *after_entries = after_entries.saturating_sub(1);
+        None
+    }
+}
+
+/// Gives a revision's entries in turn, and keeps a reservation large enough for them.
+///
+/// An entry's size is known only once it is loaded. One that is too large is dropped, with those loaded ahead, and is
+/// loaded again when there is memory for it. So an answer that waits holds no entry.
+struct Loader {
+    entries: Entries,
+    contents: BoxStream<'static, Result<Content, Unavailable>>,
+    given: usize,
+    reservation: Option<Arc<Reservation>>,
+    /// The largest entry that the reservation allows for.
+    largest_bytes: usize,
+    set_bytes: u64,
+}
+
+impl Loader {
+    async fn next(&mut self) -> Result<Option<Content>, Unavailable> {
+        loop {
+            let Some(content) = self.contents.try_next().await? else { return Ok(None) };
+            let bytes = held_bytes(&content);
+            let Some(reservation) = self.reservation.as_ref().filter(|_| bytes > self.largest_bytes) else {
+                self.given += 1;
+                return Ok(Some(content));
+            };
+            drop(content);
+            self.contents = self.entries.contents_from(self.given);
+            // With some to spare, since the later entries are likely to be about as large.
+            self.largest_bytes = bytes + bytes / 4;
+            reservation.renew(self.set_bytes.saturating_add(Entries::working_bytes(self.largest_bytes))).await?;
+        }
     }
 }
 
 pub(crate) type Pieces = BoxStream<'static, Result<Vec<u8>, Unavailable>>;
 
-/// The output for each of the revision's entries in turn. Nothing follows an error.
-pub(crate) fn render<R: Render>(opened: &Opened, window: Window, mut render: R) -> Pieces {
+/// The output for the revision's entries in turn, in pieces that each end with a whole group. Nothing follows an error.
+pub(crate) fn render(opened: &Opened, window: Window, format: impl Render) -> Pieces {
+    render_within(None, opened, window, format)
+}
+
+/// As [`render`], within a reservation of [`Window::memory_bytes`], which grows if it has to.
+pub(crate) fn render_within<R: Render>(
+    reservation: Option<Arc<Reservation>>,
+    opened: &Opened,
+    window: Window,
+    mut render: R,
+) -> Pieces {
     let mut out = Vec::new();
     render.open(&mut out);
     let set = SpanSet::with_capacity(window.spans_read(opened).min(MOST_SPANS_EXPECTED) as usize);
     let writer = Writer { set, window, render, more: false };
-    let pieces = stream::try_unfold(Some((opened.contents(), writer, out)), async |state| {
-        let Some((mut contents, mut writer, mut out)) = state else { return Ok(None) };
-        let content = if writer.more { None } else { contents.try_next().await? };
-        let Some(content) = content else {
+    let (entries, largest_bytes, set_bytes) =
+        (opened.entries(), opened.largest_entry_bytes(), window.set_bytes(opened));
+    let loader =
+        Loader { contents: entries.contents_from(0), entries, given: 0, reservation, largest_bytes, set_bytes };
+    let pieces = stream::try_unfold(Some((loader, None, writer, out)), async |state| {
+        let Some((mut loader, unfinished, mut writer, mut out)) = state else { return Ok(None) };
+        let next = match unfinished {
+            _ if writer.more => None,
+            None => loader.next().await?.map(|content| (content, 0)),
+            unfinished => unfinished,
+        };
+        let Some((content, first)) = next else {
             writer.render.close(writer.more, &mut out);
             return Ok(Some((out, None)));
         };
-        let bytes = content.size();
+        let bytes = unpacked_bytes(&content);
         let write = move || {
             // JSON is nearly twice the size of protobuf.
-            out.reserve(2 * bytes);
-            writer.write(&content, &mut out);
-            (writer, out)
+            out.reserve((2 * bytes).min(PIECE_BYTES));
+            let unfinished = writer.write(&content, first, &mut out).map(|next| (content, next));
+            (unfinished, writer, out)
         };
-        let (writer, out) = offload(bytes, write).await;
-        Ok(Some((out, Some((contents, writer, Vec::new())))))
+        let (unfinished, writer, out) = offload(bytes, write).await;
+        Ok(Some((out, Some((loader, unfinished, writer, Vec::new())))))
     });
     pieces.boxed()
 }
@@ -144,7 +206,7 @@ impl Api {
         window: Window,
         format: impl Render,
     ) -> Result<Pieces, Unavailable> {
-        let reservation = self.trace_memory.reserve(client, window.memory_bytes(opened)).await?;
-        Ok(render(opened, window, format).inspect(move |_| _ = &reservation).boxed())
+        let reservation = Arc::new(self.trace_memory.reserve(client, window.memory_bytes(opened)).await?);
+        Ok(render_within(Some(reservation.clone()), opened, window, format).inspect(move |_| _ = &reservation).boxed())
     }
 }

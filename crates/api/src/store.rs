@@ -86,8 +86,10 @@ pub struct Replica {
     pub shard: u32,
     /// Exactly one replica of a shard should lead it at a time. That one forwards its traces.
     pub leads: bool,
-    /// Commits below this position have expired.
+    /// Commits below this position have expired and been deleted.
     pub oldest_position: u64,
+    /// A trace that has an entry at this position or a lower one has expired, though its commits may still be there.
+    pub horizon: u64,
     /// The last position given to [`Store::set_forwarded`] for this shard on any node, or an earlier one.
     pub forwarded: u64,
 }
@@ -125,8 +127,8 @@ pub struct Fleet {
     pub thresholds: Vec<Threshold>,
 }
 
-/// A store node. Only [`Store::replicas`] and [`Store::commits`] are about this node alone; the other methods answer
-/// for the cluster, asking other nodes where they must, and give up within a few seconds.
+/// A store node. Only [`Store::replicas`], [`Store::commits`] and [`Store::disk_bytes`] are about this node alone; the
+/// other methods answer for the cluster, asking other nodes where they must, and give up within a few seconds.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
     /// The number of shards, which never changes.
@@ -154,6 +156,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// A note or block that passes [`backtrail_pack::is_intact`], from another replica if this one's does not.
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable>;
+
+    /// The bytes that this node has on its disk, and the most that it may have.
+    fn disk_bytes(&self) -> (u64, u64);
 
     /// The replicas that this node holds.
     fn replicas(&self) -> Vec<Replica>;

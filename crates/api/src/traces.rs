@@ -44,8 +44,9 @@ impl Api {
         content_type: &'static str,
     ) -> Result<Response, Failure> {
         let client = Arc::default();
-        let reservation = self.trace_memory.reserve(&client, window.memory_bytes(opened)).await?;
-        let body: Body = crate::send::body(client, reservation, spans::render(opened, window, render)).await?;
+        let reservation = Arc::new(self.trace_memory.reserve(&client, window.memory_bytes(opened)).await?);
+        let pieces = spans::render_within(Some(reservation.clone()), opened, window, render);
+        let body: Body = crate::send::body(client, reservation, pieces).await?;
         let verdict = [
             ("backtrail-revision", opened.revision().to_string()),
             ("backtrail-latest-revision", opened.latest_revision.to_string()),

@@ -57,11 +57,21 @@ impl Listing {
 /// Writes the listing of one block after another, reusing its buffers.
 #[derive(Default)]
 pub struct Lister {
-    /// By a source's address, its number and where its hashes are in `terms`. A link's groups share their sources.
-    known: HashMap<usize, (u32, Range<usize>)>,
+    /// By a source's address. A link's groups share their sources.
+    known: HashMap<usize, Known>,
+    /// The entries begun so far.
+    entry: u64,
     terms: Vec<u64>,
     sources: Vec<u8>,
     entries: Vec<u8>,
+}
+
+struct Known {
+    number: u32,
+    /// Where its hashes are in [`Lister::terms`].
+    terms: Range<usize>,
+    /// The last entry that was given those hashes.
+    entry: Option<u64>,
 }
 
 impl Lister {
@@ -75,6 +85,7 @@ impl Lister {
 
     /// Its groups must be added next.
     pub fn begin_entry(&mut self, item: Item<'_>) {
+        self.entry += 1;
         let evidence = item.seal().map(|seal| {
             let times = (seal.as_of_unix_us, seal.watched_until_unix_us);
             (&seal.gaps, &seal.triggers, &seal.headline, times, serde_bytes::Bytes::new(&seal.skeleton))
@@ -82,17 +93,19 @@ impl Lister {
         plain::append(&(evidence, item.spans().len()), &mut self.entries);
     }
 
-    /// Adds the hashes of its source's terms to `terms`. The source must live until the block is finished.
+    /// Adds the hashes of its source's terms to `terms`, once for each entry. The source must live until the block is finished.
     pub fn add(&mut self, group: &SpanGroup, len: usize, terms: &mut Vec<u64>) {
         let count = self.known.len() as u32;
-        let (number, place) = self.known.entry(Arc::as_ptr(&group.source).addr()).or_insert_with(|| {
+        let known = self.known.entry(Arc::as_ptr(&group.source).addr()).or_insert_with(|| {
             let start = self.terms.len();
             term::of_source(&group.source, &mut |term: Term<'_>| self.terms.push(term.hash()));
             plain::append(&group.source, &mut self.sources);
-            (count, start..self.terms.len())
+            Known { number: count, terms: start..self.terms.len(), entry: None }
         });
-        terms.extend_from_slice(&self.terms[place.clone()]);
-        plain::append(&(*number, group.count, len as u32), &mut self.entries);
+        if known.entry.replace(self.entry) != Some(self.entry) {
+            terms.extend_from_slice(&self.terms[known.terms.clone()]);
+        }
+        plain::append(&(known.number, group.count, len as u32), &mut self.entries);
     }
 
     pub fn finish(&self, out: &mut Vec<u8>) {
@@ -100,4 +113,21 @@ impl Lister {
         out.extend_from_slice(&self.sources);
         out.extend_from_slice(&self.entries);
     }
+}
+
+#[test]
+fn a_source_gives_its_terms_once_to_each_entry() {
+    let source = Arc::new(Source { host: "h".into(), service: "s".into(), ..Source::default() });
+    let group = SpanGroup { source, count: 0, bytes: Bytes::new(), compact: None };
+    let (trace, attempt, class) = (Default::default(), Default::default(), backtrail_model::Class::Error);
+    let chunk = backtrail_model::Chunk { trace, attempt, class, index: 0, spans: Vec::new() };
+    let mut lister = Lister::default();
+    lister.begin_block(2);
+    let [few, many] = [1, 1000].map(|groups| {
+        let mut terms = Vec::new();
+        lister.begin_entry(Item::Chunk(&chunk));
+        (0..groups).for_each(|_| lister.add(&group, 0, &mut terms));
+        terms.len()
+    });
+    assert!(few > 0 && many == few, "{few} terms, and then {many}");
 }

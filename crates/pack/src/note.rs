@@ -13,6 +13,10 @@ pub const FILTER_BLOCK: usize = 32;
 const BITS_PER_TERM: usize = 20;
 /// A trace that is active for longer than this is more than one ordinary request.
 const LONG_LIVED_NS: u64 = 60_000_000_000;
+/// A host's time is believed if it is at most this far past the store's.
+const CLOCK_SLACK_NS: u64 = 1_000_000_000;
+/// A trace is normally stored within this time of its trigger.
+const COLLECTION_NS: u64 = 10_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -68,6 +72,19 @@ impl Outline {
             verdict: Verdict::of(gaps),
             kind: parts.iter().fold(class as u64, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed)),
         }
+    }
+
+    /// The outline by which search finds a revision, given when its trace's first revision and it were committed.
+    ///
+    /// Nothing is stored before it happens, so a later time comes from a wrong clock, and the store's time replaces it.
+    /// The start is then put as early as is likely, so that such traces do not come before ones that are really newer.
+    pub fn as_stored(self, first_commit_unix_us: u64, commit_unix_us: u64) -> Self {
+        let [first, commit] = [first_commit_unix_us, commit_unix_us].map(|unix_us| unix_us.saturating_mul(1000));
+        let believed =
+            |unix_ns: u64, stored: u64| (unix_ns.saturating_sub(stored) <= CLOCK_SLACK_NS).then_some(unix_ns);
+        let start_unix_ns = believed(self.start_unix_ns, first).unwrap_or(first.saturating_sub(COLLECTION_NS));
+        let last_unix_ns = believed(self.last_unix_ns(), commit).unwrap_or(commit);
+        Self { start_unix_ns, active_ns: last_unix_ns.saturating_sub(start_unix_ns), ..self }
     }
 
     /// The time of the latest work or trigger.

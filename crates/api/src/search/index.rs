@@ -11,7 +11,6 @@ use std::{fs, io};
 
 use backtrail_node::throttled;
 use backtrail_pack::{Directory, Entry, Note, Outline, Part};
-use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,12 +18,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::run::{self, Run};
 use super::segment::{Draft, EXTENSION, Row, Segment};
 use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
-use crate::{Commit, Revision, Store, Stored, Unavailable};
+use crate::{Commit, Replica, Revision, Store, Stored, Unavailable};
 
 /// A segment takes the first of these sizes, and on average the second more. See [`is_last`].
 const LEAST_SEGMENT_BYTES: usize = 3 << 20;
 const MEAN_EXTRA_BYTES: usize = 1 << 20;
 const MOST_SEGMENT_BYTES: usize = 8 << 20;
+/// See [`copies_earlier_filters`].
+const MOST_COPIED_BYTES: u64 = 2 << 10;
 pub(super) const COMMITS_AT_ONCE: usize = 64;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -49,8 +50,8 @@ pub(super) struct View {
     pub draft: Arc<Draft>,
     /// The term index, which covers some of the segments.
     pub runs: Vec<Arc<Run>>,
-    /// Rows below this position have expired.
-    pub oldest_position: u64,
+    /// See [`Replica::horizon`].
+    pub horizon: u64,
 }
 
 struct ShardIndex {
@@ -94,15 +95,21 @@ impl Index {
         let mut index = self.shard(shard).lock_owned().await;
         let store = self.store.clone();
         // In a task of its own, so that a search that gives up waiting does not stop the work halfway.
-        let update = tokio::spawn(async move { index.update(&*store, replica.oldest_position).await });
+        let update = tokio::spawn(async move { index.update(&*store, replica).await });
         update.await.unwrap_or_else(|error| Err(Unavailable(error.to_string())))
     }
 
-    /// Forgets a segment that could not be read, so that the next update makes it again.
+    /// Forgets a segment that could not be read, and any others whose files are gone. The next update makes them again.
     pub(super) async fn discard(&self, shard: u32, segment: &Arc<Segment>) {
         tracing::warn!(path = %segment.path.display(), "a search segment is damaged, and will be rebuilt");
         if let Some(segments) = &mut self.shard(shard).lock().await.segments {
-            segments.retain(|_, kept| !Arc::ptr_eq(kept, segment));
+            let mut all = segments.clone();
+            let segment = segment.clone();
+            *segments = blocking(move || {
+                all.retain(|_, kept| !Arc::ptr_eq(kept, &segment) && kept.path.exists());
+                all
+            })
+            .await;
         }
     }
 
@@ -130,7 +137,8 @@ impl Index {
 }
 
 impl ShardIndex {
-    async fn update(&mut self, store: &dyn Store, oldest_position: u64) -> Result<View, Unavailable> {
+    async fn update(&mut self, store: &dyn Store, replica: Replica) -> Result<View, Unavailable> {
+        let Replica { oldest_position, horizon, .. } = replica;
         let mut segments = match self.segments.take() {
             Some(segments) => segments,
             None => {
@@ -155,7 +163,7 @@ impl ShardIndex {
         };
         let result = self.extend(store, &mut segments, oldest_position).await;
         let (draft, runs) = (self.draft.clone(), self.runs.clone());
-        let view = View { segments: segments.values().cloned().collect(), draft, runs, oldest_position };
+        let view = View { segments: segments.values().cloned().collect(), draft, runs, horizon };
         self.segments = Some(segments);
         result.map(|()| view)
     }
@@ -167,7 +175,10 @@ impl ShardIndex {
         oldest_position: u64,
     ) -> Result<(), Unavailable> {
         while let Some(oldest) = segments.first_entry().filter(|oldest| oldest.get().table.through < oldest_position) {
-            tokio::fs::remove_file(&oldest.remove().path).await?;
+            match tokio::fs::remove_file(&oldest.remove().path).await {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            }
         }
         while let Some((after, through)) = first_hole(segments, self.draft.after, oldest_position) {
             let mut draft = Arc::new(Draft::after(after));
@@ -296,45 +307,84 @@ fn is_last(position: u64, before: usize, after: usize) -> bool {
 /// Adds all of a commit or none of it.
 async fn add(store: &dyn Store, shard: u32, commit: &Commit, draft: &mut Arc<Draft>) -> Result<(), Unavailable> {
     let seals = commit.seals()?;
-    let mut rows = Vec::with_capacity(seals.len());
-    for (entry, revision) in &seals {
-        let (outline, filter) = commit.note(entry)?;
-        rows.push((Row { trace: entry.trace, position: commit.position, revision: *revision, outline }, filter));
-    }
     let has_more = |entry: &Entry| entry.part != Part::Seal { base: 0, chunks: 0 };
-    let compound: Vec<(Entry, u32)> = seals.iter().copied().filter(|(entry, _)| has_more(entry)).collect();
-    let mut earlier = earlier_filters(store, shard, &compound).await?.into_iter();
+    let compound: Vec<_> = seals.iter().filter(|(entry, _)| has_more(entry)).map(|(entry, _)| entry.trace).collect();
+    let histories = if compound.is_empty() { Vec::new() } else { store.revisions(shard, &compound).await };
+    let mut histories = histories.into_iter();
+
+    let (mut rows, mut wanted) = (Vec::with_capacity(seals.len()), Vec::new());
+    for (entry, revision) in seals {
+        let (outline, filter) = commit.note(&entry)?;
+        let lineage = match has_more(&entry).then(|| histories.next()).flatten().transpose()? {
+            Some(history) => Lineage::of(commit, revision, &history),
+            None => Lineage::of_lone_seal(commit),
+        };
+        let row = Row {
+            trace: entry.trace,
+            position: commit.position,
+            revision,
+            oldest_position: lineage.oldest_position,
+            // An earlier seal's filter has the terms of a cause and of gaps that may have changed since.
+            has_exact_filters: revision == 1,
+            outline: outline.as_stored(lineage.first_commit_unix_us, commit.committed_unix_us),
+        };
+        wanted.extend(lineage.entries.iter().flatten().map(|&entry| (rows.len(), entry)));
+        rows.push((row, filter, Vec::from_iter(lineage.entries.is_none().then_some(MATCH_ALL))));
+    }
+    let read = async |(place, entry): (usize, Stored)| (place, entry.filter(store, shard).await);
+    let found: Vec<_> = stream::iter(wanted).map(read).buffered(NOTES_AT_ONCE).collect().await;
+    found.into_iter().for_each(|(place, filter)| rows[place].2.push(filter));
 
     let draft = Arc::make_mut(draft);
-    for ((entry, _), (row, filter)) in seals.iter().zip(rows) {
-        let earlier = if has_more(entry) { earlier.next().unwrap_or_default() } else { Vec::new() };
-        draft.add(row, earlier.iter().map(|filter| &filter[..]).chain([filter]));
+    for (mut row, filter, others) in rows {
+        row.has_exact_filters &= !others.contains(&MATCH_ALL);
+        draft.add(row, others.iter().map(|filter| &filter[..]).chain([filter]));
     }
     draft.through = commit.position;
     Ok(())
 }
 
-/// For each revision, the filters of its entries other than its seal.
-async fn earlier_filters(
-    store: &dyn Store,
-    shard: u32,
-    seals: &[(Entry, u32)],
-) -> Result<Vec<Vec<Bytes>>, Unavailable> {
-    if seals.is_empty() {
-        return Ok(Vec::new());
+/// What a revision's row needs to know of the rest of its trace.
+struct Lineage {
+    first_commit_unix_us: u64,
+    oldest_position: u64,
+    /// The entries whose filters the row has beside its seal's. With `None` it passes every term, and a search then
+    /// reads the filters from the trace's own entries.
+    entries: Option<Vec<Stored>>,
+}
+
+impl Lineage {
+    fn of_lone_seal(commit: &Commit) -> Self {
+        let (first_commit_unix_us, oldest_position) = (commit.committed_unix_us, commit.position);
+        Self { first_commit_unix_us, oldest_position, entries: Some(Vec::new()) }
     }
-    let traces: Vec<_> = seals.iter().map(|(entry, _)| entry.trace).collect();
-    let (mut wanted, mut filters) = (Vec::new(), vec![Vec::new(); seals.len()]);
-    for (place, (found, (_, revision))) in store.revisions(shard, &traces).await.into_iter().zip(seals).enumerate() {
-        match found?.get(..*revision as usize) {
-            Some(revisions) => wanted.extend(Revision::entries_before_last(revisions).map(|entry| (place, entry))),
-            None => filters[place].push(MATCH_ALL),
+
+    fn of(commit: &Commit, revision: u32, history: &[Revision]) -> Self {
+        // Otherwise the trace has expired, and may have been stored again.
+        let Some(first) = history.first().filter(|first| first.seal.position <= commit.position) else {
+            return Self { oldest_position: 0, ..Self::of_lone_seal(commit) };
+        };
+        let revisions = history.get(..revision as usize);
+        let entries = revisions.unwrap_or(history).iter().flat_map(Revision::entries);
+        let copied = revisions.filter(|revisions| copies_earlier_filters(revisions));
+        Self {
+            first_commit_unix_us: first.committed_unix_us,
+            oldest_position: entries.map(|entry| entry.position).fold(commit.position, u64::min),
+            entries: copied.map(|revisions| Revision::entries_before_last(revisions).collect()),
         }
     }
-    let read = async |(place, entry): (usize, Stored)| (place, entry.filter(store, shard).await);
-    let found: Vec<_> = stream::iter(wanted).map(read).buffered(NOTES_AT_ONCE).collect().await;
-    found.into_iter().for_each(|(place, filter)| filters[place].push(filter));
-    Ok(filters)
+}
+
+/// Whether the last revision's row has the filters of the earlier ones. The second revision's always has. A later one's
+/// has only if they are little more than its own, so that the index grows with the new spans and not with the old ones.
+fn copies_earlier_filters(revisions: &[Revision]) -> bool {
+    let bytes = |revision: &Revision| revision.entries().map(|entry| u64::from(entry.location.note.len)).sum::<u64>();
+    match revisions {
+        [earlier @ .., own] if earlier.len() > 1 => {
+            earlier.iter().map(bytes).sum::<u64>() <= bytes(own) + MOST_COPIED_BYTES
+        }
+        _ => true,
+    }
 }
 
 impl Commit {

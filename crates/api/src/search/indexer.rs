@@ -17,11 +17,12 @@ use foldhash::{HashMap, HashSet};
 
 use super::distinct::Distinct;
 use super::index::{COMMITS_AT_ONCE, View};
-use super::query::outline_hashes;
+use super::query::{outline_hashes, terms_of_spans};
 use super::run::Run;
 use super::segment::Commits;
 use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};
-use crate::reader::{blocking, offload};
+use super::skip::ANY_TERM;
+use crate::reader::{blocking, offload, unpacked_bytes};
 use crate::{Api, Commit, Revision, Stored, Unavailable};
 
 /// A segment is indexed once its last commit is this old, so that a storm is stored first and indexed afterwards.
@@ -36,6 +37,14 @@ const RUNS_PER_MERGE: usize = 8;
 const GROWTH: usize = 4;
 /// The most segments in a run, which is then about 9 GB. A node indexes no new segment while it merges.
 const MAX_RUN_SEGMENTS: usize = 4096;
+/// The terms that a segment's revisions inherit from before it are listed until their filters add up to this. A large
+/// trace with many revisions would otherwise be listed in full for each of them.
+const MOST_INHERITED_BYTES: u64 = 3 << 20;
+/// The term index waits while it would fill more than this share of the disk. That is over the share at which slow
+/// traces are refused, so that they do not crowd it out, and leaves most of the rest to errors.
+const MOST_DISK_PERCENT: u64 = 85;
+/// The time within which the store's measure of its disk takes in a new file.
+const MEASURED_WITHIN: Duration = Duration::from_secs(30);
 
 pub(crate) struct Indexer {
     api: Api,
@@ -45,6 +54,8 @@ pub(crate) struct Indexer {
     waits: HashMap<u32, (Commits, Instant)>,
     /// For each shard, the segments that are in no run.
     unindexed: HashMap<u32, usize>,
+    /// The time and size of each run that the store may not have measured yet.
+    unmeasured: Vec<(Instant, u64)>,
 }
 
 /// What one step did.
@@ -57,8 +68,8 @@ enum Work {
 
 impl Indexer {
     pub async fn run(api: Api) {
-        let (failures, waits, unindexed) = Default::default();
-        let mut indexer = Self { api, failures, waits, unindexed };
+        let (failures, waits, unindexed, unmeasured) = Default::default();
+        let mut indexer = Self { api, failures, waits, unindexed, unmeasured };
         loop {
             indexer.failures.retain(|_, failed| failed.elapsed() < RETRY_INTERVAL);
             let mut is_busy = false;
@@ -89,11 +100,17 @@ impl Indexer {
         index.set_runs(shard, runs.clone()).await;
         self.unindexed.insert(shard, unindexed.len());
 
+        let room = self.room();
+        if room == 0 {
+            return Ok(Work::None);
+        }
         let has_failed = |commits: Commits| self.failures.contains_key(&(shard, commits));
         let mergeable = runs.iter().take_while(|run| run.segments().len() > 1 || run.since.elapsed() > OFFERED_FOR);
         let sizes: Vec<usize> = mergeable.map(|run| run.segments().len()).collect();
         let merge = next_merge(&sizes, segments.len()).map(|places| runs[places].to_vec());
         let merge = merge.filter(|inputs| !has_failed(inputs[0].segments()[0]));
+        // A merged posting takes at most a byte more than the three or so that it took.
+        let merge = merge.filter(|inputs| inputs.iter().map(|run| run.bytes() * 3 / 2).sum::<u64>() <= room);
         let mut waiting = segments.iter().map(|segment| segment.commits());
         let next = waiting.find(|commits| unindexed.contains(commits) && !has_failed(*commits));
         let offer = match next {
@@ -120,9 +137,19 @@ impl Indexer {
             _ => return Ok(Work::None),
         };
         // The next step retires a merge's inputs, as it would after a restart.
-        runs.push(written.inspect_err(|_| _ = self.failures.insert((shard, first), Instant::now()))?.into());
+        let run = written.inspect_err(|_| _ = self.failures.insert((shard, first), Instant::now()))?;
+        self.unmeasured.push((Instant::now(), run.bytes()));
+        runs.push(run.into());
         index.set_runs(shard, runs).await;
         Ok(work)
+    }
+
+    /// The bytes that the term index may still add to the disk.
+    fn room(&mut self) -> u64 {
+        self.unmeasured.retain(|(written, _)| written.elapsed() < MEASURED_WITHIN);
+        let (used, capacity) = self.api.store.disk_bytes();
+        let unmeasured: u64 = self.unmeasured.iter().map(|(_, bytes)| bytes).sum();
+        (capacity / 100 * MOST_DISK_PERCENT).saturating_sub(used + unmeasured)
     }
 
     /// What another replica offers of the segment's terms, as long as that is worth waiting for.
@@ -146,17 +173,25 @@ impl Indexer {
     }
 
     /// The hashes of the terms and outlines of a segment's rows.
-    async fn terms(&self, shard: u32, (mut after, through): Commits) -> Result<Distinct, Unavailable> {
+    async fn terms(&self, shard: u32, (start, through): Commits) -> Result<Distinct, Unavailable> {
+        let (mut after, mut inherited_bytes) = (start, 0);
         let (reader, mut hashes, mut read) = (self.api.reader(), Distinct::new(), HashSet::default());
         while after < through {
             let commits = self.api.store.commits(shard, after, COMMITS_AT_ONCE).await?;
             after =
                 commits.last().ok_or_else(|| Unavailable("the replica is behind its search index".into()))?.position;
             for commit in commits.iter().filter(|commit| commit.position <= through) {
-                for (trace, entry) in self.entries(shard, commit, &mut hashes).await? {
-                    if read.insert((entry.position, entry.location.note)) {
+                for (trace, entry, is_earlier) in self.entries(shard, commit, &mut hashes).await? {
+                    if !read.insert((entry.position, entry.location.note)) {
+                        continue;
+                    }
+                    let is_inherited = is_earlier && entry.position <= start;
+                    inherited_bytes += if is_inherited { u64::from(entry.location.note.len) } else { 0 };
+                    if is_inherited && inherited_bytes > MOST_INHERITED_BYTES {
+                        hashes.insert(ANY_TERM);
+                    } else {
                         let content = reader.content(trace, entry).await?;
-                        hashes = offload(content.size(), move || with_terms_of(&content, hashes)).await;
+                        hashes = offload(unpacked_bytes(&content), move || with_terms_of(&content, hashes)).await;
                     }
                 }
             }
@@ -164,18 +199,18 @@ impl Indexer {
         Ok(hashes)
     }
 
-    /// The entries of the revisions that a commit made. As with a row's filters, these include the entries of the
-    /// trace's earlier revisions. Adds the hashes of the revisions' outlines.
+    /// The entries of the revisions that a commit made. These include the entries of the trace's earlier revisions,
+    /// which come with `true`. Adds the hashes of the revisions' outlines.
     async fn entries(
         &self,
         shard: u32,
         commit: &Commit,
         hashes: &mut Distinct,
-    ) -> Result<Vec<(TraceId, Stored)>, Unavailable> {
+    ) -> Result<Vec<(TraceId, Stored, bool)>, Unavailable> {
         let (mut entries, mut traces, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
         for (entry, number) in commit.seals()? {
             outline_hashes(&commit.note(&entry)?.0).for_each(|hash| hashes.insert(hash));
-            entries.push((entry.trace, Stored { position: commit.position, location: entry.location }));
+            entries.push((entry.trace, Stored { position: commit.position, location: entry.location }, false));
             if entry.part != (Part::Seal { base: 0, chunks: 0 }) {
                 traces.push(entry.trace);
                 numbers.push(number as usize);
@@ -185,8 +220,9 @@ impl Indexer {
             let histories = self.api.store.current_revisions(shard, &traces).await?;
             for ((trace, number), revisions) in traces.into_iter().zip(numbers).zip(histories) {
                 // A current replica lacks a revision only if it has expired.
-                let revisions = revisions.get(..number).unwrap_or_default();
-                entries.extend(Revision::entries_before_last(revisions).map(|entry| (trace, entry)));
+                let Some([earlier @ .., own]) = revisions.get(..number) else { continue };
+                entries.extend(own.chunks.iter().map(|&entry| (trace, entry, false)));
+                entries.extend(earlier.iter().flat_map(Revision::entries).map(|entry| (trace, entry, true)));
             }
         }
         Ok(entries)
@@ -195,7 +231,7 @@ impl Indexer {
 
 fn with_terms_of(content: &Content, mut hashes: Distinct) -> Distinct {
     let mut add = |term: Term<'_>| hashes.insert(term.hash());
-    content.spans.iter().for_each(|group| term::of_group(group, &mut add));
+    terms_of_spans(content, &mut add);
     content.evidence.iter().for_each(|seal| term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut add));
     hashes
 }

@@ -53,7 +53,7 @@ const READING_TIME: Duration = Duration::from_millis(500);
 const CANDIDATES_PER_SHARD: [usize; 2] = [512, 16_384];
 const LOOKUPS_AT_ONCE: usize = 1024;
 const READS_AT_ONCE: usize = 64;
-const PAGE_VERSION: u8 = 1;
+const PAGE_VERSION: u8 = 2;
 
 /// Where a search goes on from.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub(crate) struct Page {
     below: Option<Key>,
     /// For each shard, the last commit that the search has seen.
     through: BTreeMap<u32, u64>,
+    /// The time of the first page, from which every page's "duration ago" counts.
+    now_unix_ns: u64,
 }
 
 impl Page {
@@ -108,8 +110,10 @@ fn limit(params: &mut Params) -> Result<usize, Failure> {
 }
 
 pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
+    let page = params.take("page", "the next of an earlier answer", Page::parse)?;
+    let page = page.unwrap_or(Page { now_unix_ns: params.now_unix_ns, ..Page::default() });
+    params.now_unix_ns = page.now_unix_ns;
     let (bounds, terms, limit) = (Bounds::take(&mut params)?, Terms::take(&mut params)?, limit(&mut params)?);
-    let page = params.take("page", "the next of an earlier answer", Page::parse)?.unwrap_or_default();
     params.finish()?;
     let results = api.search(&bounds, &terms, page, limit, Summary::of).await?;
     let next = results.next.as_ref().map(Page::token);
@@ -244,10 +248,10 @@ async fn confirm(
 
 /// Opens the candidate's revision, unless it has expired.
 async fn open(reader: &Reader, candidate: Candidate, revisions: Vec<Revision>) -> Result<Option<Opened>, Unavailable> {
-    if revisions.len() < candidate.revision as usize {
+    // A trace that expired and was stored again has the old row's revision number, but not its position.
+    let number = candidate.revision as usize;
+    if revisions.get(number - 1).is_none_or(|revision| revision.seal.position != candidate.position) {
         return Ok(None);
     }
-    let opened = reader.open(candidate.key.trace, revisions, candidate.revision as usize).await?;
-    // A trace that expired and was stored again has the old row's revision number, but not its start.
-    Ok((opened.outline.start_unix_ns == candidate.start_unix_ns).then_some(opened))
+    reader.open(candidate.key.trace, revisions, number).await.map(Some)
 }

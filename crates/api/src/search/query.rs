@@ -1,10 +1,12 @@
 //! What a search asks for, and the exact test of a revision against it.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use backtrail_model::Class;
+use backtrail_model::{Class, Source, SpanGroup};
 use backtrail_pack::term::{self, Term};
-use backtrail_pack::{Outline, Verdict};
+use backtrail_pack::{Content, Outline, Verdict};
+use foldhash::HashMap;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -12,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Unavailable;
 use crate::error::Failure;
 use crate::params::Params;
-use crate::reader::{Opened, offload};
+use crate::reader::{Opened, offload, unpacked_bytes};
 
 const MAX_ATTRIBUTES: usize = 16;
 
@@ -95,6 +97,21 @@ pub(super) fn outline_hashes(outline: &Outline) -> impl Iterator<Item = u64> {
     let lasting = (0..u64::BITS - outline.duration_ns.leading_zeros()).map(Facet::Lasting);
     let facets = [Facet::Kind(outline.kind), Facet::Class(outline.class), Facet::Verdict(outline.verdict)];
     facets.into_iter().chain(lasting).map(Facet::hash)
+}
+
+/// The terms of an entry's spans and sources. A resource or scope is walked once, however many groups share it.
+pub(super) fn terms_of_spans(content: &Content, each: &mut impl FnMut(Term<'_>)) {
+    let mut bare = HashMap::<*const Source, Arc<Source>>::default();
+    for group in &content.spans {
+        match bare.get(&Arc::as_ptr(&group.source)) {
+            Some(source) => term::of_group(&SpanGroup { source: source.clone(), ..group.clone() }, each),
+            None => {
+                term::of_group(group, each);
+                let (host, service) = (group.source.host.clone(), group.source.service.clone());
+                bare.insert(Arc::as_ptr(&group.source), Source { host, service, ..Source::default() }.into());
+            }
+        }
+    }
 }
 
 /// The conditions that need a revision's spans.
@@ -187,10 +204,8 @@ impl Terms {
         let mut contents = opened.contents_with_any(self.hashes().concat());
         while unmet != 0 {
             let Some(content) = contents.try_next().await? else { return Ok(false) };
-            let (terms, bytes) = (self.clone(), content.size());
-            let walk = move |mut each: &mut dyn FnMut(Term<'_>)| {
-                content.spans.iter().for_each(|group| term::of_group(group, &mut each));
-            };
+            let (terms, bytes) = (self.clone(), unpacked_bytes(&content));
+            let walk = move |mut each: &mut dyn FnMut(Term<'_>)| terms_of_spans(&content, &mut each);
             unmet = offload(bytes, move || terms.still_unmet(unmet, walk)).await;
         }
         Ok(true)

@@ -176,6 +176,11 @@ impl Run {
         Ok(Self { path, table: table.map_err(|_| InvalidData)?, is_retired: false.into(), since: Instant::now() })
     }
 
+    /// The size of its file, but for the table.
+    pub fn bytes(&self) -> u64 {
+        self.table.offsets_at + (8 << self.table.bucket_bits)
+    }
+
     pub fn segments(&self) -> &[Commits] {
         &self.table.segments
     }

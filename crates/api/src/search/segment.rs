@@ -25,10 +25,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::query::Hashes;
 use super::timeline::covering;
 
-const MAGIC: [u8; 4] = *b"BTS\x04";
+const MAGIC: [u8; 4] = *b"BTS\x05";
 const PREFIX_LEN: u64 = 8;
 pub(super) const CHECKSUM_LEN: usize = 8;
-const ROW_LEN: usize = 64;
+const ROW_LEN: usize = 72;
 pub(super) const EXTENSION: &str = "segment";
 
 /// The commits that a segment covers: those after the first position, up to the second.
@@ -40,7 +40,11 @@ pub(super) struct Row {
     pub trace: TraceId,
     pub position: u64,
     pub revision: u32,
-    /// Its `spans` is not kept.
+    /// The position of its trace's oldest entry, with which the trace expires.
+    pub oldest_position: u64,
+    /// Its filters were made from its own terms and no others.
+    pub has_exact_filters: bool,
+    /// [As stored](Outline::as_stored). Its `spans` is not kept.
     pub outline: Outline,
 }
 
@@ -48,9 +52,10 @@ impl Row {
     fn append_to(&self, out: &mut Vec<u8>) {
         let Outline { start_unix_ns, duration_ns, active_ns, class, verdict, kind, .. } = self.outline;
         let rest = u64::from(self.revision) | (class as u64) << 32 | (verdict as u64) << 40;
+        let rest = rest | u64::from(self.has_exact_filters) << 48;
         out.extend_from_slice(&self.trace.0);
         out.extend(
-            [self.position, start_unix_ns, duration_ns, kind, rest, active_ns]
+            [self.position, start_unix_ns, duration_ns, kind, rest, active_ns, self.oldest_position]
                 .iter()
                 .flat_map(|word| word.to_le_bytes()),
         );
@@ -66,6 +71,8 @@ impl Row {
             trace: TraceId(bytes.as_chunks().0[0]),
             position: word(0),
             revision: word(4) as u32,
+            oldest_position: word(6),
+            has_exact_filters: word(4) >> 48 == 1,
             outline: Outline {
                 start_unix_ns: word(1),
                 duration_ns: word(2),
@@ -165,6 +172,7 @@ impl Draft {
             (0..blocks).for_each(|block| append_part(&mut out, filters.column(blocks, block)));
         }
         let path = dir.join(format!("{:020}.{EXTENSION}", self.after));
+        std::fs::create_dir_all(dir)?;
         File::create(&path)?.write_all(&out)?;
         Ok(Segment { path, table, rows_offset })
     }

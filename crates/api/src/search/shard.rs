@@ -19,7 +19,7 @@ use super::skip::Skipper;
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// How long a question waits for an index that is being rebuilt.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 
@@ -36,7 +36,7 @@ pub(super) struct Key {
 pub(super) struct Candidate {
     pub key: Key,
     pub revision: u32,
-    pub start_unix_ns: u64,
+    pub position: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,7 +152,7 @@ impl Row {
     #[inline]
     pub fn candidate(&self) -> Candidate {
         let key = Key { unix_ns: self.outline.listed_unix_ns(), trace: self.trace };
-        Candidate { key, revision: self.revision, start_unix_ns: self.outline.start_unix_ns }
+        Candidate { key, revision: self.revision, position: self.position }
     }
 }
 

@@ -7,6 +7,9 @@ use super::run::Run;
 use super::scheduler::Allowance;
 use super::segment::Segment;
 
+/// The term index lists a segment under this hash if it lacks some of the segment's terms.
+pub(super) const ANY_TERM: u64 = 0x6c62_272e_07bb_0142;
+
 /// One search's use of a shard's runs. It reads a run only when it comes to one of that run's segments.
 pub(super) struct Skipper<'a> {
     runs: &'a [Arc<Run>],
@@ -40,6 +43,10 @@ fn may_meet(run: &Run, conditions: &Hashes) -> Vec<bool> {
         if !possible.contains(&true) {
             break;
         }
+    }
+    if possible.contains(&false) {
+        let Ok(unlisted) = run.may_hold(&[ANY_TERM]) else { return vec![true; possible.len()] };
+        possible.iter_mut().zip(unlisted).for_each(|(possible, is_unlisted)| *possible |= is_unlisted);
     }
     possible
 }

@@ -19,7 +19,7 @@ use super::{Bounds, Terms, open};
 use crate::reader::Reader;
 use crate::{Revision, Unavailable};
 
-/// Traces of further kinds count only in the total.
+/// With this many kinds, a shard forgets the smaller half of them. Their traces so far then count only in the total.
 const MAX_KINDS: usize = 10_000;
 /// The most traces that one question reads to confirm its terms, so that it cannot keep a store node busy for long.
 const MAX_CONFIRMED: usize = 10_000;
@@ -75,12 +75,21 @@ impl Tally {
         self.newest = self.newest.max(other.newest);
         self.buckets.extend(&other.buckets);
     }
+
+    fn with_buckets_joined(mut self) -> Self {
+        self.buckets.sort_unstable();
+        let join = |same: &[(u64, u64)]| (same[0].0, same.iter().map(|(_, count)| count).sum());
+        self.buckets = self.buckets.chunk_by(|a, b| a.0 == b.0).map(join).collect();
+        self
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tallies {
-    /// The tally under `None` has the traces of all kinds past [`MAX_KINDS`].
+    /// The tally under `None` has the traces of the kinds that were forgotten.
     pub kinds: HashMap<Option<u64>, Tally>,
+    /// The most traces of any one kind that are under `None`.
+    pub short_by: u64,
     /// The first and last times that the buckets cover.
     pub range_unix_ns: Option<RangeInclusive<u64>>,
     /// Of the traces counted, those that passed the index's filters and were not read to make sure.
@@ -93,8 +102,25 @@ impl Tallies {
     #[inline]
     fn add(&mut self, row: &Row, timeline: &Timeline) {
         let kind = Some(row.outline.kind);
-        let kind = kind.filter(|_| self.kinds.len() < MAX_KINDS || self.kinds.contains_key(&kind));
+        if self.kinds.len() >= MAX_KINDS && !self.kinds.contains_key(&kind) {
+            self.forget_smaller_half();
+        }
         self.kinds.entry(kind).or_insert_with(|| Tally::empty(row)).add(row, timeline);
+    }
+
+    #[cold]
+    fn forget_smaller_half(&mut self) {
+        let mut rest = self.kinds.remove(&None);
+        let mut sizes: Vec<_> = self.kinds.iter().map(|(&kind, tally)| (tally.count, kind)).collect();
+        let (smaller, &mut (median, _), _) = sizes.select_nth_unstable(MAX_KINDS / 2);
+        self.short_by += median;
+        for tally in smaller.iter().filter_map(|(_, kind)| self.kinds.remove(kind)) {
+            match &mut rest {
+                Some(rest) => rest.absorb(&tally),
+                None => rest = Some(tally),
+            }
+        }
+        self.kinds.extend(rest.map(|rest| (None, rest.with_buckets_joined())));
     }
 
     fn add_unconfirmed(&mut self, row: &Row, timeline: &Timeline) {
@@ -105,6 +131,7 @@ impl Tallies {
     pub fn absorb(&mut self, other: Self) {
         self.range_unix_ns = self.range_unix_ns.take().into_iter().chain(other.range_unix_ns).reduce(covering);
         self.unconfirmed += other.unconfirmed;
+        self.short_by += other.short_by;
         self.searched_back_to_unix_ns = self.searched_back_to_unix_ns.max(other.searched_back_to_unix_ns);
         for (kind, tally) in other.kinds {
             self.kinds.entry(kind).and_modify(|sum| sum.absorb(&tally)).or_insert(tally);
@@ -125,7 +152,7 @@ impl View {
     pub(super) fn census(&self, bounds: &Bounds, terms: &Terms, allowance: &Allowance) -> Result<Census, Unreadable> {
         let (needed, echoes) = (terms.hashes(), terms.echoes());
         let hashes = [&needed[..], &echoes].concat();
-        let sure = (needed.is_empty() || !echoes.is_empty()).then_some(all_of(hashes.len()));
+        let sure = (!echoes.is_empty()).then_some(all_of(hashes.len()));
         // A revision's segment is listed under the terms of the earlier ones too, so skipping never hides that a counted
         // revision was replaced. That is not so of outlines, and the bounds therefore skip nothing.
         let mut skipper = Skipper::new(&self.runs, &needed, allowance);
@@ -145,12 +172,12 @@ impl View {
                 if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
             if is_superseded
                 || met & needed != needed
-                || row.position < self.oldest_position
+                || row.oldest_position <= self.horizon
                 || !bounds.admit(&row.outline)
             {
                 return;
             }
-            if Some(met) == sure {
+            if needed == 0 || (Some(met) == sure && row.has_exact_filters) {
                 tallies.add(&row, &timeline);
             } else if held.len() < MAX_HELD {
                 held.push(row);

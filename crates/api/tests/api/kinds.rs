@@ -1,9 +1,10 @@
 //! Counts by cause, and the times by which a trace is found.
 
-use backtrail_model::{Basis, GapReason, RootCause, Seal, Site};
+use backtrail_model::{Basis, GapReason, RootCause, Seal, Site, TraceId};
 use opentelemetry_proto::tonic::trace::v1::Span;
 use serde_json::{Value, json};
 
+use crate::memory::SHARDS;
 use crate::search::all_pages;
 use crate::support::*;
 
@@ -112,4 +113,38 @@ async fn a_trace_is_found_at_the_time_of_its_latest_trigger_or_work() {
     assert_eq!(all_pages(&node, "end=2027-01-15T08:15:00Z").await, [1, 2, 4]);
     let recent = node.ok("/api/v1/kinds?start=2027-01-15T09:45:00Z&service=rates").await;
     assert_eq!(shown(&recent), json!([["rates", 1, "10:00:00", "10:00:00", 1]]));
+}
+
+#[tokio::test]
+async fn a_trace_is_no_longer_counted_once_its_oldest_entry_has_expired() {
+    let node = Node::start().await;
+    node.put(&[failure(1, 0, "rates", "x"), failure(2, 0, "rates", "x")]);
+    let chunk = node.put_chunked(failure(3, 0, "rates", "x"), [group("h", "s", [span(2, 1, "step")])])[0];
+    node.put(&[Seal { base: 1, ..failure(2, 0, "rates", "x") }, failure(4, 0, "rates", "x")]);
+    assert_eq!(node.ok("/api/v1/kinds").await["total"], 4);
+    node.store.hide_through(chunk);
+    assert_eq!((all_pages(&node, "").await, &node.ok("/api/v1/kinds").await["total"]), (vec![4], &json!(1)));
+}
+
+#[tokio::test]
+async fn a_service_that_only_an_earlier_cause_named_is_not_counted() {
+    let node = Node::start().await;
+    node.put(&[failure(1, 0, "pricing", "timeout")]);
+    node.put(&[Seal { base: 1, ..failure(1, 0, "rates", "timeout") }]);
+    for (service, total) in [("pricing", 0), ("rates", 1), ("auth", 1)] {
+        assert_eq!(node.ok(&format!("/api/v1/kinds?service={service}")).await["total"], total, "{service}");
+    }
+}
+
+#[tokio::test]
+async fn the_largest_kind_is_listed_behind_more_kinds_than_a_shard_keeps() {
+    let node = Node::start().await;
+    let mut traces = (1..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0);
+    node.put(&traces.by_ref().take(200).map(|trace| failure(trace, 0, "rates", "outage")).collect::<Vec<_>>());
+    let singles: Vec<_> = traces.take(11_000).map(|trace| failure(trace, 1, "rates", &trace.to_string())).collect();
+    singles.chunks(500).for_each(|seals| _ = node.put(seals));
+    let answer = node.ok("/api/v1/kinds?limit=1").await;
+    let largest = &answer["kinds"][0];
+    assert_eq!((&largest["error"], &largest["count"]), (&json!("outage"), &json!(200)));
+    assert_eq!((&answer["total"], &answer["short_by"]), (&json!(11_200), &json!(1)));
 }

@@ -1,5 +1,7 @@
 //! The API over HTTP, on a store held in memory.
 
+mod bounds;
+mod clocks;
 mod compat;
 mod fleet;
 mod forward;

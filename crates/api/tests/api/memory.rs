@@ -6,10 +6,11 @@ use std::sync::{Mutex, MutexGuard};
 use async_trait::async_trait;
 use backtrail_api::{Absence, Api, Commit, Fleet, Glance, Replica, Revision, Store, Stored, Unavailable};
 use backtrail_model::{Attempt, HostId, Text, TraceId};
-use backtrail_pack::{Directory, Effort, Extent, Item, Packer, Part};
+use backtrail_pack::{Directory, Effort, Extent, Item, Note, Packer, Part};
 use bytes::Bytes;
 
 pub const SHARDS: u32 = 3;
+pub const DISK_BYTES: u64 = 1 << 40;
 
 #[derive(Default)]
 pub struct State {
@@ -30,6 +31,10 @@ pub struct State {
     pub silent: BTreeSet<u32>,
     /// How far the clock is past the time of the first commit.
     pub elapsed_us: u64,
+    /// How long after 08:00 commits are dated. By default it is when their seals' latest work or trigger ends.
+    pub commits_at_us: Option<u64>,
+    /// The bytes on the disk, of [`DISK_BYTES`].
+    pub disk_used: u64,
     pub lacks_quorum: bool,
     pub is_follower: bool,
     pub forwarded: [u64; SHARDS as usize],
@@ -38,6 +43,7 @@ pub struct State {
     pub bytes_read: usize,
     position: u64,
     oldest_position: u64,
+    horizon: u64,
     packs: BTreeMap<(u32, u64), Commit>,
     revisions: HashMap<TraceId, Vec<Revision>>,
     chunks: HashMap<Attempt, Vec<Stored>>,
@@ -68,11 +74,18 @@ impl Memory {
         state.position
     }
 
+    /// Expires traces, and keeps their commits.
+    pub fn hide_through(&self, position: u64) {
+        let mut state = self.state();
+        state.horizon = position;
+        state.revisions.retain(|_, revisions| revisions[0].entries().all(|entry| entry.position > position));
+    }
+
     pub fn expire_through(&self, position: u64) {
+        self.hide_through(position);
         let mut state = self.state();
         state.oldest_position = position + 1;
         state.packs.retain(|&(_, kept), _| kept > position);
-        state.revisions.retain(|_, revisions| revisions[0].seal.position > position);
     }
 
     fn reach(&self, shard: u32) -> Result<MutexGuard<'_, State>, Unavailable> {
@@ -84,9 +97,15 @@ impl Memory {
 impl State {
     fn apply(&mut self, shard: u32, pack: Bytes) {
         self.position += 1;
-        let (position, committed_unix_us, mut sealed) =
-            (self.position, 1_800_000_000_000_000 + self.position, Vec::new());
-        for (place, entry) in (0..).zip(Directory::verify(&pack).unwrap().entries) {
+        let (position, entries, mut sealed) = (self.position, Directory::verify(&pack).unwrap().entries, Vec::new());
+        let outlines =
+            entries.iter().filter_map(|entry| Note::parse(entry.location.note.of(&pack).unwrap()).unwrap().outline);
+        let ended_unix_us = outlines.map(|outline| outline.last_unix_ns() / 1000).max().unwrap_or(0);
+        let committed_unix_us = match self.commits_at_us {
+            Some(after_us) => 1_800_000_000_000_000 + after_us,
+            None => ended_unix_us.max(1_800_000_000_000_000 + position),
+        };
+        for (place, entry) in (0..).zip(entries) {
             let seal = Stored { position, location: entry.location };
             let revisions = self.revisions.get(&entry.trace).map_or(0, Vec::len);
             match entry.part {
@@ -159,13 +178,17 @@ impl Store for Memory {
         Ok(pack.ok_or_else(|| Unavailable("the pack is lost".into()))?.head.slice(extent.range()))
     }
 
+    fn disk_bytes(&self) -> (u64, u64) {
+        (self.state().disk_used, DISK_BYTES)
+    }
+
     fn replicas(&self) -> Vec<Replica> {
         let mut state = self.state();
         state.replicas_listed += 1;
-        let (leads, oldest_position) = (!state.is_follower, state.oldest_position);
+        let (leads, oldest_position, horizon) = (!state.is_follower, state.oldest_position, state.horizon);
         (0..)
             .zip(state.forwarded)
-            .map(|(shard, forwarded)| Replica { shard, leads, oldest_position, forwarded })
+            .map(|(shard, forwarded)| Replica { shard, leads, oldest_position, horizon, forwarded })
             .collect()
     }
 

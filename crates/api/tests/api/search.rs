@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 
 use backtrail_api::Config;
-use backtrail_model::{Class, GapReason, Seal, TraceId};
+use backtrail_model::proto::{self, write_field};
+use backtrail_model::{Class, GapReason, Seal, SpanGroup, TraceId};
 use opentelemetry_proto::tonic::trace::v1::Span;
+use prost::Message;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
@@ -33,6 +35,30 @@ pub fn tagged(trace: u64, terms: u64) -> Seal {
     let attributes = (0..terms).map(|term| text("id", &format!("{trace}-{term}"))).collect();
     let (host, service) = (format!("host-{}", trace % 7 + 1), format!("service-{}", trace % 5));
     seal(trace, 0, vec![group(&host, &service, [Span { attributes, ..span(1, 0, &format!("op-{}", trace % 3)) }])])
+}
+
+/// Spans of the host `h` and the service `bulk`, with the numbers below `terms` as values of the attribute `n`.
+pub fn numbered(terms: u64) -> SpanGroup {
+    let (mut array, mut number, mut span) = (Vec::new(), Vec::new(), span(2, 1, "count").encode_to_vec());
+    for term in 0..terms {
+        number.clear();
+        write_field(&mut number, 3, proto::Value::Varint(term));
+        write_field(&mut array, 1, proto::Value::Bytes(&number));
+    }
+    let (mut any, mut pair) = (Vec::new(), Vec::new());
+    write_field(&mut any, 5, proto::Value::Bytes(&array));
+    write_field(&mut pair, 1, proto::Value::Bytes(b"n"));
+    write_field(&mut pair, 2, proto::Value::Bytes(&any));
+    write_field(&mut span, 9, proto::Value::Bytes(&pair));
+    raw_group(source("h", "bulk"), [span])
+}
+
+/// Stores two revisions, each of whose rows has a filter of all of `bulk`. Returns the second one's position.
+pub fn put_twice(node: &Node, mut first: Seal, bulk: &SpanGroup) -> u64 {
+    let second = Seal { base: 1, spans: Vec::new(), ..first.clone() };
+    first.spans.push(bulk.clone());
+    node.put(&[first]);
+    node.put(&[second])
 }
 
 #[tokio::test]
@@ -138,6 +164,17 @@ async fn pages_are_not_disturbed_by_later_commits() {
 }
 
 #[tokio::test]
+async fn every_page_counts_a_duration_ago_from_the_time_of_the_first() {
+    let node = Node::start().await;
+    node.put(&(1..=4).map(|trace| tagged(trace, 1)).collect::<Vec<_>>());
+    let first = node.ok("/api/v1/traces?start=10s&limit=2").await;
+    node.store.state().elapsed_us = 60_000_000;
+    let second = node.ok(&format!("/api/v1/traces?start=10s&limit=2&page={}", first["next"].as_str().unwrap())).await;
+    assert_eq!((ids(&first), ids(&second)), (vec![4, 3], vec![2, 1]));
+    assert!(all_pages(&node, "start=10s").await.is_empty());
+}
+
+#[tokio::test]
 async fn a_search_names_the_shards_that_it_could_not_reach() {
     let node = Node::start().await;
     node.put(&(1..=30).map(|trace| tagged(trace, 1)).collect::<Vec<_>>());
@@ -190,13 +227,9 @@ fn segments(node: &Node) -> Vec<PathBuf> {
 #[tokio::test]
 async fn the_index_survives_restarts_damage_and_retention() {
     let mut node = Node::start().await;
-    // Each later revision repeats its trace's filter, which fills segments without many spans.
-    let traces: Vec<u64> = (1..=36).collect();
-    let mut positions = Vec::new();
-    for &trace in &traces {
-        node.put(&[tagged(trace, 20_000 + trace * 500)]);
-        positions.push(node.put(&(1..20).map(|base| seal(trace, base, Vec::new())).collect::<Vec<_>>()));
-    }
+    let bulk = numbered(250_000);
+    let positions: Vec<u64> =
+        (1..=36).map(|trace| put_twice(&node, tagged(trace, 20_000 + trace * 500), &bulk)).collect();
     let check = async |node: &Node, first: u64| {
         assert_eq!(all_pages(node, "limit=10").await, (first..=36).rev().collect::<Vec<_>>());
         for trace in [1, 7, 20, 36] {
@@ -227,6 +260,11 @@ async fn the_index_survives_restarts_damage_and_retention() {
     check(&node, 1).await;
     assert_eq!(segments(&node), written);
 
+    std::fs::remove_dir_all(node.dir.path()).unwrap();
+    until(async || node.get("/api/v1/traces").await.1["unreachable_shards"] == json!([])).await;
+    check(&node, 1).await;
+    assert_eq!(segments(&node), written);
+
     node.store.expire_through(positions[29]);
     check(&node, 31).await;
     assert!(segments(&node).len() <= 3);
@@ -234,11 +272,9 @@ async fn the_index_survives_restarts_damage_and_retention() {
 
 #[tokio::test]
 async fn segments_of_a_log_that_a_restore_replaced_are_dropped() {
+    let bulk = numbered(200_000);
     let fill = |node: &Node, traces: std::ops::Range<u64>| {
-        for trace in traces {
-            node.put(&[tagged(trace, 20_000)]);
-            node.put(&(1..20).map(|base| seal(trace, base, Vec::new())).collect::<Vec<_>>());
-        }
+        traces.for_each(|trace| _ = put_twice(node, tagged(trace, 1), &bulk));
     };
     let mut node = Node::start().await;
     fill(&node, 1..37);

@@ -1,13 +1,14 @@
 //! The term index lets a search skip segments, and never changes its answer.
 
 use std::fs;
+use std::sync::LazyLock;
 
 use backtrail_api::Config;
-use backtrail_model::{GapReason, Seal, TraceId};
+use backtrail_model::{GapReason, Seal, SpanGroup, TraceId};
 use opentelemetry_proto::tonic::trace::v1::Span;
 
-use crate::memory::SHARDS;
-use crate::search::{all_pages, files, tagged};
+use crate::memory::{DISK_BYTES, SHARDS};
+use crate::search::{all_pages, files, numbered, put_twice, tagged};
 use crate::support::*;
 
 const HOUR_US: u64 = 3_600_000_000;
@@ -17,10 +18,9 @@ fn traces() -> impl Iterator<Item = u64> {
     (1..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0)
 }
 
-/// Fills a segment. Each revision repeats its trace's filter, so that takes few spans.
 fn fill_segment(node: &Node, trace: u64) -> u64 {
-    node.put(&[tagged(trace, 10_000)]);
-    node.put(&(1..200).map(|base| seal(trace, base, Vec::new())).collect::<Vec<_>>())
+    static BULK: LazyLock<SpanGroup> = LazyLock::new(|| numbered(660_000));
+    put_twice(node, tagged(trace, 10_000), &BULK)
 }
 
 /// Lets the delay pass, and waits for a run for each of so many segments. Shards this small are not merged.
@@ -86,7 +86,7 @@ async fn a_revision_is_indexed_under_the_terms_of_its_chunks_and_earlier_revisio
     fill_segment(&node, traces[1]);
     node.put(&[seal(traces[0], 1, vec![part("late")])]);
     traces[2..].iter().for_each(|&trace| _ = fill_segment(&node, trace));
-    node.put(&[seal(traces[3], 200, Vec::new())]);
+    node.put(&[seal(traces[3], 2, Vec::new())]);
     let check = async |node: &Node| {
         let all_parts = "attribute=part=chunk&attribute=part=seal&attribute=part=late";
         assert_eq!(all_pages(node, all_parts).await, [traces[0]]);
@@ -137,4 +137,37 @@ async fn a_follower_copies_the_leaders_terms_and_reads_the_spans_only_if_it_gets
     let follower = follower.restart(Config::default()).await;
     index(&follower, segments).await;
     check(&follower).await;
+}
+
+#[tokio::test]
+async fn the_term_index_waits_for_room_on_the_disk() {
+    let (node, trace) = (Node::start().await, traces().next().unwrap());
+    node.store.state().disk_used = DISK_BYTES / 100 * 90;
+    fill_segment(&node, trace);
+    assert_eq!(all_pages(&node, "").await, [trace]);
+    node.store.state().elapsed_us = HOUR_US;
+    let (read, listed) = {
+        let state = node.store.state();
+        (state.bytes_read, state.replicas_listed)
+    };
+    until(async || node.store.state().replicas_listed > listed + 8 * SHARDS as usize).await;
+    assert_eq!((files(&node, "run").len(), node.store.state().bytes_read), (0, read));
+    node.store.state().disk_used = 0;
+    index(&node, 1).await;
+}
+
+#[tokio::test]
+async fn a_segment_lists_a_bounded_part_of_what_it_inherits_and_is_still_searched_for_the_rest() {
+    let (node, traces) = (Node::start().await, traces().take(3).collect::<Vec<_>>());
+    let mut large = tagged(traces[0], 1);
+    large.spans.push(numbered(1_400_000));
+    node.put(&[large]);
+    node.put(&[seal(traces[0], 1, Vec::new())]);
+    node.put(&[seal(traces[0], 2, Vec::new())]);
+    fill_segment(&node, traces[1]);
+    index(&node, 3).await;
+    let mut sizes: Vec<u64> = files(&node, "run").iter().map(|path| fs::metadata(path).unwrap().len()).collect();
+    sizes.sort_unstable();
+    assert!(sizes[0] < 4096, "the second revision's segment lists the first one's terms: {sizes:?}");
+    assert_eq!(all_pages(&node, "attribute=n=1399999").await, [traces[0]]);
 }

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 const VISITS: u32 = 12;
 const SPANS: u32 = 40;
 const OPERATIONS: f64 = 1200.0;
-pub const FIRST_START_UNIX_NS: u64 = 1_800_000_000_000_000_000;
+pub const FIRST_START_UNIX_NS: u64 = 1_700_000_000_000_000_000;
 pub const START_STEP_NS: u64 = 13_333;
 
 pub struct Workload {

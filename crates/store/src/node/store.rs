@@ -275,12 +275,18 @@ impl Store for Context {
         self.elsewhere(shard, request, PATIENCE, problem).await
     }
 
+    fn disk_bytes(&self) -> (u64, u64) {
+        let disk = self.disk();
+        (disk.used, disk.capacity)
+    }
+
     fn replicas(&self) -> Vec<Replica> {
         let held = Context::replicas(self).into_iter().filter(|one| one.group < self.shards() && one.is_member());
         let describe = |replica: Arc<crate::replica::Replica>| Replica {
             shard: replica.group,
             leads: replica.leadership().is_ok(),
             oldest_position: replica.log.purged().next_index(),
+            horizon: replica.horizon().position,
             forwarded: replica.forwarded.load(std::sync::atomic::Ordering::Relaxed),
         };
         held.map(describe).collect()

@@ -108,7 +108,7 @@ impl Replica {
         Ok(Command::new(note, pack, self.agreement()?.unix_us))
     }
 
-    pub(super) fn horizon(&self) -> Horizon {
+    pub fn horizon(&self) -> Horizon {
         let committed = self.expiring.0.lock().committed;
         Horizon { position: committed.position.max(self.log.purged().index().unwrap_or(0)), ..committed }
     }

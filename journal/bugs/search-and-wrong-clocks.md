@@ -1,0 +1,22 @@
+# One wrong clock spoiled searches
+
+Testers of the API and of outside products showed three effects of a host whose clock is ahead. Its traces filled every search of
+the last minute, and flattened the timeline of kinds. A trace that entered there was missing from "the last hour". And since each
+segment sorted first, every page scanned them all again, so paging stopped on a slow disk.
+
+**Cause.** Rows were dated by the hosts' times alone.
+
+**Fix.** A time more than a second after the commit is replaced by the store's. The start becomes 10 s before the first revision's commit.
+With the commit's own time, such traces would still come before ones that began later, since a true start always precedes its commit.
+A candidate used to be told from a trace's earlier life by its start, and is now told by its position.
+
+**Cost.** For such a trace `time` and `last` can be before `start`. The tests' store now dates a commit no earlier than its seals, and two
+benchmarks' made-up traces moved from the future to the past.
+
+**Test.** `a_trace_from_the_future_is_found_and_counted_when_it_was_stored`.
+
+## Still open: a clock that is behind
+
+To the store, its trace looks like one that waited out an outage, and moving those to their commit's time would put a real failure at the
+wrong hour. So a recent search misses it, and, by reading, paging still scans again each segment that holds one. A fix needs each agent's measured
+offset in the seal, which I did not try. `known_issue_a_recent_search_misses_a_trace_whose_hosts_clocks_are_all_behind` shows the first effect.
