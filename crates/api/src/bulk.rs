@@ -21,8 +21,10 @@ use crate::reader::{Opened, Reader, ahead};
 use crate::send::{self, Client};
 use crate::spans::{Pieces, Window};
 use crate::traces::{JSON, wanted};
-use crate::{Api, Revision, Unavailable};
+use crate::{Api, Glance, Revision, Unavailable};
 
+/// The binary status of a trace that no replica has shown, and no leader has denied.
+const CANNOT_KNOW: [u8; 2] = [0, 2];
 const MAX_TRACES: usize = 4096;
 const TRACES_AHEAD: usize = 32;
 const BINARY: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/octet-stream")];
@@ -60,14 +62,8 @@ pub(crate) async fn status(api: State<Api>, headers: HeaderMap, body: Bytes) -> 
         let traces: Vec<Value> = traces.into_iter().zip(found).map(status_in_json).collect();
         return Ok(Json(json!({"traces": traces})).into_response());
     }
-    // This form never claims that a trace is absent, so it needs no quorum.
-    let bytes = api
-        .store
-        .glance(&traces)
-        .await
-        .into_iter()
-        .map(Option::unwrap_or_default)
-        .flat_map(|glance| [glance.revisions.min(255) as u8, glance.complete.into()]);
+    let pair = |glance: Glance| [glance.revisions.min(255) as u8, glance.complete.into()];
+    let bytes = api.store.glance(&traces).await.into_iter().flat_map(|glance| glance.map_or(CANNOT_KNOW, pair));
     Ok((BINARY, bytes.collect::<Vec<u8>>()).into_response())
 }
 

@@ -231,6 +231,10 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
             let why = format!("no host that answers has it, but a silent one may ({})", hosts.join(", "));
             Failure::absent(trace, "pending", &why, json!({"awaited_hosts": hosts}))
         }
+        Absence::MaybeLost => {
+            let why = "no trigger for it is known, but it may have been lost with the store nodes that were abandoned";
+            Failure::absent(trace, "maybe_lost", why, json!({}))
+        }
         Absence::Expired => Failure::absent(trace, "expired", "it is past retention", json!({})),
         Absence::Refused(refusal) => {
             let why = format!("its trigger was refused ({})", refusal.reason.name());

@@ -66,6 +66,8 @@ pub enum Absence {
     Expired,
     /// It is pending. No host that answers has it, and these silent ones may.
     Awaiting(Vec<Text>),
+    /// No trigger for it is known, but its shard went on without some of its log when store nodes were abandoned.
+    MaybeLost,
 }
 
 /// One committed pack.
@@ -144,8 +146,8 @@ pub trait Store: Send + Sync + 'static {
     /// The same from a replica known to be current, so that no later ones exist.
     async fn current_revisions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Vec<Revision>>, Unavailable>;
 
-    /// For traces of any shards, what one replica has applied, without asking a quorum. It is the leader if that answers.
-    /// `None` where no replica answers.
+    /// For traces of any shards, what one replica has applied. It is the leader if that answers. `None` where no
+    /// replica has the trace, and none is known to be current.
     async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>>;
 
     /// For each of these traces of one shard, why it has no revision.

@@ -1,7 +1,7 @@
 //! `backtrail init`: the certificates, secrets and settings of a real cluster.
 //!
 //! It writes one folder for each node, to be copied to that node. Running it again on the same folder keeps the
-//! authority and the secrets, so that nodes can be added later.
+//! authority, the secrets and the operator's settings, so that nodes can be added later.
 
 use std::collections::HashSet;
 use std::net::{IpAddr, SocketAddr};
@@ -18,6 +18,9 @@ pub const API_TOKEN: &str = "api.token";
 /// Guards an agent's or a coordinator's own HTTP port. Each folder has a different one.
 const NODE_TOKEN: &str = "node.token";
 const METRICS_TOKEN: &str = "metrics.token";
+const KEY_FILE: &str = "cluster.key";
+/// The settings that say which node a folder is for, and that another folder must not inherit.
+const OWN_SETTINGS: [&str; 4] = ["name", "listen", "http", "advertise"];
 const COORDINATOR_PORT: u16 = 7420;
 const STORE_PORT: u16 = 7430;
 
@@ -40,6 +43,10 @@ pub struct Args {
     /// Further names by which browsers reach the store nodes, such as a load balancer's
     #[arg(long, value_delimiter = ',', value_name = "NAME,...", value_parser = parse::name)]
     web_names: Vec<String>,
+
+    /// Replace the authority, every certificate and every token. The cluster key and the settings stay
+    #[arg(long)]
+    new_authority: bool,
 
     /// Where to write
     #[arg(long, default_value = "backtrail-cluster")]
@@ -95,6 +102,7 @@ impl Place {
 struct Cluster<'a> {
     dir: &'a Path,
     authority: Authority,
+    is_authority_new: bool,
     key: String,
     api_token: String,
     metrics_token: String,
@@ -107,7 +115,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             ensure!(used.insert(address.clone()), "two nodes would use {address}: each takes its port and the next");
         }
     }
-    let cluster = Cluster::open(&args.dir)?;
+    let cluster = Cluster::open(&args.dir, args.new_authority)?;
     let dialled = |places: &[Place]| Value::from(places.iter().map(Place::dialled).collect::<Vec<_>>());
     for (role, places) in [(Role::Store, &args.stores), (Role::Coordinator, &args.coordinators)] {
         for place in places {
@@ -143,9 +151,26 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 impl<'a> Cluster<'a> {
-    fn open(dir: &'a Path) -> anyhow::Result<Self> {
+    fn open(dir: &'a Path, is_authority_new: bool) -> anyhow::Result<Self> {
+        let (authority, has_nodes) =
+            (dir.join("authority"), dir.join("agent").exists() || dir.join("store-0").exists());
+        ensure!(
+            !has_nodes || (authority.join(KEY_FILE).exists() && (is_authority_new || authority.join(CA_FILE).exists())),
+            "{} holds nodes' folders, but not their authority/: put that back first, or nothing would trust the new folders",
+            dir.display()
+        );
+        if !has_nodes && authority.join(KEY_FILE).exists() {
+            eprintln!(
+                "warning: these folders have none of the running cluster's settings, such as `rules`. To keep them, \
+                 run `init --new-authority` in its own folder."
+            );
+        }
+        if is_authority_new && has_nodes {
+            let replaced = [API_TOKEN, METRICS_TOKEN, CA_FILE].map(|file| authority.join(file));
+            replaced.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)?;
+        }
         let secret = |file: &str, fresh: &str| {
-            let path = dir.join("authority").join(file);
+            let path = authority.join(file);
             if !path.exists() {
                 write_private(&path, &format!("{fresh}\n"))?;
             }
@@ -153,27 +178,37 @@ impl<'a> Cluster<'a> {
         };
         Ok(Self {
             dir,
-            authority: Authority::open_or_create(&dir.join("authority"))?,
-            key: secret("cluster.key", &format!("{:016x}", rand::random::<u64>()))?,
+            is_authority_new,
+            authority: Authority::open_or_create(&authority)?,
+            key: secret(KEY_FILE, &format!("{:016x}", rand::random::<u64>()))?,
             api_token: secret(API_TOKEN, Token::generate().reveal())?,
             metrics_token: secret(METRICS_TOKEN, Token::generate().reveal())?,
         })
     }
 
+    fn list_path(&self, role: Role) -> PathBuf {
+        self.dir.join("authority").join(format!("{role}s.json"))
+    }
+
+    /// The addresses that have been given a folder.
+    fn known(&self, role: Role) -> anyhow::Result<Vec<String>> {
+        let path = self.list_path(role);
+        if path.exists() { read_json(&path) } else { Ok(Vec::new()) }
+    }
+
     /// An address keeps its name, and so its folder, however the lists change between runs.
     fn name(&self, role: Role, place: &Place) -> anyhow::Result<String> {
-        let path = self.dir.join("authority").join(format!("{role}s.json"));
-        let mut known: Vec<String> = if path.exists() { read_json(&path)? } else { Vec::new() };
+        let mut known = self.known(role)?;
         let index = known.iter().position(|address| *address == place.dialled()).unwrap_or(known.len());
         if index == known.len() {
             known.push(place.dialled());
-            write_json(&path, &known)?;
+            write_json(&self.list_path(role), &known)?;
         }
         Ok(format!("{role}-{index}"))
     }
 
     /// Only store nodes get the token that reads traces. An operator's changes to the file are kept, other than to
-    /// the lists of nodes.
+    /// the lists of nodes, and a new folder starts with those of its role's first.
     fn write_node(
         &self,
         role: Role,
@@ -190,19 +225,38 @@ impl<'a> Cluster<'a> {
         let token_file = if role == Role::Store { API_TOKEN } else { NODE_TOKEN };
         if role == Role::Store {
             write_private(&dir.join(API_TOKEN), &self.api_token)?;
-        } else if !dir.join(NODE_TOKEN).exists() {
+        } else if self.is_authority_new || !dir.join(NODE_TOKEN).exists() {
             write_private(&dir.join(NODE_TOKEN), Token::generate().reveal())?;
         }
         settings.extend([("token-file", token_file.into()), ("metrics-token-file", METRICS_TOKEN.into())]);
         let path = dir.join(format!("{role}.toml"));
-        let earlier = if path.exists() { std::fs::read_to_string(&path)? } else { String::new() };
-        let mut table: Table = earlier.parse().with_context(|| format!("cannot read {}", path.display()))?;
+        let mut table = if path.exists() { read_settings(&path)? } else { self.inherit(role, &dir)? };
         for (key, value) in settings {
             if value.is_array() || !(table.contains_key(key) || table.contains_key(&key.replace('-', "_"))) {
                 table.insert(key.into(), value);
             }
         }
         write_private(&path, &format!("# `backtrail {role} --help` explains every setting.\n{table}"))
+    }
+
+    /// The settings of the role's first folder, for the new folder `to`. A file that one names, such as an agent's
+    /// `rules`, is copied too.
+    fn inherit(&self, role: Role, to: &Path) -> anyhow::Result<Table> {
+        let folders =
+            std::iter::once(role.to_string()).chain((0..self.known(role)?.len()).map(|n| format!("{role}-{n}")));
+        let Some(from) = folders.map(|it| self.dir.join(it)).find(|it| it.join(format!("{role}.toml")).exists()) else {
+            return Ok(Table::new());
+        };
+        let mut table = read_settings(&from.join(format!("{role}.toml")))?;
+        // Agents that share a folder also share its `http`.
+        table.retain(|key, _| !OWN_SETTINGS.contains(&key) || (role == Role::Agent && key != "name"));
+        for file in table.values().filter_map(Value::as_str) {
+            let (source, copy) = (from.join(file), to.join(file));
+            if source.is_file() && !copy.exists() {
+                write_private(&copy, &std::fs::read_to_string(source)?)?;
+            }
+        }
+        Ok(table)
     }
 
     fn write_for_people(&self) -> anyhow::Result<()> {
@@ -214,6 +268,11 @@ impl<'a> Cluster<'a> {
         }
         Ok(())
     }
+}
+
+fn read_settings(path: &Path) -> anyhow::Result<Table> {
+    let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn next_steps(args: &Args) -> String {

@@ -14,7 +14,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use backtrail_store::admin;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::parser::ValueSource;
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tokio::runtime::Builder;
 
 use crate::heap::Warmed;
@@ -56,7 +57,8 @@ enum Command {
     Store(NodeArgs<Warmed<backtrail_store::Config>>),
     /// Change which store nodes make up the cluster
     Stores {
-        /// A store node's settings, to take its peers, cluster key and certificate from
+        /// A store node's settings, to take its peers, cluster key and certificate from. Flags and the environment
+        /// override it
         #[arg(long = "config", value_name = "FILE", global = true)]
         settings: Option<PathBuf>,
         #[command(flatten)]
@@ -87,18 +89,31 @@ fn parse(arguments: Vec<OsString>) -> Command {
         problems.iter().for_each(|problem| eprintln!("error: {problem}"));
         std::process::exit(2)
     });
-    Cli::parse_from(arguments).command
+    let given = Cli::command().get_matches_from(arguments);
+    let mut command = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit()).command;
+    if let (Command::Stores { settings: Some(file), command }, Some((_, given))) = (&mut command, given.subcommand()) {
+        act_as_store(command, file.clone(), given);
+    }
+    command
 }
 
-fn act_as_store(command: &mut admin::Command, file: PathBuf) {
+/// Takes from a store node's file the settings that were not `given`.
+fn act_as_store(command: &mut admin::Command, file: PathBuf, given: &ArgMatches) {
     let Command::Store(NodeArgs { role: Warmed { config: store, .. }, .. }) =
         parse(vec!["backtrail".into(), "store".into(), "--config".into(), file.into()])
     else {
         unreachable!("the subcommand is `store`")
     };
-    (command.cluster_key, command.tls_dir) = (store.node.cluster_key, store.node.tls_dir);
-    if !store.peers.is_empty() {
-        command.stores = store.peers;
+    let is_unset = |id| given.value_source(id).is_none_or(|source| source == ValueSource::DefaultValue);
+    if is_unset("cluster_key") {
+        command.cluster_key = store.node.cluster_key;
+    }
+    if is_unset("tls_dir") {
+        command.tls_dir = store.node.tls_dir;
+    }
+    if is_unset("stores") {
+        let own = || vec![store.advertise.unwrap_or(store.listen.to_string())];
+        command.stores = if store.peers.is_empty() { own() } else { store.peers };
     }
 }
 
@@ -129,17 +144,29 @@ fn run(command: Command) -> anyhow::Result<()> {
             runtime.worker_threads(args.role.config.worker_threads());
             process::run_node(args, runtime, async |role, stop| backtrail_store::run(role.config, stop).await)
         }
-        Command::Stores { settings, mut command } => {
-            if let Some(file) = settings {
-                act_as_store(&mut command, file);
-            }
-            process::block_on(one_thread(), admin::run(command))
-        }
+        Command::Stores { command, .. } => process::block_on(one_thread(), admin::run(command)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "backtrail", &mut script);
             Ok(io::stdout().write_all(&script)?)
         }
+    }
+}
+
+#[test]
+fn flags_of_the_stores_command_override_its_file() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "data-dir = 'x'\npeers = ['old:1']\ncluster-key = '7'").unwrap();
+    let (file, key) = (file.path().to_str().unwrap(), backtrail_node::parse::cluster_key("7").unwrap());
+    let cases: [(&[&str], _); 3] = [
+        (&["bootstrap"], "old:1"),
+        (&["--stores", "new:1", "bootstrap"], "new:1"),
+        (&["bootstrap", "--stores", "new:1"], "new:1"),
+    ];
+    for (words, expected) in cases {
+        let words = [&["backtrail", "stores", "--config", file], words].concat();
+        let Command::Stores { command, .. } = parse(words.iter().map(Into::into).collect()) else { panic!() };
+        assert_eq!((command.stores, command.cluster_key), (vec![expected.to_owned()], key));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use backtrail_model::ClusterKey;
@@ -10,10 +10,11 @@ use backtrail_node::{Role, Security, parse};
 use tokio::time::sleep;
 
 use crate::DEFAULT_SHARDS;
-use crate::layout::Layout;
-use crate::protocol::{Inner, Request};
+use crate::layout::{Layout, REPLICAS};
+use crate::protocol::{Inner, ReplicaStatus, Request, Status};
+use crate::raft::node_id;
 use crate::rpc::{Dialer, Message};
-use crate::view::{Peer, View};
+use crate::view::View;
 
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -61,9 +62,7 @@ pub enum Action {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let security = Security::new(command.tls_dir.as_deref(), Role::Store).context("--tls-dir")?;
     let view = View::start(Dialer::new(security, command.cluster_key), None, &command.stores);
-    while !view.peers().iter().all(|peer| peer.seen().was_tried) {
-        sleep(Duration::from_millis(20)).await;
-    }
+    view.until_all_tried().await;
     ensure!(!view.live().is_empty(), "no store node answers: check --stores, --cluster-key and --tls-dir");
     let outcome = match command.action {
         Action::Bootstrap { shards } => bootstrap(&view, shards).await?,
@@ -74,20 +73,17 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn tell(peer: &Peer, request: Inner) -> anyhow::Result<()> {
-    peer.control.call::<()>(Message::new(&Request::from(request), []), PATIENCE).await?;
-    Ok(())
-}
-
-fn layout_with(view: &View, address: &str) -> anyhow::Result<Arc<Layout>> {
-    let layout = view.layout().context("these nodes are in no cluster")?;
+/// `also` says whether an address that is no member will do.
+fn layout_with(view: &View, address: &str, also: impl Fn(&Layout) -> bool) -> anyhow::Result<Arc<Layout>> {
+    let layout = view.layout().context("these nodes are in no cluster, or not in the same one")?;
     let members: Vec<_> = layout.members.keys().map(String::as_str).collect();
-    ensure!(members.contains(&address), "{address} is not a member; the members are {}", members.join(", "));
+    let is_known = members.contains(&address) || also(&layout);
+    ensure!(is_known, "{address} is not a member; the members are {}", members.join(", "));
     Ok(layout)
 }
 
 async fn bootstrap(view: &View, shards: u32) -> anyhow::Result<String> {
-    if view.layout().is_some() {
+    if view.layout().is_some() || view.live().iter().any(|(_, status)| status.cluster.is_some()) {
         return Ok("These nodes are in a cluster already. Nothing was changed.".into());
     }
     for peer in view.peers() {
@@ -95,51 +91,83 @@ async fn bootstrap(view: &View, shards: u32) -> anyhow::Result<String> {
     }
     let live = view.live();
     let founders: Vec<_> = live.iter().map(|(_, status)| status.address.clone()).collect();
-    let tell_all = || {
-        let bootstrap = || Inner::Bootstrap { founders: founders.clone(), shards };
-        futures::future::join_all(live.iter().map(move |(peer, _)| tell(peer, bootstrap())))
+    let tell_all = |start| {
+        let bootstrap = Inner::Bootstrap { founders: founders.clone(), shards, start };
+        let request = Message::new(&Request::from(bootstrap), []);
+        futures::future::join_all(live.iter().map(move |(peer, _)| peer.control.call::<()>(request.clone(), PATIENCE)))
     };
-    if let Some(error) = tell_all().await.into_iter().find_map(Result::err) {
+    if let Some(error) = tell_all(false).await.into_iter().find_map(Result::err) {
         return Err(anyhow!("{error}"));
     }
-    // Every disk is prepared, and asking again starts the cluster. A node may hear of it from another first.
-    if let Some(Err(error)) = tell_all().await.into_iter().min_by_key(Result::is_err) {
+    // One founder that starts is enough, since the others hear of the cluster from it.
+    if let Some(Err(error)) = tell_all(true).await.into_iter().min_by_key(Result::is_err) {
         return Err(anyhow!("{error}"));
     }
     Ok(format!("Made a cluster of {} store nodes with {shards} shards.", founders.len()))
 }
 
 async fn remove(view: &View, address: String) -> anyhow::Result<String> {
-    let fleet = layout_with(view, &address)?.fleet_group();
-    let request = Inner::Remove(address.clone()).into();
-    view.call_leader::<Result<(), String>>(fleet, &request, None, PATIENCE)
-        .await?
-        .map_err(|refusal| anyhow!(refusal))?;
-    let mut reported = None;
+    let layout = layout_with(view, &address, |layout| layout.bars.contains_key(&address))?;
+    let (fleet, request) = (layout.fleet_group(), Inner::Remove(address.clone()).into());
+    if layout.members.contains_key(&address) {
+        view.call_leader::<Result<(), String>>(fleet, &request, None, PATIENCE)
+            .await
+            .map_err(|error| anyhow!("{error}; {}", stall_advice(view)))?
+            .map_err(|refusal| anyhow!(refusal))?;
+    }
+    let (mut reported, mut led) = (None, Instant::now());
     loop {
-        let is_free = |group| {
-            let status = view.leader(group)?.fresh()?;
-            let leader = status.replica(group)?;
-            let is_out = leader.testimony.membership.nodes().all(|(_, node)| node.addr != address);
-            Some(is_out && leader.lead.as_ref()?.is_settled)
-        };
-        let left = (0..=fleet).filter(|&group| is_free(group) != Some(true)).count();
-        if left == 0 {
-            return Ok(format!("{address} holds no replica any more, and can be stopped."));
+        let left = view.groups_with(&address);
+        if left.is_empty() {
+            let nodes = view.layout().map_or(0, |layout| layout.active().count());
+            let warning = format!(" Each group now has at most {nodes} of its {REPLICAS} replicas: add a node.");
+            let warning = if nodes < REPLICAS { &warning } else { "" };
+            return Ok(format!("{address} holds no replica any more, and can be stopped.{warning}"));
         }
-        if reported.replace(left) != Some(left) {
-            eprintln!("{left} of {} groups are still moving; this goes on if you interrupt it.", fleet + 1);
+        let leaderless = left.iter().filter(|&&group| view.leader(group).is_none()).count();
+        if leaderless == 0 {
+            led = Instant::now();
+        }
+        ensure!(
+            led.elapsed() < PATIENCE,
+            "{address} is marked as leaving, but {leaderless} groups have no quorum to drop it; {}",
+            stall_advice(view)
+        );
+        let progress = (left.len(), silent_members(view));
+        if reported.replace(progress.clone()).as_ref() != Some(&progress) {
+            let (left, silent) = progress;
+            let silent = if silent.is_empty() { silent } else { format!(", and may be waiting for {silent}") };
+            eprintln!("{left} of {} groups are still moving{silent}; this goes on if you interrupt it.", fleet + 1);
         }
         sleep(Duration::from_millis(250)).await;
     }
 }
 
+/// The members that do not answer and have not been abandoned, as a list for people.
+fn silent_members(view: &View) -> String {
+    let Some(layout) = view.layout() else { return String::new() };
+    let is_silent = |node: &&String| !layout.is_abandoned(node) && view.peer(node).fresh().is_none();
+    layout.members.keys().filter(is_silent).cloned().collect::<Vec<_>>().join(", ")
+}
+
+fn stall_advice(view: &View) -> String {
+    match silent_members(view) {
+        silent if silent.is_empty() => "every member answers, so see the nodes' logs".into(),
+        silent => format!("start {silent} again, or `abandon` each that is gone for good"),
+    }
+}
+
 async fn abandon(view: &View, address: String) -> anyhow::Result<String> {
-    layout_with(view, &address)?;
-    ensure!(view.peer(&address).fresh().is_none(), "{address} still answers: stop it first, or use `remove`");
     let live = view.live();
+    let is_awaited = |(_, status): &(_, Arc<Status>)| {
+        let is_in = |replica: &ReplicaStatus| replica.testimony.membership.get_node(&node_id(&address)).is_some();
+        status.rumoured.contains(&address) || status.replicas.iter().flatten().any(is_in)
+    };
+    layout_with(view, &address, |layout| layout.bars.contains_key(&address) || live.iter().any(is_awaited))?;
+    ensure!(view.peer(&address).fresh().is_none(), "{address} still answers: stop it first, or use `remove`");
     for (peer, _) in &live {
-        tell(peer, Inner::Abandon(address.clone())).await?;
+        let request = Message::new(&Request::from(Inner::Abandon(address.clone())), []);
+        peer.control.call::<()>(request, PATIENCE).await?;
     }
     Ok(format!("{} store nodes no longer wait for {address}. Empty its data folder before it runs again.", live.len()))
 }

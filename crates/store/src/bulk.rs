@@ -262,13 +262,13 @@ mod tests {
             streams.push(stream);
         }
         parts.sort_unstable();
-        assert_eq!(parts, [vec![1], vec![2; MOST_IN_TRANSIT]].concat());
+        assert_eq!(parts, [vec![2], vec![3; MOST_IN_TRANSIT]].concat());
     }
 
     #[tokio::test]
     async fn packs_that_have_arrived_and_have_no_answer_hold_up_no_others() {
         let (listener, (arrived, mut arrivals)) = (called_node(), tokio::sync::mpsc::unbounded_channel());
-        let answer = move |request: Message| {
+        let answer = move |request: Message, _| {
             let is_pack = request.bytes() > SMALL_BYTES && arrived.send(()).is_ok();
             async move { if is_pack { pending().await } else { Ok(Message::answer((), [])) } }
         };

@@ -102,6 +102,12 @@ impl StoreClient {
         (Self { _stop: shared.stop.clone().drop_guard().into(), shared }, receiver)
     }
 
+    /// Returns once the store has been made anew with another number of shards, which this client cannot follow.
+    pub fn until_resharded(&self) -> impl Future<Output = ()> + use<> {
+        let view = self.shared.view.clone();
+        async move { view.until_resharded(view.wait_for_layout().await.shards()).await }
+    }
+
     /// A caller that is short of CPU gets the cheapest compression, however low its rate.
     pub fn set_hurried(&self, is_hurried: bool) {
         self.shared.is_hurried.store(is_hurried, Relaxed);

@@ -34,10 +34,11 @@ pub struct Config {
     #[arg(value_parser = parse::peer_address)]
     pub peers: Vec<String>,
 
-    /// How long a trace is kept after it was stored. The value that most store nodes have is used
-    #[arg(long, env = "BACKTRAIL_RETENTION", value_name = "DURATION", default_value = "72h")]
+    /// How long a trace is kept after it was stored. The value that most store nodes have is used [default: the
+    /// cluster's last, or 72h]
+    #[arg(long, env = "BACKTRAIL_RETENTION", value_name = "DURATION")]
     #[arg(value_parser = at_least_a_second)]
-    pub retention: Duration,
+    pub retention: Option<Duration>,
 
     /// The most disk to use. Slow traces are refused from 80% of it, errors from 95% [default: all that is free]
     #[arg(long, env = "BACKTRAIL_MAX_DISK", value_name = "SIZE", value_parser = at_least_a_mebibyte)]

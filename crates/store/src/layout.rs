@@ -2,15 +2,19 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_id::ClusterId;
 use crate::raft::Group;
 use crate::space::Space;
 
 pub const REPLICAS: usize = 3;
 /// At most this many lost nodes stay listed after their replicas have moved. Any other joins as a new node if it returns.
 const MAX_LOST: usize = 64;
+/// The layout remembers this many nodes that were removed or abandoned, the latest ones.
+const MAX_BARS: usize = 256;
 /// The fleet's group weighs one. It counts for less than a shard, so that shards are spread evenly wherever it lies.
 const SHARD_WEIGHT: usize = 2;
 
@@ -18,26 +22,127 @@ const SHARD_WEIGHT: usize = 2;
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     Active,
-    /// Silent for too long. It keeps only the places that no other node has room for.
+    /// Silent for too long, and it keeps only the places that no other node has room for. Or abandoned, and it keeps none.
     Lost,
     /// An operator removed it.
     Leaving,
 }
 
+/// An operator removed or abandoned the node at some address. Its folders from before that never join again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bar {
+    /// Of the layout that did so.
+    pub version: u64,
+    /// Nobody waits for the node. This ends when it joins with an emptied folder.
+    pub is_abandoned: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
+    pub cluster: ClusterId,
     pub version: u64,
     /// By advertised address.
     pub members: BTreeMap<String, Standing>,
     /// For each shard and then for the fleet's group: its nodes, the one that should lead first.
     pub places: Vec<Vec<String>>,
+    /// By advertised address.
+    pub bars: BTreeMap<String, Bar>,
+    /// What the nodes last agreed on, if any was ever given one.
+    pub retention: Option<Duration>,
+}
+
+/// A layout as versions before 0.5.0 wrote it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormerLayout {
+    version: u64,
+    members: BTreeMap<String, Standing>,
+    places: Vec<Vec<String>>,
+}
+
+impl From<FormerLayout> for Layout {
+    fn from(FormerLayout { version, members, places }: FormerLayout) -> Self {
+        let cluster = ClusterId::migrated(places.len().saturating_sub(1) as u32);
+        Self { cluster, version, members, places, bars: BTreeMap::new(), retention: None }
+    }
 }
 
 impl Layout {
     pub fn founding(addresses: &[String], shards: u32) -> Self {
-        let empty = Self { version: 0, members: BTreeMap::new(), places: vec![Vec::new(); shards as usize + 1] };
-        let members = addresses.iter().map(|address| (address.clone(), Standing::Active)).collect();
-        empty.with_members(members, &Space::empty(addresses, empty.places.len()))
+        let members: BTreeMap<_, _> = addresses.iter().map(|address| (address.clone(), Standing::Active)).collect();
+        let cluster = ClusterId::founded(&members.keys().collect::<Vec<_>>(), shards);
+        let places = vec![Vec::new(); shards as usize + 1];
+        let mut layout = Self { cluster, version: 1, members, places, bars: BTreeMap::new(), retention: None };
+        layout.place(&Space::empty(addresses, shards as usize + 1));
+        layout
+    }
+
+    fn having(&self, standing: Standing) -> impl Iterator<Item = &String> {
+        self.members.iter().filter(move |(_, has)| **has == standing).map(|(address, _)| address)
+    }
+
+    pub fn active(&self) -> impl Iterator<Item = &String> {
+        self.having(Standing::Active)
+    }
+
+    pub fn abandoned(&self) -> impl Iterator<Item = &String> {
+        self.bars.iter().filter(|(_, bar)| bar.is_abandoned).map(|(address, _)| address)
+    }
+
+    pub fn is_abandoned(&self, address: &str) -> bool {
+        self.bars.get(address).is_some_and(|bar| bar.is_abandoned)
+    }
+
+    pub fn is_placed(&self, address: &String) -> bool {
+        self.places.iter().any(|nodes| nodes.contains(address))
+    }
+
+    /// The replicas that each group should have: three, unless the cluster never had that many nodes.
+    pub fn wanted_replicas(&self) -> usize {
+        let unlisted = self.bars.keys().filter(|address| !self.members.contains_key(*address));
+        REPLICAS.min(self.members.len() + unlisted.count())
+    }
+
+    /// Whether the folder at this address, which `joined` at that version, is from before a removal or an abandon.
+    fn is_barred(&self, address: &str, joined: u64) -> bool {
+        self.bars.get(address).is_some_and(|bar| joined < bar.version)
+    }
+
+    /// Whether a node must not run on such a folder. One that is being removed runs on, to hand over its replicas.
+    pub fn shuts_out(&self, address: &str, joined: u64) -> bool {
+        let is_leaving = self.members.get(address) == Some(&Standing::Leaving) && !self.is_abandoned(address);
+        self.is_barred(address, joined) && !is_leaving
+    }
+
+    /// Makes a node that answers an active member, unless it is leaving or its folder is barred.
+    pub fn take_in(&mut self, address: &str, joined: u64) {
+        let bar = self.bars.get(address);
+        // Versions before 0.5.0 set no bar when they removed a node.
+        let is_leaving = bar.is_none() && self.members.get(address) == Some(&Standing::Leaving);
+        if !is_leaving && !self.is_barred(address, joined) {
+            self.members.insert(address.into(), Standing::Active);
+            self.bars.entry(address.into()).and_modify(|bar| bar.is_abandoned = false);
+        }
+    }
+
+    pub fn remove(&mut self, address: &str) {
+        self.members.insert(address.into(), Standing::Leaving);
+        self.bar(address, self.is_abandoned(address));
+    }
+
+    pub fn abandon(&mut self, address: &str) {
+        if let Some(standing @ Standing::Active) = self.members.get_mut(address) {
+            *standing = Standing::Lost;
+        }
+        self.bar(address, true);
+    }
+
+    fn bar(&mut self, address: &str, is_abandoned: bool) {
+        self.bars.insert(address.into(), Bar { version: self.version, is_abandoned });
+        if self.bars.len() > MAX_BARS {
+            let unlisted = self.bars.iter().filter(|(address, _)| !self.members.contains_key(*address));
+            let oldest = unlisted.min_by_key(|(_, bar)| bar.version).map(|(address, _)| address.clone());
+            self.bars.retain(|address, _| Some(address) != oldest.as_ref());
+        }
     }
 
     pub fn shards(&self) -> u32 {
@@ -61,11 +166,9 @@ impl Layout {
         nodes
     }
 
-    /// The next layout: as even as the disks allow, with as few bytes moved as that takes. It may place every replica as
-    /// this one does.
-    pub fn with_members(&self, members: BTreeMap<String, Standing>, space: &Space) -> Self {
-        let having = |standing| members.iter().filter(move |(_, has)| **has == standing).map(|(address, _)| address);
-        let active: Vec<&String> = having(Standing::Active).collect();
+    /// Places the replicas on the members: as evenly as the disks allow, with as few bytes moved as that takes.
+    pub fn place(&mut self, space: &Space) {
+        let active: Vec<&String> = self.active().collect();
         let mut places = self.places.clone();
         places.iter_mut().for_each(|nodes| nodes.retain(|node| active.contains(&node)));
         let idlest_with_room = |places: &[Vec<String>], group: usize| {
@@ -81,9 +184,12 @@ impl Layout {
             })
             .map(|node| String::clone(node))
         };
-        // The fleet's group is small, and every shard depends on it.
-        for group in [places.len() - 1].into_iter().chain(0..places.len() - 1) {
-            while let Some(node) = idlest_with_room(&places, group).filter(|_| places[group].len() < REPLICAS) {
+        // Every group gets a second replica before any gets a third. The fleet's is small, and every shard depends on it.
+        let fleet_first = [places.len() - 1].into_iter().chain(0..places.len() - 1);
+        let every_group = |replicas| fleet_first.clone().map(move |group| (group, replicas));
+        let has_sole_replica = places.iter().any(|nodes| nodes.len() == 1);
+        for (group, replicas) in every_group(2).filter(|_| has_sole_replica).chain(every_group(REPLICAS)) {
+            while let Some(node) = idlest_with_room(&places, group).filter(|_| places[group].len() < replicas) {
                 places[group].push(node);
             }
         }
@@ -105,14 +211,13 @@ impl Layout {
             if let Some(leader) = nodes.first() {
                 *leads.entry(leader.clone()).or_default() += 1;
             }
-            let lost = having(Standing::Lost).filter(|node| before.contains(node));
+            let lost = self.having(Standing::Lost).filter(|node| before.contains(node) && !self.is_abandoned(node));
             nodes.extend(lost.take(REPLICAS - nodes.len()).cloned());
         }
-        let is_placed = |node: &String| places.iter().any(|nodes| nodes.contains(node));
+        self.places = places;
         let forgotten: Vec<_> =
-            having(Standing::Lost).filter(|node| !is_placed(node)).skip(MAX_LOST).cloned().collect();
-        let members = members.into_iter().filter(|(node, _)| !forgotten.contains(node)).collect();
-        Self { version: self.version + 1, members, places }
+            self.having(Standing::Lost).filter(|node| !self.is_placed(node)).skip(MAX_LOST).cloned().collect();
+        self.members.retain(|node, _| !forgotten.contains(node));
     }
 }
 
@@ -157,6 +262,14 @@ mod tests {
 
     use super::*;
     use crate::space::{Disk, Usage};
+
+    impl Layout {
+        fn with_members(&self, members: BTreeMap<String, Standing>, space: &Space) -> Self {
+            let mut next = Self { members, ..self.clone() };
+            next.place(space);
+            next
+        }
+    }
 
     fn addresses(count: usize) -> Vec<String> {
         (0..count).map(|node| format!("store-{node}:7430")).collect()
@@ -241,6 +354,15 @@ mod tests {
             assert_eq!(disks.copied_shards, rebuilt);
             assert!(disks.peak <= 75, "{percent}% became {}%", disks.peak);
         }
+    }
+
+    #[test]
+    fn a_crowded_node_that_grows_to_three_gives_every_shard_a_second_replica() {
+        let layout = Layout::founding(&addresses(1), 12);
+        let (held, capacities) = (layout.places.clone(), vec![1200; 3]);
+        let mut disks = Disks { layout, shard_bytes: 78, capacities, held, peak: 0, copied_shards: 0 };
+        disks.settle(None);
+        assert!(disks.layout.places.iter().all(|nodes| nodes.len() >= 2), "{:?}", disks.layout.places);
     }
 
     #[test]

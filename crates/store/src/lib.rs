@@ -11,6 +11,7 @@ mod agreement;
 mod beat;
 mod bulk;
 mod client;
+mod cluster_id;
 mod config;
 mod delays;
 mod disk;

@@ -10,6 +10,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_id::ClusterId;
 use crate::delays::Delay;
 use crate::disk::log::Base;
 use crate::fleet::Question;
@@ -24,8 +25,9 @@ use crate::space::Disk;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// [`Status`]. A store node gives its own address, which is how a new one joins.
-    Status { from: Option<String>, layout_version: u64 },
+    /// [`Status`]. A store node gives its own address, which is how a new one joins. `members` are the active ones of
+    /// the caller's layout, if this node's may be older.
+    Status { from: Option<String>, layout_version: u64, members: Vec<String> },
     /// With a pack: a `SealResult` for each of its entries.
     Write(Group),
     /// With another shard's pack, to keep: its [`Body`].
@@ -61,8 +63,13 @@ pub enum Inner {
     },
     /// For each trace, a `Glance` if this node holds its shard.
     Glance(Vec<TraceId>),
-    /// For each trace, the `Refusal` that this node was told of.
-    Refusals(Vec<TraceId>),
+    /// For each of a shard's traces, the `Absence` that this node knows of: from its replica, which must be the leader if
+    /// `current`, and from the refusals that it was told of.
+    Absences {
+        shard: Group,
+        traces: Vec<TraceId>,
+        current: bool,
+    },
     /// The position that a replica must have applied to be current.
     Barrier(Group),
     /// A part of a committed pack.
@@ -88,8 +95,8 @@ pub enum Inner {
         sequence: u64,
         related: Vec<TraceId>,
     },
-    /// For each trace, whether a manual trigger for it is pending.
-    AreTriggered(Vec<TraceId>),
+    /// For each trace, an `Absence` by the triggers that are pending, or refused and not yet filed with its shard.
+    Triggered(Vec<TraceId>),
     /// For each host, its name if the roster has it.
     HostNames(Vec<HostId>),
     /// `backtrail_api::Fleet`.
@@ -97,12 +104,15 @@ pub enum Inner {
     Bootstrap {
         founders: Vec<String>,
         shards: u32,
+        start: bool,
     },
     Remove(String),
     Abandon(String),
     /// A `fleet::Answer`, from the shard's leader.
     Tally(Group, Question),
     RemoveHost(HostId),
+    /// Whether the group has this entry, from a replica whose log has reached that generation.
+    Holds(Group, LogId, u64),
 }
 
 impl From<Inner> for Request {
@@ -155,10 +165,20 @@ impl From<Appended> for AppendResult<Types> {
 pub struct Status {
     pub name: String,
     pub address: String,
+    /// Drawn at random by each process.
+    pub process: u64,
+    pub cluster: Option<ClusterId>,
+    /// The version of the first layout that its folder knew, and of the one that is on its disk now.
+    pub joined: Option<u64>,
+    pub saved_version: u64,
     pub uptime_ms: u64,
-    /// The node's own clock and setting.
+    /// The node's own clock and opinion.
     pub unix_us: u64,
     pub retention: Duration,
+    /// Its `--retention`.
+    pub given_retention: Option<Duration>,
+    /// It has been told to stop, and still takes part.
+    pub is_parting: bool,
     /// With its steady times counted from now.
     pub past: Past,
     pub is_stopping: bool,
@@ -170,14 +190,16 @@ pub struct Status {
     pub coordinators_heard: Vec<(backtrail_model::Text, u64)>,
     /// Zero until the node is part of a cluster.
     pub layout_version: u64,
-    /// Given if the caller's is older.
+    /// Given if the caller's is older, or another cluster's.
     pub layout: Option<Layout>,
     /// For each group; `None` while its log is being opened.
     pub replicas: Vec<Option<ReplicaStatus>>,
     /// For each group, whether this node reaches its leader.
     pub sees_leaders: Vec<bool>,
-    /// The nodes that an operator has declared gone.
-    pub abandoned: Vec<u64>,
+    /// The nodes that an operator has declared gone and the layout does not show so yet, each with its version then.
+    pub declared: Vec<(String, u64)>,
+    /// Nodes outside its layout that it has to hear from.
+    pub rumoured: Vec<String>,
 }
 
 impl Status {

@@ -10,7 +10,7 @@ use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Filed, FormerSync, Tally};
-use crate::layout::Layout;
+use crate::layout::{FormerLayout, Layout};
 use crate::placement::Body;
 use crate::shard::Horizon;
 
@@ -28,6 +28,16 @@ pub type Group = u32;
 /// A node's Raft ID, which follows from its advertised address.
 pub fn node_id(address: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(address.as_bytes())
+}
+
+/// The generation of a term or of a layout's version: its upper half. Elections count in the lower half, so every term of a
+/// later generation beats every term of an earlier one.
+pub fn generation(term: u64) -> u64 {
+    term >> 32
+}
+
+pub fn first_term(generation: u64) -> u64 {
+    generation << 32
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +82,8 @@ pub enum Note {
         trace: TraceId,
         sequence: u64,
     },
-    Layout(Layout),
+    /// As versions before 0.5.0 wrote a layout.
+    FormerLayout(FormerLayout),
     Expire(Horizon),
     /// The pack belongs to another shard, and is only kept here.
     Body,
@@ -90,6 +101,9 @@ pub enum Note {
     RemoveHost(backtrail_model::HostId),
     /// Stands in for an entry that was damaged on every replica, and may have held traces.
     Lost,
+    Layout(Layout),
+    /// The group was founded anew at this entry's date, and may have lost entries from before it.
+    Refounded,
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -6,7 +6,8 @@
 //! frame     call: u64 LE, parts: u32 LE, each part's length: u32 LE, the parts
 //! ```
 //!
-//! The first part is postcard: a request, or the result that answers it.
+//! A call's first part is the caller's cluster ID, if it has one, and its second is the request. An answer's first part is
+//! the result. These are in postcard.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
@@ -27,9 +28,10 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cluster_id::ClusterId;
 use crate::unavailable;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 pub const MAX_FRAME: usize = 256 << 20;
 const MAX_PARTS: usize = 4096;
 /// A connection is not read while this many of its calls are being answered, and a caller waits while this many of
@@ -142,12 +144,12 @@ async fn greet(stream: &mut Stream, key: ClusterKey) -> io::Result<()> {
     Err(io::Error::new(ErrorKind::InvalidData, problem))
 }
 
-/// Answers a connection's calls, on the threads of `readers` if that is its purpose.
+/// Answers a connection's calls, on the threads of `readers` if that is its purpose. `answer` gets the caller's cluster too.
 pub async fn serve<F>(
     mut stream: Stream,
     key: ClusterKey,
     readers: &Handle,
-    answer: impl Fn(Message) -> F + Send + Sync + 'static,
+    answer: impl Fn(Message, Option<ClusterId>) -> F + Send + Sync + 'static,
 ) -> io::Result<()>
 where
     F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
@@ -159,7 +161,7 @@ where
 }
 
 /// Each call has its own task, which runs to its end even if the connection breaks.
-async fn answer_calls<F>(stream: Stream, answer: impl Fn(Message) -> F) -> io::Result<()>
+async fn answer_calls<F>(stream: Stream, answer: impl Fn(Message, Option<ClusterId>) -> F) -> io::Result<()>
 where
     F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
 {
@@ -170,7 +172,9 @@ where
         loop {
             let place = places.clone().acquire_owned().await;
             let (call, request) = read_frame(&mut input).await?;
-            let (answering, answers) = (answer(request), answers.clone());
+            let opened = request.open().and_then(|(cluster, parts)| Ok((Message::from_parts(parts)?, cluster)));
+            let (request, cluster) = opened.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+            let (answering, answers) = (answer(request, cluster), answers.clone());
             tokio::spawn(async move {
                 let message = answering.await.unwrap_or_else(|error| Message::new(&Err::<(), _>(error), []));
                 answers.send((call, message)).await.ok();
@@ -188,6 +192,8 @@ where
 pub struct Dialer {
     security: Security,
     key: ClusterKey,
+    /// Goes with each call. Clones share it.
+    pub cluster: Arc<Mutex<Option<ClusterId>>>,
     /// Where its connections run, whichever thread first needs them.
     pub runtime: Handle,
     is_for_readers: bool,
@@ -199,6 +205,7 @@ impl Dialer {
         Self {
             security,
             key,
+            cluster: Arc::default(),
             runtime: Handle::current(),
             is_for_readers: false,
             dials: Semaphore::new(Semaphore::MAX_PERMITS).into(),
@@ -264,6 +271,7 @@ impl Link {
     }
 
     pub async fn exchange(&self, request: Message, patience: Duration) -> io::Result<Message> {
+        let request = Message::new(&*self.dialer.cluster.lock(), request.0);
         let exchange = async {
             let connection = self.connection();
             let (answer, answered) = oneshot::channel();
@@ -366,7 +374,7 @@ mod tests {
         }
 
         let (stream, _) = listener.accept().await.handshake().await.unwrap();
-        let echo = |request: Message| async { Ok(Message::answer(request.open::<u8>()?.0, [])) };
+        let echo = |request: Message, _| async { Ok(Message::answer(request.open::<u8>()?.0, [])) };
         tokio::spawn(async move { serve(stream, <_>::default(), &Handle::current(), echo).await });
         assert_eq!(link.call(Message::new(&9_u8, []), GREETING_PATIENCE).await, Ok((9_u8, vec![])));
     }

@@ -29,6 +29,8 @@ function explain({ state, reason = "", host, class: kind, latest_revision: lates
         "Refused",
         `Its ${kind} trigger${host ? ` from ${host}` : ""} was refused, because ${REFUSALS.get(reason) ?? reason}.`,
       ];
+    case "maybe_lost":
+      return ["Perhaps lost", "It is not stored, but may have been lost when store nodes were abandoned."];
     case "expired":
       return ["Expired", "It was stored, and has passed the retention period."];
     case "no_such_revision":
@@ -60,7 +62,7 @@ export function absencePanel(id, absence) {
       (problem) => fill(action, [warning(problem)]),
     );
   };
-  if (["unknown", "refused"].includes(absence.state))
+  if (["unknown", "maybe_lost", "refused"].includes(absence.state))
     action.append(button("Trigger it now", trigger, { class: "primary" }));
   if (absence.state === "no_such_revision") action.append(h("a", { href: traceLink(id) }, "Open it"));
   return h("section", { class: "panel absent" }, h("h1", {}, title), h("code", {}, id), note(reason), action);

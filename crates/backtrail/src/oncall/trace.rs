@@ -140,7 +140,7 @@ pub async fn fetch(
         let absence: Value = decode(answer).await?;
         let patience = match absence["state"].as_str() {
             Some("pending") => wait.max(COLLECTION_TIME),
-            Some("unknown" | "no_such_revision") => wait,
+            Some("unknown" | "maybe_lost" | "no_such_revision") => wait,
             _ => Duration::ZERO,
         };
         if start.elapsed() >= patience {
@@ -165,6 +165,7 @@ fn explain(id: TraceId, absence: &Value) -> String {
         "refused" => {
             format!("was flagged as {} on {}, and refused: {}", field("class"), field("host"), field("reason"))
         }
+        "maybe_lost" => "is not stored, but may have been lost when store nodes were abandoned".into(),
         "expired" => "was stored, and has passed the retention period".into(),
         "no_such_revision" => format!("has no such revision: its latest is {}", absence["latest_revision"]),
         _ => format!("is not stored. If it ran moments ago, its hosts still hold it: backtrail trigger {id}"),

@@ -128,3 +128,28 @@ fn running_init_again_keeps_each_nodes_folder_the_secrets_and_the_operators_sett
     assert_eq!(read("store-2/api.token"), token);
     assert!(init("a,a:7431").unwrap_err().contains("two nodes would use a:7431"));
 }
+
+#[test]
+fn new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_authority_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = |more: &[&str]| output(backtrail(&["init", "--coordinators", "c", "--dir"]).arg(dir.path()).args(more));
+    let read = |path: &str| std::fs::read_to_string(dir.path().join(path)).unwrap();
+    let add = |path, line| std::fs::write(dir.path().join(path), read(path) + line).unwrap();
+    init(&["--stores", "a"]).unwrap();
+    add("store-0/store.toml", "retention = \"720h\"\n");
+    add("agent/agent.toml", "rules = \"rules.toml\"\n");
+    std::fs::write(dir.path().join("agent/rules.toml"), "# Redact").unwrap();
+    let secrets = || ["store-0/ca.pem", "oncall/api.token", "agent/node.token", "authority/cluster.key"].map(read);
+    let before = secrets();
+
+    init(&["--stores", "a,b", "--agents", "till", "--new-authority"]).unwrap();
+    let setting = |path, key: &str| read(path).parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned();
+    assert_eq!(["retention", "advertise"].map(|key| setting("store-1/store.toml", key)), ["720h", "b:7430"]);
+    assert_eq!(read(&format!("agents/till/{}", setting("agents/till/agent.toml", "rules"))), "# Redact");
+    let after = secrets();
+    assert_eq!([0, 1, 2, 3].map(|place| after[place] == before[place]), [false, false, false, true]);
+
+    std::fs::rename(dir.path().join("authority"), dir.path().join("safe")).unwrap();
+    assert!(init(&["--stores", "a,b,d"]).unwrap_err().contains("but not their authority/"));
+    assert_eq!(read("store-0/ca.pem"), after[0]);
+}

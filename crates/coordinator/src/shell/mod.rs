@@ -112,6 +112,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let identity = Identity { name: node.name.as_str().into(), address: address.into() };
     let stopped = CancellationToken::new();
     let (store, mut replies) = StoreClient::start(&config.stores, &node);
+    let mut resharded = std::pin::pin!(store.until_resharded());
     let inbox = Arc::new(Inbox::default());
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
@@ -129,7 +130,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         merger: config.merger,
     });
     core.use_threads(config.worker_threads())?;
-    let driver = Driver::new(core, Arc::clone(&inbox), lanes.clone(), store, node, shutdown);
+    let stop_driver = shutdown.child_token();
+    let driver = Driver::new(core, Arc::clone(&inbox), lanes.clone(), store, node, stop_driver.clone());
     let mut driver = tokio::task::spawn_blocking(move || driver.run(strain));
     let mut links = 0;
     let mut lane_stopped = std::pin::pin!(lanes.stopped());
@@ -141,6 +143,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
             }
             Some(replies) = replies.recv() => inbox.push(Event::Store(replies)),
             () = &mut lane_stopped => break Err(anyhow::anyhow!("a thread that serves links stopped")),
+            () = &mut resharded => {
+                stop_driver.cancel();
+                break Err(anyhow::anyhow!("the store was made anew with another number of shards: start this coordinator again"));
+            }
             result = &mut driver => break result.context("the coordinator's core stopped"),
         }
     };

@@ -18,9 +18,10 @@ use bytes::Bytes;
 use openraft::EntryPayload;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::small::VERSION;
 use crate::raft::{Command, Entry, LogId, log_id};
 
+/// The version of a record's format, which is older than the folder's.
+const VERSION: u8 = 2;
 const HEADER_LEN: usize = 64;
 pub const PACK_OFFSET: usize = 2 * HEADER_LEN;
 

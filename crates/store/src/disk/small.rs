@@ -13,8 +13,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of every file under the data folder.
-pub const VERSION: u8 = 2;
+/// The version of the data folder's format.
+pub const VERSION: u8 = 3;
+/// Files of this version differ only in `cluster`.
+const OLDEST_VERSION: u8 = 2;
 
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     let content = crate::encode(&(VERSION, value));
@@ -37,6 +39,16 @@ fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 /// `None` if there is no such file. One damaged copy is mended, and damage to both copies is [`ErrorKind::InvalidData`].
 pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    load_bytes(path)?.map(|(_, value)| postcard::from_bytes(&value).map_err(|_| damaged(path))).transpose()
+}
+
+fn damaged(path: &Path) -> io::Error {
+    let advice = "remove its folder, and the other replicas will rebuild it";
+    io::Error::new(ErrorKind::InvalidData, format!("{} is damaged: {advice}", path.display()))
+}
+
+/// As [`load`], but gives the file's version and its value's bytes.
+pub fn load_bytes(path: &Path) -> io::Result<Option<(u8, Vec<u8>)>> {
     let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes?,
@@ -44,17 +56,13 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     let (first, second) = bytes.split_at(bytes.len() / 2);
     let is_intact =
         |copy: &&[u8]| copy.split_first_chunk().is_some_and(|(sum, rest)| u64::from_le_bytes(*sum) == xxh3_64(rest));
-    let damaged = || {
-        let advice = "remove its folder, and the other replicas will rebuild it";
-        io::Error::new(ErrorKind::InvalidData, format!("{} is damaged: {advice}", path.display()))
-    };
-    let copy = [first, second].into_iter().find(is_intact).ok_or_else(damaged)?;
+    let copy = [first, second].into_iter().find(is_intact).ok_or_else(|| damaged(path))?;
     if first != second {
         // The good copy serves while the disk has no room for the mended file.
         replace(path, &copy.repeat(2)).ok();
     }
-    match copy[8..].split_first().ok_or_else(damaged)? {
-        (&VERSION, value) => postcard::from_bytes(value).map(Some).map_err(|_| damaged()),
+    match copy[8..].split_first().ok_or_else(|| damaged(path))? {
+        (&version @ OLDEST_VERSION..=VERSION, value) => Ok(Some((version, value.into()))),
         (version, _) => Err(io::Error::new(
             ErrorKind::Unsupported,
             format!("{} is in disk format {version}, and this node reads format {VERSION}", path.display()),

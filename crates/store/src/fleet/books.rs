@@ -11,11 +11,12 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use backtrail_api::Stretch;
+use backtrail_api::{Absence, Stretch};
 use backtrail_model::{
     Cause, Class, Epoch, HostId, Ledger, OpenTriggers, PendingTrigger, RefusedTriggers, StoredBy, TraceId,
 };
 use backtrail_wire::store::ManualOutcome;
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::account::{Account, End};
@@ -140,8 +141,8 @@ impl Books {
     pub(super) fn end(&mut self, origin: Origin, unix_ms: u64, is_clean: bool) {
         let Some(account) = self.account(origin) else { return };
         account.end = Some(End { unix_ms, is_clean });
-        for PendingTrigger { trace, sequence, count, .. } in self.accounts[&origin].uncovered() {
-            self.refused.add(Row { trace, origin, refused: Refused::WithOrigin(sequence), count });
+        for PendingTrigger { trace, sequence, count, class } in self.accounts[&origin].uncovered() {
+            self.refused.add(Row { trace, origin, refused: Refused::WithOrigin(sequence, class), count });
         }
     }
 
@@ -179,6 +180,20 @@ impl Fleet {
         }
     }
 
+    /// For each trace: pending if a trigger for it is, whether manual or a host's, or else refused if a refusal has
+    /// yet to reach its shard.
+    pub fn absences(&self, traces: &[TraceId]) -> Vec<Absence> {
+        let mut found: HashMap<_, _> = traces.iter().map(|&trace| (trace, Absence::Unknown)).collect();
+        for (_, Row { trace, origin, refused, .. }) in self.books.refused.since(0) {
+            found.entry(trace).and_modify(|absence| *absence = Absence::Refused(refused.describe(trace, origin)));
+        }
+        let live = self.books.accounts.values().filter(|account| account.end.is_none());
+        for trace in live.flat_map(Account::uncovered).map(|trigger| trigger.trace).chain(self.triggered()) {
+            found.entry(trace).and_modify(|absence| *absence = Absence::Pending);
+        }
+        traces.iter().map(|trace| found[trace].clone()).collect()
+    }
+
     pub fn questions(&self, shards: u32) -> Questions {
         let (asked_at, queue) = (self.books.progress.clone(), &self.books.refused);
         let cursors: Vec<Cursor> = (0..shards).map(|shard| asked_at.get(&shard).copied().unwrap_or_default()).collect();
@@ -212,7 +227,7 @@ impl Fleet {
         for ((origin, refused), count) in tally.overturned.0 {
             self.books.accounts.entry(origin).and_modify(|account| match refused {
                 Refused::Reported(class, reason) => account.overturn(class, reason, count),
-                Refused::WithOrigin(sequence) => account.cover(sequence),
+                Refused::WithOrigin(sequence, _) | Refused::FormerWithOrigin(sequence) => account.cover(sequence),
             });
         }
     }

@@ -5,7 +5,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use backtrail_model::{Class, Epoch, HostId, RefusalReason, TraceId};
+use backtrail_model::{Class, Epoch, HostId, Refusal, RefusalReason, TraceId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The refusals that can wait for a shard: about half a minute of a storm in which every trigger is refused.
@@ -18,8 +18,21 @@ pub(super) type Origin = (HostId, Epoch);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Refused {
     Reported(Class, RefusalReason),
+    /// As `WithOrigin`, from version 0.4.0, which did not keep the class.
+    FormerWithOrigin(u64),
     /// The trigger with this sequence number was pending when its origin ended.
-    WithOrigin(u64),
+    WithOrigin(u64, Class),
+}
+
+impl Refused {
+    pub(super) fn describe(self, trace: TraceId, (host, _): Origin) -> Refusal {
+        let (class, reason) = match self {
+            Self::Reported(class, reason) => (class, reason),
+            Self::FormerWithOrigin(_) => (Class::Slow, RefusalReason::OriginLost),
+            Self::WithOrigin(_, class) => (class, RefusalReason::OriginLost),
+        };
+        Refusal { trace, class, reason, host }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +50,11 @@ pub struct Refusals(pub(super) BTreeMap<(Origin, Refused), u64>);
 impl Refusals {
     fn add(&mut self, row: &Row) {
         *self.0.entry((row.origin, row.refused)).or_default() += u64::from(row.count);
+    }
+
+    /// The one of the highest class, given that all are this trace's.
+    pub fn highest(&self, trace: TraceId) -> Option<Refusal> {
+        self.0.keys().map(|&(origin, refused)| refused.describe(trace, origin)).max_by_key(|refusal| refusal.class)
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -135,7 +153,8 @@ impl<'de> Deserialize<'de> for Queue {
 
 #[test]
 fn a_full_queue_forgets_its_oldest_rows_and_a_snapshot_keeps_their_numbers() {
-    let row = Row { trace: 1.into(), origin: (HostId(1), Epoch(1)), refused: Refused::WithOrigin(0), count: 1 };
+    let row =
+        Row { trace: 1.into(), origin: (HostId(1), Epoch(1)), refused: Refused::WithOrigin(0, Class::Slow), count: 1 };
     let mut queue = Queue::default();
     (0..MOST_QUEUED + 2).for_each(|_| queue.add(row));
     assert_eq!((queue.since(0).next(), queue.rows.len()), (Some((2, row)), MOST_QUEUED));

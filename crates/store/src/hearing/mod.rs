@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{LogId, Membership, Vote};
+use crate::raft::{LogId, Membership, Vote, first_term, generation};
 
 /// What a replica's disk says.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,7 +40,7 @@ pub enum Finding {
     /// old memberships, and one of those may have no other voter to hear from.
     Join { vote: Option<Vote>, floor: Option<LogId>, membership: Membership },
     /// Abandoned nodes took the quorum with them, and this replica has the best log that is left: it founds the group
-    /// anew in this term.
+    /// anew in this term, the first of a new generation.
     Refound { term: u64 },
 }
 
@@ -74,7 +74,8 @@ pub fn judge(
     if !is_viable {
         let (best, testimony) = heard.iter().max_by_key(|(_, one)| one.last).expect("someone knew the membership");
         let term = vote.map_or(0, |vote| vote.leader_id.term).max(testimony.last.map_or(0, |id| id.leader_id.term));
-        return if *best == me { Finding::Refound { term: term + 1 } } else { Finding::Waiting(Vec::new()) };
+        let term = first_term(generation(term) + 1);
+        return if *best == me { Finding::Refound { term } } else { Finding::Waiting(Vec::new()) };
     }
     // Only a voter's log can elect a leader, and every committed entry is in one of those.
     let floor = heard.iter().filter(|(id, _)| is_awaited(id)).filter_map(|(_, one)| one.last).max();
@@ -153,7 +154,10 @@ mod tests {
     #[test]
     fn only_the_best_log_refounds_a_group_without_a_quorum() {
         let (ahead, behind) = (disk(3, "b", "abcd", 5, 9), disk(3, "b", "abcd", 5, 6));
-        assert_eq!(a_finds(&[("a", ahead.clone()), ("b", behind.clone())], "cd"), Finding::Refound { term: 4 });
+        assert_eq!(
+            a_finds(&[("a", ahead.clone()), ("b", behind.clone())], "cd"),
+            Finding::Refound { term: first_term(1) }
+        );
         assert_eq!(a_finds(&[("a", behind), ("b", ahead)], "cd"), Finding::Waiting(vec![]));
     }
 }

@@ -6,14 +6,13 @@ use std::time::Duration;
 use backtrail_api::Unavailable;
 use backtrail_wire::store::{Sync, Synced};
 use bytes::Bytes;
-use foldhash::HashSet;
 
 use super::Context;
-use crate::layout::{REPLICAS, Standing};
+use crate::cluster_id::ClusterId;
 use crate::protocol::{Inner, Request};
-use crate::raft::{Note, node_id};
+use crate::raft::Note;
 use crate::rpc::Message;
-use crate::{blocking, unavailable};
+use crate::unavailable;
 
 const RELAY_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -27,14 +26,29 @@ fn only(mut packs: Vec<Bytes>) -> Result<Bytes, Unavailable> {
 
 impl Context {
     /// Large futures are boxed, or every heartbeat and poll would copy the largest.
-    pub(super) async fn answer(self: Arc<Self>, message: Message, is_store: bool) -> Result<Message, Unavailable> {
+    pub(super) async fn answer(
+        self: Arc<Self>,
+        message: Message,
+        caller: Option<ClusterId>,
+        is_store: bool,
+    ) -> Result<Message, Unavailable> {
         let (request, packs) = message.open()?;
+        let own = self.view.layout().map(|layout| layout.cluster);
+        let is_foreign = own.zip(caller).is_some_and(|(own, caller)| !own.matches(caller));
         match request {
-            Request::Status { from, layout_version } => {
+            Request::Status { .. } if is_foreign => plain(self.status(0)),
+            Request::Status { from, layout_version, members } => {
                 if let Some(address) = from.filter(|address| is_store && *address != self.address) {
                     self.view.meet(&address);
                 }
+                self.take_hearsay(layout_version, members);
                 plain(self.status(layout_version))
+            }
+            Request::Inner(Inner::Bootstrap { founders, shards, start }) if is_store => {
+                plain(Box::pin(self.bootstrap(founders, shards, start)).await?)
+            }
+            _ if is_foreign || caller.is_none() => {
+                Err(unavailable(format!("{} is not in the caller's cluster", self.name)))
             }
             Request::Write(shard) => plain(Box::pin(self.replica(shard)?.write(only(packs)?, None)).await?),
             Request::WriteBody(shard) => plain(Box::pin(self.replica(shard)?.write_body(only(packs)?)).await?),
@@ -89,7 +103,7 @@ impl Context {
                 plain(replica.histories(traces).await?)
             }
             Inner::Glance(traces) => plain(self.glance_here(traces).await),
-            Inner::Refusals(traces) => plain(self.notes.refusals(&traces)),
+            Inner::Absences { shard, traces, current } => plain(self.absences_here(shard, traces, current).await?),
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),
             Inner::Extent { shard, position, extent } => {
                 Ok(Message::answer((), [Box::pin(self.replica(shard)?.extent(position, extent)).await?]))
@@ -110,11 +124,10 @@ impl Context {
                 }
                 plain(replica.propose(&Note::Trigger { trace, sequence, related }).await?)
             }
-            Inner::AreTriggered(traces) => {
+            Inner::Triggered(traces) => {
                 let replica = self.fleet_replica()?;
-                replica.leadership()?;
-                let triggered: HashSet<_> = replica.fleet.lock().fleet.triggered().collect();
-                plain(traces.iter().map(|trace| triggered.contains(trace)).collect::<Vec<_>>())
+                replica.barrier().await?;
+                plain(replica.fleet.lock().fleet.absences(&traces))
             }
             Inner::HostNames(hosts) => {
                 let replica = self.fleet_replica()?;
@@ -128,16 +141,10 @@ impl Context {
                 plain(replica.fleet.lock().fleet.view(self.now_us() / 1000))
             }
             Inner::Tally(shard, question) => plain(Box::pin(self.answer_tally(shard, question)).await?),
-            Inner::Bootstrap { founders, shards } => plain(self.bootstrap(founders, shards).await?),
+            Inner::Bootstrap { .. } => Err(unavailable("cannot relay that")),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
-            Inner::Abandon(address) => {
-                if self.view.peer(&address).fresh().is_some() {
-                    return Err(unavailable(format!("{address} still answers {}", self.name)));
-                }
-                tracing::warn!(node = address, "an operator has abandoned a store node");
-                self.abandoned.lock().insert(node_id(&address));
-                plain(())
-            }
+            Inner::Abandon(address) => plain(Box::pin(self.abandon(address)).await?),
+            Inner::Holds(group, id, generation) => plain(self.replica(group)?.holds(id, generation)?),
         }
     }
 
@@ -161,47 +168,5 @@ impl Context {
         let now_ms = self.started.elapsed().as_millis() as u64;
         let synced = self.dispatcher.lock().answer(&replica.fleet.lock().fleet, &sync, now_ms);
         Ok(Synced { unix_ms: self.now_us() / 1000, ..synced })
-    }
-
-    async fn bootstrap(self: Arc<Self>, founders: Vec<String>, shards: u32) -> Result<(), Unavailable> {
-        let _changing = self.changing_layout.lock().await;
-        if self.view.layout().is_some() {
-            return Err(unavailable(format!("{} is already in a cluster", self.name)));
-        }
-        let this = self.clone();
-        let found = move || {
-            let saved = crate::disk::small::load_or_forget::<super::Cluster>(&this.data_dir.join(super::CLUSTER_FILE))?;
-            let layout = super::found(&this.data_dir, this.lock.clone(), &this.address, &founders, shards)?;
-            anyhow::Ok(saved.filter(|saved| saved.layout == layout))
-        };
-        // The first request only prepares the disk. A founder that heard of the cluster before that would join it empty.
-        let prepared = blocking(found).await.map_err(|error| unavailable(format!("{error:#}")))?;
-        prepared.iter().for_each(|saved| self.view.offer(&saved.layout));
-        Ok(())
-    }
-
-    /// The inner error is a refusal, which asking again would not change.
-    async fn remove(&self, address: String) -> Result<Result<(), String>, Unavailable> {
-        let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
-        replica.leadership()?;
-        let layout = self.layout()?;
-        let mut members = layout.members.clone();
-        if members.insert(address.clone(), Standing::Leaving).is_none() {
-            return Ok(Err(format!("{address} is not a member")));
-        }
-        let is_up = |address: &str| self.view.peer(address).fresh().is_some();
-        let left = members.iter().filter(|(other, standing)| **standing == Standing::Active && is_up(other)).count();
-        if is_up(&address) && left < REPLICAS {
-            return Ok(Err(format!("that would leave fewer than {REPLICAS} live nodes: start its replacement first")));
-        }
-        let uncounted = self.view.live().into_iter().find(|(_, status)| !status.has_counted_bytes());
-        let next = layout.with_members(members, &self.space(&layout));
-        if is_up(&address) && next.places.iter().zip(&layout.places).any(|(next, now)| next.len() < now.len()) {
-            if let Some((_, status)) = uncounted {
-                return Err(unavailable(format!("{} has not measured its room yet", status.name)));
-            }
-            return Ok(Err("the other nodes have no room for its replicas: add a node or disk space first".into()));
-        }
-        replica.propose(&Note::Layout(next)).await.map(Ok)
     }
 }

@@ -110,7 +110,7 @@ impl Context {
         let heard = |address: &String| Some((address.clone(), opinion(&self.view.peer(address).seen())?));
         let mut opinions: BTreeMap<String, Opinion> = others.filter_map(heard).collect();
         let (own_us, steady_us) = (self.wall_clock.unix_us(), self.wall_clock.steady_us());
-        let own = Opinion { earliest_us: own_us, latest_us: own_us, retention: self.retention };
+        let own = Opinion { earliest_us: own_us, latest_us: own_us, retention: self.retention() };
         let all: Vec<Opinion> = [own].into_iter().chain(opinions.values().copied()).collect();
         opinions.insert(self.address.clone(), own);
         let agreement = Agreement::of(&all, || self.expected_us(&opinions, steady_us));
@@ -202,7 +202,7 @@ impl Context {
             throttled!(warn, offset_s, "this node's clock differs from the other store nodes', and is not used");
         }
         if dissent.is_retention_wrong {
-            let (own, agreed) = (self.retention, poll.agreement.retention);
+            let (own, agreed) = (self.retention(), poll.agreement.retention);
             throttled!(
                 warn,
                 ?own,

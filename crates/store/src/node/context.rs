@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use backtrail_api::{Api, Unavailable};
@@ -15,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::WallClock;
 use super::clock::TimeMemory;
+use super::members::Members;
 use super::metrics::Metrics;
 use super::notes::Notes;
 use crate::delays::{Delay, Kind};
@@ -40,13 +42,17 @@ pub struct Context {
     pub key: ClusterKey,
     pub data_dir: PathBuf,
     pub lock: Arc<File>,
+    /// Tells this process from another that has the same address.
+    pub process: u64,
     /// This node's own setting and clock, which are only its opinion.
-    pub retention: Duration,
+    pub(super) given_retention: Option<Duration>,
     pub(super) wall_clock: WallClock,
     pub(super) time: Mutex<TimeMemory>,
     pub rebuild_after: Duration,
     max_disk: u64,
     pub started: Instant,
+    /// The node has been told to stop. It takes part until `stopping`.
+    pub parting: CancellationToken,
     pub stopping: CancellationToken,
     pub view: Arc<View>,
     pub metrics: Metrics,
@@ -56,8 +62,9 @@ pub struct Context {
     pub other_bytes: Mutex<u64>,
     /// The groups whose folders take no writes.
     unwritable: Mutex<BTreeSet<Group>>,
-    /// The nodes that an operator has declared gone, until they answer again.
-    pub abandoned: Mutex<BTreeSet<u64>>,
+    pub(super) members: Members,
+    /// A group that went on without entries that this node's replica has committed.
+    pub(super) fork: tokio::sync::watch::Sender<Option<String>>,
     /// Held while the layout is founded or changed.
     pub changing_layout: tokio::sync::Mutex<()>,
     /// Held while a sync with a new pool is screened and committed.
@@ -81,19 +88,22 @@ impl Context {
             key: node.cluster_key,
             data_dir: config.data_dir.clone(),
             lock,
-            retention: config.retention,
+            process: rand::random(),
+            given_retention: config.retention,
             wall_clock: config.wall_clock.clone(),
             time: TimeMemory::load(&config.data_dir, &config.wall_clock).into(),
             rebuild_after: config.rebuild_after,
             max_disk: config.max_disk.unwrap_or(u64::MAX),
             started: Instant::now(),
+            parting: CancellationToken::new(),
             stopping: CancellationToken::new(),
             metrics: Metrics::new(&node.metrics),
             index_cache: lsm_tree::Cache::with_capacity_bytes(INDEX_CACHE_BYTES).into(),
             replicas: <_>::default(),
             other_bytes: <_>::default(),
             unwritable: <_>::default(),
-            abandoned: <_>::default(),
+            members: <_>::default(),
+            fork: <_>::default(),
             changing_layout: <_>::default(),
             registering: <_>::default(),
             dispatcher: <_>::default(),
@@ -175,15 +185,21 @@ impl Context {
     }
 
     pub fn status(&self, known_version: u64) -> Status {
-        let abandoned = self.abandoned.lock().iter().copied().collect();
+        let declared = self.members.declared.lock().clone().into_iter().collect();
         let layout = self.view.layout();
         let groups = 0..layout.as_ref().map_or(0, |layout| layout.places.len() as Group);
         Status {
             name: self.name.clone(),
             address: self.address.clone(),
+            process: self.process,
+            cluster: layout.as_ref().map(|layout| layout.cluster),
+            joined: self.members.joined.get().copied(),
+            saved_version: self.members.saved_version.load(Relaxed),
             uptime_ms: self.started.elapsed().as_millis() as u64,
             unix_us: self.wall_clock.unix_us(),
-            retention: self.retention,
+            retention: self.retention(),
+            given_retention: self.given_retention,
+            is_parting: self.parting.is_cancelled(),
             past: self.past(),
             is_stopping: self.stopping.is_cancelled(),
             disk: self.disk(),
@@ -192,7 +208,8 @@ impl Context {
             coordinators_heard: self.notes.coordinators_heard(),
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
-            abandoned,
+            declared,
+            rumoured: self.rumoured(),
             sees_leaders: groups.clone().map(|group| self.view.leader(group).is_some()).collect(),
             replicas: groups.map(|group| Some(self.replica(group).ok()?.status())).collect(),
         }

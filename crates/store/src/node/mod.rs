@@ -1,20 +1,22 @@
 //! A store node.
 
+mod absence;
 mod answer;
 mod clock;
 mod context;
+mod folder;
+mod members;
 mod metrics;
 mod notes;
 mod priors;
 pub mod proxy;
 mod readers;
+mod retention;
 mod store;
 mod tally;
 mod upkeep;
 mod watched;
 
-use std::fs::{File, TryLockError};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,72 +27,17 @@ use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
 pub use clock::WallClock;
 pub use context::Context;
+pub use folder::bootstrap;
 use futures::future::{join_all, try_join_all};
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::disk::log::{Limits, Log};
-use crate::disk::{self, small};
-use crate::layout::Layout;
-use crate::raft::{Group, founding_entry, log_id};
+use self::folder::{Owner, group_dir};
 use crate::{Config, replica, rpc};
 
-const MAX_SHARDS: u32 = 256;
-const CLUSTER_FILE: &str = "cluster";
 const NOT_JOINED: (StatusCode, &str) =
     (StatusCode::SERVICE_UNAVAILABLE, "{\"error\":\"this store node has not joined a cluster yet\"}\n");
-
-/// Whose data folder this is, and the last layout that the node knew.
-#[derive(Serialize, Deserialize)]
-struct Cluster {
-    address: String,
-    layout: Layout,
-}
-
-/// Prepares the data folder of one founder of a new cluster. Every founder is given the same `founders` and `shards`.
-/// A folder that is already part of a cluster is left alone.
-///
-/// A node never does this by itself, so one whose folder is lost comes back empty and is rebuilt from the others.
-pub fn bootstrap(data_dir: &Path, address: &str, founders: &[String], shards: u32) -> anyhow::Result<()> {
-    if data_dir.join(CLUSTER_FILE).exists() {
-        return Ok(());
-    }
-    found(data_dir, lock(data_dir)?, address, founders, shards).map(drop)
-}
-
-fn found(dir: &Path, lock: Arc<File>, address: &str, founders: &[String], shards: u32) -> anyhow::Result<Layout> {
-    ensure!((1..=MAX_SHARDS).contains(&shards), "a cluster has 1 to {MAX_SHARDS} shards");
-    ensure!(founders.iter().any(|founder| founder == address), "{address} is not among the founders");
-    let layout = Layout::founding(founders, shards);
-    for (nodes, group) in layout.places.iter().zip(0..).filter(|(nodes, _)| nodes.iter().any(|node| node == address)) {
-        let log = Log::open(&group_dir(dir, group), Limits { bytes: u64::MAX, age: Duration::MAX }, lock.clone())?;
-        if log.last().is_none() {
-            log.append(vec![founding_entry(log_id(0, 0, 0), nodes)], || {});
-        }
-        futures::executor::block_on(log.close());
-    }
-    small::save(&dir.join(CLUSTER_FILE), &Cluster { address: address.into(), layout: layout.clone() })?;
-    Ok(layout)
-}
-
-fn group_dir(data_dir: &Path, group: Group) -> std::path::PathBuf {
-    data_dir.join(format!("group-{group}"))
-}
-
-fn lock(data_dir: &Path) -> anyhow::Result<Arc<File>> {
-    let file = disk::create_dir(data_dir).and_then(|()| File::open(data_dir));
-    let file = file.with_context(|| format!("cannot use --data-dir {}", data_dir.display()))?;
-    match file.try_lock() {
-        Err(TryLockError::WouldBlock) => bail!("another store node is using --data-dir {}", data_dir.display()),
-        result => result?,
-    }
-    if let Err(error) = disk::make_private(data_dir) {
-        tracing::warn!(dir = %data_dir.display(), %error, "cannot close the data folder to other users");
-    }
-    Ok(file.into())
-}
 
 /// Runs a store node until `shutdown`, and then hands its groups' leadership to the others.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -103,24 +50,46 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     );
     let address = config.advertise.clone().unwrap_or_else(|| listener.address().to_string());
     config.peers.iter().chain([&address]).try_for_each(|peer| node.security.check_dialable(peer))?;
-    let lock = lock(&config.data_dir)?;
-    let saved = small::load_or_forget::<Cluster>(&config.data_dir.join(CLUSTER_FILE))?;
-    if let Some(Cluster { address: owner, .. }) = saved.as_ref().filter(|saved| saved.address != address) {
+    let lock = folder::lock(&config.data_dir)?;
+    let saved = Owner::load(&config.data_dir)?;
+    if let Some(Owner { address: owner, .. }) = saved.as_ref().filter(|saved| saved.address != address) {
         bail!("{} belongs to the node at {owner}: advertise that address, or empty it", config.data_dir.display());
     }
     let threads = readers::Readers::start(config.worker_threads())?;
     let readers = threads.handle();
     let context = Context::new(&config, &node, address, lock, readers);
-    saved.iter().for_each(|saved| context.view.offer(&saved.layout));
+    if let Some(saved) = saved {
+        context.members.joined.get_or_init(|| saved.joined);
+        *context.members.declared.lock() = saved.declared;
+        context.view.offer(&saved.layout);
+    }
     context.view.export_metrics(&node.metrics);
     metrics::export_lags(&node.metrics, Arc::downgrade(&context));
 
     let stop = CancellationToken::new();
     let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));
     tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone(), readers.clone())));
+    tokio::select! {
+        reason = context.until_expelled() => bail!(reason),
+        result = serve(config, node, &context, readers, shutdown, &stop) => result,
+    }
+}
+
+/// Waits for a cluster, and then runs the replicas and the API.
+async fn serve(
+    config: Config,
+    node: Node,
+    context: &Arc<Context>,
+    readers: &Handle,
+    shutdown: CancellationToken,
+    stop: &CancellationToken,
+) -> anyhow::Result<()> {
+    // Whatever this has started ends with it, however it ends.
+    let shutdown = shutdown.child_token();
+    let _on_return = shutdown.clone().drop_guard();
     let joining = async {
         while tokio::time::timeout(Duration::from_secs(5), context.view.wait_for_layout()).await.is_err() {
-            let advice = "check --peers, or for a new cluster run `backtrail stores bootstrap`";
+            let advice = "check --peers, or, only if no node holds data, run `backtrail stores bootstrap`";
             tracing::warn!("this node has no data, and no peer that it reached is in a cluster: {advice}");
         }
     };
@@ -133,7 +102,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     unready.stopped().await;
 
     let layout = context.view.wait_for_layout().await;
-    tracing::info!(address = context.address, shards = layout.shards(), "the store node is starting");
+    context.save_layout().await.ok();
+    tracing::info!(address = context.address, cluster = %layout.cluster, shards = layout.shards(), "the store node is starting");
     let searchers = readers::Readers::for_searches()?;
     let api = Api::new(context.clone(), config.api, &config.data_dir.join("search"), searchers.handle().clone())?;
     api.export_metrics(&node.metrics);
@@ -152,10 +122,12 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     };
     let leaving = async {
         shutdown.cancelled().await;
+        context.shed_silent_voters().await;
         context.stopping.cancel();
         join_all(context.replicas().iter().map(|replica| replica.resign())).await;
         http.stopped().await;
         chores.join_all().await;
+        context.save_layout().await.ok();
         stop.cancel();
         Ok(())
     };
@@ -181,8 +153,10 @@ async fn accept(listener: Listener, context: Arc<Context>, readers: Handle) {
         connections.spawn(async move {
             let Ok((stream, peer)) = incoming.handshake().await else { return };
             let (is_store, key) = (peer.may_act_as(Role::Store), context.key);
-            let served =
-                rpc::serve(stream, key, &readers, move |request| context.clone().answer(request, is_store)).await;
+            let served = rpc::serve(stream, key, &readers, move |request, cluster| {
+                context.clone().answer(request, cluster, is_store)
+            })
+            .await;
             if let Some(error) = served.err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData) {
                 throttled!(warn, address = %peer.address, %error, "refused a connection");
             }

@@ -23,11 +23,21 @@ const LONGEST_POLL: Duration = Duration::from_secs(1);
 const GONE: Duration = Duration::from_secs(2);
 /// A coordinator that has stopped calling is listed as down for this long.
 const LISTED_US: u64 = 24 * 3_600_000_000;
-const ANSWER_PATIENCE: Duration = Duration::from_millis(300);
+/// A coordinator that falls silent may have had traces that no report names yet. Their hosts report them, or offer them to
+/// another, within this time.
+const HANDED_ON_US: u64 = 5_000_000;
 /// A coordinator with this many queries waiting is not asked more.
 const MAX_QUERIES: usize = 65_536;
 
 type Refusals = HashMap<TraceId, (Class, RefusalReason, HostId)>;
+
+/// Whether a coordinator is collecting a trace.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Collected {
+    Yes(AwaitedHosts),
+    No,
+    CannotKnow,
+}
 
 #[derive(Default)]
 pub struct Notes {
@@ -134,18 +144,26 @@ impl Notes {
         }
     }
 
-    /// For each trace, whether a coordinator that answers in time is collecting it.
-    pub async fn are_collected(&self, traces: &[TraceId]) -> Vec<Option<AwaitedHosts>> {
+    /// Whether a coordinator that may hold a trace cannot be asked: one has just fallen silent, or all have.
+    pub fn lacks_coordinator(&self) -> bool {
+        let down = self.down_coordinators(crate::unix_us());
+        let is_recent = |(_, silence): &(Text, Duration)| *silence < Duration::from_micros(HANDED_ON_US);
+        down.iter().any(is_recent) || (!down.is_empty() && self.coordinator_count() == 0)
+    }
+
+    /// For each trace, what the coordinators that are in touch say within `patience`.
+    pub async fn are_collected(&self, traces: &[TraceId], patience: Duration) -> Vec<Collected> {
         let ((sender, mut answers), first) = (mpsc::unbounded_channel(), rand::random::<u64>() / 2);
         let queries = Queries(self, first..first + traces.len() as u64);
         self.waiting.lock().insert(first, sender);
         let mut asked = 0;
-        for coordinator in self.coordinators.lock().values_mut() {
-            if coordinator.called.elapsed() < GONE && coordinator.queries.len() < MAX_QUERIES {
+        for coordinator in self.coordinators.lock().values_mut().filter(|it| it.called.elapsed() < GONE) {
+            // One that is too far behind to be asked counts as not answering.
+            if coordinator.queries.len() < MAX_QUERIES {
                 coordinator.queries.extend(queries.1.clone().zip(traces.iter().copied()));
                 coordinator.wake.notify_one();
-                asked += 1;
             }
+            asked += 1;
         }
         let (mut collected, mut awaited) = (vec![None; traces.len()], vec![asked; traces.len()]);
         let mut open = if asked == 0 { 0 } else { traces.len() };
@@ -160,8 +178,13 @@ impl Notes {
                 }
             }
         };
-        timeout(ANSWER_PATIENCE, all).await.ok();
-        collected
+        timeout(patience, all).await.ok();
+        let conclude = |answer| match answer {
+            (Some(hosts), _) => Collected::Yes(hosts),
+            (None, 0) => Collected::No,
+            (None, _) => Collected::CannotKnow,
+        };
+        collected.into_iter().zip(awaited).map(conclude).collect()
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use backtrail_api::{Absence, Commit, Fleet, Glance, Replica, Revision, Store, Unavailable};
-use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
+use backtrail_model::{Class, HostId, Text, TraceId};
 use backtrail_pack::Extent;
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -26,22 +26,22 @@ use crate::view::Peer;
 use crate::{blocking, unavailable};
 
 /// Long enough for an election, and another if a second fault spoils it.
-const PATIENCE: Duration = Duration::from_secs(4);
+pub(super) const PATIENCE: Duration = Duration::from_secs(4);
 /// How long a replica is waited for when there is another way to answer.
-const SHORT_PATIENCE: Duration = Duration::from_millis(400);
+pub(super) const SHORT_PATIENCE: Duration = Duration::from_millis(400);
 const SECOND_GLANCE_PATIENCE: Duration = Duration::from_secs(1);
 /// So few lookups cost less than handing them to another thread, and hold up only readers if they need the disk.
 const SHORT_GLANCE: usize = 64;
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Context {
-    async fn at_leader<T: DeserializeOwned>(&self, group: Group, request: Inner) -> Result<T, Unavailable> {
+    pub(super) async fn at_leader<T: DeserializeOwned>(&self, group: Group, request: Inner) -> Result<T, Unavailable> {
         self.view.call_leader(group, &request.into(), None, PATIENCE).await
     }
 
     /// The live nodes that hold some of the group: the leader, then the furthest ahead, and last any that are slow.
     fn holders(&self, group: Group) -> Vec<Arc<Peer>> {
-        let live = self.view.live().into_iter();
+        let live = self.view.live_in_latest_generation(group).into_iter();
         let mut holders: Vec<_> = live.filter_map(|(peer, one)| Some((one.replica(group)?.applied?, peer))).collect();
         let leader = self.view.leader(group).map(|leader| leader.address.clone());
         holders.sort_by_cached_key(|(applied, peer)| {
@@ -69,20 +69,25 @@ impl Context {
         self.view.call_leader(shard, &request.into(), None, patience).await
     }
 
-    /// For each trace, the most revisions that any replica has applied. Slow ones are asked only if the others lack a trace.
+    /// For each trace, the most revisions that any replica has applied, unless they are behind any replica's horizon. Slow
+    /// replicas are asked only if the others lack a trace.
     async fn committed(&self, shard: Group, traces: &[TraceId]) -> Vec<Vec<Revision>> {
+        // A node that has just started may have been away while these expired.
+        timeout(SHORT_PATIENCE, self.view.until_all_tried()).await.ok();
         let request = Inner::Histories { shard, traces: traces.into(), current: false };
-        let (request, live) = (Message::new(&Request::from(request), []), self.view.live());
+        let (request, live) = (Message::new(&Request::from(request), []), self.view.live_in_latest_generation(shard));
         let holders = live.iter().filter(|(_, status)| status.replica(shard).is_none_or(|one| one.applied.is_some()));
         let (slow, quick): (Vec<_>, Vec<_>) = holders.map(|(peer, _)| peer).partition(|peer| peer.is_slow());
-        let mut most = vec![Vec::new(); traces.len()];
+        let horizons = live.iter().filter_map(|(_, status)| Some(status.replica(shard)?.horizon.position));
+        let (horizon, mut most) = (horizons.max().unwrap_or(0), vec![Vec::new(); traces.len()]);
         for peers in [quick, slow] {
             let calls = peers.iter().map(|peer| peer.questions.call::<Vec<History>>(request.clone(), SHORT_PATIENCE));
             for (histories, _) in join_all(calls).await.into_iter().flatten() {
                 for (most, history) in most.iter_mut().zip(histories) {
-                    match history {
-                        History::Revisions(revisions) if revisions.len() > most.len() => *most = revisions,
-                        _ => {}
+                    let History::Revisions(revisions) = history else { continue };
+                    let is_kept = revisions.iter().flat_map(Revision::entries).all(|part| part.position > horizon);
+                    if is_kept && revisions.len() > most.len() {
+                        *most = revisions;
                     }
                 }
             }
@@ -117,10 +122,21 @@ impl Context {
         here.or_else(|problem| self.elsewhere(body.shard, request, PATIENCE, problem)).await
     }
 
+    /// Any replica may give revisions that it has, but only a leader with a quorum may say that there are none.
     pub(super) async fn glance_here(&self, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
         let shards = self.shards();
         let held: Vec<_> = (0..shards).map(|shard| self.replica(shard).ok()).collect();
-        let glance = move |trace: TraceId| held[trace.shard(shards) as usize].as_ref()?.glance(trace);
+        let mut is_asked = vec![false; held.len()];
+        traces.iter().for_each(|trace| is_asked[trace.shard(shards) as usize] = true);
+        let is_current = async |(replica, is_asked): (&Option<Arc<crate::replica::Replica>>, bool)| {
+            let Some(replica) = replica.as_ref().filter(|_| is_asked) else { return false };
+            timeout(SHORT_PATIENCE / 2, replica.barrier()).await.is_ok_and(|barrier| barrier.is_ok())
+        };
+        let are_current = join_all(held.iter().zip(is_asked).map(is_current)).await;
+        let glance = move |trace: TraceId| {
+            let shard = trace.shard(shards) as usize;
+            held[shard].as_ref()?.glance(trace).filter(|glance| glance.revisions > 0 || are_current[shard])
+        };
         let is_short = traces.len() <= SHORT_GLANCE;
         let glances = move || traces.into_iter().map(glance).collect();
         if is_short { glances() } else { blocking(glances).await }
@@ -151,20 +167,6 @@ impl Context {
         for ((_, places), found) in by_node.values().zip(join_all(asking).await) {
             places.iter().zip(found).for_each(|(&place, glance)| glances[place] = glance);
         }
-    }
-
-    /// A node misses the refusals from while it was away, so it asks the others for any that it lacks.
-    async fn refusals(&self, traces: Vec<TraceId>) -> HashMap<TraceId, Refusal> {
-        let keyed = |refusals: Vec<Option<Refusal>>| refusals.into_iter().flatten().map(|one| (one.trace, one));
-        let mut found: HashMap<_, _> = keyed(self.notes.refusals(&traces)).collect();
-        let lacking: Vec<_> = traces.into_iter().filter(|trace| !found.contains_key(trace)).collect();
-        if !lacking.is_empty() {
-            let (request, live) = (Message::new(&Request::from(Inner::Refusals(lacking)), []), self.view.live());
-            let others = live.iter().filter(|(peer, status)| status.address != self.address && !peer.is_slow());
-            let answers = join_all(others.map(|(peer, _)| peer.questions.call(request.clone(), SHORT_PATIENCE))).await;
-            found.extend(answers.into_iter().flatten().flat_map(|(refusals, _)| keyed(refusals)));
-        }
-        found
     }
 
     pub(super) async fn ask_here(&self, shard: Group, question: Bytes) -> Result<Bytes, Unavailable> {
@@ -227,39 +229,7 @@ impl Store for Context {
     }
 
     async fn absences(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable> {
-        let fleet = self.layout()?.fleet_group();
-        let request = Request::from(Inner::AreTriggered(traces.into()));
-        let triggered = self.view.call_leader::<Vec<bool>>(fleet, &request, None, SHORT_PATIENCE);
-        let (collected, triggered) = tokio::join!(self.notes.are_collected(traces), triggered);
-        let triggered = triggered.unwrap_or_default().into_iter().chain(std::iter::repeat(false));
-        let pending = collected.into_iter().zip(triggered).map(|(awaited, is_triggered)| match awaited {
-            Some(hosts) if !hosts.is_empty() => Some(Absence::Awaiting(hosts)),
-            _ => (awaited.is_some() || is_triggered).then_some(Absence::Pending),
-        });
-        let pending: Vec<Option<Absence>> = pending.collect();
-        if pending.iter().all(Option::is_some) {
-            return Ok(pending.into_iter().flatten().collect());
-        }
-        // One may have been stored since the caller looked, which is why it is no longer being collected.
-        let histories = self.current(shard, traces, PATIENCE).await?;
-        if pending.iter().zip(&histories).any(|both| both == (&None, &History::MaybeLost)) {
-            return Err(unavailable(format!(
-                "shard {shard} has lost a log entry to damage, which may have held the trace"
-            )));
-        }
-        let explain = |both| match both {
-            (Some(pending), _) => pending,
-            (None, History::Expired) => Absence::Expired,
-            (None, History::Revisions(revisions)) if !revisions.is_empty() => Absence::Pending,
-            _ => Absence::Unknown,
-        };
-        let mut absences: Vec<_> = pending.into_iter().zip(histories).map(explain).collect();
-        let unknown: Vec<_> = absences.iter_mut().zip(traces).filter(|(one, _)| **one == Absence::Unknown).collect();
-        let refusals = self.refusals(unknown.iter().map(|(_, trace)| **trace).collect()).await;
-        for (absence, trace) in unknown {
-            *absence = refusals.get(trace).cloned().map_or(Absence::Unknown, Absence::Refused);
-        }
-        Ok(absences)
+        self.explain_absences(shard, traces).await
     }
 
     async fn host_names(&self, hosts: Vec<HostId>) -> Result<Vec<Option<Text>>, Unavailable> {
@@ -337,6 +307,7 @@ impl Store for Context {
                 "address": address,
                 "up": fresh.is_some(),
                 "standing": standing,
+                "abandoned": layout.is_abandoned(address),
                 "slow": fresh.is_some() && self.view.peer(address).is_slow(),
                 "replicas": places.count(),
                 "leads": replicas.clone().filter(|replica| replica.lead.is_some()).count(),
@@ -370,6 +341,7 @@ impl Store for Context {
         let down = self.notes.down_coordinators(crate::unix_us()).into_iter();
         let down = down.map(|(name, silence)| json!({ "name": name, "silent_ms": silence.as_millis() as u64 }));
         json!({
+            "id": layout.cluster.to_string(),
             "stores": stores.collect::<Vec<_>>(),
             "groups": groups.collect::<Vec<_>>(),
             "coordinators": coordinators.collect::<Vec<_>>(),

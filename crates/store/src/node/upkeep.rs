@@ -1,6 +1,7 @@
-//! A node's chores: the layout, readiness, gauges, and reading the disk through to find damage early.
+//! A node's chores: readiness, gauges, and reading the disk through to find damage early.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use backtrail_model::Class;
@@ -9,15 +10,15 @@ use openraft::LogIdOptionExt;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::{CLUSTER_FILE, Cluster, Context};
-use crate::beat::{self, BEAT};
-use crate::disk::{self, small};
+use super::Context;
+use super::members::RECOVERY;
+use crate::beat::BEAT;
 use crate::layout::{Layout, Standing};
 use crate::protocol::Status;
-use crate::raft::{Group, Note, entry_len, node_id};
+use crate::raft::{Group, entry_len};
 use crate::space::{Space, Usage};
 use crate::view::Peer;
-use crate::{blocking, unavailable};
+use crate::{blocking, disk};
 
 /// Between two measurements of the data folder a node rests this many times as long as one took, within bounds.
 const MEASURE_REST: u32 = 500;
@@ -27,9 +28,6 @@ const LONGEST_REST: Duration = Duration::from_secs(30);
 const SCRUB_BYTES_PER_S: f64 = 16e6;
 const FIRST_SCRUB: Duration = Duration::from_secs(60);
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(6 * 3600);
-/// After an outage every node has long been silent, and they come back one by one. So the fleet's leader gives none up
-/// until it has led for this long without a break.
-const RECOVERY: Duration = Duration::from_secs(5);
 
 pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken) {
     let chores = async {
@@ -43,7 +41,11 @@ pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken)
             async {
                 context.catch_up().await;
                 tracing::info!("the store node is ready");
-                node.set_ready(true);
+                loop {
+                    let layout = context.view.wait_for_layout().await;
+                    node.set_ready(layout.members.get(&context.address) != Some(&Standing::Leaving));
+                    sleep(BEAT).await;
+                }
             }
         )
     };
@@ -66,7 +68,9 @@ impl Context {
                 let is_placed = layout.places[group as usize].contains(&self.address);
                 goal.is_some() && (!is_placed || self.replica(group).is_ok_and(is_level))
             };
-            if !goals.is_empty() && layout.members.contains_key(&self.address) && (0..).zip(&goals).all(reached) {
+            let is_active = layout.members.get(&self.address) == Some(&Standing::Active);
+            let is_named = layout.cluster.is_named() && self.members.saved_version.load(Relaxed) == layout.version;
+            if !goals.is_empty() && is_active && is_named && (0..).zip(&goals).all(reached) {
                 return;
             }
             let is_shut_out = layout.members.len() == 1 && !layout.members.contains_key(&self.address);
@@ -83,75 +87,6 @@ impl Context {
         }
     }
 
-    async fn tend_layout(&self) {
-        let (mut saved, mut leading_since, mut looked) = (0, Instant::now(), Instant::now());
-        loop {
-            let layout = self.view.wait_for_layout().await;
-            if layout.version != saved {
-                let cluster = Cluster { address: self.address.clone(), layout: Layout::clone(&layout) };
-                let path = self.data_dir.join(CLUSTER_FILE);
-                match blocking(move || small::save(&path, &cluster)).await {
-                    Ok(()) => saved = layout.version,
-                    Err(error) => throttled!(error, %error, "cannot save the layout"),
-                }
-            }
-            self.share_abandoned();
-            let was_stalled = std::mem::replace(&mut looked, Instant::now()).elapsed() > RECOVERY;
-            if was_stalled || self.fleet_replica().and_then(|replica| replica.leadership()).is_err() {
-                leading_since = looked;
-            }
-            let following = self.follow_members(leading_since.elapsed() > RECOVERY);
-            tokio::time::timeout(Duration::from_secs(2), following).await.ok();
-            self.set_gauges(&layout);
-            self.report_dissent();
-            beat::next(BEAT).await;
-        }
-    }
-
-    /// A node that was starting when the operator spoke, or has restarted since, learns it from the others.
-    fn share_abandoned(&self) {
-        let (live, mut abandoned) = (self.view.live(), self.abandoned.lock());
-        abandoned.extend(live.iter().flat_map(|(_, status)| &status.abandoned));
-        live.iter().for_each(|(_, status)| _ = abandoned.remove(&node_id(&status.address)));
-    }
-
-    /// As the leader of the fleet's group: takes in new nodes, and moves replicas from lost or crowded nodes to those
-    /// that have room. It plans again at each beat, since room comes and goes.
-    async fn follow_members(&self, may_give_up: bool) -> Result<(), backtrail_api::Unavailable> {
-        let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
-        replica.leadership()?;
-        let layout = self.layout()?;
-        let mut members = layout.members.clone();
-        for (_, status) in self.view.live() {
-            // A copy of this disk from today names no other node. Only the settings could tell it whom to hear from.
-            if layout.members.len() == 1 && !self.view.is_seed(&status.address) {
-                let advice = "restart this node with the new one in its --peers";
-                throttled!(warn, node = status.address, "a second store node is waiting to join: {advice}");
-                continue;
-            }
-            members.entry(status.address.clone()).or_insert(Standing::Active);
-        }
-        members.retain(|address, standing| {
-            let seen = self.view.peer(address).seen();
-            let is_lost = may_give_up && seen.fresh().is_none() && seen.asked.elapsed() > self.rebuild_after;
-            match standing {
-                Standing::Active if is_lost => *standing = Standing::Lost,
-                Standing::Lost if seen.fresh().is_some() => *standing = Standing::Active,
-                _ => {}
-            }
-            !(is_lost && *standing == Standing::Leaving)
-        });
-        if members.get(&self.address) == Some(&Standing::Lost) {
-            return Err(unavailable("this node does not reach its own address"));
-        }
-        let next = layout.with_members(members, &self.space(&layout));
-        if (&next.members, &next.places) != (&layout.members, &layout.places) {
-            tracing::info!(members = ?next.members, "the layout has changed");
-            replica.propose(&Note::Layout(next)).await?;
-        }
-        Ok(())
-    }
-
     /// The disks of the nodes that answer. One that has not counted its bytes is left out.
     pub(super) fn space(&self, layout: &Layout) -> Space {
         let usage = |(peer, status): (Arc<Peer>, Arc<Status>)| {
@@ -164,14 +99,15 @@ impl Context {
         Space::new(self.view.live().into_iter().filter_map(usage), layout.places.len())
     }
 
-    /// A group without a leader counts each of its nodes that does not take part.
+    /// Each group should have three replicas, whether or not the layout has room for them. One without a leader counts
+    /// the nodes that take part.
     pub(super) fn missing_replicas(&self, layout: &Layout) -> usize {
         let missing = layout.places.iter().zip(0..).map(|(nodes, group)| {
             let runs = |node: &&String| {
                 self.view.peer(node).fresh().is_some_and(|one| one.replica(group).is_some_and(|one| one.is_running))
             };
             let current = self.view.lead(group).map_or_else(|| nodes.iter().filter(runs).count(), |lead| lead.current);
-            nodes.len().saturating_sub(current)
+            layout.wanted_replicas().saturating_sub(current)
         });
         missing.sum()
     }
@@ -180,7 +116,7 @@ impl Context {
         (0..=layout.fleet_group()).filter(|&group| self.view.leader(group).is_none()).count()
     }
 
-    fn set_gauges(&self, layout: &Layout) {
+    pub(super) fn set_gauges(&self, layout: &Layout) {
         let (metrics, disk) = (&self.metrics, self.disk());
         let down = layout.members.keys().filter(|address| self.view.peer(address).fresh().is_none());
         metrics.missing_replicas.set(self.missing_replicas(layout) as i64);

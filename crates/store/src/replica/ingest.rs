@@ -69,14 +69,28 @@ impl Replica {
         if self.log.unwritten_bytes() > MAX_UNWRITTEN_BYTES {
             return Err(self.problem("is waiting for its disk"));
         }
+        if self.lacks_second_copy() && self.context.places(self.group).len() > 1 {
+            return Err(self.problem("has only one replica, and waits for a second to catch up"));
+        }
         let verify = if is_head { Directory::verify_head } else { Directory::verify };
         verify(pack).map_err(|error| self.problem(format!("refused a pack: {error}")))
+    }
+
+    /// In a cluster of several nodes, no trace is acknowledged with one copy.
+    fn lacks_second_copy(&self) -> bool {
+        let has_others = || self.context.view.layout().is_some_and(|layout| layout.active().nth(1).is_some());
+        self.is_sole_voter() && has_others()
+    }
+
+    /// The lowest class of seals that this shard takes. It takes none while no node has room for a second replica.
+    fn admits_seals(&self) -> Option<Class> {
+        self.admits().filter(|_| !self.lacks_second_copy())
     }
 
     /// Commits another shard's pack, for a head to name.
     pub async fn write_body(&self, pack: Bytes) -> Result<Body, Unavailable> {
         self.accept(&pack, false)?;
-        if self.index.is_none() || self.admits() != Some(Class::Slow) {
+        if self.index.is_none() || self.admits_seals() != Some(Class::Slow) {
             return Err(self.problem("has no room for another shard's pack"));
         }
         let (bytes, command) = (pack.len(), self.command(&Note::Body, pack)?);
@@ -101,6 +115,10 @@ impl Replica {
     pub async fn write(self: &Arc<Self>, pack: Bytes, body: Option<Body>) -> Result<Vec<SealResult>, Unavailable> {
         let started = Instant::now();
         let entries = self.accept(&pack, body.is_some())?.entries;
+        let shards = self.context.layout()?.shards();
+        if entries.iter().any(|entry| entry.trace.shard(shards) != self.group) {
+            return Err(self.problem("refused a pack with another shard's traces"));
+        }
         let seals = entries.iter().filter(|entry| matches!(entry.part, Part::Seal { .. }));
         let _claim = self.claim(seals.map(|entry| entry.trace).collect()).await?;
 
@@ -142,7 +160,7 @@ impl Replica {
 
     /// Nothing if the index fails. The packs' claims keep any two from sealing the same trace.
     async fn decide(self: &Arc<Self>, packs: Vec<Vec<Entry>>) -> Vec<(Decision, Vec<Entry>)> {
-        let admits = self.admits();
+        let admits = self.admits_seals();
         let decided = self.with_index(move |index, horizon| {
             packs.into_iter().map(|entries| Ok((decide(index, &entries, horizon, admits)?, entries))).collect()
         });

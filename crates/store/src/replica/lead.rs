@@ -48,7 +48,7 @@ impl Replica {
         let is_heard = leader.last_quorum_acked().is_some_and(|acked| acked.elapsed() < QUORUM_SILENCE)
             || leader.raft().voter_ids().eq([self.context.id]);
         let id = leader.to_committed_leader_id();
-        let is_ready = is_heard && self.applied().is_some_and(|applied| applied.leader_id == id);
+        let is_ready = is_heard && !self.has_company() && self.applied().is_some_and(|applied| applied.leader_id == id);
         is_ready.then_some(id).ok_or_else(|| self.problem("has no quorum"))
     }
 
@@ -132,10 +132,20 @@ impl Replica {
         membership.nodes().map(|(_, node)| &node.addr).chain(&places).map(seat).collect()
     }
 
+    /// A voter that is about to stop could not come back while a silent one has its vote.
+    fn has_parting_voter(&self) -> bool {
+        let membership = self.log.membership_at(u64::MAX);
+        let mut voters = membership.voter_ids().filter_map(|id| membership.get_node(&id));
+        voters.any(|node| self.context.view.peer(&node.addr).fresh().is_some_and(|status| status.is_parting))
+    }
+
     fn health(&self, address: &str, lately: Option<u64>) -> Health {
         let peer = self.context.view.peer(address);
         let seen = peer.seen();
-        if seen.refused.is_some_and(|since| since.elapsed() > GONE_REFUSED) || seen.asked.elapsed() > GONE_SILENT {
+        let is_refused = seen.refused.is_some_and(|since| since.elapsed() > GONE_REFUSED);
+        let is_silent = seen.fresh().is_none() && seen.asked.elapsed() > GONE_REFUSED;
+        let is_given_up = || self.context.abandoned().contains(&node_id(address)) || self.has_parting_voter();
+        if is_refused || seen.asked.elapsed() > GONE_SILENT || (is_silent && is_given_up()) {
             return Health::Gone;
         }
         let status = seen.fresh().filter(|status| !status.is_stopping);

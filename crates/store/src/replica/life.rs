@@ -1,6 +1,5 @@
 //! A replica's life: open, replay, hear the others, run, close, and open again if it must.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,9 +22,9 @@ use super::{Raft, Replica};
 use crate::beat::{self, BEAT};
 use crate::disk::index::{Index, Progress};
 use crate::disk::log::{Base, Log};
-use crate::hearing::{Finding, judge};
+use crate::hearing::Finding;
 use crate::node::Context;
-use crate::raft::{Group, Membership, Vote, founding_entry, log_id, node_id};
+use crate::raft::{Group, Membership};
 use crate::{blocking, disk};
 
 /// The index is saved when it holds this many keys in memory, when a restart would read this much of the log, or when it
@@ -156,63 +155,6 @@ impl Replica {
         }
     }
 
-    /// By the statuses asked for since `opened`.
-    fn finding(&self, opened: Instant) -> Finding {
-        let (view, mut heard) = (&self.context.view, BTreeMap::new());
-        for seen in view.peers().iter().map(|peer| peer.seen()) {
-            let Some(status) = seen.fresh() else {
-                if seen.was_tried { continue } else { return Finding::Waiting(Vec::new()) }
-            };
-            if seen.asked < opened {
-                return Finding::Waiting(Vec::new());
-            }
-            heard.extend(
-                status.replica(self.group).map(|replica| (node_id(&status.address), replica.testimony.clone())),
-            );
-        }
-        heard.insert(self.context.id, self.log.testimony());
-        // The peers are listed again, to include those that the statuses above have named.
-        let known = view.peers().into_iter().map(|peer| peer.advertised());
-        let known = known.map(|address| (node_id(&address), address)).collect();
-        judge(self.context.id, &heard, &known, &self.context.abandoned.lock())
-    }
-
-    async fn hear(self: &Arc<Self>, opened: Instant) -> io::Result<()> {
-        let (context, began) = (&self.context, Instant::now());
-        loop {
-            match self.finding(opened) {
-                Finding::Join { vote, floor, membership } => {
-                    let replica = self.clone();
-                    blocking(move || replica.log.remember(membership)).await?;
-                    *self.floor.lock() = floor;
-                    return match vote.filter(|vote| self.log.vote() != Some(*vote)) {
-                        Some(vote) => self.log.save_vote(vote).await,
-                        None => Ok(()),
-                    };
-                }
-                Finding::Refound { term } => {
-                    tracing::warn!(group = self.group, "the quorum was abandoned; the group goes on from this replica");
-                    self.log.save_vote(Vote::new(term, context.id)).await?;
-                    let id = log_id(term, context.id, self.log.last().next_index());
-                    self.log.append(vec![founding_entry(id, std::slice::from_ref(&context.address))], || {});
-                    return self.log.flush().await;
-                }
-                Finding::Waiting(_) if began.elapsed() < Duration::from_secs(3) => {
-                    context.view.hurry();
-                    sleep(BEAT / 8).await;
-                }
-                Finding::Waiting(nodes) => {
-                    if !nodes.is_empty() {
-                        let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`, \
-                                      or take it out of --peers if it never joined";
-                        throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
-                    }
-                    sleep(BEAT).await;
-                }
-            }
-        }
-    }
-
     async fn start_raft(self: &Arc<Self>) -> anyhow::Result<&Raft> {
         // A follower calls an election after the leader's lease, which is the longest timeout, and then a timeout.
         let config = openraft::Config {
@@ -249,6 +191,9 @@ impl Replica {
         let (mut needed, mut led) = (began, began);
         loop {
             raft.metrics().borrow_watched().running_state.clone()?;
+            if self.must_rejoin() {
+                return Ok(End::Reopen);
+            }
             let is_leader = raft.as_leader().is_ok();
             if is_leader {
                 raft.trigger().heartbeat().await?;

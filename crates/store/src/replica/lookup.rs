@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use backtrail_api::{Glance, Revision, Stored, Unavailable};
+use backtrail_api::{Absence, Glance, Revision, Stored, Unavailable};
 use backtrail_model::TraceId;
 use backtrail_pack::Directory;
 use foldhash::HashMap;
@@ -62,6 +62,29 @@ impl Replica {
                 let histories = histories.collect::<io::Result<Vec<_>>>()?;
                 replica.check_owners(&traces, &histories).map(|()| histories)
             })
+        };
+        self.read_disk(look_up).await?
+    }
+
+    /// Why each trace has no revision, by what this replica has applied.
+    pub async fn absences(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<Absence>, Unavailable> {
+        let look_up = move |replica: &Replica| {
+            let otherwise = if replica.may_have_lost_traces() { Absence::MaybeLost } else { Absence::Unknown };
+            let explain = |&trace| {
+                let (history, filed) = replica.read_index(|index, horizon| {
+                    Ok((replica.history(index, trace, horizon)?, index.refusals(trace, horizon)?))
+                })?;
+                match history {
+                    History::Expired => Ok(Absence::Expired),
+                    History::MaybeLost => Err(replica.problem("has lost a log entry that may have held the trace")),
+                    // It has been stored since the caller looked.
+                    History::Revisions(revisions) if !revisions.is_empty() => Ok(Absence::Pending),
+                    History::Revisions(_) => {
+                        Ok(filed.and_then(|it| it.refusals.highest(trace)).map_or(otherwise.clone(), Absence::Refused))
+                    }
+                }
+            };
+            traces.iter().map(explain).collect()
         };
         self.read_disk(look_up).await?
     }

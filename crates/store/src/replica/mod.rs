@@ -12,6 +12,7 @@ mod network;
 mod opening;
 mod pipeline;
 mod refusals;
+mod rejoin;
 mod repair;
 mod room;
 mod storage;
@@ -29,14 +30,13 @@ pub use catch_up::CatchUp;
 pub use life::keep;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::index::Index;
 use crate::disk::log::Log;
 use crate::fleet::Fleet;
-use crate::layout::Layout;
+use crate::layout::{FormerLayout, Layout};
 use crate::node::Context;
 use crate::protocol::ReplicaStatus;
 use crate::raft::{Command, Entry, Group, LogId, Membership, Note, Types, membership_of};
@@ -68,6 +68,7 @@ pub struct Replica {
     raft: OnceLock<Raft>,
     /// This replica backs no candidate whose log ends before this.
     floor: Mutex<Option<LogId>>,
+    joined: rejoin::Joined,
     leading: lead::Leading,
     claims: ingest::Claims,
     gathering: ingest::Gathering,
@@ -77,22 +78,26 @@ pub struct Replica {
     closing: CancellationToken,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct FleetState {
     pub fleet: Fleet,
     layout: Option<Layout>,
 }
 
 impl FleetState {
-    /// The books come last, because snapshots from before version 0.4.0 end without them.
+    /// Snapshots from before version 0.4.0 end before the books, and those from before 0.5.0 end after them.
     fn encode(&self) -> Vec<u8> {
-        crate::encode(&(self, &self.fleet.books))
+        crate::encode(&(&self.fleet, None::<FormerLayout>, &self.fleet.books, &self.layout))
     }
 
     fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut state, books) = postcard::take_from_bytes::<Self>(bytes)?;
-        if !books.is_empty() {
-            state.fleet.books = postcard::from_bytes(books)?;
+        let ((fleet, former), mut rest) = postcard::take_from_bytes::<(Fleet, Option<FormerLayout>)>(bytes)?;
+        let mut state = Self { fleet, layout: former.map(Layout::from) };
+        if !rest.is_empty() {
+            (state.fleet.books, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            state.layout = postcard::from_bytes(rest)?;
         }
         Ok(state)
     }
@@ -146,7 +151,7 @@ impl Replica {
         let (_applying, mut is_kept) = (self.applying.lock(), false);
         if let Some(command) = Command::of(entry) {
             let note = postcard::from_bytes(&command.note).map_err(io::Error::other)?;
-            is_kept = !command.pack.is_empty() || matches!(note, Note::Refusals(_) | Note::Lost);
+            is_kept = !command.pack.is_empty() || matches!(note, Note::Refusals(_) | Note::Lost | Note::Refounded);
             self.apply_command(note, command, entry.log_id.index)?;
         } else if let Some(membership) = membership_of(entry) {
             *self.applied_membership.lock() = membership;
@@ -188,12 +193,19 @@ impl Replica {
             Note::Trigger { trace, sequence, related } => {
                 self.fleet.lock().fleet.trigger(trace, &related, sequence, command.unix_us)
             }
-            Note::Layout(layout) => {
-                self.context.view.offer(&layout);
-                self.fleet.lock().layout = Some(layout);
-            }
+            Note::FormerLayout(layout) => self.apply_layout(layout.into()),
+            Note::Layout(layout) => self.apply_layout(layout),
+            Note::Refounded => {}
         }
         Ok(())
+    }
+
+    /// A proposal that was given up may still commit, beside the next one of the same version. The first counts.
+    fn apply_layout(&self, layout: Layout) {
+        let known = &mut self.fleet.lock().layout;
+        if known.as_ref().is_none_or(|known| known.version < layout.version) {
+            self.context.view.offer(known.insert(layout));
+        }
     }
 
     /// Takes the state that a base stands for.

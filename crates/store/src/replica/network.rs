@@ -214,6 +214,7 @@ impl Replica {
         let raft = self.raft()?;
         match request {
             RaftRequest::Append(mut request) => {
+                self.check_generation(&request.vote)?;
                 let mut beside = beside.into_iter();
                 packs(&mut request.entries).zip(&mut beside).for_each(|(place, pack)| *place = pack);
                 if !request.entries.is_empty() && lacks_room(self.context.id, self.context.disk(), &request, self) {
@@ -231,6 +232,7 @@ impl Replica {
             RaftRequest::Vote(request) => self.reply(raft.vote(request).await),
             RaftRequest::PreVote(request) => self.reply(raft.pre_vote(request).await),
             RaftRequest::Snapshot(vote, base) => {
+                self.check_generation(&vote)?;
                 self.reply(raft.install_full_snapshot(vote, storage::snapshot(base)).await)
             }
             RaftRequest::Transfer(_) if self.log.last() < *self.floor.lock() => {

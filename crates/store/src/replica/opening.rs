@@ -54,7 +54,7 @@ impl Replica {
         let is_shard = context.view.layout().is_some_and(|layout| group < layout.shards());
         let limits = Limits {
             bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
-            age: (context.retention / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
+            age: (context.retention() / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
         };
         let log = Log::open_for(Some(context.id), &context.group_dir(group), limits, context.lock.clone())?;
         let (index, progress) = is_shard.then(|| open_index(&context, group, &log)).transpose()?.unzip();
@@ -76,6 +76,7 @@ impl Replica {
             appended: <_>::default(),
             raft: <_>::default(),
             floor: <_>::default(),
+            joined: <_>::default(),
             leading: <_>::default(),
             claims: <_>::default(),
             gathering: <_>::default(),

@@ -139,7 +139,7 @@ impl Replica {
             return None;
         }
         context.metrics.failed_repairs.inc();
-        lacking.extend(context.abandoned.lock().iter());
+        lacking.extend(context.abandoned());
         if !self.log.membership_at(u64::MAX).nodes().all(|(node, _)| lacking.contains(node)) {
             throttled!(error, group, position, "a log entry is damaged, and no replica that answers has it");
             return None;

@@ -1,6 +1,7 @@
 //! The store nodes as one process sees them. Each is asked for its status a few times a second, and that alone gives
 //! the layout, the leaders and who is alive.
 
+mod adoption;
 mod peer;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use backtrail_model::Class;
 use backtrail_node::{Metrics, throttled};
 use bytes::Bytes;
 use futures::future::{Either, select};
+use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 pub use peer::{Peer, Seen};
 use serde::de::DeserializeOwned;
@@ -25,7 +27,7 @@ use crate::beat::{self, BEAT};
 use crate::delays::Judge;
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
-use crate::raft::{Group, node_id};
+use crate::raft::{Group, generation, node_id};
 use crate::rpc::{Dialer, Link, Message};
 use crate::unavailable;
 
@@ -102,11 +104,54 @@ impl View {
         self.seeds.iter().any(|seed| self.peer(seed).advertised() == address)
     }
 
-    /// The nodes that answer, each once however many addresses it is known by.
+    pub fn seeds(&self) -> impl Iterator<Item = Arc<Peer>> {
+        self.seeds.iter().map(|seed| self.peer(seed))
+    }
+
+    /// Whether a sole voter has to hear from the node. One that this process must not hear counts only if it is named.
+    pub fn is_awaited(&self, peer: &Peer) -> bool {
+        let is_member = self.layout().is_some_and(|layout| layout.members.contains_key(&peer.address));
+        is_member
+            || peer.seen().foreign.is_none_or(|status| !self.shuts_out(&status) && self.seeds.contains(&peer.address))
+    }
+
+    /// The groups that still have the node as a member, or have no leader to say that they do not.
+    pub fn groups_with(&self, address: &str) -> Vec<Group> {
+        let is_out = |group| {
+            let (status, id) = (self.leader(group)?.fresh()?, node_id(address));
+            let leader = status.replica(group).filter(|replica| replica.lead.is_some())?;
+            let membership = &leader.testimony.membership;
+            Some(membership.get_node(&id).is_none() && membership.log_id().index() <= leader.applied)
+        };
+        let groups = 0..self.layout().map_or(0, |layout| layout.places.len() as Group);
+        groups.filter(|&group| is_out(group) != Some(true)).collect()
+    }
+
+    /// The nodes that answer, each once however many addresses it is known by. A node is the process at its advertised
+    /// address. Only a client, which may not reach that, takes the word of one at another address while that is silent.
     pub fn live(&self) -> Vec<(Arc<Peer>, Arc<Status>)> {
         let live = self.peers().into_iter().filter_map(|peer| Some((peer.fresh()?, peer)));
+        let (direct, aliased): (Vec<_>, Vec<_>) = live.partition(|(status, peer)| status.address == peer.address);
+        let live = aliased.into_iter().filter(|_| self.own.is_none()).chain(direct);
         let by_node: BTreeMap<_, _> = live.map(|(status, peer)| (status.address.clone(), (peer, status))).collect();
         by_node.into_values().collect()
+    }
+
+    /// The live nodes, but for those whose replica of the group is in an older generation than another's. Such a
+    /// replica may hold entries that the group went on without.
+    pub fn live_in_latest_generation(&self, group: Group) -> Vec<(Arc<Peer>, Arc<Status>)> {
+        let generation_of = |status: &Status| Some(generation(status.replica(group)?.testimony.last?.leader_id.term));
+        let mut live = self.live();
+        let latest = live.iter().filter_map(|(_, status)| generation_of(status)).max();
+        live.retain(|(_, status)| generation_of(status).is_none_or(|own| Some(own) == latest));
+        live
+    }
+
+    /// Returns once a poll of each node has ended.
+    pub async fn until_all_tried(&self) {
+        while !self.peers().iter().all(|peer| peer.seen().was_tried) {
+            sleep(HURRIED_POLL / 5).await;
+        }
     }
 
     pub fn layout(&self) -> Option<Arc<Layout>> {
@@ -118,13 +163,19 @@ impl View {
         self.layout().expect("a layout is never taken back")
     }
 
-    /// Takes the layout if it is the newest so far.
+    /// Takes the layout if it is the first, or the newest so far of this cluster.
     pub fn offer(&self, layout: &Layout) {
+        self.take_layout(layout, |known| {
+            known.is_none_or(|known| known.version < layout.version && known.cluster.matches(layout.cluster))
+        });
+    }
+
+    fn take_layout(&self, layout: &Layout, replaces: impl FnOnce(Option<&Layout>) -> bool) {
         let is_taken = self.layout.send_if_modified(|known| {
-            let is_newer = |known: &Arc<Layout>| known.version < layout.version && known.shards() == layout.shards();
-            let is_taken = !layout.places.is_empty() && known.as_ref().is_none_or(is_newer);
+            let is_taken = !layout.places.is_empty() && replaces(known.as_deref());
             if is_taken {
                 *known = Some(layout.clone().into());
+                *self.dialer.cluster.lock() = Some(layout.cluster);
             }
             is_taken
         });
@@ -257,28 +308,15 @@ impl View {
 
     /// Asks for one status, and says whether to go on.
     async fn poll_once(&self, peer: &Peer) -> bool {
-        let layout_version = self.layout().map_or(0, |layout| layout.version);
-        let request = Message::new(&Request::Status { from: self.own.clone(), layout_version }, []);
+        let layout = self.layout();
+        let layout_version = layout.as_ref().map_or(0, |layout| layout.version);
+        let may_be_behind = peer.fresh().is_none_or(|status| status.layout_version < layout_version);
+        let members = layout.iter().filter(|_| may_be_behind).flat_map(|layout| layout.active().cloned()).collect();
+        let request = Message::new(&Request::Status { from: self.own.clone(), layout_version, members }, []);
         let asked = Instant::now();
         let answer = peer.control.exchange(request, POLL_PATIENCE).await;
         match answer.map(Message::open::<Result<Status, Unavailable>>) {
-            Ok(Ok((Ok(status), _))) => {
-                peer.note_round_trip(asked);
-                status.layout.iter().for_each(|layout| self.offer(layout));
-                if peer.seen().is_down {
-                    tracing::info!(store = peer.address, "a store node answers again");
-                }
-                let had_room = if status.disk.admits() == Some(Class::Slow) { asked } else { peer.seen().had_room };
-                *peer.seen.lock() = Seen {
-                    is_down: false,
-                    status: Some(status.into()),
-                    asked,
-                    had_room,
-                    answered: Instant::now(),
-                    refused: None,
-                    was_tried: true,
-                };
-            }
+            Ok(Ok((Ok(status), _))) => self.take_status(peer, status, asked),
             failure => {
                 let error = failure.err();
                 let kind = error.as_ref().map(std::io::Error::kind);
@@ -289,7 +327,7 @@ impl View {
                 peer.bulk.reset_if_silent(asked);
                 let mut seen = peer.seen.lock();
                 seen.refused = (kind == Some(ErrorKind::ConnectionRefused)).then(|| seen.refused.unwrap_or(asked));
-                seen.was_tried = true;
+                (seen.was_tried, seen.foreign) = (true, None);
                 if seen.status.is_some() && !std::mem::replace(&mut seen.is_down, true) {
                     tracing::warn!(store = peer.address, "a store node has stopped answering");
                 }
@@ -297,12 +335,43 @@ impl View {
         }
         let is_member = self.layout().is_some_and(|layout| layout.members.contains_key(&peer.address));
         let is_kept = is_member || self.seeds.contains(&peer.address) || peer.seen().asked.elapsed() < FORGET;
+        self.choose_cluster();
         if !is_kept {
             self.peers.lock().remove(&peer.address);
         }
         self.find_leaders();
         self.find_slow_nodes();
         is_kept
+    }
+
+    fn take_status(&self, peer: &Peer, status: Status, asked: Instant) {
+        if self.layout().is_some() {
+            status.layout.iter().for_each(|layout| self.offer(layout));
+        }
+        if self.is_foreign(&status) {
+            let seen = &mut *peer.seen.lock();
+            (seen.status, seen.foreign, seen.was_tried) = (None, Some(status.into()), true);
+            seen.refused.get_or_insert(asked);
+            return;
+        }
+        peer.note_round_trip(asked);
+        if peer.seen().is_down {
+            tracing::info!(store = peer.address, "a store node answers again");
+        }
+        if self.own.is_some() && status.address != peer.address {
+            self.meet(&status.address);
+        }
+        let had_room = if status.disk.admits() == Some(Class::Slow) { asked } else { peer.seen().had_room };
+        *peer.seen.lock() = Seen {
+            is_down: false,
+            status: Some(status.into()),
+            foreign: None,
+            asked,
+            had_room,
+            answered: Instant::now(),
+            refused: None,
+            was_tried: true,
+        };
     }
 }
 

@@ -44,13 +44,15 @@ pub struct Peer {
 #[derive(Clone)]
 pub struct Seen {
     pub status: Option<Arc<Status>>,
+    /// The last answer, if it came from a node that this process must not hear. The node then counts as gone.
+    pub foreign: Option<Arc<Status>>,
     /// When that status was asked for, or else when this process learned of the node.
     pub asked: Instant,
     /// When its disk last had room for every class, or else when this process learned of the node.
     pub had_room: Instant,
     /// When that status arrived.
     pub answered: Instant,
-    /// Since when nothing has listened at the address.
+    /// Since when no node of this cluster has listened at the address.
     pub refused: Option<Instant>,
     /// At least one poll has ended.
     pub was_tried: bool,
@@ -67,9 +69,17 @@ impl Seen {
 impl Peer {
     pub(super) fn new(address: &str, dialer: &Dialer, readers_dialer: &Dialer) -> Self {
         let (asked, had_room) = (Instant::now(), Instant::now());
-        let seen =
-            Seen { status: None, asked, answered: asked, had_room, refused: None, was_tried: false, is_down: false }
-                .into();
+        let seen = Seen {
+            status: None,
+            foreign: None,
+            asked,
+            answered: asked,
+            had_room,
+            refused: None,
+            was_tried: false,
+            is_down: false,
+        }
+        .into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, readers_dialer));
         let (control, bulk) = (Link::new(address, dialer), Bulk::new(address, dialer));
         let (address, (catch_up, round_trips, slowness, lagging)) = (address.to_string(), <_>::default());

@@ -28,7 +28,7 @@ fn reboot(cluster: &Cluster, node: usize) {
 
 #[tokio::test]
 async fn all_clocks_days_ahead_delete_nothing_even_across_a_reboot_and_real_time_still_does() {
-    let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(600)).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(600))).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
     set_errors(&cluster, FOUR_DAYS);
@@ -56,7 +56,7 @@ async fn a_clock_that_is_behind_does_not_date_traces_after_an_outage() {
     const BEHIND_S: i64 = 4000;
     const OUTAGE_S: i64 = 3000;
     for is_reboot in [false, true] {
-        let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(86_400)).await;
+        let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(86_400))).await;
         let mut writer = cluster.writer();
         cluster.stores[1].config.wall_clock.set_error(-BEHIND_S);
         writer.store(3).await;

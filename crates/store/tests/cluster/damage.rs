@@ -122,7 +122,7 @@ async fn a_lone_node_goes_on_without_a_damaged_entry_of_the_fleet() {
 #[tokio::test]
 async fn a_damaged_entry_that_the_others_have_dropped_is_replaced_by_their_snapshot() {
     // The fleet's segments close after a sixteenth of the retention.
-    let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(48)).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(48))).await;
     let (fleet, mut found) = (crate::harness::SHARDS, None);
     until("a stopped node has a committed entry", async || {
         let marker = trigger(&cluster, 0).await;

@@ -14,7 +14,7 @@ const LONG_ENOUGH: Duration = Duration::from_secs(4);
 
 /// Short, so that leaders look for expired entries often. No test runs for this long.
 fn ten_minutes(config: &mut backtrail_store::Config) {
-    config.retention = Duration::from_secs(600);
+    config.retention = Some(Duration::from_secs(600));
 }
 
 fn set_clock(cluster: &Cluster, node: usize, error_s: i64) {
@@ -107,7 +107,7 @@ async fn one_short_retention_is_outvoted_and_a_second_makes_a_majority() {
     let mut writer = cluster.writer();
     let shorten = async |cluster: &mut Cluster, node: usize| {
         cluster.stop(node).await;
-        cluster.stores[node].config.retention = Duration::from_secs(1);
+        cluster.stores[node].config.retention = Some(Duration::from_secs(1));
         cluster.run(node);
         cluster.settle().await;
     };

@@ -104,7 +104,7 @@ async fn an_old_disk_and_a_stale_replica_never_outvote_the_one_that_has_the_trac
     cluster.run(0);
     writer.store(5).await;
     cluster.settle().await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }
 
 #[tokio::test]
@@ -114,21 +114,12 @@ async fn status_and_reads_turn_to_a_live_replica_when_a_node_falls_silent() {
     writer.store(30).await;
     let traces: Vec<_> = writer.stored.keys().copied().chain([1.into()]).collect();
     let expected = [[1, 1].repeat(30), vec![0, 0]].concat();
-    // A busy machine may make the live replicas miss their turn too, so one round has to succeed at its first requests.
-    until("every live node gives every status at once", async || {
-        cluster.settle().await;
-        let silent = cluster.leader().await;
-        let live: Vec<_> = (0..4).filter(|&node| node != silent).collect();
-        cluster.cut(silent, true);
-        let statuses = join_all(live.iter().map(|&node| cluster.status(node, &traces))).await;
-        cluster.check(&live, &writer.stored).await;
-        cluster.cut(silent, false);
-        for (got, wanted) in statuses.iter().flat_map(|status| status.chunks(2).zip(expected.chunks(2))) {
-            assert!(got == wanted || got == [0, 0], "{got:?} is neither {wanted:?} nor the status of no answer");
-        }
-        statuses.iter().all(|status| *status == expected)
-    })
-    .await;
+    cluster.settle().await;
+    let silent = cluster.leader().await;
+    let live: Vec<_> = (0..4).filter(|&node| node != silent).collect();
+    cluster.cut(silent, true);
+    join_all(live.iter().map(|&node| cluster.check_status(node, &traces, &expected))).await;
+    cluster.check_at_once(&live, &writer.stored).await;
 }
 
 #[tokio::test]
@@ -144,7 +135,7 @@ async fn with_one_node_dead_another_can_restart_even_without_its_disk() {
     std::fs::remove_dir_all(cluster.data(1)).unwrap();
     cluster.run(1);
     writer.store(10).await;
-    cluster.check(&[1, 2], &writer.stored).await;
+    cluster.check_at_once(&[1, 2], &writer.stored).await;
 }
 
 #[tokio::test]
@@ -168,13 +159,13 @@ async fn an_operator_ends_a_stall_by_abandoning_the_nodes_that_are_gone() {
         }
     }
     writer.store(10).await;
-    cluster.check(&[2], &writer.stored).await;
+    cluster.check_at_once(&[2], &writer.stored).await;
     for gone in [0, 1] {
         std::fs::remove_dir_all(cluster.data(gone)).unwrap();
         cluster.run(gone);
     }
     cluster.settle().await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }
 
 #[tokio::test]
@@ -190,7 +181,7 @@ async fn a_bit_flipped_in_every_file_of_a_node_is_repaired_for_good() {
         store_files.for_each(|file| flip(&file, &mut random));
         cluster.run(0);
         cluster.settle().await;
-        cluster.check(&[0], &writer.stored).await;
+        cluster.check_at_once(&[0], &writer.stored).await;
         assert!(cluster.metric(0, "index_rebuilds_total").await > 0);
         assert!(cluster.metric(0, "repairs_total").await > 0);
     }
@@ -208,7 +199,7 @@ async fn a_node_that_nobody_can_dial_gives_up_its_shards_and_never_denies_a_trac
     for node in 0..3 {
         cluster.cut(node, true);
         writer.store(10).await;
-        cluster.check(&[node], &writer.stored).await;
+        cluster.check_at_once(&[node], &writer.stored).await;
         cluster.cut(node, false);
         cluster.settle().await;
     }

@@ -23,6 +23,9 @@ pub const SHARDS: u32 = 3;
 /// Only a hang reaches this.
 pub const PATIENCE: Duration = Duration::from_secs(180);
 
+/// In the binary status.
+pub const CANNOT_KNOW: [u8; 2] = [0, 2];
+
 type Read = Result<Vec<String>, (u16, String)>;
 
 pub struct Store {
@@ -89,7 +92,7 @@ impl Cluster {
             advertise: Some(advertise.to_string()),
             data_dir: self.dir.path().join(format!("store-{node}")),
             peers: self.addresses(),
-            retention: Duration::from_secs(3600),
+            retention: Some(Duration::from_secs(3600)),
             max_disk: None,
             rebuild_after: Duration::from_secs(600),
             threads: None,
@@ -160,6 +163,36 @@ impl Cluster {
         self.crash(node).await;
     }
 
+    /// Waits for a node to end by itself, and gives its reason.
+    pub async fn refusal(&mut self, node: usize) -> String {
+        let running = self.stores[node].running.as_mut().unwrap();
+        let ended = timeout(PATIENCE, &mut running.task).await.expect("the node ends by itself");
+        self.crash(node).await;
+        format!("{:#}", ended.unwrap().unwrap_err())
+    }
+
+    /// Empties the folder of a node that is not running.
+    pub fn wipe(&self, node: usize) {
+        std::fs::remove_dir_all(self.data(node)).unwrap();
+    }
+
+    /// Abandons a node as soon as the others have noticed that it is gone.
+    pub async fn abandon(&self, node: usize) {
+        let abandon = || admin::Action::Abandon { address: self.address(node) };
+        until("it is abandoned", async || self.admin(abandon()).await.is_ok()).await;
+    }
+
+    /// For each group, the number of its voters by the first running node; zero without a leader.
+    pub async fn voters(&self) -> Vec<usize> {
+        let groups = self.get(self.up()[0], "/api/v1/cluster").await.1["groups"].take();
+        groups.as_array().into_iter().flatten().map(|group| group["voters"].as_array().map_or(0, Vec::len)).collect()
+    }
+
+    pub async fn await_voters(&self, count: usize) {
+        let are_there = |voters: Vec<usize>| !voters.is_empty() && voters.iter().all(|voters| *voters == count);
+        until(&format!("each group has {count} voters"), async || are_there(self.voters().await)).await;
+    }
+
     pub fn cut(&self, node: usize, is_cut: bool) {
         self.stores[node].cut.send_replace(is_cut);
     }
@@ -209,6 +242,32 @@ impl Cluster {
         response.error_for_status().unwrap().bytes().await.unwrap().into()
     }
 
+    /// The first binary status must be right about every stored trace, and may be unsure only of an absent one, while its
+    /// shard elects a leader.
+    pub async fn check_status(&self, node: usize, traces: &[TraceId], expected: &[u8]) {
+        until("the status is certain", async || {
+            let status = self.status(node, traces).await;
+            for (got, wanted) in status.chunks(2).zip(expected.chunks(2)) {
+                assert!(got == wanted || (got == CANNOT_KNOW && wanted == [0, 0]), "{got:?} is not {wanted:?}");
+            }
+            status == expected
+        })
+        .await;
+    }
+
+    /// Fires a manual trigger, and returns the number of tries. One that got 503 may have left a trigger too.
+    pub async fn trigger(&self, node: usize, trace: TraceId) -> usize {
+        let (body, mut tries) = (serde_json::json!({ "trace_id": trace.to_string() }), 0);
+        until("the trigger is accepted", async || {
+            tries += 1;
+            let status = self.http.post(self.url(node, "/api/v1/triggers")).json(&body).send().await.unwrap().status();
+            assert!(status == 202 || status == 503, "{status}");
+            status == 202
+        })
+        .await;
+        tries
+    }
+
     /// Summed over its labels.
     pub async fn metric(&self, node: usize, name: &str) -> u64 {
         self.series(node, name).await.unwrap()
@@ -252,6 +311,11 @@ impl Cluster {
             })
             .await;
         }
+        self.settle_replicas().await;
+    }
+
+    /// Waits until each running replica has applied what any other had.
+    pub async fn settle_replicas(&self) {
         let groups = self.get(self.up()[0], "/api/v1/cluster").await.1["groups"].as_array().unwrap().len();
         for series in (0..groups).map(|group| format!("applied_entries{{group=\"{group}\"}}")) {
             let applied = async || join_all(self.up().into_iter().map(|node| self.series(node, &series))).await;
@@ -276,7 +340,16 @@ impl Cluster {
         join_all(self.up().into_iter().map(|node| self.series(node, name))).await.into_iter().flatten().sum()
     }
 
-    /// Every acknowledged trace reads the same from each of these nodes.
+    /// Every acknowledged trace reads the same from each of these nodes, at the first request.
+    pub async fn check_at_once(&self, nodes: &[usize], stored: &BTreeMap<TraceId, String>) {
+        for &node in nodes {
+            for (&trace, name) in stored {
+                assert_eq!(self.try_read(node, trace).await, Ok(vec![name.clone()]), "{trace} from node {node}");
+            }
+        }
+    }
+
+    /// As `check_at_once`, for nodes that may still be starting or catching up, and so answer 503 for a while.
     pub async fn check(&self, nodes: &[usize], stored: &BTreeMap<TraceId, String>) {
         for &node in nodes {
             for (&trace, name) in stored {

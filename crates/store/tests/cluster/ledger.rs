@@ -9,13 +9,11 @@ use crate::harness::{Cluster, SHARDS, files, until};
 async fn a_refusal_outlives_restarts_and_a_lost_disk_until_its_trace_is_stored() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let (mut writer, trace) = (cluster.writer(), TraceId::from(0x5f0c_1e7a_9b3d_4c2e_8a6f_0b1d_2c3e_4f50));
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let trigger =
-        http.post(cluster.url(0, "/api/v1/triggers")).json(&serde_json::json!({ "trace_id": trace.to_string() }));
-    let send = async || trigger.try_clone().unwrap().send().await.unwrap().status();
-    until("the trigger is accepted", async || send().await == 202).await;
+    cluster.trigger(0, trace).await;
     let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
-    let manual_outcomes = vec![(synced.manual[0].trigger.id, ManualOutcome::Refused(RefusalReason::NotFound))];
+    let refusal = ManualOutcome::Refused(RefusalReason::NotFound);
+    let manual_outcomes = synced.manual.iter().map(|pending| (pending.trigger.id, refusal)).collect();
+    let fired = synced.manual.len() as u64;
     writer.ask(StoreRequest::Sync(Sync { manual_outcomes, ..Default::default() }.into())).await;
     // Nothing else in the shard has the trace's ID.
     let has_trace = |file: &std::path::PathBuf| {
@@ -37,9 +35,10 @@ async fn a_refusal_outlives_restarts_and_a_lost_disk_until_its_trace_is_stored()
         let manual = cluster.answer(0, "/api/v1/ledger").await.1["manual"].clone();
         ["refused", "merged"].map(|outcome| manual[outcome].as_u64().unwrap())
     };
-    assert_eq!(counts().await, [1, 0]);
+    assert_eq!(counts().await, [fired, 0]);
+    assert_eq!(cluster.read(2, trace, "1").await, Err((404, "refused".into())));
     let stored_by = StoredBy { id: TriggerId { host: HostId(1), epoch: Epoch(1), sequence: 0 }, class: Class::Error };
     let seal = Seal { trace, stored_by: Some(stored_by), ..writer.seal() };
     assert_eq!(writer.commit(seal).await, SealResult::Committed);
-    until("the refusal is overturned", async || counts().await == [0, 1]).await;
+    until("the refusal is overturned", async || counts().await == [0, fired]).await;
 }

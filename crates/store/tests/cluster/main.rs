@@ -1,10 +1,12 @@
 //! Whole store clusters, written to as a coordinator would and read over HTTP.
 
+mod absences;
 mod clocks;
 mod damage;
 mod expiry;
 mod faults;
 mod harness;
+mod identity;
 mod ledger;
 mod membership;
 mod old_disks;

@@ -31,7 +31,7 @@ async fn empty_nodes_wait_to_be_bootstrapped_and_only_once() {
         writer.store(10).await;
     }
     cluster.settle().await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }
 
 /// Another way to the node, on which a request that names it, as only a bootstrap does, is held for a few status polls.
@@ -70,7 +70,7 @@ async fn founders_whose_bootstrap_requests_are_late_still_found_their_shards() {
     cluster.settle().await;
     let mut writer = cluster.writer();
     writer.store(20).await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }
 
 #[tokio::test]
@@ -120,7 +120,132 @@ async fn one_node_grows_to_four_and_is_then_removed_under_load() {
     let has_log = || files(&cluster.data(0)).iter().any(|file| file.extension().is_some_and(|it| it == "log"));
     until("its replicas are erased", async || !has_log()).await;
     writer.store(5).await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn two_bootstraps_at_once_both_succeed_and_one_that_leaves_out_a_peer_is_refused() {
+    let mut cluster = Cluster::plan(3, |_| {});
+    for node in 0..3 {
+        cluster.run(node);
+        until("it listens", async || cluster.get(node, "/ready").await.0 == 503).await;
+    }
+    let alone = Cluster::admin_at(vec![cluster.address(0)], Action::Bootstrap { shards: SHARDS }).await;
+    assert!(alone.unwrap_err().to_string().contains("not among the founders"));
+    let bootstrap = || cluster.admin(Action::Bootstrap { shards: SHARDS });
+    tokio::try_join!(bootstrap(), bootstrap()).unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.voters().await, [3; SHARDS as usize + 1]);
+}
+
+#[tokio::test]
+async fn a_removed_node_is_not_ready_and_joins_again_only_once_it_is_emptied() {
+    let mut cluster = Cluster::start(4, |config| config.rebuild_after = Duration::from_secs(2)).await;
+    let remove = Action::Remove { address: cluster.address(3) };
+    cluster.admin(remove.clone()).await.unwrap();
+    until("it is not ready", async || cluster.get(3, "/ready").await.0 == 503).await;
+    cluster.stop(3).await;
+    cluster.wipe(3);
+    cluster.run(3);
+    until("it is ready", async || cluster.get(3, "/ready").await.0 == 200).await;
+    assert!(replicas_on(&cluster, 3).await > 0, "it was ready before it had its places");
+
+    cluster.admin(remove).await.unwrap();
+    cluster.stop(3).await;
+    let listed = async || cluster.get(0, "/api/v1/cluster").await.1["stores"].as_array().unwrap().len();
+    until("it has left the layout", async || listed().await == 3).await;
+    cluster.run(3);
+    assert!(cluster.refusal(3).await.contains("empty it to join again"));
+}
+
+#[tokio::test]
+async fn a_dead_node_can_be_removed_beside_another_and_the_lacking_replicas_stay_counted() {
+    let mut cluster = Cluster::start(4, |config| config.rebuild_after = Duration::from_secs(2)).await;
+    cluster.crash(3).await;
+    until("its replicas have moved", async || cluster.describe(3).await["replicas"] == 0).await;
+    cluster.settle().await;
+    cluster.crash(2).await;
+    for dead in [3, 2] {
+        cluster.admin(Action::Remove { address: cluster.address(dead) }).await.unwrap();
+    }
+    until("they are counted", async || cluster.metric(0, "missing_replicas").await == u64::from(SHARDS) + 1).await;
+}
+
+/// Two nodes of five that share a shard, without which the fleet's group keeps its quorum.
+async fn pair_in_one_shard(cluster: &Cluster) -> [usize; 2] {
+    let (places, pairs) = (cluster.places().await, (0..5).flat_map(|a| (0..a).map(move |b| [a, b])));
+    let share =
+        |nodes: &Vec<_>, pair: &[usize; 2]| pair.iter().all(|&node| nodes.contains(&cluster.address(node).into()));
+    let mut apart = pairs.filter(|pair| !share(&places[SHARDS as usize], pair));
+    apart.find(|pair| places.iter().any(|nodes| share(nodes, pair))).unwrap()
+}
+
+#[tokio::test]
+async fn a_removal_that_has_no_quorum_says_so_and_an_abandon_then_ends_the_stall() {
+    let mut cluster = Cluster::start(5, |config| config.rebuild_after = Duration::from_secs(2)).await;
+    let (mut writer, gone) = (cluster.writer(), pair_in_one_shard(&cluster).await);
+    writer.store(10).await;
+    for node in gone {
+        cluster.crash(node).await;
+    }
+    let removals = gone.map(|node| cluster.admin(Action::Remove { address: cluster.address(node) }));
+    for removal in futures::future::join_all(removals).await {
+        assert!(removal.unwrap_err().to_string().contains("`abandon`"));
+    }
+    for node in gone {
+        cluster.abandon(node).await;
+    }
+    writer.store(20).await;
+}
+
+#[tokio::test]
+async fn after_an_abandon_no_trace_is_acknowledged_with_one_copy() {
+    let mut cluster = Cluster::start(5, |_| {}).await;
+    let (mut writer, gone) = (cluster.writer(), pair_in_one_shard(&cluster).await);
+    for node in gone {
+        cluster.crash(node).await;
+    }
+    for node in gone {
+        cluster.abandon(node).await;
+    }
+    writer.store(20).await;
+    // Each live node takes its turn as the one whose disk is lost.
+    for node in cluster.up() {
+        cluster.crash(node).await;
+        cluster.wipe(node);
+        cluster.run(node);
+        cluster.check(&[node], &writer.stored).await;
+        cluster.settle().await;
+    }
+}
+
+#[tokio::test]
+async fn the_survivor_of_an_abandon_restarts_alone() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    for gone in [1, 2] {
+        cluster.crash(gone).await;
+    }
+    for gone in [1, 2] {
+        cluster.abandon(gone).await;
+    }
+    writer.store(10).await;
+    cluster.settle().await;
+    cluster.stop(0).await;
+    cluster.run(0);
+    writer.store(10).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_stopped_beside_a_silent_one_comes_back_without_it() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    cluster.cut(2, true);
+    writer.store(10).await;
+    until("its silence is noticed", async || cluster.describe(2).await["up"] == false).await;
+    cluster.stop(1).await;
+    cluster.run(1);
+    writer.store(10).await;
 }
 
 #[tokio::test]

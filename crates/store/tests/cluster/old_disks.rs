@@ -1,6 +1,11 @@
 //! A replica never acts on a membership from the time when it was its group's only voter.
 
+use std::collections::BTreeMap;
+
+use backtrail_model::TraceId;
+
 use crate::harness::{Cluster, copy, until};
+use crate::writer::Writer;
 
 #[tokio::test]
 async fn a_copy_from_when_a_node_was_alone_does_not_found_a_second_cluster() {
@@ -33,7 +38,74 @@ async fn a_copy_from_when_a_node_was_alone_does_not_found_a_second_cluster() {
     assert_eq!(cluster.read(0, trace, "1").await, Ok(vec![name.clone()]));
     writer.collect(sent).await;
     cluster.settle().await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
+}
+
+/// A cluster that has grown from one node to three, with all nodes down and the first restored to its days alone,
+/// settings included.
+async fn restored_with_its_old_settings() -> (Cluster, Writer) {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    let (mut writer, old) = (cluster.writer(), cluster.dir.path().join("old"));
+    writer.store(5).await;
+    cluster.stop(0).await;
+    copy(&cluster.data(0), &old);
+    let settings = cluster.stores[0].config.clone();
+    (0..2).for_each(|_| _ = cluster.add());
+    cluster.stores[0].config.peers = cluster.addresses();
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    writer.store(20).await;
+    for node in 0..3 {
+        cluster.crash(node).await;
+    }
+    copy(&old, &cluster.data(0));
+    cluster.stores[0].config = settings;
+    (cluster, writer)
+}
+
+#[tokio::test]
+async fn a_coordinator_tells_a_copy_with_its_old_settings_that_the_cluster_has_grown() {
+    let (mut cluster, writer) = restored_with_its_old_settings().await;
+    cluster.run(0);
+    until("it serves its API", async || cluster.get(0, "/api/v1/cluster").await.0 == 200).await;
+    let trace = *writer.stored.last_key_value().unwrap().0;
+    assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
+}
+
+/// No coordinator is left that knows of the growth, so the copy leads alone.
+async fn copy_that_has_led_again() -> (Cluster, BTreeMap<TraceId, String>) {
+    let (mut cluster, writer) = restored_with_its_old_settings().await;
+    let stored = writer.stored.clone();
+    drop(writer);
+    // Each start raises its term.
+    for _ in 0..3 {
+        cluster.run(0);
+        cluster.settle().await;
+        cluster.stop(0).await;
+    }
+    cluster.run(0);
+    cluster.settle().await;
+    (cluster, stored)
+}
+
+#[tokio::test]
+async fn a_grown_cluster_gives_up_nothing_to_a_copy_of_its_former_self() {
+    let (mut cluster, stored) = copy_that_has_led_again().await;
+    (1..3).for_each(|node| cluster.run(node));
+    assert!(cluster.refusal(0).await.contains("the cluster went on without"));
+    cluster.wipe(0);
+    cluster.run(0);
+    cluster.settle().await;
+    cluster.check_at_once(&cluster.up(), &stored).await;
+}
+
+/// Nothing that the node has or hears shows that it ever had company.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a restored lone node denies later traces")]
+async fn known_issue_a_copy_with_its_old_settings_that_nobody_calls_answers_as_if_it_were_still_alone() {
+    let (cluster, stored) = copy_that_has_led_again().await;
+    let read = cluster.try_read(0, *stored.last_key_value().unwrap().0).await;
+    assert_ne!(read, Err((404, "unknown".into())), "KNOWN ISSUE: a restored lone node denies later traces");
 }
 
 #[tokio::test]

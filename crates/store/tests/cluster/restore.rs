@@ -44,7 +44,6 @@ async fn copies_of_nodes_that_were_stopped_in_turn_restore_all_that_was_stored_b
     let during = std::mem::replace(&mut writer.stored, before.clone());
     writer.store(20).await;
     cluster.check(&cluster.up(), &writer.stored).await;
-    drop(writer);
     for (trace, name) in during {
         let read = cluster.read(0, trace, "1").await;
         assert!(read == Ok(vec![name]) || read == Err((404, "unknown".into())), "{trace}: {read:?}");
@@ -71,12 +70,10 @@ async fn lone_with_backup() -> (Cluster, Writer, Vec<backtrail_model::TraceId>) 
 }
 
 async fn check_restored(cluster: &Cluster, writer: Writer, later: Vec<backtrail_model::TraceId>) {
-    let stored = writer.stored.clone();
-    drop(writer);
     for trace in later {
         assert_eq!(cluster.read(0, trace, "1").await, Err((404, "unknown".into())));
     }
-    cluster.check(&[0], &stored).await;
+    cluster.check(&[0], &writer.stored).await;
 }
 
 #[tokio::test]

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use backtrail_model::{
-    Attempt, Chunk, Class, Epoch, HostId, HostInfo, Refusal, RefusalReason, Seal, StoredBy, Ticket, TraceId, TriggerId,
+    Attempt, Chunk, Class, Epoch, HostId, HostInfo, OpenTriggers, RefusalReason, Seal, StoredBy, Ticket, TriggerId,
 };
 use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
 
-use crate::harness::{Cluster, files, until};
+use crate::absences::overloaded;
+use crate::harness::{CANNOT_KNOW, Cluster, files, until};
 use crate::writer::spans;
 
 #[tokio::test]
@@ -19,14 +20,14 @@ async fn clusters_of_any_size_serve_every_trace_from_every_node_and_across_a_res
         // A single voter hears from no quorum while it is idle, and must lead all the same.
         tokio::time::sleep(Duration::from_secs(3)).await;
         writer.store(20).await;
-        cluster.check(&cluster.up(), &writer.stored).await;
+        cluster.check_at_once(&cluster.up(), &writer.stored).await;
         for node in 0..count {
             cluster.stop(node).await;
         }
         (0..count).for_each(|node| cluster.run(node));
         writer.store(5).await;
         cluster.settle().await;
-        cluster.check(&cluster.up(), &writer.stored).await;
+        cluster.check_at_once(&cluster.up(), &writer.stored).await;
     });
     futures::future::join_all(sizes).await;
 }
@@ -93,32 +94,12 @@ async fn the_watched_seals_of_dead_processes_are_read_back_after_every_node_has_
     assert_eq!(found.collect::<BTreeSet<_>>(), expected);
 }
 
-/// A node says `unknown` if those that know better do not answer it in time. Any other answer is wrong.
-async fn await_state(cluster: &Cluster, node: usize, trace: TraceId, expected: &str) {
-    until(expected, async || {
-        let (status, state) = cluster.read(node, trace, "1").await.unwrap_err();
-        assert!(status == 404 && [expected, "unknown"].contains(&&*state), "{status} {state}");
-        state == expected
-    })
-    .await;
-}
-
 #[tokio::test]
 async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_explained() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
     let (manual, refused) = (1.into(), 2.into());
-    let body = serde_json::json!({ "trace_id": "1" });
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    // A request that gets 503 may still commit, so each try may leave a trigger.
-    let mut tries = 0;
-    until("the trigger is accepted", async || {
-        tries += 1;
-        let status = http.post(cluster.url(1, "/api/v1/triggers")).json(&body).send().await.unwrap().status();
-        assert!(status == 202 || status == 503, "{status}");
-        status == 202
-    })
-    .await;
+    let tries = cluster.trigger(1, manual).await;
     // Enough to close the group's first segment, so that the state is read back from a snapshot.
     for host in 0..600 {
         let registered = vec![HostInfo { name: format!("host-{host}").into(), ..Default::default() }];
@@ -132,37 +113,26 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
     std::fs::remove_dir_all(cluster.data(2)).unwrap();
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
-    await_state(&cluster, 2, manual, "pending").await;
+    assert_eq!(cluster.read(2, manual, "1").await, Err((404, "pending".into())));
 
     let StoreReply::Sync(synced) = writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
     assert_eq!(synced.roster.unwrap().1.len(), 600);
     assert!((1..=tries).contains(&synced.manual.len()) && synced.manual.iter().all(|pending| pending.trace == manual));
-    let refusals =
-        vec![Refusal { trace: refused, class: Class::Slow, reason: RefusalReason::Overload, host: HostId(1) }];
     let manual_outcomes = synced.manual.iter().map(|pending| (pending.trigger.id, ManualOutcome::Merged)).collect();
-    let sync = Sync { refusals, manual_outcomes, ..Default::default() };
+    let sync = Sync { manual_outcomes, ..Default::default() };
+    writer.ask(StoreRequest::Sync(sync.into())).await;
+    let open = OpenTriggers { refused: vec![overloaded(refused)], refusals_made: 1, ..Default::default() };
+    writer.report("host-0", 0, open).await;
     for node in 0..3 {
-        until("the refusal is known", async || {
-            writer.ask(StoreRequest::Sync(sync.clone().into())).await;
-            cluster.read(node, refused, "1").await == Err((404, "refused".into()))
-        })
-        .await;
+        assert_eq!(cluster.read(node, refused, "1").await, Err((404, "refused".into())));
     }
     assert_eq!(cluster.answer(2, "/api/v1/ledger").await.1["manual"]["merged"], synced.manual.len());
     cluster.stop(1).await;
     cluster.run(1);
     cluster.settle().await;
-    // Only the others remember it.
-    await_state(&cluster, 1, refused, "refused").await;
-    let collecting = async {
-        loop {
-            writer.answer_query(true).await;
-        }
-    };
-    tokio::select! {
-        () = until("it is pending", async || cluster.read(0, 3.into(), "1").await == Err((404, "pending".into()))) => {}
-        () = collecting => {}
-    }
+    assert_eq!(cluster.read(1, refused, "1").await, Err((404, "refused".into())));
+    writer.collecting.send_replace(Some(true));
+    assert_eq!(cluster.read(0, 3.into(), "1").await, Err((404, "pending".into())));
 }
 
 #[tokio::test]
@@ -202,15 +172,19 @@ async fn every_node_gives_the_status_of_stored_and_absent_traces_with_a_node_dow
     cluster.settle().await;
     for crashed in [2, 1] {
         for node in cluster.up() {
-            assert_eq!(cluster.status(node, &ids).await, expected);
+            cluster.check_status(node, &ids, &expected).await;
         }
         cluster.crash(crashed).await;
     }
+    // Without a quorum no trace is called absent.
+    until("the last node has stopped leading", async || cluster.metric(0, "led_groups").await == 0).await;
+    expected.chunks_mut(4).for_each(|pairs| pairs[3] = CANNOT_KNOW[1]);
+    assert_eq!(cluster.status(0, &ids).await, expected);
 }
 
 #[tokio::test]
 async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expired() {
-    let mut cluster = Cluster::start(3, |config| config.retention = Duration::from_secs(80)).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(80))).await;
     let mut writer = cluster.writer();
     let seal = Seal { spans: spans("old", 1 << 20), ..writer.seal() };
     assert_eq!(writer.commit(seal.clone()).await, SealResult::Committed);
@@ -228,7 +202,7 @@ async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expire
     }
     for node in 0..3 {
         cluster.stop(node).await;
-        cluster.stores[node].config.retention = Duration::from_secs(3600);
+        cluster.stores[node].config.retention = Some(Duration::from_secs(3600));
     }
     std::fs::remove_dir_all(cluster.data(0)).unwrap();
     (0..3).for_each(|node| cluster.run(node));
@@ -236,7 +210,7 @@ async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expire
     cluster.settle().await;
     cluster.crash(1).await;
     cluster.crash(2).await;
-    cluster.check(&[0], &writer.stored).await;
+    cluster.check_at_once(&[0], &writer.stored).await;
 }
 
 #[tokio::test]

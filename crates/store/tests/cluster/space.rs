@@ -46,7 +46,7 @@ async fn one_full_node_of_three_refuses_nothing_and_catches_up_when_it_has_room(
     cluster.settle().await;
     cluster.crash(0).await;
     cluster.crash(1).await;
-    cluster.check(&[2], &writer.stored).await;
+    cluster.check_at_once(&[2], &writer.stored).await;
 }
 
 const DISK: u64 = 8 << 20;
@@ -93,5 +93,5 @@ async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
     cluster.run(added);
     until("the new node takes them", async || cluster.describe(3).await["replicas"] == 0).await;
     cluster.settle().await;
-    cluster.check(&[added], &writer.stored).await;
+    cluster.check_at_once(&[added], &writer.stored).await;
 }

@@ -32,7 +32,7 @@ async fn opens_whole(version: &str) {
     // The nodes' addresses are part of the stored data, so test runs on one machine take turns.
     let turn = File::create(std::env::temp_dir().join(format!("backtrail-upgrade-{version}.lock"))).unwrap();
     turn.lock().unwrap();
-    let mut cluster = Cluster::plan(3, |config| config.retention = Duration::from_secs(100 * 365 * 86_400));
+    let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(100 * 365 * 86_400)));
     let archive = File::open(format!("{}/tests/stored/{version}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
     tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(cluster.dir.path()).unwrap();
     let answers = std::fs::read(cluster.dir.path().join("answers.json")).unwrap();

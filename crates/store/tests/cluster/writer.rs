@@ -3,24 +3,51 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
+use backtrail_model::{
+    Attempt, Class, Epoch, Headline, HostId, HostInfo, OpenTriggers, Seal, Source, SpanGroup, Ticket, TraceId,
+};
 use backtrail_node::{Node, NodeConfig, Role};
 use backtrail_store::StoreClient;
-use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
+use backtrail_wire::store::{HostReport, SealResult, StoreReply, StoreRequest, Sync};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::harness::{Cluster, PATIENCE, sum_of_series};
 
 impl Cluster {
     pub fn writer(&self) -> Writer {
         let nodes = [(); 2].map(|()| Node::new(&NodeConfig::default(), Role::Coordinator).unwrap());
-        let [(client, replies), (rival, rival_replies)] =
-            nodes.each_ref().map(|node| StoreClient::start(&self.addresses(), node));
-        let [node, _] = nodes;
-        Writer { node, client, replies, rival, rival_replies, unread: Vec::new(), next: 1, stored: BTreeMap::new() }
+        let ((sender, replies), collecting) = (mpsc::unbounded_channel(), watch::Sender::new(Some(false)));
+        let [(client, listener), (rival, rival_listener)] = nodes.each_ref().map(|node| {
+            let (client, replies) = StoreClient::start(&self.addresses(), node);
+            let listening = listen(client.clone(), replies, sender.clone(), collecting.subscribe());
+            (client, AbortOnDropHandle::new(tokio::spawn(listening)))
+        });
+        let ([node, _], _listeners) = (nodes, [listener, rival_listener]);
+        Writer { node, client, replies, rival, collecting, _listeners, next: 1, stored: BTreeMap::new() }
+    }
+}
+
+/// Answers the store's questions as a coordinator does, and passes on the other replies.
+async fn listen(
+    client: StoreClient,
+    mut replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
+    others: mpsc::UnboundedSender<StoreReply>,
+    collecting: watch::Receiver<Option<bool>>,
+) {
+    while let Some(batch) = replies.recv().await {
+        for reply in batch {
+            match (reply, *collecting.borrow()) {
+                (StoreReply::IsPending { query, .. }, Some(is_pending)) => {
+                    client.send(StoreRequest::Pending { query, pending: is_pending.then(Vec::new) })
+                }
+                (StoreReply::IsPending { .. }, None) => {}
+                (reply, _) => drop(others.send(reply)),
+            }
+        }
     }
 }
 
@@ -39,11 +66,12 @@ pub fn spans(name: &str, random_bytes: usize) -> Vec<SpanGroup> {
 pub struct Writer {
     node: Node,
     pub client: StoreClient,
-    replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
+    replies: mpsc::UnboundedReceiver<StoreReply>,
     /// A second coordinator, so that rival seals race in different packs.
     rival: StoreClient,
-    rival_replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
-    unread: Vec<StoreReply>,
+    /// What both say when they are asked whether they are collecting a trace. With `None` they do not answer.
+    pub collecting: watch::Sender<Option<bool>>,
+    _listeners: [AbortOnDropHandle<()>; 2],
     next: u64,
     /// Each acknowledged trace, and the name of the span that won.
     pub stored: BTreeMap<TraceId, String>,
@@ -76,21 +104,8 @@ impl Writer {
         sum_of_series(&self.node.metrics.render(), &format!("backtrail_coordinator_{name}")).unwrap()
     }
 
-    async fn batch(&mut self) -> Vec<StoreReply> {
-        tokio::select! {
-            batch = self.replies.recv() => batch.unwrap(),
-            batch = self.rival_replies.recv() => batch.unwrap(),
-        }
-    }
-
     pub async fn reply(&mut self) -> StoreReply {
-        loop {
-            match self.unread.pop() {
-                Some(StoreReply::IsPending { .. }) => {}
-                Some(reply) => return reply,
-                None => self.unread = timeout(PATIENCE, self.batch()).await.expect("the store answers"),
-            }
-        }
+        timeout(PATIENCE, self.replies.recv()).await.expect("the store answers").unwrap()
     }
 
     pub async fn ask(&mut self, request: StoreRequest) -> StoreReply {
@@ -101,6 +116,16 @@ impl Writer {
     pub async fn commit(&mut self, seal: Seal) -> SealResult {
         let StoreReply::Seal { result, .. } = self.ask(StoreRequest::Seal(seal.into())).await else { panic!() };
         result
+    }
+
+    /// Registers a host's pool, and reports its open triggers.
+    pub async fn report(&mut self, host: &str, epoch: u64, open: OpenTriggers) {
+        let (info, status) =
+            (HostInfo { name: host.into(), epoch: Epoch(epoch), ..Default::default() }, <_>::default());
+        let report = HostReport { host: HostId::of(host), epoch: info.epoch, status, open, unix_ms: 0 };
+        let sync =
+            Sync { roster_version: u64::MAX, registered: vec![info], statuses: vec![report], ..Default::default() };
+        self.ask(StoreRequest::Sync(sync.into())).await;
     }
 
     /// Sends two rival seals for each of `count` new traces.
@@ -133,13 +158,5 @@ impl Writer {
     pub async fn store(&mut self, count: usize) {
         let sent = self.send(count);
         self.collect(sent).await;
-    }
-
-    /// Answers the next question about a pending trace.
-    pub async fn answer_query(&mut self, pending: bool) {
-        for reply in timeout(PATIENCE, self.replies.recv()).await.unwrap().unwrap() {
-            let StoreReply::IsPending { query, .. } = reply else { panic!("{reply:?}") };
-            self.client.send(StoreRequest::Pending { query, pending: pending.then(Vec::new) });
-        }
     }
 }

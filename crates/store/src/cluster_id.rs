@@ -1,0 +1,72 @@
+//! What tells one cluster from another that has the same addresses, key and certificates.
+//!
+//! Founders are prepared one by one, and the folders of versions before 0.5.0 have no ID, so a cluster cannot begin with a
+//! random one. It gets it in two steps, each a change of the layout:
+//!
+//! 1. The fleet's leader draws a `name`. Folders of the same `origin` that have no name yet still belong.
+//! 2. Once every member has the name on its disk, the ID is *closed*: only folders with that name belong.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterId {
+    /// A hash of the founders and the number of shards.
+    origin: u64,
+    name: Option<u64>,
+    is_closed: bool,
+}
+
+impl ClusterId {
+    pub fn founded(founders: &[&String], shards: u32) -> Self {
+        Self { origin: xxh3_64(&crate::encode(&(founders, shards))), name: None, is_closed: false }
+    }
+
+    /// For a cluster from before version 0.5.0, whose founders are not on record.
+    pub fn migrated(shards: u32) -> Self {
+        Self::founded(&[], shards)
+    }
+
+    pub fn is_named(self) -> bool {
+        self.name.is_some()
+    }
+
+    pub fn has_origin_of(self, other: Self) -> bool {
+        self.origin == other.origin
+    }
+
+    /// Whether both belong to one cluster.
+    pub fn matches(self, other: Self) -> bool {
+        let is_same = self.name.zip(other.name).map_or(!self.is_closed && !other.is_closed, |(own, its)| own == its);
+        self.has_origin_of(other) && is_same
+    }
+
+    /// The ID after the next step that is due.
+    pub fn advanced(self, is_name_on_every_disk: bool) -> Self {
+        match self.name {
+            None => Self { name: Some(rand::random()), ..self },
+            Some(_) => Self { is_closed: self.is_closed || is_name_on_every_disk, ..self },
+        }
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.name {
+            Some(name) => write!(f, "{name:016x}"),
+            None => f.write_str("unnamed"),
+        }
+    }
+}
+
+#[test]
+fn a_folder_without_the_name_belongs_only_until_every_member_has_it() {
+    let unnamed = ClusterId::migrated(12);
+    let (named, twin) = (unnamed.advanced(true), unnamed.advanced(true));
+    let closed = named.advanced(true);
+    assert!(unnamed.matches(named) && unnamed.matches(named.advanced(false)) && named.matches(closed));
+    assert!(!unnamed.matches(closed) && !closed.matches(unnamed) && !named.matches(twin));
+    assert!(!unnamed.matches(ClusterId::founded(&[&"a:1".into()], 12)) && !unnamed.matches(ClusterId::migrated(24)));
+}

@@ -1,0 +1,136 @@
+//! A node's data folder as a whole: its lock, whose it is, and how a founder's is prepared.
+
+use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::log::{Limits, Log};
+use crate::disk::{self, small};
+use crate::layout::{FormerLayout, Layout};
+use crate::raft::{Group, founding_entry, log_id};
+
+const MAX_SHARDS: u32 = 256;
+/// A folder that has logs is refused without its owner, so two files hold it. Older versions read only the first.
+const FILES: [&str; 2] = ["cluster", "cluster-copy"];
+
+/// Whose data folder this is, and the last layout that the node knew.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Owner {
+    pub address: String,
+    /// The version of the first layout that this folder knew. It tells an emptied folder from one that was
+    /// [barred](crate::layout::Bar).
+    pub joined: u64,
+    pub layout: Layout,
+    /// See [`super::members::Members::declared`].
+    pub declared: BTreeMap<String, u64>,
+}
+
+impl Owner {
+    /// `None` for a folder that has never been in a cluster. One of an older format is brought to this one, so that
+    /// an older program refuses it from now on.
+    pub fn load(dir: &Path) -> anyhow::Result<Option<Self>> {
+        let mut damage = None;
+        for file in FILES {
+            match Self::read(&dir.join(file)) {
+                Ok(None) => {}
+                Ok(Some((owner, small::VERSION))) => return Ok(Some(owner)),
+                Ok(Some((owner, _))) => {
+                    // A full disk must not keep the node from serving. The node saves it again until that works.
+                    owner.save(dir).ok();
+                    return Ok(Some(owner));
+                }
+                Err(error) if error.kind() == ErrorKind::Unsupported => return Err(error.into()),
+                Err(error) => damage = Some(error),
+            }
+        }
+        let cause = damage.map_or("has no file `cluster`".into(), |error| format!("cannot be read ({error})"));
+        ensure!(
+            !has_entries(dir),
+            "{} holds logs but {cause}, so they may be another cluster's: restore the whole folder, or empty it",
+            dir.display()
+        );
+        Ok(None)
+    }
+
+    fn read(path: &Path) -> io::Result<Option<(Self, u8)>> {
+        let Some((version, bytes)) = small::load_bytes(path)? else { return Ok(None) };
+        let former = |(address, layout): (String, FormerLayout)| Self {
+            address,
+            joined: 0,
+            layout: layout.into(),
+            declared: BTreeMap::new(),
+        };
+        let owner = match version {
+            small::VERSION => postcard::from_bytes(&bytes),
+            _ => postcard::from_bytes(&bytes).map(former),
+        };
+        Ok(Some((owner.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?, version)))
+    }
+
+    pub fn save(&self, dir: &Path) -> io::Result<()> {
+        FILES.iter().try_for_each(|file| small::save(&dir.join(file), self))
+    }
+}
+
+/// Whether any replica has voted. A founder's logs have not, if its preparation was cut short.
+fn has_entries(dir: &Path) -> bool {
+    (0..=MAX_SHARDS).any(|group| group_dir(dir, group).join("vote").exists())
+}
+
+/// Prepares the data folder of one founder of a new cluster. Every founder is given the same `founders` and `shards`.
+/// A folder that is already part of a cluster is left alone.
+///
+/// A node never does this by itself, so one whose folder is lost comes back empty and is rebuilt from the others.
+pub fn bootstrap(data_dir: &Path, address: &str, founders: &[String], shards: u32) -> anyhow::Result<()> {
+    if Owner::load(data_dir)?.is_some() {
+        return Ok(());
+    }
+    found(data_dir, lock(data_dir)?, address, &founding_layout(address, founders, shards)?)
+}
+
+pub(super) fn founding_layout(address: &str, founders: &[String], shards: u32) -> anyhow::Result<Layout> {
+    ensure!((1..=MAX_SHARDS).contains(&shards), "a cluster has 1 to {MAX_SHARDS} shards");
+    ensure!(founders.iter().any(|founder| founder == address), "{address} is not among the founders");
+    Ok(Layout::founding(founders, shards))
+}
+
+/// The folder must not be in use by a cluster. What an earlier try with other founders left in it is removed.
+pub(super) fn found(dir: &Path, lock: Arc<File>, address: &str, layout: &Layout) -> anyhow::Result<()> {
+    let owner =
+        Owner { address: address.into(), joined: layout.version, layout: layout.clone(), declared: BTreeMap::new() };
+    if Owner::load(dir)?.as_ref() == Some(&owner) {
+        return Ok(());
+    }
+    ensure!(!has_entries(dir), "{} holds a cluster's logs", dir.display());
+    FILES.iter().try_for_each(|file| disk::remove(&dir.join(file)))?;
+    (0..=MAX_SHARDS).try_for_each(|group| disk::remove(&group_dir(dir, group)))?;
+    for (nodes, group) in layout.places.iter().zip(0..).filter(|(nodes, _)| nodes.iter().any(|node| node == address)) {
+        let log = Log::open(&group_dir(dir, group), Limits { bytes: u64::MAX, age: Duration::MAX }, lock.clone())?;
+        log.append(vec![founding_entry(log_id(0, 0, 0), nodes)], || {});
+        futures::executor::block_on(log.close());
+    }
+    Ok(owner.save(dir)?)
+}
+
+pub(super) fn group_dir(data_dir: &Path, group: Group) -> PathBuf {
+    data_dir.join(format!("group-{group}"))
+}
+
+pub(super) fn lock(data_dir: &Path) -> anyhow::Result<Arc<File>> {
+    let file = disk::create_dir(data_dir).and_then(|()| File::open(data_dir));
+    let file = file.with_context(|| format!("cannot use --data-dir {}", data_dir.display()))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another store node is using --data-dir {}", data_dir.display()),
+        result => result?,
+    }
+    if let Err(error) = disk::make_private(data_dir) {
+        tracing::warn!(dir = %data_dir.display(), %error, "cannot close the data folder to other users");
+    }
+    Ok(file.into())
+}

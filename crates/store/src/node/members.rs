@@ -1,0 +1,305 @@
+//! Who belongs to the cluster: founding it, taking nodes in, and giving them up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use backtrail_api::Unavailable;
+use backtrail_node::throttled;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::Context;
+use super::folder::{self, Owner};
+use crate::beat::{self, BEAT};
+use crate::layout::{Layout, REPLICAS, Standing};
+use crate::raft::{Note, first_term, generation, node_id};
+use crate::replica::Replica;
+use crate::{blocking, unavailable};
+
+/// After an outage every node has long been silent, and they come back one by one. So the fleet's leader gives none up
+/// until it has led for this long without a break.
+pub(super) const RECOVERY: Duration = Duration::from_secs(5);
+/// How long a node that is told to stop waits for silent nodes to lose their votes.
+const PARTING_PATIENCE: Duration = Duration::from_secs(4);
+
+/// What a node knows of the members beyond the layout.
+#[derive(Default)]
+pub struct Members {
+    /// This folder's [`Owner::joined`], once it has one.
+    pub joined: std::sync::OnceLock<u64>,
+    /// The version of the layout that is on this node's disk.
+    pub saved_version: AtomicU64,
+    /// The nodes that an operator has declared gone and that the layout does not show so yet, each with the version
+    /// of the layout at that time. The fleet's group may have no quorum to commit it.
+    pub declared: Mutex<BTreeMap<String, u64>>,
+    /// `declared` as it is on disk. It is held while the layout is saved.
+    saved: tokio::sync::Mutex<BTreeMap<String, u64>>,
+    hearsay: Mutex<Hearsay>,
+}
+
+/// The members by a coordinator's layout that is newer than this node's. A node that is restored from its days alone,
+/// settings included, can learn in no other way that it has company. The layout itself is taken only from store nodes.
+#[derive(Default)]
+struct Hearsay {
+    version: u64,
+    members: Vec<String>,
+    /// Those that an operator has abandoned since this process began.
+    dismissed: BTreeSet<String>,
+}
+
+impl Context {
+    /// The nodes that nobody waits for.
+    pub fn abandoned(&self) -> BTreeSet<u64> {
+        let (layout, rumoured) = (self.view.layout(), self.rumoured());
+        let committed = layout.iter().flat_map(|layout| layout.abandoned()).filter(|node| !rumoured.contains(node));
+        committed.chain(self.members.declared.lock().keys()).map(|address| node_id(address)).collect()
+    }
+
+    /// The other members of a newer layout that this node has only heard of.
+    pub fn rumoured(&self) -> Vec<String> {
+        let (hearsay, version) = (self.members.hearsay.lock(), self.view.layout().map_or(0, |layout| layout.version));
+        let members = hearsay.members.iter().filter(|_| hearsay.version > version);
+        members.filter(|node| **node != self.address && !hearsay.dismissed.contains(*node)).cloned().collect()
+    }
+
+    pub(super) fn take_hearsay(&self, version: u64, members: Vec<String>) {
+        let is_outdated = |layout: Arc<Layout>| layout.version < version && layout.active().count() == 1;
+        if !members.is_empty() && self.view.layout().is_some_and(is_outdated) {
+            let hearsay = &mut *self.members.hearsay.lock();
+            (hearsay.version, hearsay.members) = (version, members);
+        }
+        self.rumoured().iter().for_each(|address| self.view.meet(address));
+    }
+
+    pub(super) async fn abandon(&self, address: String) -> Result<(), Unavailable> {
+        if self.view.live().iter().any(|(_, status)| status.address == address) {
+            return Err(unavailable(format!("{address} still answers {}", self.name)));
+        }
+        tracing::warn!(node = address, "an operator has abandoned a store node");
+        self.members.hearsay.lock().dismissed.insert(address.clone());
+        self.members.declared.lock().insert(address, self.layout()?.version);
+        // A full disk must not keep an operator from ending a stall.
+        self.save_layout().await.ok();
+        Ok(())
+    }
+
+    /// A node that was starting when the operator spoke, or has restarted since, learns it from the others.
+    fn share_declared(&self, layout: &Layout) {
+        let (live, mut declared) = (self.view.live(), self.members.declared.lock());
+        declared.extend(live.iter().flat_map(|(_, status)| status.declared.clone()));
+        live.iter().for_each(|(_, status)| _ = declared.remove(&status.address));
+        declared.retain(|address, version| {
+            layout.bars.get(address).is_none_or(|bar| !bar.is_abandoned && bar.version <= *version)
+        });
+    }
+
+    /// Returns why this node must stop, as soon as it must.
+    pub(super) async fn until_expelled(&self) -> String {
+        loop {
+            if let Some(reason) = self.reason_to_stop() {
+                return reason;
+            }
+            tokio::select! {
+                reason = self.until_forked() => return reason,
+                () = sleep(BEAT / 4) => {}
+            }
+        }
+    }
+
+    fn reason_to_stop(&self) -> Option<String> {
+        let (at_own_address, dir) = (self.view.peer(&self.address).seen(), self.data_dir.display());
+        if at_own_address.status.or(at_own_address.foreign).is_some_and(|status| status.process != self.process) {
+            return Some(format!("another store node answers at {}: give each its own --advertise", self.address));
+        }
+        let is_shut_out = self.view.layout()?.shuts_out(&self.address, *self.members.joined.get()?);
+        is_shut_out.then(|| {
+            format!(
+                "an operator has removed or abandoned this node, and {dir} is from before that: empty it to join again"
+            )
+        })
+    }
+
+    /// Has the node stop, because one of its replicas holds entries that its group went on without.
+    pub fn report_fork(&self, group: String) {
+        self.fork.send_replace(Some(group));
+    }
+
+    async fn until_forked(&self) -> String {
+        self.fork.subscribe().wait_for(Option::is_some).await.ok();
+        let (group, dir) = (self.fork.borrow().clone().unwrap_or_default(), self.data_dir.display());
+        format!(
+            "{dir} holds entries of {group} that the cluster went on without, after an abandon or because it is an old \
+             copy: move it away, and start this node with an empty folder"
+        )
+    }
+
+    /// Saves the layout and the declared nodes, unless they are on disk or would keep this folder from ever opening again.
+    pub(super) async fn save_layout(&self) -> Result<(), Unavailable> {
+        let mut saved = self.members.saved.lock().await;
+        let (layout, declared) = (self.layout()?, self.members.declared.lock().clone());
+        let joined = *self.members.joined.get_or_init(|| layout.version);
+        let is_saved = layout.version == self.members.saved_version.load(Relaxed) && declared == *saved;
+        if is_saved || layout.shuts_out(&self.address, joined) {
+            return Ok(());
+        }
+        let (address, dir, lock) = (self.address.clone(), self.data_dir.clone(), self.lock.clone());
+        let owner = Owner { address, joined, layout: Layout::clone(&layout), declared: declared.clone() };
+        let saving = blocking(move || owner.save(&dir).map(|()| drop(lock))).await;
+        saving.inspect_err(|error| throttled!(error, %error, "cannot save the layout")).map_err(unavailable)?;
+        *saved = declared;
+        self.members.saved_version.store(layout.version, Relaxed);
+        Ok(())
+    }
+
+    pub(super) async fn tend_layout(&self) {
+        let (mut leading_since, mut looked) = (Instant::now(), Instant::now());
+        loop {
+            let layout = self.view.wait_for_layout().await;
+            self.share_declared(&layout);
+            self.save_layout().await.ok();
+            let was_stalled = std::mem::replace(&mut looked, Instant::now()).elapsed() > RECOVERY;
+            if was_stalled || self.fleet_replica().and_then(|replica| replica.leadership()).is_err() {
+                leading_since = looked;
+            }
+            timeout(Duration::from_secs(2), self.follow_members(leading_since.elapsed() > RECOVERY)).await.ok();
+            self.set_gauges(&layout);
+            self.report_dissent();
+            beat::next(BEAT).await;
+        }
+    }
+
+    /// The next layout's draft: the present one, with the abandoned nodes that it does not show yet.
+    fn draft(&self, fleet: &Replica) -> Result<Layout, Unavailable> {
+        // A group that was founded anew outranks every layout of its former self.
+        let least = first_term(generation(fleet.leadership()?.term));
+        let mut draft = Arc::unwrap_or_clone(self.layout()?);
+        self.share_declared(&draft);
+        draft.version = least.max(draft.version + 1);
+        self.members.declared.lock().keys().for_each(|address| draft.abandon(address));
+        Ok(draft)
+    }
+
+    /// As the leader of the fleet's group: takes in new nodes, and moves replicas from lost or crowded nodes to those
+    /// that have room. It plans again at each beat, since room comes and goes.
+    async fn follow_members(&self, may_give_up: bool) -> Result<(), Unavailable> {
+        let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
+        let (layout, mut next) = (self.layout()?, self.draft(&replica)?);
+        for (_, status) in self.view.live() {
+            // A node is ready once it has its places, so it must get them in the layout that takes it in.
+            let Some(joined) = status.joined.filter(|_| status.has_counted_bytes()) else { continue };
+            // A copy of this disk from today names no other node. Only the settings could tell it whom to hear from.
+            if layout.members.len() == 1 && !self.view.is_seed(&status.address) {
+                let advice = "restart this node with the new one in its --peers";
+                throttled!(warn, node = status.address, "a second store node is waiting to join: {advice}");
+                continue;
+            }
+            next.take_in(&status.address, joined);
+        }
+        next.members.retain(|address, standing| {
+            let seen = self.view.peer(address).seen();
+            let is_lost = may_give_up && seen.fresh().is_none() && seen.asked.elapsed() > self.rebuild_after;
+            if is_lost && *standing == Standing::Active {
+                *standing = Standing::Lost;
+            }
+            !(is_lost && *standing == Standing::Leaving && self.view.groups_with(address).is_empty())
+        });
+        if next.members.get(&self.address) == Some(&Standing::Lost) {
+            return Err(unavailable("this node does not reach its own address"));
+        }
+        next.cluster = layout.cluster.advanced(self.is_name_on_every_disk(&layout));
+        next.retention = self.retention_to_record(&layout);
+        next.place(&self.space(&layout));
+        let is_refounded = generation(next.version) != generation(layout.version);
+        if is_refounded || next != (Layout { version: next.version, ..Layout::clone(&layout) }) {
+            tracing::info!(cluster = %next.cluster, members = ?next.members, "the layout has changed");
+            replica.propose(&Note::Layout(next)).await?;
+        }
+        Ok(())
+    }
+
+    fn is_name_on_every_disk(&self, layout: &Layout) -> bool {
+        let has_saved =
+            |node: &String| self.view.peer(node).fresh().is_some_and(|it| it.saved_version == layout.version);
+        layout.active().chain(layout.places.iter().flatten()).all(has_saved)
+    }
+
+    /// The inner error is a refusal, which asking again would not change.
+    pub(super) async fn remove(&self, address: String) -> Result<Result<(), String>, Unavailable> {
+        let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
+        let (layout, mut next) = (self.layout()?, self.draft(&replica)?);
+        if !next.members.contains_key(&address) {
+            return Ok(Err(format!("{address} is not a member")));
+        }
+        next.remove(&address);
+        let is_up = |address: &str| self.view.peer(address).fresh().is_some();
+        if is_up(&address) && next.active().filter(|other| is_up(other)).count() < REPLICAS {
+            return Ok(Err(format!("that would leave fewer than {REPLICAS} live nodes: start its replacement first")));
+        }
+        let uncounted = self.view.live().into_iter().find(|(_, status)| !status.has_counted_bytes());
+        next.place(&self.space(&layout));
+        if is_up(&address) && next.places.iter().zip(&layout.places).any(|(next, now)| next.len() < now.len()) {
+            if let Some((_, status)) = uncounted {
+                return Err(unavailable(format!("{} has not measured its room yet", status.name)));
+            }
+            return Ok(Err("the other nodes have no room for its replicas: add a node or disk space first".into()));
+        }
+        replica.propose(&Note::Layout(next)).await.map(Ok)
+    }
+
+    /// Every founder's disk is prepared before any is asked to `start`. One that heard of the cluster earlier would
+    /// join it empty. Asking again, even at the same time, does no harm.
+    pub(super) async fn bootstrap(
+        self: Arc<Self>,
+        founders: Vec<String>,
+        shards: u32,
+        start: bool,
+    ) -> Result<(), Unavailable> {
+        let _changing = self.changing_layout.lock().await;
+        let layout = folder::founding_layout(&self.address, &founders, shards).map_err(unavailable)?;
+        match self.view.layout() {
+            Some(present) if present.cluster.has_origin_of(layout.cluster) => return Ok(()),
+            Some(_) => return Err(unavailable(format!("{} is already in a cluster", self.name))),
+            None => {}
+        }
+        // A peer may be another name for a founder, which shows once it has answered.
+        let left_out = || self.view.seeds().map(|seed| seed.advertised()).find(|peer| !founders.contains(peer));
+        if left_out().is_some() {
+            sleep(BEAT * 4).await;
+        }
+        if let Some(peer) = left_out() {
+            return Err(unavailable(format!(
+                "{} has {peer} in its --peers, which is not among the founders and might hold a cluster's data: \
+                 start that node and name it in --stores, or take it out of --peers",
+                self.name
+            )));
+        }
+        let (this, founding) = (self.clone(), layout.clone());
+        let found = move || folder::found(&this.data_dir, this.lock.clone(), &this.address, &founding);
+        blocking(found).await.map_err(|error| unavailable(format!("{error:#}")))?;
+        if start {
+            self.view.offer(&layout);
+        }
+        Ok(())
+    }
+
+    /// Before this node stops. It will have to hear from every voter when it is back, so the groups' leaders take the
+    /// vote from any that is silent while they still can.
+    pub(super) async fn shed_silent_voters(&self) {
+        self.parting.cancel();
+        let has_silent_voter = |replica: &Arc<Replica>| {
+            let membership = replica.log.membership_at(u64::MAX);
+            let voters = || membership.voter_ids().filter_map(|id| membership.get_node(&id));
+            let silent = voters().filter(|node| self.view.peer(&node.addr).fresh().is_none()).count();
+            let is_sheddable = silent == 1 && voters().count() >= REPLICAS && replica.is_member();
+            is_sheddable && self.view.leader(replica.group).is_some()
+        };
+        let shed = async {
+            while self.replicas().iter().any(has_silent_voter) {
+                sleep(BEAT / 4).await;
+            }
+        };
+        timeout(PARTING_PATIENCE, shed).await.ok();
+    }
+}

@@ -1,0 +1,199 @@
+//! How a replica comes to take part in its group, by the rule in [`crate::hearing`], and when it has to do so again.
+//!
+//! A group begins a new [generation] when it is founded anew after an abandon, and when it grows from one voter. In
+//! both cases its former self may still run somewhere and commit other entries, which Raft cannot undo. Every term of
+//! the new generation beats those. A replica takes part in only the generation that it joined, and before it joins a
+//! later one it checks that it has committed nothing that the group went on without.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use backtrail_api::Unavailable;
+use backtrail_node::throttled;
+use bytes::Bytes;
+use openraft::{EntryPayload, LogIdOptionExt};
+use tokio::time::sleep;
+
+use super::Replica;
+use crate::beat::BEAT;
+use crate::blocking;
+use crate::hearing::{Finding, judge};
+use crate::protocol::{Inner, Request};
+use crate::raft::{
+    Command, Entry, LogId, Membership, Note, Vote, first_term, founding_entry, generation, log_id, node_id,
+};
+use crate::rpc::Message;
+use crate::view::Peer;
+
+/// Coordinators have this long to tell a node that starts as a sole voter that the cluster has grown.
+const HEARSAY_PATIENCE: Duration = Duration::from_secs(1);
+const CHECK_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Joined {
+    generation: AtomicU64,
+    /// In this generation the replica has been the only voter, and the only one that the layout asked for.
+    was_alone: AtomicBool,
+}
+
+fn generation_of(id: Option<LogId>) -> u64 {
+    id.map_or(0, |id| generation(id.leader_id.term))
+}
+
+impl Replica {
+    /// By the statuses asked for since `opened`.
+    pub(super) fn finding(&self, opened: Instant) -> Finding {
+        let (view, mut heard) = (&self.context.view, BTreeMap::new());
+        let is_pending = |peer: &Arc<Peer>| {
+            let seen = peer.seen();
+            if seen.fresh().is_some() { seen.asked < opened } else { !seen.was_tried }
+        };
+        if view.peers().iter().any(is_pending) {
+            return Finding::Waiting(Vec::new());
+        }
+        for (peer, status) in view.live() {
+            let replica = status.replica(self.group).filter(|_| peer.seen().asked >= opened);
+            heard.extend(replica.map(|replica| (node_id(&status.address), replica.testimony.clone())));
+        }
+        heard.insert(self.context.id, self.log.testimony());
+        // The peers are listed again, to include those that the statuses above have named.
+        let known = view.peers().into_iter().filter(|peer| view.is_awaited(peer)).map(|peer| peer.advertised());
+        let known = known.chain(self.context.rumoured()).map(|address| (node_id(&address), address)).collect();
+        judge(self.context.id, &heard, &known, &self.context.abandoned())
+    }
+
+    pub(super) async fn hear(self: &Arc<Self>, opened: Instant) -> io::Result<()> {
+        let (context, began) = (&self.context, Instant::now());
+        loop {
+            match self.finding(opened) {
+                Finding::Join { ref membership, .. } if self.awaits_hearsay(membership) => sleep(BEAT / 8).await,
+                Finding::Join { vote, floor, membership } => match self.check_descent().await {
+                    Some(latest) => return self.join(latest, vote, floor, membership).await,
+                    None => sleep(BEAT).await,
+                },
+                Finding::Refound { term } => return self.refound(term).await,
+                Finding::Waiting(_) if began.elapsed() < Duration::from_secs(3) => {
+                    context.view.hurry();
+                    sleep(BEAT / 8).await;
+                }
+                Finding::Waiting(nodes) => {
+                    if !nodes.is_empty() {
+                        let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`, \
+                                      or take it out of --peers if it never joined";
+                        throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
+                    }
+                    sleep(BEAT).await;
+                }
+            }
+        }
+    }
+
+    fn awaits_hearsay(&self, membership: &Membership) -> bool {
+        let has_run = self.log.last().index() > Some(0);
+        has_run && membership.voter_ids().eq([self.context.id]) && self.context.started.elapsed() < HEARSAY_PATIENCE
+    }
+
+    /// The live node whose log ends latest, and that log's generation.
+    fn best_log(&self) -> Option<(u64, Arc<Peer>)> {
+        let logs = self.context.view.live().into_iter();
+        let logs = logs.filter_map(|(peer, status)| Some((status.replica(self.group)?.testimony.last, peer)));
+        logs.max_by_key(|(last, _)| *last).map(|(last, peer)| (generation_of(last), peer))
+    }
+
+    /// The group's latest generation, once it is certain that it has all that this replica has committed.
+    async fn check_descent(&self) -> Option<u64> {
+        let (own, committed) = (generation_of(self.log.last()), self.log.committed());
+        let Some((latest, peer)) = self.best_log() else { return Some(own) };
+        if let Some(committed) = committed.filter(|_| latest > generation_of(committed)) {
+            let request = Message::new(&Request::from(Inner::Holds(self.group, committed, latest)), []);
+            if !peer.control.call::<bool>(request, CHECK_PATIENCE).await.ok()?.0 {
+                self.context.report_fork(self.context.view.name(self.group));
+                return None;
+            }
+        }
+        Some(latest.max(own))
+    }
+
+    /// Whether this log, which must have reached `generation`, has the entry or has deleted its position.
+    pub fn holds(&self, id: LogId, generation: u64) -> Result<bool, Unavailable> {
+        if generation_of(self.log.last()) < generation {
+            return Err(self.problem("is behind"));
+        }
+        Ok(self.log.log_id(id.index).map_or(Some(id.index) < self.log.purged().index(), |own| own == id))
+    }
+
+    async fn join(
+        self: &Arc<Self>,
+        mut joined: u64,
+        mut vote: Option<Vote>,
+        floor: Option<LogId>,
+        membership: Membership,
+    ) -> io::Result<()> {
+        let context = &self.context;
+        if membership.voter_ids().eq([context.id]) {
+            if self.is_placed_alone() {
+                self.joined.was_alone.store(true, Relaxed);
+            } else {
+                joined = joined.max(vote.map_or(0, |vote| generation(vote.leader_id.term))) + 1;
+                vote = Some(Vote::new(first_term(joined), context.id));
+            }
+        }
+        self.joined.generation.store(joined, Relaxed);
+        let replica = self.clone();
+        blocking(move || replica.log.remember(membership)).await?;
+        *self.floor.lock() = floor;
+        match vote.filter(|vote| self.log.vote() != Some(*vote)) {
+            Some(vote) => self.log.save_vote(vote).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Writes the only two entries that a generation's first term ever has: the new membership, and the date.
+    async fn refound(&self, term: u64) -> io::Result<()> {
+        let (context, next) = (&self.context, self.log.last().next_index());
+        tracing::warn!(group = self.group, "the quorum was abandoned; the group goes on from this replica");
+        self.joined.generation.store(generation(term), Relaxed);
+        self.log.save_vote(Vote::new(term, context.id)).await?;
+        let founding = founding_entry(log_id(term, context.id, next), std::slice::from_ref(&context.address));
+        let payload = EntryPayload::Normal(Command::new(&Note::Refounded, Bytes::new(), context.now_us()));
+        self.log.append(vec![founding, Entry { log_id: log_id(term, context.id, next + 1), payload }], || {});
+        self.log.flush().await
+    }
+
+    /// Whether the group was founded anew so lately that traces which it lost then would not have expired yet.
+    pub fn may_have_lost_traces(&self) -> bool {
+        let (horizon, is_refounding) =
+            (self.horizon().position, |term| term > 0 && term == first_term(generation(term)));
+        self.log.leaders().iter().any(|id| is_refounding(id.leader_id.term) && id.index >= horizon)
+    }
+
+    fn is_placed_alone(&self) -> bool {
+        self.context.places(self.group).iter().all(|node| *node == self.context.address)
+    }
+
+    pub(super) fn is_sole_voter(&self) -> bool {
+        self.log.membership_at(u64::MAX).voter_ids().eq([self.context.id])
+    }
+
+    /// Whether a sole voter has learned of company. It must not lead until it has heard the others and begun a generation.
+    pub(super) fn has_company(&self) -> bool {
+        self.joined.was_alone.load(Relaxed) && !(self.is_placed_alone() && self.context.rumoured().is_empty())
+    }
+
+    /// Whether this running replica has to close, and hear the others again. It is called at each beat.
+    pub(super) fn must_rejoin(&self) -> bool {
+        if self.is_placed_alone() && self.is_sole_voter() {
+            self.joined.was_alone.store(true, Relaxed);
+        }
+        self.has_company() || self.best_log().is_some_and(|(latest, _)| latest > self.joined.generation.load(Relaxed))
+    }
+
+    /// Refuses the entries of a leader in a generation that this replica has not joined.
+    pub(super) fn check_generation(&self, leader: &Vote) -> Result<(), Unavailable> {
+        let is_joined = generation(leader.leader_id.term) <= self.joined.generation.load(Relaxed);
+        is_joined.then_some(()).ok_or_else(|| self.problem("has yet to join the group's new generation"))
+    }
+}

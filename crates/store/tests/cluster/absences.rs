@@ -1,0 +1,108 @@
+//! A trace reads `unknown` only when everyone who could know better has said no.
+
+use std::time::Duration;
+
+use backtrail_model::{Class, OpenTriggers, PendingTrigger, RefusalReason, RefusedTriggers, TraceId};
+
+use crate::harness::{Cluster, SHARDS, until};
+
+pub fn overloaded(trace: TraceId) -> RefusedTriggers {
+    RefusedTriggers { trace, class: Class::Slow, reason: RefusalReason::Overload, count: 1 }
+}
+
+fn state(name: &str) -> Result<Vec<String>, (u16, String)> {
+    Err((404, name.into()))
+}
+
+#[tokio::test]
+async fn a_trigger_that_only_its_host_has_reported_is_pending_and_is_refused_once_the_pool_is_lost() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let (mut writer, trace) = (cluster.writer(), TraceId::from(7));
+    let pending = vec![PendingTrigger { trace, sequence: 0, class: Class::Error, count: 1 }];
+    writer.report("host", 1, OpenTriggers { pending, next_sequence: 1, ..Default::default() }).await;
+    assert_eq!(cluster.read(0, trace, "1").await, state("pending"));
+
+    writer.report("host", 2, OpenTriggers::default()).await;
+    for node in 0..3 {
+        let body = cluster.answer(node, &format!("/api/v1/traces/{trace}")).await.1;
+        let said = ["state", "reason", "class", "host"].map(|field| body[field].as_str().unwrap_or_default());
+        assert_eq!(said, ["refused", "origin_lost", "error", "host"]);
+    }
+}
+
+#[tokio::test]
+async fn a_coordinator_that_does_not_answer_is_not_taken_to_say_no() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(1).await;
+    let is_in_touch = async || cluster.get(0, "/api/v1/cluster").await.1["coordinators"][1].is_object();
+    until("both coordinators are in touch", is_in_touch).await;
+    assert_eq!(cluster.read(0, 1.into(), "1").await, state("unknown"));
+    writer.collecting.send_replace(None);
+    assert_eq!(cluster.try_read(0, 1.into()).await.unwrap_err().0, 503);
+    drop(writer);
+    until("they are gone", async || cluster.get(0, "/api/v1/cluster").await.1["coordinators"][0].is_null()).await;
+    assert_eq!(cluster.try_read(0, 1.into()).await.unwrap_err().0, 503);
+}
+
+#[tokio::test]
+async fn a_manual_trigger_stays_pending_while_the_fleets_leader_is_silent() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let traces: Vec<TraceId> = (1..=4 * u128::from(SHARDS)).map(TraceId::from).collect();
+    for &trace in &traces {
+        cluster.trigger(0, trace).await;
+    }
+    let leader = cluster.answer(0, "/api/v1/cluster").await.1["groups"][SHARDS as usize]["leader"].take();
+    let silent = cluster.addresses().iter().position(|address| *address == leader).unwrap_or(0);
+    cluster.cut(silent, true);
+    let reads = traces.iter().map(|&trace| cluster.read((silent + 1) % 3, trace, "1"));
+    futures::future::join_all(reads).await.into_iter().for_each(|read| assert_eq!(read, state("pending")));
+}
+
+#[tokio::test]
+async fn what_an_abandon_may_have_lost_is_not_called_unknown() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    cluster.crash(0).await;
+    writer.store(10).await;
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    cluster.run(0);
+    for gone in [1, 2] {
+        cluster.abandon(gone).await;
+    }
+    for _ in 0..2 {
+        for &trace in writer.stored.keys() {
+            assert_eq!(cluster.read(0, trace, "1").await, state("maybe_lost"));
+        }
+        cluster.stop(0).await;
+        cluster.run(0);
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_was_away_does_not_bring_back_what_has_expired() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    cluster.settle().await;
+    cluster.stop(2).await;
+    cluster.await_voters(2).await;
+    for node in 0..2 {
+        cluster.stop(node).await;
+        cluster.stores[node].config.retention = Some(Duration::from_secs(1));
+        cluster.run(node);
+        writer.store(1).await;
+    }
+    let old: Vec<_> = writer.stored.keys().copied().take(10).collect();
+    for &trace in &old {
+        until("it has expired", async || cluster.read(0, trace, "1").await == state("expired")).await;
+    }
+    // The entry that says so has reached node 0 too, whichever node leads.
+    cluster.settle_replicas().await;
+    cluster.crash(1).await;
+    cluster.run(2);
+    until("it has its replicas", async || cluster.describe(2).await["waiting"] == SHARDS + 1).await;
+    let reads = old.iter().flat_map(|&trace| [0, 2].map(|node| cluster.try_read(node, trace)));
+    futures::future::join_all(reads).await.into_iter().for_each(|read| assert!(read.is_err(), "{read:?}"));
+}
