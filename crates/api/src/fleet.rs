@@ -192,5 +192,7 @@ pub(crate) async fn thresholds(api: State<Api>) -> Result<Json<Value>, Failure> 
 }
 
 pub(crate) async fn cluster(api: State<Api>) -> Json<Value> {
-    Json(api.store.cluster().await)
+    let mut cluster = api.store.cluster().await;
+    cluster["now"] = json!(time_ns(api.now_unix_ns()));
+    Json(cluster)
 }

@@ -29,6 +29,8 @@ const ASSETS: &[(&str, &str)] = &assets![
     "icon.svg",
     "live.js",
     "main.js",
+    "now.js",
+    "pasted.js",
     "plot.js",
     "range.js",
     "search.js",

@@ -1,5 +1,7 @@
 // The HTTP API's shapes, and the one way to call it.
 
+import { setNow } from "./now.js";
+
 /** @typedef {{service: string, operation: string, host: string | null, span_id: string | null}} Site */
 /** @typedef {Site & {basis: "failure" | "missing" | "wait" | "trigger", error: string, rule: string}} Cause */
 /** @typedef {{host: string | null, reason: string, cause?: string, detail: string, parent_span_id: string | null}} Gap */
@@ -50,7 +52,8 @@
 
 /**
  * @typedef {{kinds: Kind[], timeline: {start: string, step_ns: number}, total: number, unconfirmed: number,
- *   truncated: boolean, unreachable_shards: Unreachable[]}} Kinds
+ *   truncated: boolean, searched_back_to: string | null, short_by: number,
+ *   unreachable_shards: Unreachable[]}} Kinds
  */
 
 /**
@@ -66,7 +69,7 @@
  */
 
 /**
- * @typedef {{stores?: Store[], coordinators?: {name: string}[], down_coordinators?: {name: string, silent_ms: number}[],
+ * @typedef {{now: string, stores?: Store[], coordinators?: {name: string}[], down_coordinators?: {name: string, silent_ms: number}[],
  *   missing_replicas?: number, leaderless_groups?: number}} Cluster
  */
 
@@ -83,6 +86,15 @@ export const CLASSES = ["manual", "error", "slow"];
 
 /** A node that is cut off may never answer, and would otherwise stop a view's refreshes for good. */
 const PATIENCE_MS = 30_000;
+
+let awaitedRequests = 0;
+/** Since when the page has asked in vain. Null if the node answered last, and owes no other answer. */
+let silentSince = /** @type {number | null} */ (null);
+
+/** For how long the page has waited without an answer to any request. */
+export function silenceMs() {
+  return silentSince === null ? 0 : performance.now() - silentSince;
+}
 
 /** A request that can never succeed as it is. */
 export class Invalid extends Error {}
@@ -106,27 +118,26 @@ export class Absent extends Error {
 export async function ask(path, query = {}, options = {}) {
   // From the origin, since fetch refuses a relative address on a page that was opened with a password in its own.
   const url = `${new URL(path, `${location.origin}/api/v1/`)}?${new URLSearchParams(query)}`;
-  const answer = await fetch(url, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
-    throw new Error("This store node does not answer. Every store node serves this page, so try another.");
-  });
+  awaitedRequests++;
+  silentSince ??= performance.now();
+  const answer = await fetch(url, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) })
+    .catch(() => {
+      throw new Error("This store node does not answer. Every store node serves this page, so try another.");
+    })
+    .finally(() => awaitedRequests--);
+  silentSince = awaitedRequests > 0 ? performance.now() : null;
   if (answer.ok) return answer.json();
   const body = await answer.json().catch(() => ({}));
   if (body.state && answer.status === 404) throw new Absent(body);
   throw new (answer.status === 400 ? Invalid : Error)(body.error ?? `HTTP ${answer.status}`);
 }
 
-/**
- * The page for whatever was pasted: a trace's address here or in another tool, a `traceparent`, a log line's field,
- * or an ID in quotes.
- * @param {string} text
- */
-export function pastedLink(text) {
-  const [, id, query = ""] =
-    /\/traces?\/([0-9a-f]+)(\?[^\s"'`<>]*)?/i.exec(text) ?? /\b([0-9a-f]{32})\b/i.exec(text) ?? [];
-  const kept = new URLSearchParams(
-    [...new URLSearchParams(query)].filter(([name]) => ["revision", "span"].includes(name)),
-  );
-  return traceLink(id ?? text.replace(/^\W+|\W+$/g, "")) + (kept.size ? `?${kept}` : "");
+/** The nodes as this one sees them. The answer also sets the page's clock. */
+export async function askCluster() {
+  /** @type {Cluster} */
+  const cluster = await ask("cluster");
+  setNow(cluster.now);
+  return cluster;
 }
 
 /** @param {string} id */

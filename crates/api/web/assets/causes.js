@@ -7,7 +7,11 @@ import { countsPlot } from "./plot.js";
 
 /** @import { Cause, Kind, Kinds, Unreachable } from "./api.js" */
 
+/** @typedef {Omit<Kinds, "kinds"> & {kinds: (Kind & Pick<Kinds, "timeline">)[], since: string, unlisted: number}} Counted */
+
 const ROWS_SHOWN = 12;
+/** The most that the API lists. */
+const MOST_KINDS = 1000;
 const HEADINGS = ["#Traces", "Class", "Cause", "Over time", "#First", "#Newest", "#Partial"];
 
 /** Whether the reader has opened the further causes. Each refresh builds the panel anew. */
@@ -51,21 +55,43 @@ export function symptom({ basis, service, error }) {
 }
 
 /**
- * @param {URLSearchParams} filters as the API takes them
- * @returns {Promise<Kinds>}
+ * The API lists the largest kinds. Where it leaves some out, failures are asked for by themselves, since the rarest
+ * of them matters more than any number of slow requests.
+ * @param {URLSearchParams} filters as the API takes them, with a `start`
+ * @returns {Promise<Counted>}
  */
-export function countCauses(filters) {
-  return ask("kinds", filters);
+export async function countCauses(filters) {
+  const query = new URLSearchParams(filters);
+  query.set("limit", String(MOST_KINDS));
+  /** @type {Kinds} */
+  const found = await ask("kinds", query);
+  let kinds = withTimeline(found);
+  if (traceCount(kinds) < found.total && !query.has("class")) {
+    query.set("class", "error");
+    const failures = withTimeline(await ask("kinds", query));
+    kinds = [...new Map([...failures, ...kinds].map((kind) => [kind.kind, kind])).values()];
+  }
+  const since = found.searched_back_to ?? filters.get("start") ?? "";
+  return { ...found, kinds, since, unlisted: Math.max(0, found.total - traceCount(kinds)) };
+}
+
+/** @param {Kinds} found */
+function withTimeline({ kinds, timeline }) {
+  return kinds.map((kind) => ({ ...kind, timeline }));
+}
+
+/** @param {Kind[]} kinds */
+function traceCount(kinds) {
+  return kinds.reduce((sum, kind) => sum + kind.count, 0);
 }
 
 /**
- * @param {Kinds} found
+ * @param {Counted} found
  * @param {number} end of the range
  * @param {(changes: Record<string, string>) => string} linkWith
  */
 export function causesPanel(found, end, linkWith) {
-  const [start, stepMs] = [Date.parse(found.timeline.start), found.timeline.step_ns / 1e6];
-  /** @param {Kind} kind */
+  /** @param {Counted["kinds"][number]} kind */
   const row = (kind) => [
     h("b", {}, number(kind.count)),
     badge(kind.class),
@@ -74,7 +100,7 @@ export function causesPanel(found, end, linkWith) {
       linkWith({ kind: kind.kind }),
       kind.basis === "wait" ? `, in requests of up to ${duration(kind.max_duration_ns)}` : "",
     ),
-    countsPlot(kind.counts, start, stepMs, end, kind.class),
+    countsPlot(kind.counts, Date.parse(kind.timeline.start), kind.timeline.step_ns / 1e6, end, kind.class),
     clock(kind.first),
     h("a", { href: traceLink(kind.example), class: "example", title: "Open the newest" }, clock(kind.last)),
     kind.partial > 0 &&
@@ -85,21 +111,26 @@ export function causesPanel(found, end, linkWith) {
     (a, b) => Number(b.class === "error") - Number(a.class === "error") || b.count - a.count,
   );
   const further = kinds.slice(ROWS_SHOWN);
-  const furtherTraces = further.reduce((sum, kind) => sum + kind.count, 0);
   const rest = h(
     "details",
     { open: showsAll },
-    h("summary", {}, `${count(further.length, "more cause")}, of ${count(furtherTraces, "trace")}`),
+    h("summary", {}, `${count(further.length, "more cause")}, of ${count(traceCount(further), "trace")}`),
     table(HEADINGS, further.map(row)),
   );
   rest.addEventListener("toggle", () => (showsAll = rest.open));
   const total = `${found.unconfirmed > 0 ? "about " : ""}${count(found.total, "trace")}`;
   return panel(
     "What is going wrong",
-    `${total} since ${clock(start)}, in bars of ${duration(found.timeline.step_ns)}`,
+    `${total} since ${clock(found.since)}, in bars of ${duration(found.timeline.step_ns)}`,
     shardWarning(found.unreachable_shards),
+    found.short_by > 0 &&
+      warning(`The causes are too many to count exactly: any one may lack up to ${count(found.short_by, "trace")}.`),
     found.truncated && warning("Time ran out, so the oldest traces are not counted. Choose a shorter range."),
     kinds.length ? table(HEADINGS, kinds.slice(0, ROWS_SHOWN).map(row)) : note("No trace has been counted yet."),
     further.length > 0 && rest,
+    found.unlisted > 0 &&
+      warning(
+        `The causes are too many to list, so the rows leave out ${count(found.unlisted, "trace")}. Add a filter.`,
+      ),
   );
 }

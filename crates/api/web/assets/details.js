@@ -35,18 +35,22 @@ const GAP_MEANINGS = new Map([
   ["unverified", "Nothing is known to be missing, but this host cannot prove that it has everything."],
 ]);
 
+/** Each holds whether or not the host has spans in the trace. The gap's own detail says what is known of that. */
 const DOUBT_MEANINGS = new Map([
-  ["unreachable", "Nothing names this host, but it did not answer, so it could not say that it took no part."],
-  ["crashed", "Nothing names this host, but it lost records of that time, so it cannot say that it took no part."],
-  [
-    "evicted",
-    "Nothing names this host, but it has overwritten records of that time. A larger pool keeps more history.",
-  ],
+  ["unreachable", "This host did not answer, so it could not say whether it holds more of this trace."],
+  ["crashed", "This host lost its pool, so it cannot say whether that held more of this trace."],
+  ["evicted", "This host has overwritten records that may have been of this trace. A larger pool keeps more history."],
   [
     "no_counts",
     "This host runs a stock OpenTelemetry SDK, which does not say when it has sent all of a request's spans.",
   ],
 ]);
+
+/** @param {Gap} gap */
+function meaning({ host, reason, cause }) {
+  if (!cause) return GAP_MEANINGS.get(reason);
+  return host ? DOUBT_MEANINGS.get(cause) : "Nothing is known to be missing, but that cannot be proven.";
+}
 
 /**
  * @param {Outline} trace
@@ -56,12 +60,7 @@ export function gapDetails(trace, gap) {
   const title = h("h2", {}, badge("gap", gapLabel(gap)), " ", gap.host ?? "unknown host");
   const traces =
     gap.host && h("p", {}, h("a", { href: searchAround(trace, { host: gap.host }) }, "Other traces through this host"));
-  return [
-    title,
-    h("p", {}, gap.detail),
-    note(DOUBT_MEANINGS.get(gap.cause ?? "") ?? GAP_MEANINGS.get(gap.reason)),
-    traces,
-  ];
+  return [title, h("p", {}, gap.detail), note(meaning(gap)), traces];
 }
 
 /**
@@ -136,10 +135,31 @@ function attributes(trace, owner) {
   return pairs(
     (owner?.attributes ?? []).map(({ key = "", value }) => {
       const shown = text(value);
-      const isSearchable = shown.length < 200 && !value?.arrayValue && !value?.kvlistValue;
-      return [key, isSearchable ? filterLink(trace, "attribute", `${key}=${shown}`, shown) : shown];
+      const term = searchText(value);
+      // The filter's key ends at its first "=", and the attribute of a malformed span is not stored with it.
+      const isSearchable = term !== null && term.length < 200 && !key.includes("=") && key !== "backtrail.malformed";
+      const filter = `${key}=${term}`;
+      // U+FFFD stands for bytes that are no UTF-8, which a filter cannot spell.
+      return isSearchable && !filter.includes("\uFFFD")
+        ? [key, filterLink(trace, "attribute", filter, shown)]
+        : [key, shown && h("span", { title: "A search cannot ask for this" }, shown)];
     }),
   );
+}
+
+/**
+ * A value as the attribute filter spells it, or null for one that is no single value.
+ * @param {Value} value
+ */
+function searchText({ stringValue, boolValue, intValue, doubleValue, bytesValue } = {}) {
+  if (bytesValue !== undefined) {
+    const bytes = Uint8Array.from(atob(bytesValue), (character) => character.charCodeAt(0));
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  }
+  // Without an exponent, a large double's rounded digits would be read as an exact integer.
+  if (typeof doubleValue === "number" && Math.abs(doubleValue) > Number.MAX_SAFE_INTEGER)
+    return doubleValue.toExponential();
+  return (stringValue ?? boolValue ?? intValue ?? doubleValue)?.toString() ?? null;
 }
 
 /**

@@ -43,12 +43,15 @@ export function filterForm(query, ...extras) {
     return h("label", { "data-field": name }, label, control);
   });
   const chips = rest.map(([name, value]) => {
-    const without = [...query].filter((filter) => filter[0] !== name || filter[1] !== value);
+    const all = [...query];
+    const without = all.toSpliced(
+      all.findLastIndex((filter) => filter[0] === name && filter[1] === value),
+      1,
+    );
     return h(
       "a",
       { class: "badge", href: address(without), title: "Remove this filter" },
       name === "kind" ? "one cause ✕" : `${name} ${value} ✕`,
-      h("input", { type: "hidden", name, value }),
     );
   });
   const search = h("button", { class: "primary" }, "Search");
@@ -58,7 +61,8 @@ export function filterForm(query, ...extras) {
   addEventListener("pageshow", (event) => event.persisted && form.reset());
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    location.href = address([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
+    const typed = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
+    location.href = address([...typed, ...rest]);
   });
   for (const select of form.querySelectorAll("select")) select.addEventListener("change", () => form.requestSubmit());
 

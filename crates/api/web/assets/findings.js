@@ -3,10 +3,10 @@
 import { traceLink } from "./api.js";
 import { symptom } from "./causes.js";
 import { badge, button, h } from "./dom.js";
-import { clock, count, duration, number } from "./format.js";
+import { clock, duration, number } from "./format.js";
 import { NONE } from "./tree.js";
 
-/** @import { Gap, Outline, Site } from "./api.js" */
+/** @import { Gap, Outline, Site, Trigger } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Tree } from "./tree.js" */
 
@@ -26,11 +26,15 @@ export function gapLabel({ reason, cause }) {
  * @param {Tree} tree
  */
 export function causeNode({ cause, gaps }, tree) {
+  const span = tree.spanAt(cause);
+  if (cause.basis !== "missing") return span;
   /** @param {Gap} gap */
-  const isCause = (gap) =>
-    gap.reason !== "unverified" && gap.parent_span_id === cause.span_id && (!cause.host || gap.host === cause.host);
-  const gap = cause.basis === "missing" ? gaps.findIndex(isCause) : NONE;
-  return gap === NONE ? (tree.byId.get(cause.span_id ?? "") ?? NONE) : tree.spanCount + gap;
+  const isOfHost = (gap) => gap.reason !== "unverified" && (!cause.host || gap.host === cause.host);
+  const underCaller = gaps.findIndex((gap) => isOfHost(gap) && gap.parent_span_id === cause.span_id);
+  // A process that died has sent no span for its visit, so its host's gap stands for it.
+  const crash = span === NONE ? gaps.findIndex((gap) => isOfHost(gap) && gap.reason === "crashed") : NONE;
+  const gap = underCaller === NONE ? crash : underCaller;
+  return gap === NONE ? span : tree.spanCount + gap;
 }
 
 /**
@@ -68,7 +72,7 @@ export function findings(trace, tree, select) {
       card(
         cause.basis === "wait" ? "slow" : "plain",
         "Longest wait",
-        ...where(wait, tree.byId.get(wait.span_id ?? "") ?? NONE),
+        ...where(wait, tree.spanAt(wait)),
         h("small", {}, `${duration(wait.duration_ns)} of ${duration(trace.duration_ns)}`),
       ),
     gaps.length > 0 &&
@@ -84,31 +88,40 @@ export function findings(trace, tree, select) {
 
 /** @param {Outline} trace */
 function triggerCard({ triggers }) {
-  const [first, ...others] = triggers;
-  if (!first) return null;
-  const all = triggers.map((trigger) => `${clock(trigger.time)} ${trigger.class} on ${trigger.host} ${trigger.rule}`);
-  if (first.related_to && triggers.every((trigger) => trigger.related_to)) {
-    const links = [...new Set(triggers.map((trigger) => trigger.related_to ?? ""))].map(otherTrace);
-    return card("plain", "Kept because", "related to ", h("span", { class: "list" }, ...links));
-  }
-  const what = first.threshold_ns ? `${first.operation} took over ${duration(first.threshold_ns)}` : first.error;
-  return card(
-    "plain",
-    "Kept because",
-    badge(first.class),
-    ` ${what} on ${first.host}`,
-    first.rule && h("small", {}, `rule ${first.rule}`),
-    others.length > 0 && h("small", { title: all.join("\n") }, `and ${count(others.length, "more trigger")}`),
+  const own = triggers.filter((trigger) => !trigger.related_to);
+  const bringers = [...new Set(triggers.flatMap((trigger) => trigger.related_to ?? []))];
+  return (
+    triggers.length > 0 &&
+    card(
+      "plain",
+      "Kept because",
+      ...own.map(triggerLine),
+      bringers.length > 0 && h("div", {}, "related to ", h("span", { class: "list" }, ...bringers.map(otherTrace))),
+    )
+  );
+}
+
+/** @param {Trigger} trigger */
+function triggerLine(trigger) {
+  const what = trigger.threshold_ns
+    ? `${trigger.operation} took over ${duration(trigger.threshold_ns)}`
+    : trigger.error;
+  return h(
+    "div",
+    { class: "trigger" },
+    badge(trigger.class),
+    ` ${what} on ${trigger.host}`,
+    trigger.rule && h("small", {}, `rule ${trigger.rule}`),
+    h("small", {}, clock(trigger.time)),
   );
 }
 
 /**
- * The traces that its triggers name, and those that brought it, unless the trigger's card has them.
+ * The traces that its own triggers name.
  * @param {Outline} trace
  */
 function relatedCard({ triggers }) {
-  if (triggers.every((trigger) => trigger.related_to)) return null;
-  const ids = new Set(triggers.flatMap((trigger) => trigger.related_to ?? trigger.related));
+  const ids = new Set(triggers.flatMap((trigger) => (trigger.related_to ? [] : trigger.related)));
   return ids.size > 0 && card("plain", "Related requests", h("span", { class: "list" }, ...[...ids].map(otherTrace)));
 }
 

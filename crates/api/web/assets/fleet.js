@@ -6,6 +6,7 @@ import { badge, fill, h, note, panel, table, warning } from "./dom.js";
 import { card } from "./findings.js";
 import { bytes, clock, count, duration, number } from "./format.js";
 import { keepFresh, whileInUse } from "./live.js";
+import { now } from "./now.js";
 import { ledgerPlot } from "./plot.js";
 
 /** @import { Classes, Cluster, Host, Sample, Store } from "./api.js" */
@@ -39,6 +40,7 @@ export async function showFleet(main, query) {
     history.replaceState(null, "", `?${new URLSearchParams({ filter: filter.value })}`);
     showLists();
   });
+  let showStale = () => {};
   const refresh = async () => {
     /** @type {[{hosts: Host[]}, Ledger, {samples: Sample[]}, {thresholds: Threshold[]}]} */
     const [{ hosts }, ledger, { samples }, { thresholds }] = await Promise.all([
@@ -49,16 +51,30 @@ export async function showFleet(main, query) {
     ]);
     /** @param {string[]} names */
     const isWanted = (...names) => names.some((name) => name.toLowerCase().includes(filter.value.trim().toLowerCase()));
-    showLists = () =>
-      fill(lists, [
-        hostsPanel(hosts.filter((host) => isWanted(host.name, ...host.services))),
-        thresholdsPanel(thresholds.filter((threshold) => isWanted(threshold.service, threshold.operation))),
-      ]);
-    fill(top, [tiles(hosts), ledgerPanel(ledger, samples, top.clientWidth - 26)]);
+    /** @param {Host[]} shown */
+    const show = (shown) => {
+      showLists = () =>
+        fill(lists, [
+          hostsPanel(shown.filter((host) => isWanted(host.name, ...host.services))),
+          thresholdsPanel(thresholds.filter((threshold) => isWanted(threshold.service, threshold.operation))),
+        ]);
+      fill(top, [shown === hosts && tiles(hosts), ledgerPanel(ledger, samples, top.clientWidth - 26)]);
+      showLists();
+    };
+    const asOf = now();
+    showStale = () => {
+      problems.append(warning(`The hosts, triggers and thresholds below are stale: they are from ${clock(asOf)}.`));
+      show(hosts.map((host) => (host.state === "departed" ? host : { ...host, state: "unknown" })));
+    };
     fill(problems, []);
-    showLists();
+    show(hosts);
   };
-  await keepFresh(() => refresh().catch((problem) => fill(problems, [warning(problem)])), isHeld);
+  /** @param {unknown} problem */
+  const explain = (problem) => {
+    fill(problems, [warning(problem)]);
+    showStale();
+  };
+  await keepFresh(() => refresh().catch(explain), isHeld);
 }
 
 /** @param {Host} host */

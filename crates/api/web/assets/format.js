@@ -1,5 +1,7 @@
 // Figures and times as text. Every time on the page is UTC, as in the API and the terminal.
 
+import { now } from "./now.js";
+
 /** @type {[number, string][]} */
 const UNITS = [
   [3600e9, "h"],
@@ -42,5 +44,5 @@ export function bytes(value) {
  */
 export function clock(time) {
   const text = new Date(time).toJSON() ?? "";
-  return text.slice(text.startsWith(new Date().toJSON().slice(0, 10)) ? 11 : 0, 19).replace("T", " ");
+  return text.slice(text.startsWith(new Date(now()).toJSON().slice(0, 10)) ? 11 : 0, 19).replace("T", " ");
 }

@@ -23,6 +23,9 @@ function parseTime(text, now, latest) {
     const sinceMidnight = Date.parse(`1970-01-01T${text.replace(/^\d:/, "0$&")}Z`);
     time = latest - ((latest + DAY_MS - sinceMidnight) % DAY_MS);
   } else if (/^\d{4}-\d\d-\d\d[T ]\d\d:\d\d/.test(text)) {
+    // `Date.parse` takes 30 February for a day in March.
+    const day = text.slice(0, 10);
+    if (new Date(day).toJSON()?.slice(0, 10) !== day) throw new Error(`There is no day ${day}.`);
     time = Date.parse(text.replace(" ", "T") + (/(Z|[+-]\d\d:\d\d)$/.test(text) ? "" : "Z"));
   }
   if (Number.isNaN(time)) throw new Error(`“${text}” is not a time. Give 15m, 02:40 or 2027-01-05 02:40, in UTC.`);
@@ -30,20 +33,25 @@ function parseTime(text, now, latest) {
 }
 
 /**
- * A time of day in `end` is the first such time after the start. At 08:30, 08:27 to 08:35 is thus today's.
+ * A time of day in `end` is the first such time from the start on. At 08:30, 08:27 to 08:35 is thus today's.
  * @param {URLSearchParams} query
  * @param {number} now
  * @returns {[number, number]} the end is Infinity if none is given
  */
 export function parseRange(query, now) {
-  const [start, end] = [query.get("start"), query.get("end")];
+  const [start, end] = ["start", "end"].map((name) => {
+    const [value, ...more] = query.getAll(name).filter(Boolean);
+    if (more.length > 0) throw new Error(`Give ${name} only once.`);
+    return value;
+  });
   if (!start) {
     const to = end ? parseTime(end, now, now + HOUR_MS) : Infinity;
     return [Math.min(to, now) - DEFAULT_HOURS * HOUR_MS, to];
   }
   const datedEnd = end && !TIME_OF_DAY.test(end) ? parseTime(end, now, now) : now;
   const from = parseTime(start, now, Math.min(datedEnd, now));
-  const to = end ? parseTime(end, now, from + DAY_MS) : Infinity;
+  const to = end ? parseTime(end, now, from + DAY_MS - 1) : Infinity;
+  if (from === to) throw new Error(`Since and Until are both ${dated(from)}, so the range is empty.`);
   if (from > to) throw new Error(`Since (${dated(from)}) is after Until (${dated(to)}).`);
   return [from, to];
 }

@@ -6,10 +6,12 @@ import { badge, button, fill, h, note, panel, table, verdictBadge, warning } fro
 import { address, filterForm } from "./filters.js";
 import { clock, duration } from "./format.js";
 import { keepFresh, whileInUse } from "./live.js";
+import { now } from "./now.js";
 import { durationPlot } from "./plot.js";
 import { parseRange, withDates } from "./range.js";
 
-/** @import { Found, Kinds, Summary } from "./api.js" */
+/** @import { Found, Summary } from "./api.js" */
+/** @import { Counted } from "./causes.js" */
 
 const NEWEST = 400;
 const ROWS = 50;
@@ -23,14 +25,14 @@ const SHORTEST_RANGE_MS = 60_000;
 export async function showSearch(main, typed) {
   let query = typed;
   try {
-    query = withDates(typed, Date.now());
+    query = withDates(typed, now());
   } catch (problem) {
     return fill(main, [filterForm(typed), warning(problem)]);
   }
   if (String(query) !== String(typed)) history.replaceState(null, "", `?${query}`);
   const [problems, paused] = [h("div", {}, note("Searching…")), h("div", { class: "paused", role: "status" })];
   const results = h("div", { class: "stack" });
-  const live = h("input", { type: "checkbox", checked: parseRange(query, Date.now())[1] > Date.now() });
+  const live = h("input", { type: "checkbox", checked: parseRange(query, now())[1] > now() });
   fill(main, [filterForm(query, h("label", { class: "inline" }, live, "Live")), paused, problems, results]);
   /** @param {Record<string, string>} changes */
   const linkWith = (changes) =>
@@ -57,9 +59,8 @@ export async function showSearch(main, typed) {
  * @param {() => void} hold stops the refreshes
  */
 async function panels(query, width, linkWith, hold) {
-  const now = Date.now();
-  const [from, end] = parseRange(query, now);
-  const to = Math.min(end, now);
+  const [from, end] = parseRange(query, now());
+  const to = Math.min(end, now());
   const filters = new URLSearchParams([...query].filter(([, value]) => value));
   filters.set("start", new Date(from).toJSON());
   if (end < Infinity) filters.set("end", new Date(end).toJSON());
@@ -69,7 +70,9 @@ async function panels(query, width, linkWith, hold) {
   const [found, causes] = await Promise.all([search(filters, { limit: String(NEWEST) }), counting.catch(warning)]);
   if (!found.traces.length && !found.next) {
     const advice = note(
-      "Nothing that matches was flagged in this time. ",
+      found.unreachable_shards.length > 0
+        ? "Nothing matches in the shards that answered. "
+        : "Nothing that matches was flagged in this time. ",
       h("a", { href: address([["start", "7d"]]) }, "Show the last week, unfiltered"),
     );
     return [shardWarning(found.unreachable_shards), panel("No traces", "", advice)];
@@ -104,12 +107,12 @@ async function panels(query, width, linkWith, hold) {
  * @param {boolean} isDefault
  * @param {number} from
  * @param {number} to
- * @returns {Promise<Kinds>}
+ * @returns {Promise<Counted>}
  */
 async function countInRange(filters, isDefault, from, to) {
   const found = await countCauses(filters);
   const first = Math.min(to - SHORTEST_RANGE_MS, ...found.kinds.map((kind) => Date.parse(kind.first)));
-  const isWhole = !found.truncated && found.unreachable_shards.length === 0;
+  const isWhole = !found.truncated && found.unlisted === 0 && found.unreachable_shards.length === 0;
   if (!isDefault || !isWhole || first < (from + to) / 2) return found;
   const narrower = new URLSearchParams(filters);
   narrower.set("start", new Date(first).toJSON());
@@ -163,12 +166,18 @@ function listPanel(filters, found, hold) {
       const page = await search(filters, { limit: String(NEWEST), page: next });
       [traces, next, shards] = [traces.concat(page.traces), page.next, shards.concat(page.unreachable_shards)];
     }
-    const more = () => (hold(), show(rows + ROWS).catch((problem) => body.append(warning(problem))));
+    const older = button("Older", async () => {
+      hold();
+      // A second click before the page has come would add that page twice.
+      older.disabled = true;
+      await show(rows + ROWS).catch((problem) => body.append(warning(problem)));
+      older.disabled = false;
+    });
     const headings = ["Time (UTC)", "Class", "Request", "Cause", "#Took", "#Spans", "#Hosts", "Verdict", "Trace"];
     fill(body, [
       shardWarning(shards),
       table(headings, traces.slice(0, rows).map(row)),
-      (next || rows < traces.length) && button("Older", more),
+      (next || rows < traces.length) && older,
     ]);
   };
   show(ROWS);
@@ -179,7 +188,17 @@ function listPanel(filters, found, hold) {
 function row(trace) {
   const href = traceLink(trace.trace_id);
   return [
-    clock(trace.time),
+    h(
+      "span",
+      {},
+      clock(trace.start),
+      trace.time !== trace.start &&
+        h(
+          "small",
+          { title: "It is sorted and counted by its latest work or trigger" },
+          `listed at ${clock(trace.time)}`,
+        ),
+    ),
     badge(trace.class),
     h("a", { href }, h("b", {}, trace.service), ` ${trace.operation}`, !trace.service && "unknown"),
     causeLink(trace.cause, href),

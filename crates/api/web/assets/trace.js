@@ -172,14 +172,11 @@ function explore(body, trace, spans) {
     { class: "panel details" },
     note(tree.order.length ? "Select a span." : "No span was collected."),
   );
+  const entry = tree.entry(trace);
   let isChosen = false;
-  const waterfall = new Waterfall(tree, criticalPath(tree), async (node) => {
+  const waterfall = new Waterfall(tree, criticalPath(tree, entry), async (node) => {
     const gap = tree.gap(node);
-    if (isChosen && !gap) {
-      const query = new URLSearchParams(location.search);
-      query.set("span", spans.ids[node]);
-      history.replaceState(null, "", `?${query}`);
-    }
+    if (isChosen) history.replaceState(null, "", `?${querySelecting(tree, node)}`);
     /** @param {import("./dom.js").Child[]} content */
     const show = (content) => waterfall.selected === node && fill(aside, content);
     const load = async () =>
@@ -192,12 +189,40 @@ function explore(body, trace, spans) {
     h("section", { class: "panel" }, toolbar(tree, waterfall), waterfall.element),
     aside,
   );
-  fill(body, [findings(trace, tree, (node) => (waterfall.select(node), waterfall.focus())), split]);
-  const cause = causeNode(trace, tree);
-  const linked = tree.byId.get(new URLSearchParams(location.search).get("span") ?? "");
-  waterfall.select(linked ?? (cause === NONE ? (tree.order[0] ?? NONE) : cause));
+  const query = new URLSearchParams(location.search);
+  const [linked, cause] = [linkedNode(tree, query), causeNode(trace, tree)];
+  const isAbsent = linked === NONE && query.get("span") && spans.ids.length >= trace.span_count;
+  fill(body, [
+    isAbsent && warning(`This revision has no span ${query.get("span")}.`),
+    findings(trace, tree, (node) => (waterfall.select(node), waterfall.focus())),
+    split,
+  ]);
+  waterfall.select([linked, cause].find((node) => node !== NONE) ?? entry);
   waterfall.focus();
   isChosen = true;
+}
+
+/**
+ * The page's query with a node selected. Of spans that share an ID, all but the first also need their row.
+ * @param {Tree} tree
+ * @param {number} node
+ */
+function querySelecting(tree, node) {
+  const query = new URLSearchParams(location.search);
+  for (const name of ["span", "row"]) query.delete(name);
+  if (tree.gap(node)) return query;
+  query.set("span", tree.spans.ids[node]);
+  if (tree.byId.get(tree.spans.ids[node]) !== node) query.set("row", String(node));
+  return query;
+}
+
+/**
+ * @param {Tree} tree
+ * @param {URLSearchParams} query
+ */
+function linkedNode(tree, query) {
+  const [id, row] = [query.get("span")?.toLowerCase() ?? "", Number(query.get("row") ?? NONE)];
+  return tree.spans.ids[row] === id ? row : (tree.byId.get(id) ?? NONE);
 }
 
 /**

@@ -1,6 +1,6 @@
 // A trace as a tree, in flat arrays and without recursion, so that a million spans in any shape are fine.
 
-/** @import { Gap, Outline, Source } from "./api.js" */
+/** @import { Gap, Outline, Site, Source } from "./api.js" */
 
 export const NONE = -1;
 const CONSUMER = 5;
@@ -82,6 +82,37 @@ export class Tree {
     return Boolean(this.spans.parents[node]) && !this.byId.has(this.spans.parents[node]);
   }
 
+  /**
+   * The span that a site names. Spans may share an ID, and then the site's other fields tell them apart.
+   * @param {Site} site
+   */
+  spanAt({ span_id: id, service, operation, host }) {
+    const { ids, names, sources } = this.spans;
+    const first = this.byId.get(id ?? "") ?? NONE;
+    for (let node = first; node !== NONE; node = ids.indexOf(ids[first], node + 1)) {
+      if (names[node] === operation && sources[node].service === service && sources[node].host === host) return node;
+    }
+    return first;
+  }
+
+  /**
+   * The root at which the request entered. An orphan may have begun earlier by its own host's clock, and the entry is
+   * itself an orphan if its caller is outside the fleet.
+   * @param {{service: string, operation: string}} request
+   */
+  entry({ service, operation }) {
+    const { names, sources, starts } = this.spans;
+    const roots = this.order.filter((node) => node < this.spanCount && this.parent[node] === NONE);
+    const named = roots.filter((node) => names[node] === operation && sources[node].service === service);
+    return (
+      named.find((node) => starts[node] === 0) ??
+      named[0] ??
+      roots.find((node) => !this.isOrphan(node)) ??
+      this.order[0] ??
+      NONE
+    );
+  }
+
   /** Work behind a missing host goes under that host's gap, where only one gap's call was open at the time. */
   #adoptOrphans() {
     const { starts } = this.spans;
@@ -161,15 +192,15 @@ export class Tree {
  */
 
 /**
- * Walks back from the end of the first root, always into the child that finished last: the work that the request
+ * Walks back from the end of the root, always into the child that finished last: the work that the request
  * was really waiting for. A queue's consumer is never waited for.
  * @param {Tree} tree
+ * @param {number} root
  * @returns {CriticalPath}
  */
-export function criticalPath(tree) {
+export function criticalPath(tree, root) {
   const { starts, kinds } = tree.spans;
   const path = { includes: new Uint8Array(tree.order.length), stretches: new Map() };
-  const root = tree.order[0];
   const stack = starts[root] >= tree.from ? [[root, starts[root], tree.end(root)]] : [];
   for (let top = stack.pop(); top; top = stack.pop()) {
     const [node, from, to] = top;

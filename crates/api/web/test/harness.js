@@ -14,12 +14,54 @@ import { chromium } from "playwright-core";
 export const PROGRAM =
   process.env.BACKTRAIL_PROGRAM ?? fileURLToPath(new URL("../../../../target/debug/backtrail", import.meta.url));
 export const dir = mkdtempSync(`${tmpdir()}/backtrail-page-`);
-let up, cluster, browser, complaints;
-export let site, page;
+let up, cluster, complaints;
+const restarted = [];
+export let browser, site, page;
 
 export const named = (name) => [...cluster.nodes, ...(cluster.demo ?? [])].find((node) => node.name === name);
 export const quote = async (to) => (await (await fetch(`${named("gateway").http}/quote?to=${to}`)).json()).trace_id;
 export const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+export const api = async (path) => (await fetch(`${site}/api/v1/${path}`)).json();
+
+/** Asks until the answer is truthy, and returns it. */
+export async function until(ask) {
+  for (const deadline = Date.now() + 60_000; Date.now() < deadline; await sleep(100)) {
+    const answer = await ask();
+    if (answer) return answer;
+  }
+  assert.fail(`never true: ${ask}`);
+}
+
+/** Waits for a trace to be stored, and returns its outline. */
+export const stored = (id) =>
+  until(() => api(`traces/${id}/outline?revision=latest`).then((trace) => trace.revision && trace));
+
+export async function trigger(id) {
+  const body = JSON.stringify({ trace_id: id });
+  assert.equal((await fetch(`${site}/api/v1/triggers`, { method: "POST", body })).status, 202);
+  return id;
+}
+
+/** Kills a node, and starts its `command` again. */
+export async function restart(name) {
+  const node = named(name);
+  process.kill(node.pid, "SIGKILL");
+  await until(() => !existsSync(`/proc/${node.pid}`));
+  restarted.push(spawn(node.command[0], node.command.slice(1), { stdio: "ignore" }));
+  node.pid = restarted.at(-1).pid;
+}
+
+/** Changes the real answers to some of the page's requests. */
+export const alterAnswers = (url, change) =>
+  page.route(url, async (route) => {
+    const response = await route.fetch();
+    await route.fulfill(response.ok() ? { json: change(await response.json()) } : { response });
+  });
+export const alterOutline = (change) => alterAnswers(/\/outline/, change);
+
+/** For a cluster whose tests send their OTLP at once, so that no trace waits for an exporter. */
+export const NO_EXPORT_DELAY = ["--agent-flags=--otlp-export-delay 200ms", "--coordinator-flags=--export-delay 200ms"];
 
 export const startCluster = (...flags) =>
   before(async () => {
@@ -39,6 +81,7 @@ export const startCluster = (...flags) =>
 
 after(async () => {
   await browser?.close();
+  for (const node of restarted) if (node.kill("SIGKILL")) await once(node, "exit");
   if (up.kill()) await once(up, "exit");
   rmSync(dir, { recursive: true });
 });
@@ -56,19 +99,21 @@ beforeEach(async () => {
 });
 
 afterEach(async () => {
+  await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.close();
   assert.deepEqual(complaints, []);
 });
 
 /**
  * Sends one request's spans to an agent, each the child of the one before, and returns the trace ID. Each span has
- * `service`, `name`, and optionally `kind`, `error`, `attributes` and `links`.
+ * `service`, `name`, and optionally `kind`, `error`, `attributes`, `links` and `otlp`, which overrides any of its
+ * OTLP fields.
  */
 export async function sendChain(spans, unixMs = Date.now(), host = "host-1") {
   const traceId = randomBytes(16).toString("hex");
   const spanId = (depth) => (depth + 1).toString(16).padStart(16, "0");
   const pairs = (object) => Object.entries(object).map(([key, stringValue]) => ({ key, value: { stringValue } }));
-  const resourceSpans = spans.map(({ service, name, kind = 1, error, attributes = {}, links }, depth) => {
+  const resourceSpans = spans.map(({ service, name, kind = 1, error, attributes = {}, links, otlp }, depth) => {
     const span = {
       traceId,
       spanId: spanId(depth),
@@ -80,6 +125,7 @@ export async function sendChain(spans, unixMs = Date.now(), host = "host-1") {
       status: error && { code: 2, message: error },
       startTimeUnixNano: `${unixMs - 100 + depth}000000`,
       endTimeUnixNano: `${unixMs - depth}000000`,
+      ...otlp,
     };
     return { resource: { attributes: pairs({ "service.name": service }) }, scopeSpans: [{ spans: [span] }] };
   });

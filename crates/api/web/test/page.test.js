@@ -5,16 +5,9 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 
-import { named, page, quote, sendChain, shows, site, startCluster } from "./harness.js";
+import { alterAnswers, alterOutline, named, page, quote, sendChain, shows, site, startCluster } from "./harness.js";
 
 startCluster("--demo", "--coordinators", "2");
-
-/** Changes the real answers for a trace's outline. */
-const alterOutline = (change) =>
-  page.route(/\/outline/, async (route) => {
-    const response = await route.fetch();
-    await route.fulfill(response.ok() ? { json: change(await response.json()) } : { response });
-  });
 
 test("the first view names the failing service, and leads to its span", async () => {
   await page.goto(`${site}/trace/${await quote("atlantis")}`);
@@ -175,7 +168,9 @@ test("links on an old trace search around its time", async () => {
   await shows(".details dt", "span ID");
   const links = await page.locator("main a[href^='/?']").evaluateAll((all) => all.slice(0, 3).map((link) => link.href));
   assert.equal(links.length, 3);
-  await page.clock.setFixedTime(Date.now() + 2 * 86_400_000);
+  const later = Date.now() + 2 * 86_400_000;
+  await page.clock.setFixedTime(later);
+  await alterAnswers(/\/cluster/, (cluster) => ({ ...cluster, now: new Date(later).toJSON() }));
   for (const link of links) {
     await page.goto(link);
     await shows(".newest .quiet", id);

@@ -18,6 +18,8 @@ function tree(rows, gaps = []) {
   return new Tree(new Spans({ origin_unix_ns: "0", spans, sources: [{ service: "s", host: "h" }] }), gaps);
 }
 
+const pathOf = (tree) => criticalPath(tree, tree.order[0]);
+
 function outline(tree) {
   return Array.from(
     tree.order,
@@ -69,14 +71,14 @@ test("cycles, twins, orphans and unknown times each get one row", () => {
     ["d", "", 4, 1],
   ]);
   assert.equal(outline(broken), "d d a .b c");
-  assert.equal(criticalPath(broken).includes[3], 1);
-  assert.equal(criticalPath(tree([])).includes.length, 0);
+  assert.equal(pathOf(broken).includes[3], 1);
+  assert.equal(pathOf(tree([])).includes.length, 0);
 });
 
 test("a chain far deeper than the call stack is arranged", () => {
   const deep = tree(Array.from({ length: 200_000 }, (_, at) => [`${at}`, `${at - 1}`, at, 2 * (200_000 - at), 1]));
   assert.equal(deep.depth[199_999], 199_999);
-  assert.ok(criticalPath(deep).includes.every(Boolean));
+  assert.ok(pathOf(deep).includes.every(Boolean));
 });
 
 test("the critical path takes what was waited for, and stops at a timeout", () => {
@@ -88,7 +90,7 @@ test("the critical path takes what was waited for, and stops at a timeout", () =
     ["runs on", "timed out", 35, 900],
     ["consumer", "root", 95, 500, 0, 5],
   ];
-  const path = criticalPath(tree(spans));
+  const path = pathOf(tree(spans));
   assert.deepEqual(
     spans.filter((_, node) => path.includes[node]).map(([id]) => id),
     ["root", "first", "timed out", "runs on"],

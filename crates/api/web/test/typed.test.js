@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { pastedLink } from "../assets/api.js";
 import { duration } from "../assets/format.js";
+import { pastedLink } from "../assets/pasted.js";
 import { parseRange, withDates } from "../assets/range.js";
 
 const NOW = Date.parse("2027-01-05T08:30:00Z");
@@ -29,6 +29,11 @@ test("a range is read as it is meant", () => {
   }
   for (const bad of ["15", "25:00", "01/02/2027"]) assert.throws(() => parseRange(query(bad), NOW), /is not a time/);
   assert.throws(() => parseRange(query("5m", "1h"), NOW), /Since .* is after Until/);
+  for (const same of ["08:27", "5m", "2027-01-01 08:00"])
+    assert.throws(() => parseRange(query(same, same), NOW), /the range is empty/);
+  for (const day of ["2026-02-29", "2026-04-31", "2026-13-01"])
+    assert.throws(() => parseRange(query(`${day} 08:00`), NOW), /There is no day/);
+  assert.equal(parseRange(query("2024-02-29 00:30+02:00"), NOW)[0], Date.parse("2024-02-28T22:30Z"));
 });
 
 test("an address with times of day means the same the next day", () => {
@@ -40,16 +45,25 @@ test("an address with times of day means the same the next day", () => {
 
 test("the ID box finds the trace in whatever is pasted", () => {
   const id = "5f0c1e7a9b3d4c2e8a6f0b1d2c3e4f50";
+  const other = "0123456789abcdef".repeat(2);
   for (const text of [
     ` "${id}", `,
     `“${id}”`,
     `trace_id=${id} level=error`,
     `00-${id}-00f067aa0ba902b7-01`,
     `https://s:7431/api/v1/traces/${id}?format=json`,
+    `request_id=${other} trace_id=${id}`,
+    `{"etag": "${other}", "parent_trace_id": "${other}", "traceId": "${id}"}`,
+    `session ${other} traceparent: 00-${id}-00f067aa0ba902b7-01`,
+    `GET /traces/add failed, otelTraceID=${id}`,
+    `${other} see http://store-1/trace/${id} for more`,
+    `${id} retried as ${id}`,
   ])
     assert.equal(pastedLink(text), `/trace/${id}`, text);
   assert.equal(pastedLink(`<https://store-1/trace/${id}?revision=1&span=ab>`), `/trace/${id}?revision=1&span=ab`);
   assert.equal(pastedLink("'abc'"), "/trace/abc");
+  assert.throws(() => pastedLink(`${other} ${id}`), /2 IDs/);
+  for (const text of ["???", "..", "no such thing"]) assert.throws(() => pastedLink(text), /no trace ID/);
 });
 
 test("durations have three figures", () => {

@@ -1,0 +1,52 @@
+// A trace past its retention, and the page behind a token and TLS.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { api, browser, dir, named, page, quote, restart, shows, site, startCluster, stored, until } from "./harness.js";
+
+startCluster("--demo", "--tls", "--stores", "1", "--store-flags=--retention 10s");
+
+test("an expired trace says so, and is no longer listed", async () => {
+  const id = await quote("atlantis");
+  await stored(id);
+  await until(async () => (await api(`traces/${id}`)).state === "expired");
+  await page.goto(`${site}/trace/${id}`);
+  await shows("h1", "Expired");
+  await stored(await quote("atlantis"));
+  await page.goto(`${site}/?class=error`);
+  await shows("h2", /Newest traces|No traces/);
+  assert.equal(await page.getByText(id).count(), 0);
+});
+
+test("over TLS the token signs in, and a wrong one does not", async (context) => {
+  const [{ command }, { port }, token] = [named("store-0"), new URL(site), randomBytes(16).toString("hex")];
+  writeFileSync(`${dir}/api.token`, token, { mode: 0o600 });
+  // A node serves HTTPS only where it listens off loopback.
+  const http = command.findIndex((word) => word.endsWith(`127.0.0.1:${port}`));
+  command[http] = command[http].replace("127.0.0.1", "0.0.0.0");
+  command.push("--token-file", `${dir}/api.token`);
+  await restart("store-0");
+
+  const secure = `https://127.0.0.1:${port}`;
+  const signIn = async (password) => {
+    const tab = await browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username: "me", password } });
+    context.after(() => tab.close());
+    tab.setDefaultTimeout(60_000);
+    return tab;
+  };
+  const [stranger, user] = [await signIn("wrong"), await signIn(token)];
+  await until(() =>
+    user.request.get(`${secure}/ready`).then(
+      (answer) => answer.ok(),
+      () => false,
+    ),
+  );
+  assert.equal((await stranger.goto(secure)).status(), 401);
+
+  await user.goto(`${secure}/trace/${await quote("x")}`);
+  await user.getByText("Trigger it now").click();
+  await user.locator(".findings", { hasText: "manual" }).waitFor();
+});
