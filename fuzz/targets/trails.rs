@@ -6,13 +6,15 @@ use std::time::Instant;
 
 use backtrail_model::Epoch;
 use backtrail_model::record::{Body, records};
-use backtrail_model::trail::{Crumbs, Trail};
-use backtrail_ring::Rings;
+use backtrail_model::trail::{Crumbs, KEY_FILE, Trail, TrailKey};
+use backtrail_ring::{RINGS_FOLDER, Rings};
 use backtrail_sdk::{Inbound, Peer, Recorder, Route};
 
 static HOST: LazyLock<(Recorder, Mutex<Rings>)> = LazyLock::new(|| {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/target/rings");
     let folder = std::path::Path::new(folder).join(std::process::id().to_string());
+    std::fs::create_dir_all(folder.join(RINGS_FOLDER)).unwrap();
+    std::fs::write(folder.join(RINGS_FOLDER).join(KEY_FILE), TrailKey([7; 16]).to_string()).unwrap();
     let recorder = Recorder::builder("fuzz").data_dir(&folder).ring_bytes(1 << 20).build().unwrap();
     (recorder, Mutex::new(Rings::open(&folder, "host", Epoch(1), 0).unwrap()))
 });

@@ -16,7 +16,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_lab::content::{Content, SpanSpec, Value};
+use backtrail_model::ClusterKey;
 use backtrail_model::record::{Body, records};
+use backtrail_model::trail::TrailKey;
 use backtrail_model::{Crumb, Epoch, HostId};
 use backtrail_sdk::{Call, Class, Inbound, Peer, Reason, Recorder, Route, Span, TraceId};
 use clap::Parser;
@@ -112,7 +114,8 @@ impl Load {
         self.begun += 1;
         let (number, parent) = (self.begun, self.random.random::<u64>());
         let traceparent = format!("00-{}-{parent:016x}-01", trace_of(self.seed, number));
-        let tracestate = format!("bt=1{parent:016x}1.{}", self.trail(3));
+        let signature = TrailKey::of(ClusterKey::default()).sign(trace_of(self.seed, number));
+        let tracestate = format!("bt=1{parent:016x}1.{}{}", self.trail(3), String::from_utf8_lossy(&signature));
         let mut visit = self.recorder.visit("POST /v1/shipments/quote", Inbound::new(&traceparent, &tracestate));
         self.describe(&mut visit, number, 0);
         self.describe(&mut visit.span("load the customer's tariff"), number, 1);

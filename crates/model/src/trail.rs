@@ -2,21 +2,25 @@
 //! traces alone.
 //!
 //! ```text
-//! going down, tracestate key "bt":   1 <span: 16 hex> <number: 1-8 hex> . <caller> [<entry> [<passed> ...]]
-//! coming back, "backtrail-trail":    1 <replier> [<served> ...] [. <anything>]
+//! going down, tracestate key "bt":   1 <span: 16 hex> <number: 1-8 hex> . <caller> [<entry> [<passed> ...]] [<signature>]
+//! coming back, "backtrail-trail":    1 <replier> [<served> ...] [<echo>] [. <anything>]
 //! crumb:                             12 base64url characters: 48 bits of host, then 24 of epoch
 //! ```
 //!
 //! A crumb whose host is zero ([`UNKNOWN_CRUMB`]) holds the place of a process that has not met its agent yet.
 
-use crate::{Crumb, HostId};
+use std::fmt;
+
+use sha2::{Digest, Sha256};
+
+use crate::{ClusterKey, Crumb, HostId, TraceId};
 
 pub const TRACESTATE_KEY: &str = "bt";
 pub const REPLY_HEADER: &str = "backtrail-trail";
 pub const VERSION: u8 = b'1';
 pub const CRUMB_LEN: usize = 12;
 pub const UNKNOWN_CRUMB: [u8; CRUMB_LEN] = [b'A'; CRUMB_LEN];
-/// The most crumbs in either direction. It keeps the `tracestate` entry under 128 characters.
+/// The most crumbs in either direction. It keeps the `tracestate` entry at about 128 characters.
 pub const MAX_CRUMBS: usize = 8;
 /// The first 16 bits of every span ID that the Rust SDK or a plug-in makes. A proxy that strips a trail passes on
 /// `traceparent`, so its parent ID still shows that the caller is inside the fleet.
@@ -57,6 +61,42 @@ impl Crumb {
         let number = |digits: &[u8]| digits.iter().fold(0, |bits, &digit| bits << 6 | u64::from(digit));
         let crumb = Self { host: HostId(number(&digits[..8])), epoch_tag: number(&digits[8..]) as u32 };
         (digits.iter().all(|&digit| digit != NOT_A_DIGIT) && crumb.host.0 != 0).then_some(crumb)
+    }
+}
+
+/// The file, beside the rings, in which the agent leaves the [`TrailKey`] in hex.
+pub const KEY_FILE: &str = "trail.key";
+
+/// Shows that a trail was written inside the fleet. It is shorter than a crumb, so a reader of crumbs passes over it.
+pub type Signature = [u8; 8];
+
+/// The secret with which the fleet's applications sign their trails. It does not give away the cluster's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TrailKey(pub [u8; 16]);
+
+impl TrailKey {
+    pub fn of(cluster: ClusterKey) -> Self {
+        let digest = Sha256::new().chain_update("backtrail trail key").chain_update(cluster.0.to_be_bytes()).finalize();
+        Self(std::array::from_fn(|place| digest[place]))
+    }
+
+    /// From the text of the [`KEY_FILE`].
+    pub fn parse(text: &str) -> Option<Self> {
+        u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32).map(|key| Self(key.to_be_bytes()))
+    }
+
+    /// The first 48 bits of SHA-256(key, trace ID). The input has a fixed length, so it needs no HMAC.
+    #[inline]
+    pub fn sign(self, trace: TraceId) -> Signature {
+        let digest = Sha256::new().chain_update(self.0).chain_update(trace.0).finalize();
+        let bits = u64::from_be_bytes(std::array::from_fn(|place| digest[place]));
+        std::array::from_fn(|place| ALPHABET[(bits >> (58 - 6 * place)) as usize & 63])
+    }
+}
+
+impl fmt::Display for TrailKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use backtrail_model::Crumb;
+use backtrail_model::trail::KEY_FILE;
 use backtrail_node::throttled;
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_ENCODING, ORIGIN};
@@ -84,7 +85,8 @@ impl Server {
             async move { Ok::<_, Infallible>(server.answer(request).await) }
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        // A process may die as soon as it has sent a request, which must still be taken.
+        builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).half_close(true);
         let mut http2 = builder.http2();
         http2.max_concurrent_streams(MAX_STREAMS).max_frame_size(MAX_FRAME);
         http2.initial_stream_window_size(WINDOW).initial_connection_window_size(WINDOW);
@@ -100,7 +102,9 @@ impl Server {
     fn introduce(&self) -> Response {
         let id = self.rings.metadata().ok().map(|folder| format!("{}:{}", folder.dev(), folder.ino()));
         let (crumb, path) = (self.crumb.to_text(), self.rings.to_string_lossy());
-        Encoding::json(&serde_json::json!({"crumb": String::from_utf8_lossy(&crumb), "rings": path, "rings_id": id}))
+        let crumb = String::from_utf8_lossy(&crumb);
+        let key = std::fs::read_to_string(self.rings.join(KEY_FILE)).unwrap_or_default();
+        Encoding::json(&serde_json::json!({"crumb": crumb, "rings": path, "rings_id": id, "trail_key": key}))
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Response {

@@ -1,7 +1,7 @@
 //! The reserved span attribute in which plug-ins carry a visit's records.
 //!
 //! ```text
-//! 1 <visit> <span|top|entry|note> <export delay in ms>
+//! 1 <visit> <span|top|entry|cancelled|note> <export delay in ms>
 //! begin <entry|inner> <start in Unix ns>[/<start in ms since boot>] <parent span> <trail> <operation>
 //! call <request|message> <span> <number> <dialled> <service>
 //! reply <direct|indirect> <number> <trail>
@@ -53,6 +53,7 @@ fn try_append(text: &[u8], trace: TraceId, out: &mut Vec<u8>) -> Option<Stamp> {
             b"span" => Some(0),
             b"top" => Some(flag::TOP),
             b"entry" => Some(flag::TOP | flag::ENTRY),
+            b"cancelled" => Some(flag::TOP | flag::ENTRY | flag::CANCELLED),
             b"note" => None,
             _ => return None,
         },

@@ -14,9 +14,11 @@ mod rings;
 mod tables;
 mod writer;
 
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use backtrail_model::trail::{KEY_FILE, TrailKey};
 pub use fired::{Fired, Firing};
 pub use lane::Lane;
 pub use layout::{MAX_RING_BYTES, MIN_RING_BYTES};
@@ -29,6 +31,11 @@ pub use writer::Writer;
 
 /// The folder, under the agent's data directory, that holds the rings.
 pub const RINGS_FOLDER: &str = "rings";
+
+/// The key for trails that the agent has left in the rings' `folder`.
+pub fn trail_key(folder: &Path) -> Option<TrailKey> {
+    TrailKey::parse(&std::fs::read_to_string(folder.join(KEY_FILE)).ok()?)
+}
 
 /// The time since the host booted. Its processes all share this clock, and unlike the wall clock it cannot be set.
 pub fn boot_clock() -> Duration {

@@ -11,6 +11,8 @@ use std::{io, iter};
 use backtrail_model::trail::{CRUMB_LEN, UNKNOWN_CRUMB};
 use backtrail_model::{Source, record};
 use backtrail_span::Full;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 
 use crate::fired::{self, Firing};
 use crate::lane::Lane;
@@ -224,6 +226,19 @@ impl Writer {
         Ok(())
     }
 
+    /// In a forked child, makes a ring of its own. The old ones, and their locks, are left to the parent.
+    pub fn leave_to_parent(&self) -> io::Result<()> {
+        let mut upkeep = self.upkeep();
+        if upkeep.file.is_some() {
+            let (crumb, inherited) = (self.crumb(), upkeep.mappings.clone());
+            upkeep.replace_ring(&self.current)?;
+            self.known_host.store(u64::from_ne_bytes(*crumb.first_chunk().expect("it is longer")), Ordering::Relaxed);
+            inherited.iter().for_each(|mapping| mapping.blank());
+            upkeep.retired.clear();
+        }
+        Ok(())
+    }
+
     fn take_over(&self, old: &Mapping) {
         let (mut reader, mut harvest, lane) = (Reader::new(old), Harvest::default(), Lane::at(LANES));
         reader.read(old, false, usize::MAX, &mut harvest);
@@ -290,7 +305,8 @@ impl Upkeep {
 
     /// The ring gets its name only once it is locked and whole, so the agent never sees it half made.
     fn make_ring(&mut self) -> io::Result<*mut Mapping> {
-        let path = ring_path(&self.folder, RingId(rand::random()));
+        // The thread's generator would give each forked child the same name.
+        let path = ring_path(&self.folder, RingId(OsRng.try_next_u64().map_err(io::Error::other)?));
         let unfinished = path.with_extension(UNFINISHED_EXTENSION);
         let make = || {
             make_folder(&self.folder)?;

@@ -179,7 +179,9 @@ impl Judge {
                         (passed_ns.is_some() && fires(BuiltIn::Slow) && !routine::is_prompt_probe(span, &head))
                             .then_some((Class::Slow, "slow", passed_ns))
                     };
-                rule.map(|rule| (rule.class(), rule.name.as_str(), rule.min_duration_ns)).or_else(slow)?
+                let is_cancelled = header.flags & flag::CANCELLED != 0 && fires(BuiltIn::Cancelled);
+                let cancelled = is_cancelled.then_some((Class::Slow, "cancelled", None));
+                rule.map(|rule| (rule.class(), rule.name.as_str(), rule.min_duration_ns)).or(cancelled).or_else(slow)?
             };
         if header.flags & flag::TOP == 0 {
             let recent = &mut self.recent[usize::from(header.trace.shed_rank()) % RECENT_TRACES];

@@ -71,10 +71,10 @@ impl Context {
     }
 
     /// The value of the response's [`REPLY_HEADER`](crate::REPLY_HEADER). It is `None` unless the request carried
-    /// a trail, so that none leaves the fleet. `listening_on` is this server's own `host:port`, or empty.
+    /// a signed trail, so that none leaves the fleet. `listening_on` is this server's own `host:port`, or empty.
     #[inline(always)]
     pub fn reply_trail(&self, listening_on: &str) -> Option<HeaderText<MAX_REPLY_LEN>> {
-        let visit = self.visit.as_ref().filter(|visit| visit.has_trail)?;
+        let visit = self.visit.as_ref().filter(|visit| visit.is_signed)?;
         let mut text = Some(HeaderText::default());
         write_reply_trail(visit, listening_on, text.as_mut()?);
         text
@@ -85,7 +85,7 @@ impl Context {
 fn write_reply_trail(visit: &Visit, listening_on: &str, text: &mut HeaderText<MAX_REPLY_LEN>) {
     let served = visit.was_served.load(Ordering::Relaxed).then(|| visit.served.try_lock().ok()).flatten();
     let served = served.as_ref().map_or(&[][..], |served| served);
-    trail::write_back(text, &visit.shared.writer.crumb(), served, listening_on.as_bytes());
+    trail::write_back(text, &visit.shared.writer.crumb(), served, &visit.echo, listening_on.as_bytes());
 }
 
 impl Call {
@@ -103,13 +103,20 @@ impl Call {
         if self.number > 9 || !visit.others.is_empty() {
             return self.long_tracestate(visit);
         }
-        trail::down(self.context.span, &[b'0' + self.number as u8], &visit.shared.writer.crumb(), &visit.passed)
+        trail::down(
+            self.context.span,
+            &[b'0' + self.number as u8],
+            &visit.shared.writer.crumb(),
+            &visit.passed,
+            visit.signature(),
+        )
     }
 
     #[inline(never)]
     fn long_tracestate(&self, visit: &Visit) -> HeaderText<MAX_TRACESTATE_LEN> {
         let digits = &number_to_hex(self.number.into())[15 - (self.number | 1).ilog2() as usize / 4..];
-        let mut text = trail::down(self.context.span, digits, &visit.shared.writer.crumb(), &visit.passed);
+        let mut text =
+            trail::down(self.context.span, digits, &visit.shared.writer.crumb(), &visit.passed, visit.signature());
         w3c::append_others(&mut text, &visit.others);
         text
     }
@@ -129,13 +136,13 @@ impl Call {
 
     fn record_reply(mut self, trail: &[u8], route: Route<'_>) {
         let Some(visit) = self.context.visit.take() else { return };
-        let (back, own) = (Back::parse(trail), visit.shared.writer.crumb());
+        let (back, own) = (Back::parse(trail, self.context.span), visit.shared.writer.crumb());
         let direct = match route {
             Route::Unknown => false,
             Route::Dialled(dialled) => back.is_some_and(|back| back.proves_direct(dialled, &own)),
             Route::Direct => true,
         };
-        if let Some(back) = back.filter(|_| visit.has_trail)
+        if let Some(back) = back.filter(|_| visit.is_signed)
             && let Ok(mut served) = visit.served.try_lock()
         {
             back.add_to(&mut served, &own);

@@ -28,6 +28,7 @@ mod draft;
 mod encode;
 mod fields;
 mod handle;
+mod key;
 mod local;
 mod queue;
 mod quick;
@@ -40,6 +41,7 @@ pub mod tower;
 #[cfg(feature = "tracing")]
 mod tracing_layer;
 mod trail;
+mod upkeep;
 mod value;
 mod visit;
 mod w3c;

@@ -92,8 +92,14 @@ impl Local {
         (u128::from(self.random_id()) << 64 | u128::from(self.random_id())).into()
     }
 
+    /// A forked child must not repeat its parent's numbers.
+    pub fn forget_seed(&self) {
+        self.random.set(0);
+    }
+
     #[cold]
     fn seed(&self) -> u64 {
+        crate::upkeep::leave_parent();
         let mut seed = [0; 16];
         OsRng.try_fill_bytes(&mut seed).expect("the system has random numbers");
         self.random.set(u128::from_ne_bytes(seed) | 1);

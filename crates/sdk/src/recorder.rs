@@ -1,24 +1,24 @@
 //! A service's connection to its host's agent.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
-use std::time::{Duration, Instant};
-use std::{env, fmt, io, thread};
+use std::sync::Arc;
+use std::{env, fmt, io};
 
 use backtrail_model::{Class, Source, TraceId};
-use backtrail_ring::{Firing, Writer};
+use backtrail_ring::{Firing, RINGS_FOLDER, Writer};
 
 use crate::clock::{CLOCK, Clock};
 use crate::encode::Buffer;
+use crate::key::Key;
 use crate::span::Span;
 use crate::templates::Templates;
+use crate::upkeep;
 use crate::value::{Attributes, Value};
 use crate::visit::{self, Inbound};
 
 /// Where the agent keeps its pool and rings, unless `BACKTRAIL_DATA_DIR` says otherwise.
 pub const DEFAULT_DATA_DIR: &str = "/dev/shm/backtrail";
 const DEFAULT_RING_BYTES: usize = 32 << 20;
-const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Records one service's requests. Clones share one ring.
 ///
@@ -33,6 +33,7 @@ pub struct Recorder(Option<Arc<Owner>>);
 pub(crate) struct Shared {
     pub writer: Writer,
     pub templates: Templates,
+    pub key: Key,
     pub clock: &'static Clock,
     pub automatic: bool,
 }
@@ -209,40 +210,12 @@ impl Builder {
         let shared = Arc::new(Shared {
             writer,
             templates: Templates::new(self.ring_bytes),
+            key: Key::in_folder(std::path::absolute(&self.data_dir)?.join(RINGS_FOLDER)),
             clock: &CLOCK,
             automatic: self.automatic,
         });
         let owner = Arc::new(Owner { shared, source });
-        look_after(&owner.shared)?;
+        upkeep::look_after(&owner.shared)?;
         Ok(Recorder(Some(owner)))
-    }
-}
-
-/// Every recorder in the process; `None` until the one thread that looks after them has started.
-static RECORDERS: Mutex<Option<Vec<Weak<Shared>>>> = Mutex::new(None);
-
-fn look_after(shared: &Arc<Shared>) -> io::Result<()> {
-    let mut recorders = RECORDERS.lock().unwrap_or_else(PoisonError::into_inner);
-    if recorders.is_none() {
-        thread::Builder::new().name("backtrail".into()).spawn(upkeep)?;
-    }
-    recorders.get_or_insert_default().push(Arc::downgrade(shared));
-    Ok(())
-}
-
-fn upkeep() {
-    let (mut live, mut was_failing) = (Vec::<Arc<Shared>>::new(), false);
-    loop {
-        thread::sleep(UPKEEP_INTERVAL);
-        CLOCK.follow_system_time();
-        if let Some(recorders) = RECORDERS.lock().unwrap_or_else(PoisonError::into_inner).as_mut() {
-            recorders.retain(|recorder| recorder.upgrade().map(|shared| live.push(shared)).is_some());
-        }
-        live.iter().for_each(|shared| shared.templates.learn(&shared.writer));
-        let failure = live.drain(..).filter_map(|shared| shared.writer.maintain(Instant::now()).err()).reduce(|a, _| a);
-        if let Some(error) = failure.as_ref().filter(|_| !was_failing) {
-            tracing::warn!(%error, "Backtrail's ring was removed or damaged, and cannot be replaced yet");
-        }
-        was_failing = failure.is_some();
     }
 }

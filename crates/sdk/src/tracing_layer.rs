@@ -74,6 +74,12 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
     fn on_new_span(&self, attributes: &Attributes<'_>, id: &Id, registry: Context<'_, S>) {
         let name = attributes.metadata().name();
         if *attributes.metadata().level() > self.max_level {
+            // The span may be taken to a task, where nothing else leads back to its visit.
+            let late =
+                current::with_innermost(|context, _| Inbound::after(context)).filter(|_| attributes.is_contextual());
+            if let Some((late, data)) = late.zip(registry.span(id)) {
+                data.extensions_mut().replace::<Inbound<'static>>(late);
+            }
             return;
         }
         let mut span = match attributes.parent() {
@@ -84,6 +90,12 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
         if !span.is_recording() {
             span = self.begin_visit(attributes);
         }
+        if !span.is_recording() {
+            let mut ancestors = registry.span_scope(id).into_iter().flatten();
+            if let Some(late) = ancestors.find_map(|data| data.extensions().get::<Inbound<'static>>().copied()) {
+                span = self.recorder.visit(name, late);
+            }
+        }
         if let Some(data) = registry.span(id).filter(|_| span.is_recording()) {
             set_fields(&mut span, |visitor| attributes.record(visitor));
             data.extensions_mut().replace(span);
@@ -91,7 +103,11 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
     }
 
     fn on_record(&self, id: &Id, values: &Record<'_>, registry: Context<'_, S>) {
-        edit(&registry, id, |span| set_fields(span, |visitor| values.record(visitor)));
+        // A value is formatted outside the span's lock, since its `Debug` may log an event in that span.
+        if edit(&registry, id, |_| ()).is_some() {
+            let set = |name: &str, value: Value<'_>| _ = edit(&registry, id, |span| set_field(span, name, value));
+            Scratch::with(|scratch| values.record(&mut Values(&mut scratch.text, set)));
+        }
     }
 
     fn on_follows_from(&self, id: &Id, follows: &Id, registry: Context<'_, S>) {
@@ -136,6 +152,11 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
 
     fn on_enter(&self, id: &Id, registry: Context<'_, S>) {
         if let Some(context) = edit(&registry, id, |span| span.context()) {
+            return current::enter(id.into_u64(), context);
+        }
+        // A span that is not recorded stands for its nearest ancestor that is, unless a nearer span is current already.
+        let context = edit_nearest(&registry, id, |span| span.context());
+        if context.is_recording() && current::with_innermost(|current, _| current.trace_id()) != context.trace_id() {
             current::enter(id.into_u64(), context);
         }
     }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use backtrail_model::trail::{CRUMB_LEN, MAX_CRUMBS, TRACESTATE_KEY, UNKNOWN_CRUMB, VERSION};
+use backtrail_model::trail::{CRUMB_LEN, MAX_CRUMBS, Signature, TRACESTATE_KEY, UNKNOWN_CRUMB, VERSION};
 
 use crate::text::{Characters, HEX, HeaderText, number_to_hex, only};
 use crate::w3c::MAX_TRACESTATE_LEN;
@@ -11,9 +11,12 @@ use crate::w3c::MAX_TRACESTATE_LEN;
 pub type CrumbText = [u8; CRUMB_LEN];
 /// The crumbs that follow a host's own.
 pub type Others = ArrayVec<CrumbText, { MAX_CRUMBS - 1 }>;
+/// The last hex digits of a calling span's ID. A reply repeats them, so that one from a cache can be told.
+pub type Echo = [u8; ECHO_LEN];
 
+const ECHO_LEN: usize = 8;
 pub const MAX_ADDRESS_LEN: usize = 128;
-pub const MAX_REPLY_LEN: usize = 1 + MAX_CRUMBS * CRUMB_LEN + 1 + MAX_ADDRESS_LEN;
+pub const MAX_REPLY_LEN: usize = 1 + MAX_CRUMBS * CRUMB_LEN + ECHO_LEN + 1 + MAX_ADDRESS_LEN;
 /// The characters of a crumb that name its host.
 const HOST_LEN: usize = 8;
 const BASE64URL: Characters<5> = [(b'A', b'Z'), (b'a', b'z'), (b'0', b'9'), (b'-', b'-'), (b'_', b'_')];
@@ -61,6 +64,12 @@ impl Passed {
     }
 }
 
+/// Of a valid `bt` value.
+#[inline(always)]
+pub fn echo_of(trail: &[u8]) -> Echo {
+    trail[..17].last_chunk().copied().unwrap_or_default()
+}
+
 /// What follows a call's number and its dot.
 #[cold]
 #[inline(never)]
@@ -85,7 +94,13 @@ fn is_base64url(text: &[u8]) -> bool {
 
 /// Our member of an outbound `tracestate`. With `digits` of a known length, every write has a known place.
 #[inline(always)]
-pub fn down(span: u64, digits: &[u8], own: &CrumbText, passed: &Passed) -> HeaderText<MAX_TRACESTATE_LEN> {
+pub fn down(
+    span: u64,
+    digits: &[u8],
+    own: &CrumbText,
+    passed: &Passed,
+    signature: Option<Signature>,
+) -> HeaderText<MAX_TRACESTATE_LEN> {
     let mut out = HeaderText::default();
     out.push(TRACESTATE_KEY.as_bytes());
     out.push(&[b'=', VERSION]);
@@ -94,6 +109,9 @@ pub fn down(span: u64, digits: &[u8], own: &CrumbText, passed: &Passed) -> Heade
     out.push(b".");
     out.push(own);
     out.push_start(passed.crumbs.as_flattened(), passed.count * CRUMB_LEN);
+    if let Some(signature) = signature {
+        out.push(&signature);
+    }
     out
 }
 
@@ -107,8 +125,9 @@ pub struct Back<'a> {
 }
 
 impl<'a> Back<'a> {
+    /// `None` also if it answers a call of another span than `span`.
     #[inline]
-    pub fn parse(header: &'a [u8]) -> Option<Self> {
+    pub fn parse(header: &'a [u8], span: u64) -> Option<Self> {
         let rest = header.strip_prefix(&[VERSION])?;
         // Crumbs are passed over whole, so that the dot is nearly always the next byte.
         let (crumbs, _) = rest.as_chunks();
@@ -116,7 +135,12 @@ impl<'a> Back<'a> {
         let address = match &rest[whole * CRUMB_LEN..] {
             _ if whole == 0 => return None,
             [b'.', address @ ..] | address @ [] => address,
-            longer => after_part_of_crumb(longer)?,
+            longer => match longer.split_first_chunk::<ECHO_LEN>() {
+                Some((echo, [b'.', address @ ..] | address @ [])) if whole <= MAX_CRUMBS && !echo.contains(&b'.') => {
+                    number_to_hex(span).ends_with(echo).then_some(address)?
+                }
+                _ => after_part_of_crumb(longer)?,
+            },
         };
         let crumbs = &crumbs[..whole.min(MAX_CRUMBS)];
         Some(Self { text: &header[..1 + crumbs.len() * CRUMB_LEN], crumbs, address })
@@ -151,10 +175,17 @@ impl<'a> Back<'a> {
 
 /// An address that is too long or not printable is left out.
 #[inline]
-pub fn write_back(out: &mut HeaderText<MAX_REPLY_LEN>, own: &CrumbText, served: &[CrumbText], address: &[u8]) {
+pub fn write_back(
+    out: &mut HeaderText<MAX_REPLY_LEN>,
+    own: &CrumbText,
+    served: &[CrumbText],
+    echo: &Echo,
+    address: &[u8],
+) {
     out.push(&[VERSION]);
     out.push(own);
     out.push(served.as_flattened());
+    out.push(echo);
     if (1..=MAX_ADDRESS_LEN).contains(&address.len()) && only(address, [(b'!', b'~')]) {
         out.push(b".");
         out.push(address);

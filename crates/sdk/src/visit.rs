@@ -1,10 +1,11 @@
 //! One stay of a request in this process: how it begins and ends.
 
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use backtrail_model::TraceId;
 use backtrail_model::record::{HEADER_LEN, Header, SPAN_ID_STEP, flag, kind};
+use backtrail_model::trail::Signature;
 
 use crate::clock::Watch;
 use crate::draft::{Draft, MAX_NAME_LEN, RESERVED_BYTES};
@@ -13,7 +14,7 @@ use crate::handle::Handle;
 use crate::local::{Local, Spare};
 use crate::recorder::Shared;
 use crate::span::{Kind, Span};
-use crate::trail::{Others, Passed};
+use crate::trail::{self, Echo, Others, Passed};
 use crate::w3c::{RANDOM, SAMPLED, Traceparent, own_value, split_tracestate};
 
 /// How a request arrived. The default begins a new trace.
@@ -24,6 +25,8 @@ pub struct Inbound<'a> {
     trace: TraceId,
     consumer: bool,
     from_outside: bool,
+    /// For late work: the visit that it came from, and its parent span there.
+    earlier: Option<(u64, u64)>,
 }
 
 impl<'a> Inbound<'a> {
@@ -39,6 +42,13 @@ impl<'a> Inbound<'a> {
         Self { trace, ..Self::default() }
     }
 
+    /// Work under `context` that may begin after its visit has ended. Unlike the context, it keeps nothing open.
+    #[cfg(feature = "tracing")]
+    pub(crate) fn after(context: &crate::Context) -> Option<Self> {
+        let visit = context.visit.as_ref()?;
+        Some(Self { earlier: Some((visit.id, context.span)), ..Self::root(visit.trace) })
+    }
+
     /// The request is a message from a queue. No caller waits for it, so it fires if it fails or is slow.
     #[inline]
     pub fn consumer(self) -> Self {
@@ -52,7 +62,7 @@ impl<'a> Inbound<'a> {
     }
 }
 
-/// What a visit's spans, calls and tasks share. Only `counts`, `was_served` and `served` change while it is shared.
+/// What a visit's spans, calls and tasks share. Only its atomics and `served` change while it is shared.
 /// What every span needs comes first.
 #[repr(C, align(64))]
 pub struct Visit {
@@ -66,7 +76,12 @@ pub struct Visit {
     pub span_limit: u32,
     pub automatic_flag: u8,
     pub trace_flags: u8,
-    pub has_trail: bool,
+    /// It came with a trail that has the fleet's signature.
+    pub is_signed: bool,
+    /// What its reply repeats of that trail.
+    pub echo: Echo,
+    /// The trace's signature, or zero until it is needed.
+    signature: AtomicU64,
     pub was_served: AtomicBool,
     /// Other vendors' `tracestate` members, each after a comma.
     pub others: Vec<u8>,
@@ -95,7 +110,9 @@ impl Visit {
             span_limit: (shared.writer.max_append() - RESERVED_BYTES) as u32,
             automatic_flag: if shared.automatic { flag::AUTOMATIC } else { 0 },
             trace_flags: 0,
-            has_trail: false,
+            is_signed: false,
+            echo: Echo::default(),
+            signature: AtomicU64::new(0),
             was_served: AtomicBool::new(false),
             others: Vec::new(),
             next: None,
@@ -111,6 +128,7 @@ impl Visit {
         }
         self.passed.clear();
         self.others.clear();
+        (self.is_signed, *self.signature.get_mut()) = (false, 0);
         if std::mem::take(self.was_served.get_mut()) {
             self.served = Mutex::default();
         }
@@ -149,7 +167,7 @@ impl Visit {
         match own_value(inbound.tracestate) {
             Some(value)
                 if !inbound.from_outside
-                    && let Some(trail) = self.passed.read(value) =>
+                    && let Some(trail) = self.read_trail(value) =>
             {
                 (parent.span, trail)
             }
@@ -161,7 +179,32 @@ impl Visit {
     #[cold]
     #[inline(never)]
     fn trail_among_others<'a>(&mut self, inbound: &Inbound<'a>) -> Option<&'a [u8]> {
-        self.passed.read(split_tracestate(inbound.tracestate, &mut self.others).filter(|_| !inbound.from_outside)?)
+        let value = split_tracestate(inbound.tracestate, &mut self.others).filter(|_| !inbound.from_outside)?;
+        self.read_trail(value)
+    }
+
+    /// An outsider can send a trail too. One with no signature is recorded all the same: its sender may lack the key.
+    #[inline(always)]
+    fn read_trail<'a>(&mut self, value: &'a [u8]) -> Option<&'a [u8]> {
+        let trail = self.passed.read(value)?;
+        // As numbers, so that the time taken does not show how much of it is right.
+        let given = Signature::try_from(&value[trail.len()..]).map(u64::from_ne_bytes);
+        self.is_signed = given.is_ok_and(|given| self.signature().map(u64::from_ne_bytes) == Some(given));
+        self.echo = trail::echo_of(trail);
+        Some(trail)
+    }
+
+    /// `None` until the process has the fleet's key.
+    #[inline]
+    pub fn signature(&self) -> Option<Signature> {
+        match self.signature.load(Ordering::Relaxed) {
+            0 => {
+                let signature = self.shared.key.sign(self.trace)?;
+                self.signature.store(u64::from_ne_bytes(signature), Ordering::Relaxed);
+                Some(signature)
+            }
+            known => Some(known.to_ne_bytes()),
+        }
     }
 
     #[inline(always)]
@@ -200,9 +243,14 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
     visit.reuse(shared);
     let (parent_span, trail) = visit.read(inbound);
     let id = backtrail_model::trail::mark_span_id(Local::with(Local::random_id));
-    (visit.id, visit.watch, visit.has_trail) = (id, shared.clock.watch(), !trail.is_empty());
-    let flags = visit.automatic_flag | if inbound.consumer || trail.is_empty() { flag::ENTRY } else { 0 };
-    let kind = if inbound.consumer { Kind::Consumer } else { Kind::Server };
+    (visit.id, visit.watch) = (id, shared.clock.watch());
+    // The record of late work names its earlier visit as the parent, and its span names the parent span.
+    let (is_entry, kind, caller, parent_span) = match inbound.earlier {
+        Some((earlier, parent_span)) => (false, Kind::Internal, earlier, parent_span),
+        None if inbound.consumer => (true, Kind::Consumer, parent_span, parent_span),
+        None => (!visit.is_signed, Kind::Server, parent_span, parent_span),
+    };
+    let flags = visit.automatic_flag | if is_entry { flag::ENTRY } else { 0 };
     let (id, start_unix_ns, name) = (visit.id, visit.now(), cut(operation, MAX_NAME_LEN));
 
     let mut draft = Local::with(|local| local.drafts.take(Draft::new));
@@ -210,7 +258,7 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
     let (of, trail_len, len) = (&*visit, trail.len() as u8, trail.len() + name.len());
     let start_boot_ms = shared.clock.boot_ms(visit.watch, start_unix_ns);
     let head = move || -> [u8; HEADER_LEN + 21] {
-        let (start, parent) = (start_unix_ns.to_le_bytes(), parent_span.to_le_bytes());
+        let (start, parent) = (start_unix_ns.to_le_bytes(), caller.to_le_bytes());
         of.head(kind::BEGIN, flags, [&start, &parent, &start_boot_ms.to_le_bytes(), &[trail_len]], len)
     };
     Local::with(|local| shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail, name], 1));

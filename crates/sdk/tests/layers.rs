@@ -130,7 +130,7 @@ async fn header_lines_are_joined_and_a_wildcard_listener_gives_its_host_name() {
             .header("traceparent", "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01")
             .header("tracestate", "rojo=1")
             .header("user-agent", "curl/8")
-            .header("tracestate", "bt=100f067aa0ba902b71.BBBBBBBBBBBB")
+            .header("tracestate", common::TRAIL)
     };
     let ask = async |layer: ServerLayer| -> HeaderMap {
         let router = Router::new().route("/", get(async || [(REPLY_HEADER, "1CCCCCCCCCCCC")])).layer(layer);
@@ -330,4 +330,60 @@ async fn a_guard_held_across_an_await_does_not_adopt_another_request() {
     let [first, second] = ["first", "second"].map(|name| host.recorder.visit(name, Inbound::default()));
     tokio::join!(biased; careless.in_span(first), other.in_span(second));
     assert_eq!(tree_of(&mut host, 2).await, "first\n  careless\nsecond\n  own child\n");
+}
+
+#[tokio::test]
+async fn an_outsiders_trail_neither_silences_a_failure_nor_earns_a_reply_trail() {
+    let mut host = Host::new("host-0");
+    let router = Router::new().fallback(async || StatusCode::INTERNAL_SERVER_ERROR);
+    let request = Request::get("/").header("traceparent", common::TRACEPARENT);
+    let request = request.header("tracestate", "bt=100f067aa0ba902b71.BBBBBBBBBBBBforgedxx").body(Body::empty());
+    let response = router.layer(ServerLayer::new(host.recorder.clone())).oneshot(request.unwrap()).await.unwrap();
+    assert_eq!((response.headers().get(REPLY_HEADER), host.drain().triggers.len()), (None, 1));
+}
+
+#[tokio::test]
+async fn a_task_in_a_span_that_is_not_recorded_keeps_its_spans() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let task = async |name| {
+        let work = async move { drop(info_span!("work", otel.name = name)) };
+        tokio::spawn(work.instrument(debug_span!("task"))).await.unwrap();
+    };
+    let handler = async {
+        task("under a recorded span").instrument(info_span!("quote")).await;
+        task("under the request").await;
+    };
+    handler.in_span(host.recorder.visit("request", Inbound::default())).await;
+    assert_eq!(tree_of(&mut host, 2).await, "request\n  quote\n    under a recorded span\n  under the request\n");
+}
+
+#[test]
+fn a_recorded_value_may_log_as_it_is_formatted() {
+    let (sender, tree) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let mut host = Host::new("host-0");
+        let _subscriber = subscribe(&host);
+        let talkative = std::fmt::from_fn(|text| {
+            error!("no tariff");
+            text.write_str("value")
+        });
+        let job = info_span!("job", otel.kind = "consumer", found = tracing::field::Empty).entered();
+        job.record("found", tracing::field::display(talkative));
+        drop(job);
+        sender.send(host.drain().tree())
+    });
+    assert_eq!(tree.recv_timeout(Duration::from_secs(60)).as_deref(), Ok("job !no tariff\n"));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a DEBUG span holds its recorded parent open")]
+fn known_issue_a_long_lived_debug_span_does_not_keep_its_visit_open() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let connection = info_span!("job", otel.kind = "consumer").in_scope(|| debug_span!("connection"));
+    let ended = host.drain().whole_visits();
+    drop(connection);
+    assert_eq!(host.drain().whole_visits(), 1);
+    assert_eq!(ended, 1, "KNOWN ISSUE: a DEBUG span holds its recorded parent open");
 }

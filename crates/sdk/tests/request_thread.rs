@@ -35,9 +35,8 @@ unsafe impl GlobalAlloc for Counting {
 static ALLOCATOR: Counting = Counting;
 
 fn request(recorder: &Recorder) {
-    let traceparent = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
-    let mut visit =
-        recorder.visit("op", Inbound::new(traceparent, "rojo=1,bt=100f067aa0ba902b71.BBBBBBBBBBBB").consumer());
+    static TRACESTATE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| ["rojo=1,", common::TRAIL].concat());
+    let mut visit = recorder.visit("op", Inbound::new(common::TRACEPARENT, &*TRACESTATE).consumer());
     visit.in_scope(|| {
         let mut child = backtrail_sdk::span("child");
         child.attribute("text", "value").attribute("text", 1).event("event", &[("k", 0.5.into())]);

@@ -11,14 +11,11 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use backtrail_model::Epoch;
 use backtrail_model::record::{Body, flag};
 use backtrail_sdk::{Class, InSpan, Inbound, Kind, Link, Peer, Reason, Recorder, Route, Value, current, span};
-use common::{Host, show};
+use common::{Host, TRACEPARENT, TRAIL, show};
 use opentelemetry_proto::tonic::common::v1::InstrumentationScope;
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use prost::Message;
 use rand::prelude::*;
-
-const TRACEPARENT: &str = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
-const TRAIL: &str = "bt=100f067aa0ba902b71.BBBBBBBBBBBB";
 
 #[test]
 fn the_whole_data_model_decodes_as_otlp() {

@@ -12,7 +12,9 @@ use serde_json::Value;
 
 fn vectors(list: &str) -> (Host, Vec<Value>) {
     let all: Value = serde_json::from_str(include_str!("../../../docs/trail-vectors.json")).unwrap();
-    let host = Host::with(text(&all["host"]), Epoch(all["epoch"].as_u64().unwrap()), |builder| builder);
+    assert_eq!(all["key"], common::KEY.to_string());
+    let key = (list != "down").then_some(common::KEY);
+    let host = Host::with_key(text(&all["host"]), Epoch(all["epoch"].as_u64().unwrap()), key, |builder| builder);
     let vectors = all[list].as_array().unwrap().clone();
     assert!(!vectors.is_empty());
     (host, vectors)
@@ -23,7 +25,7 @@ fn text(value: &Value) -> &str {
 }
 
 fn with_trail() -> Inbound<'static> {
-    Inbound::new("00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01", "bt=100f067aa0ba902b71.BBBBBBBBBBBB")
+    Inbound::new(common::TRACEPARENT, common::TRAIL)
 }
 
 #[test]
@@ -37,8 +39,7 @@ fn going_down() {
         let records = host.drain().records();
         let Body::Begin { parent_span, trail, .. } = records[0].body else { panic!("{name}") };
         assert_eq!(trail, text(&vector["trail"]).as_bytes(), "{name}");
-        assert_eq!(records[0].header.flags & flag::ENTRY != 0, trail.is_empty(), "{name}");
-        assert_eq!(visit.reply_trail("").is_none(), trail.is_empty(), "{name}");
+        assert!(records[0].header.flags & flag::ENTRY != 0 && visit.reply_trail("").is_none(), "{name}");
         if vector["trace_id"].is_null() {
             assert!(parent_span == 0 && !text(&vector["traceparent"]).to_lowercase().contains(&trace), "{name}");
         } else {
@@ -53,6 +54,35 @@ fn going_down() {
         drop((call, visit));
         host.forget();
     }
+}
+
+#[test]
+fn signatures() {
+    let (mut host, vectors) = vectors("signed");
+    for vector in vectors {
+        let (name, is_signed) = (text(&vector["name"]), vector["signed"] == true);
+        let traceparent = format!("00-{}-00f067aa0ba902b7-01", text(&vector["trace_id"]));
+        let visit = host.recorder.visit("op", Inbound::new(&traceparent, &format!("bt={}", text(&vector["trail"]))));
+        assert_eq!(host.drain().records()[0].header.flags & flag::ENTRY == 0, is_signed, "{name}");
+        assert_eq!(visit.reply_trail("").is_some(), is_signed, "{name}");
+        assert!(visit.call(Peer::default()).tracestate().as_str().ends_with(text(&vector["signature"])), "{name}");
+        drop(visit);
+        host.forget();
+    }
+}
+
+#[test]
+fn a_cached_replys_trail_is_not_this_calls() {
+    let mut host = Host::new("host-0");
+    let visit = host.recorder.visit("op", Inbound::default());
+    let (miss, hit) = (visit.span("miss").call(Peer::default()), visit.span("hit").call(Peer::default()));
+    let callee = host.recorder.visit("op", Inbound::new(&miss.traceparent(), &miss.tracestate()));
+    let reply = callee.reply_trail("10.0.0.7:80").unwrap();
+    for call in [miss, hit] {
+        call.replied(&reply, Route::Unknown);
+    }
+    let has_trail = |body| if let Body::Reply { trail, .. } = body { Some(!trail.is_empty()) } else { None };
+    assert_eq!(Vec::from_iter(host.drain().records().iter().filter_map(|it| has_trail(it.body))), [true, false]);
 }
 
 #[test]
@@ -107,8 +137,7 @@ fn a_trail_from_outside_is_ignored() {
 
 #[test]
 fn mutated_headers_never_panic_and_never_make_a_bad_header() {
-    let (mut host, down) = vectors("down");
-    let replies = vectors("direct").1;
+    let ((mut host, replies), down) = (vectors("direct"), vectors("down").1);
     let mut random = SmallRng::seed_from_u64(1);
     let mut mutate = |value: &Value| {
         let mut bytes = text(value).repeat(*[1, 1, 1, 1, 1, 40].choose(&mut random).unwrap()).into_bytes();
@@ -128,7 +157,7 @@ fn mutated_headers_never_panic_and_never_make_a_bad_header() {
         let sent = call.tracestate();
         assert!(sent.as_bytes().iter().all(|byte| matches!(byte, b' '..=b'~')), "{sent}");
         let members: Vec<_> = sent.as_str().split(',').collect();
-        assert!(members.len() <= 32 && members[0].len() < 128, "{sent}");
+        assert!(members.len() <= 32 && members[0].len() <= 128, "{sent}");
         assert!(members.iter().all(|member| member.matches('=').count() == 1), "{sent}");
         assert_eq!(Trail::parse(&members[0].as_bytes()[3..]).unwrap().span, visit.span_id());
         call.replied(&mutate(&replies[round % replies.len()]["reply"]), Route::Dialled("10.0.0.7:8080"));

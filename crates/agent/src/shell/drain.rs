@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Instant;
 
+use backtrail_model::trail::TrailKey;
 use backtrail_node::throttled;
 use backtrail_ring::{Drained, RINGS_FOLDER, RingId, Rings};
 
@@ -33,9 +34,9 @@ pub struct Drain {
 }
 
 impl Drain {
-    pub fn open(data_dir: &Path, name: &str, agent: &mut Agent, now: Now) -> std::io::Result<Self> {
+    pub fn open(data_dir: &Path, name: &str, key: TrailKey, agent: &mut Agent, now: Now) -> std::io::Result<Self> {
         let rings = Rings::open(data_dir, name, agent.epoch(), agent.receipt())?;
-        let spools = Spools::open(data_dir.join(RINGS_FOLDER), agent)?;
+        let spools = Spools::open(data_dir.join(RINGS_FOLDER), key, agent, now)?;
         // A file that was removed while no agent ran may have held records.
         let has_vanished = |&process: &u64| !rings.contains(RingId(process)) && !spools.contains(process);
         for process in agent.processes().into_iter().filter(has_vanished) {

@@ -133,7 +133,8 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
         Some(reason) => tracing::warn!(%reason, "started a new pool"),
     }
     rules.into_iter().for_each(|rules| agent.set_rules(rules));
-    let drain = Drain::open(&config.data_dir, &node.name, &mut agent, now()).with_context(in_data_dir)?;
+    let trail_key = backtrail_model::trail::TrailKey::of(node.cluster_key);
+    let drain = Drain::open(&config.data_dir, &node.name, trail_key, &mut agent, now()).with_context(in_data_dir)?;
     Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), TierFile::open(&config.data_dir, seeds), rules_file))
 }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! 0      the magic number
-//! 8      writer: how many lines it has dropped, u64
+//! 8      writer: how many lines it has dropped, and how many of those were failed requests, u32 each
 //! 16     reader: the offset of the first unread line, and the drops that it has counted, u64 each
 //! 32     reader: a pool's epoch and a drain's sequence number, and those two figures once that drain is committed
 //! 128    sources: a line of OTLP/JSON `ResourceSpans` for each, then zeros
@@ -12,6 +12,7 @@
 //! Integers are little-endian. The file only grows, and a line counts once its newline is there, so a writer needs
 //! only one `write` for it and may be killed at any instant. The reader frees memory by punching a hole over what it has
 //! read. Node has no `flock`, so a writer shows that it lives by listening on a Unix socket beside the file.
+//! A writer replaces a file that is removed or ruined by one with the same name and the same sources.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
@@ -36,7 +37,7 @@ const MAGIC: u64 = u64::from_le_bytes(*b"BTSPOOL1");
 const PLACE_AT: u64 = 16;
 const SOURCES_AT: u64 = 128;
 const LINES_AT: u64 = 1 << 20;
-/// A writer drops lines rather than have more than this unread.
+/// A writer drops lines rather than have more than this unread, and 4 MiB of failed requests.
 const MAX_UNREAD_BYTES: u64 = 32 << 20;
 /// Lines are read, and holes are punched, this much at a time.
 const SLICE_BYTES: u64 = 128 << 10;
@@ -53,6 +54,8 @@ struct Place {
 pub struct Slice {
     pub records: Vec<u8>,
     pub dropped: u64,
+    /// The dropped lines that would have fired a trigger.
+    pub dropped_failures: u64,
     /// The file's bytes, in a buffer that is used again.
     text: Vec<u8>,
 }
@@ -99,7 +102,7 @@ impl Reader {
     /// Reads on towards the last look. Returns false if there was nothing more.
     pub fn read(&mut self, slice: &mut Slice) -> io::Result<bool> {
         slice.records.clear();
-        slice.dropped = 0;
+        (slice.dropped, slice.dropped_failures) = (0, 0);
         let len = self.read_whole_lines(&mut slice.text)?;
         for line in slice.text[..len].split_inclusive(|&byte| byte == b'\n') {
             slice.dropped += u64::from(!self.take_line(line, &mut slice.records)?);
@@ -107,7 +110,9 @@ impl Reader {
         self.place.offset += len as u64;
         if len == 0 {
             // Losses are told after all the records that they may concern.
-            slice.dropped = self.goal.dropped.abs_diff(self.place.dropped).min(u32::MAX.into());
+            let more =
+                |shift: u32| ((self.goal.dropped >> shift) as u32).wrapping_sub((self.place.dropped >> shift) as u32);
+            (slice.dropped, slice.dropped_failures) = (more(0).into(), more(32).into());
             self.place.dropped = self.goal.dropped;
         }
         Ok(self.place != self.committed)

@@ -1,14 +1,18 @@
 //! Emptying the plug-ins' spools into the pool, each line exactly once even if the agent is killed.
 
+mod folder;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use backtrail_model::Class;
+use backtrail_model::trail::TrailKey;
 use backtrail_node::throttled;
 
 use super::spool::{DRAFT_EXTENSION, EXTENSION, Lifeline, Reader, SOCKET_EXTENSION, Slice};
@@ -21,10 +25,18 @@ struct Spool {
     /// `None` if the file cannot be read. Whatever its process writes is then lost.
     reader: Option<Reader>,
     lifeline: Lifeline,
+    inode: u64,
+}
+
+impl Spool {
+    fn is_replaced(&self) -> bool {
+        fs::symlink_metadata(self.lifeline.path.with_extension(EXTENSION)).is_ok_and(|file| file.ino() != self.inode)
+    }
 }
 
 pub struct Spools {
     folder: PathBuf,
+    key: TrailKey,
     by_process: BTreeMap<u64, Spool>,
     /// The folder must be listed again, because the last listing failed or a spool in it could not be opened.
     is_unsettled: bool,
@@ -33,9 +45,10 @@ pub struct Spools {
 
 impl Spools {
     /// Call it before the agent's receipt moves on, which would make a staged drain look committed.
-    pub fn open(folder: PathBuf, agent: &Agent) -> io::Result<Self> {
-        let mut spools = Self { folder, by_process: BTreeMap::new(), is_unsettled: false, slice: Slice::default() };
-        spools.list(agent)?;
+    pub fn open(folder: PathBuf, key: TrailKey, agent: &mut Agent, now: Now) -> io::Result<Self> {
+        let mut spools =
+            Self { folder, key, by_process: BTreeMap::new(), is_unsettled: false, slice: Slice::default() };
+        spools.list(agent, now)?;
         Ok(spools)
     }
 
@@ -49,13 +62,20 @@ impl Spools {
 
     /// Afterwards the pool holds every line that was written before the call, or has a loss. Returns the records' bytes.
     pub fn drain(&mut self, agent: &mut Agent, now: Now, folder_changed: bool) -> usize {
-        if (folder_changed || self.is_unsettled) && self.list(agent).is_err_and(|e| e.kind() != ErrorKind::NotFound) {
+        if (folder_changed || self.is_unsettled)
+            && self.list(agent, now).is_err_and(|e| e.kind() != ErrorKind::NotFound)
+        {
             agent.ingest(now, &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(0)) });
         }
         let (slice, mut bytes) = (&mut self.slice, 0);
         self.by_process.retain(|&process, spool| {
             // Before reading, so that the last drain has the writer's last line.
             let closed = spool.lifeline.is_cut();
+            if closed && spool.is_replaced() {
+                // The next listing finds the file that has the writer's last lines.
+                self.is_unsettled = true;
+                return true;
+            }
             match spool.reader.as_mut().map(|reader| drain_one(reader, process, slice, agent, now)) {
                 Some(Ok(read)) => bytes += read,
                 Some(Err(error)) => spool.reader = give_up(&spool.lifeline.path.with_extension(EXTENSION), &error),
@@ -77,24 +97,41 @@ impl Spools {
         bytes
     }
 
-    fn list(&mut self, agent: &Agent) -> io::Result<()> {
+    fn list(&mut self, agent: &mut Agent, now: Now) -> io::Result<()> {
         self.is_unsettled = true;
         let mut may_open_later = false;
-        for entry in fs::read_dir(&self.folder)? {
+        let entries = fs::read_dir(&self.folder)?;
+        if let Err(error) = folder::prepare(&self.folder, self.key) {
+            throttled!(warn, %error, "cannot leave the key for trails in the rings' folder, or make its files private");
+        }
+        for entry in entries {
             let path = entry?.path();
             let Some((stem, extension)) = path.file_name().and_then(|name| name.to_str()?.split_once('.')) else {
                 continue;
             };
             let Ok(process) = u64::from_str_radix(stem, 16) else { continue };
-            match (extension, self.by_process.get(&process)) {
-                (EXTENSION, None) => match Reader::open(&path, agent.epoch(), agent.receipt()) {
-                    // The agent may be short of descriptors. The spool keeps its lines meanwhile.
-                    Err(error) if is_shortage(&error) => may_open_later = true,
-                    opened => {
-                        let reader = opened.map_or_else(|error| give_up(&path, &error), Some);
-                        self.by_process.insert(process, Spool { reader, lifeline: Lifeline::of(&path) });
+            let Ok(inode) = fs::symlink_metadata(&path).map(|file| file.ino()) else { continue };
+            match (extension, self.by_process.get_mut(&process)) {
+                (EXTENSION, known) if known.as_ref().is_none_or(|known| known.inode != inode) => {
+                    let reader = match Reader::open(&path, agent.epoch(), agent.receipt()) {
+                        // The agent may be short of descriptors. The spool keeps its lines meanwhile.
+                        Err(error) if is_shortage(&error) => {
+                            may_open_later = true;
+                            continue;
+                        }
+                        opened => opened.map_or_else(|error| give_up(&path, &error), Some),
+                    };
+                    let Some(known) = known else {
+                        self.by_process.insert(process, Spool { reader, lifeline: Lifeline::of(&path), inode });
+                        continue;
+                    };
+                    // The process lives on in a new file, and has written its last line to the old one.
+                    let old = known.reader.as_mut().map(|old| drain_one(old, process, &mut self.slice, agent, now));
+                    if !matches!(old, Some(Ok(_))) {
+                        agent.ingest(now, &Batch { corrupt: true, ..Batch::new(Feed::Process(process)) });
                     }
-                },
+                    (known.reader, known.inode) = (reader, inode);
+                }
                 (DRAFT_EXTENSION | SOCKET_EXTENSION, None) if is_abandoned(&path) => _ = fs::remove_file(&path),
                 _ => {}
             }
@@ -111,7 +148,9 @@ fn drain_one(reader: &mut Reader, process: u64, slice: &mut Slice, agent: &mut A
         let sequence = agent.receipt() + 1;
         reader.stage(agent.epoch(), sequence)?;
         let (sources, records, dropped_records) = (&reader.sources, &slice.records, slice.dropped);
-        agent.ingest(now, &Batch { sources, records, dropped_records, ..Batch::new(Feed::Process(process)) });
+        let mut batch = Batch { sources, records, dropped_records, ..Batch::new(Feed::Process(process)) };
+        batch.dropped_triggers[Class::Error as usize] = slice.dropped_failures;
+        agent.ingest(now, &batch);
         agent.set_receipt(sequence);
         agent.commit();
         reader.commit()?;

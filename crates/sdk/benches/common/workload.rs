@@ -1,9 +1,12 @@
 //! Spans of 500 bytes with 8 attributes, whose values differ from span to span.
 
+use backtrail_model::trail::TrailKey;
 use backtrail_sdk::Span;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 
+/// Signs the workload's trails.
+pub const KEY: TrailKey = TrailKey([7; 16]);
 const VARIANTS: usize = 512;
 pub const SPAN_BYTES: usize = 500;
 
@@ -37,7 +40,7 @@ impl Workload {
             let [down, back] = [down, back].map(|len| Alphanumeric.sample_string(random, len));
             Headers {
                 traceparent: format!("00-{trace:032x}-{span:016x}-01"),
-                tracestate: format!("bt=1{span:016x}3.{down}"),
+                tracestate: format!("bt=1{span:016x}3.{down}{}", String::from_utf8_lossy(&KEY.sign(trace.into()))),
                 reply: format!("1{back}.10.0.0.7:8080"),
             }
         };

@@ -27,6 +27,9 @@ const TRACE_ID_BYTES: usize = 18;
 /// A recorder with the default settings, and its agent. With `sized`, the agent checks the size of the spans.
 fn recorder(sized: bool) -> (Recorder, impl FnMut() -> usize) {
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let shared = folder.path().join(backtrail_ring::RINGS_FOLDER);
+    std::fs::create_dir(&shared).unwrap();
+    std::fs::write(shared.join(backtrail_model::trail::KEY_FILE), crate::workload::KEY.to_string()).unwrap();
     let recorder = Recorder::builder("rates").data_dir(folder.path()).build().unwrap();
     let mut rings = Rings::open(folder.path(), "host-0", Epoch(1), 0).unwrap();
     let collect = move || {

@@ -5,14 +5,21 @@ use std::fmt::Write;
 use std::time::Instant;
 
 use backtrail_model::record::{self, Body, Record, flag};
+use backtrail_model::trail::{KEY_FILE, TrailKey};
 use backtrail_model::{Epoch, Source};
-use backtrail_ring::{Fired, Rings};
+use backtrail_ring::{Fired, RINGS_FOLDER, Rings};
 use backtrail_sdk::{Builder, Recorder};
 use backtrail_span::inline;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
 use opentelemetry_proto::tonic::trace::v1::Span;
 use prost::Message;
 use tempfile::TempDir;
+
+/// The key of docs/trail-vectors.json.
+pub const KEY: TrailKey = TrailKey([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]);
+pub const TRACEPARENT: &str = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+/// A signed trail of that trace.
+pub const TRAIL: &str = "bt=100f067aa0ba902b71.BBBBBBBBBBBBTTWAtzlw";
 
 pub struct Host {
     pub recorder: Recorder,
@@ -33,7 +40,20 @@ impl Host {
     }
 
     pub fn with(name: &str, epoch: Epoch, configure: impl FnOnce(Builder) -> Builder) -> Self {
+        Self::with_key(name, epoch, Some(KEY), configure)
+    }
+
+    pub fn with_key(
+        name: &str,
+        epoch: Epoch,
+        key: Option<TrailKey>,
+        configure: impl FnOnce(Builder) -> Builder,
+    ) -> Self {
         let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir(folder.path().join(RINGS_FOLDER)).unwrap();
+        if let Some(key) = key {
+            std::fs::write(folder.path().join(RINGS_FOLDER).join(KEY_FILE), key.to_string()).unwrap();
+        }
         let recorder =
             configure(Recorder::builder("rates").data_dir(folder.path()).ring_bytes(1 << 20)).build().unwrap();
         let rings = Rings::open(folder.path(), name, epoch, 0).unwrap();

@@ -1,15 +1,18 @@
 //! Spools that a stand-in plug-in writes, against a real pool.
 
 use std::fs::File;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixListener;
 
-use backtrail_model::{Class, ClusterKey, Epoch, HostId};
+use backtrail_model::trail::KEY_FILE;
+use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason};
 
 use super::*;
 use crate::{MIN_POOL_BYTES, Memory, Settings};
 
 const NOW: Now = Now { ms: 1_000, unix_us: 0 };
+const KEY: TrailKey = TrailKey([7; 16]);
+const SPOOL: &str = "00000000000000a1.spool";
 const SOURCE: &str = "{\"scopeSpans\":[{}]}\n";
 
 struct Plugin {
@@ -21,17 +24,21 @@ struct Plugin {
 impl Plugin {
     fn start(folder: &Path) -> Self {
         let socket = UnixListener::bind(folder.join("00000000000000a1.sock")).unwrap();
-        let file = File::create_new(folder.join("00000000000000a1.spool")).unwrap();
-        file.write_all_at(b"BTSPOOL1", 0).unwrap();
-        file.write_all_at(SOURCE.as_bytes(), 128).unwrap();
-        file.set_len(1 << 20).unwrap();
-        Self { file, end: 1 << 20, _socket: socket }
+        Self { file: new_file(folder), end: 1 << 20, _socket: socket }
     }
 
     fn write(&mut self, text: &str) {
         self.file.write_all_at(text.as_bytes(), self.end).unwrap();
         self.end += text.len() as u64;
     }
+}
+
+fn new_file(folder: &Path) -> File {
+    let file = File::create_new(folder.join(SPOOL)).unwrap();
+    file.write_all_at(b"BTSPOOL1", 0).unwrap();
+    file.write_all_at(SOURCE.as_bytes(), 128).unwrap();
+    file.set_len(1 << 20).unwrap();
+    file
 }
 
 fn line(trace: u128, stamp: &str, more_fields: &str) -> String {
@@ -69,8 +76,8 @@ impl Host {
             fresh_epoch: Epoch(9),
             boot: 0,
         };
-        let agent = Agent::open(settings, memory, NOW);
-        Self { spools: Spools::open(folder.into(), &agent).unwrap(), agent }
+        let mut agent = Agent::open(settings, memory, NOW);
+        Self { spools: Spools::open(folder.into(), KEY, &mut agent, NOW).unwrap(), agent }
     }
 
     /// Returns the error triggers and the dropped records so far.
@@ -90,7 +97,10 @@ fn a_process_that_died_mid_line_while_no_agent_ran_fires_a_crash_for_its_open_vi
     let mut host = Host::start(folder.path());
     assert_eq!(host.drain(), (1, 0));
     assert_eq!([1, 2].map(|trace| host.agent.is_pinned(trace.into())), [false, true]);
-    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    assert_eq!(
+        Vec::from_iter(fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().file_name())),
+        [KEY_FILE]
+    );
 }
 
 #[test]
@@ -145,4 +155,58 @@ fn drops_bad_lines_and_a_damaged_file_are_losses() {
     assert_eq!([host.drain(), host.drain()], [(1, 7); 2]);
     plugin.file.set_len(0).unwrap();
     assert_eq!([host.drain(), host.drain()], [(1, 8), (1, 9)]);
+}
+
+#[test]
+fn a_process_that_replaces_its_spool_keeps_its_open_visits_and_the_lines_of_both_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    plugin.write(&(begin(1) + &begin(2)));
+    assert_eq!(host.drain(), (0, 0));
+    plugin.write(&failure(3, 1));
+    fs::remove_file(folder.path().join(SPOOL)).unwrap();
+    (plugin.file, plugin.end) = (new_file(folder.path()), 1 << 20);
+    plugin.write(&(line(1, "1 2a entry 0\nend 1\n.", "") + &failure(4, 1)));
+    assert_eq!(host.drain(), (2, 0));
+    drop(plugin);
+    assert_eq!(host.drain(), (3, 0));
+    assert_eq!([1, 2].map(|trace| host.agent.is_pinned(trace.into())), [false, true]);
+}
+
+#[test]
+fn failures_that_a_full_spool_dropped_are_refused_triggers() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    plugin.file.write_all_at(&(2_u64 << 32 | 5).to_le_bytes(), 8).unwrap();
+    assert_eq!([host.drain(), host.drain()], [(2, 5); 2]);
+    assert_eq!(host.agent.status().ledger[Class::Error as usize].refused[RefusalReason::LaneFull as usize], 2);
+}
+
+#[test]
+fn a_request_whose_client_gave_up_fires_as_slow() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    plugin.write(&(begin(1) + &line(1, "1 2a cancelled 0\nend 1\n.", "")));
+    assert_eq!(host.drain(), (0, 0));
+    assert_eq!(host.agent.status().ledger[Class::Slow as usize].fired, 1);
+}
+
+#[test]
+fn in_a_shared_folder_the_group_can_read_the_key_and_no_applications_file() {
+    const GROUP_ENTRY: [u8; 2] = [4, 0];
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o3770)).unwrap();
+    let mut host = Host::start(folder.path());
+    fs::remove_file(folder.path().join(KEY_FILE)).unwrap();
+    host.drain();
+    new_file(folder.path()).set_permissions(fs::Permissions::from_mode(0o660)).unwrap();
+    let groups_permissions = |name: &str| {
+        let (path, mut list) = (folder.path().join(name), [0; 64]);
+        match rustix::fs::getxattr(&path, "system.posix_acl_access", &mut list) {
+            Ok(len) => list[4..len].chunks(8).find(|entry| entry.starts_with(&GROUP_ENTRY)).unwrap()[2].into(),
+            Err(_) => fs::metadata(path).unwrap().mode() >> 3 & 7,
+        }
+    };
+    assert_eq!([KEY_FILE, SPOOL].map(groups_permissions), [4, 0]);
+    assert_eq!(backtrail_ring::trail_key(folder.path()), Some(KEY));
 }
