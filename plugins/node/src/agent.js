@@ -4,11 +4,29 @@
 // Taken before the SDK patches the module, so that these requests are not traced.
 const { Agent, request } = require("node:http");
 const { text } = require("node:stream/consumers");
-const { MessageChannel, Worker, receiveMessageOnPort, workerData } = require("node:worker_threads");
+const { MessageChannel, Worker, receiveMessageOnPort } = require("node:worker_threads");
+const { ROOT_CONTEXT, context, createContextKey } = require("@opentelemetry/api");
 
 const INTRODUCTION_PATH = "/api/v1/crumb";
 const TIMEOUT_MS = 2000;
 const connections = new Agent({ keepAlive: true });
+// The instrumentations of `net` and `dns` lie beneath that module. This key is how the SDK's exporters avoid them.
+const UNTRACED = ROOT_CONTEXT.setValue(createContextKey("OpenTelemetry SDK Context Key SUPPRESS_TRACING"), true);
+// It is text, and not this file, because a bundler makes this file the whole application.
+const ASKING_WORKER = `
+  const { url, done, port } = require("node:worker_threads").workerData;
+  const { text } = require("node:stream/consumers");
+  const finish = (answer) => {
+    port.postMessage(answer);
+    Atomics.store(done, 0, 1);
+    Atomics.notify(done, 0);
+  };
+  const read = (response) => response.statusCode === 200 ? text(response).then(finish, () => finish("")) : finish("");
+  require("node:http").get(url, { agent: false, signal: AbortSignal.timeout(${TIMEOUT_MS}) }, read).on("error", () => finish(""));
+`;
+
+/** The agent has read a request, and will never take it. */
+class Refusal extends Error {}
 
 /**
  * @param {string} endpoint
@@ -33,10 +51,13 @@ async function send(url, body) {
   const [method, headers] = [body ? "POST" : "GET", { "content-type": "application/json" }];
   const options = { method, headers, agent: connections, signal: AbortSignal.timeout(TIMEOUT_MS) };
   /** @type {import("node:http").IncomingMessage} */
-  const response = await new Promise((resolve, reject) => request(url, options, resolve).on("error", reject).end(body));
+  const response = await new Promise((resolve, reject) => {
+    context.with(UNTRACED, () => request(url, options, resolve).on("error", reject).end(body));
+  });
   const content = await text(response);
-  if (response.statusCode !== 200) throw new Error(`${method} ${url} answered ${response.statusCode}`);
-  return content;
+  if (response.statusCode === 200) return content;
+  const Failure = response.statusCode === 400 || response.statusCode === 413 ? Refusal : Error;
+  throw new Failure(`${method} ${url} answered ${response.statusCode}`);
 }
 
 /**
@@ -56,21 +77,11 @@ function ask(address) {
 function askAndWait(address) {
   const [done, { port1, port2: port }] = [new Int32Array(new SharedArrayBuffer(4)), new MessageChannel()];
   // With no options from the environment, the worker does not load the SDK.
-  const options = { workerData: { address, done, port }, transferList: [port], env: {}, execArgv: [] };
-  new Worker(__filename, options).on("error", () => {}).unref();
-  Atomics.wait(done, 0, 0, 2 * TIMEOUT_MS);
+  const workerData = { url: `http://${address}${INTRODUCTION_PATH}`, done, port };
+  const options = { eval: true, workerData, transferList: [port], env: {}, execArgv: [] };
+  new Worker(ASKING_WORKER, options).on("error", () => {}).unref();
+  Atomics.wait(done, 0, 0, TIMEOUT_MS);
   return receiveMessageOnPort(port1)?.message ?? "";
 }
 
-if (require.main === module && workerData) {
-  const { address, done, port } = workerData;
-  ask(address)
-    .catch(() => "")
-    .then((answer) => {
-      port.postMessage(answer);
-      Atomics.store(done, 0, 1);
-      Atomics.notify(done, 0);
-    });
-}
-
-module.exports = { addressOf, agentAddress, ask, askAndWait, send };
+module.exports = { Refusal, addressOf, agentAddress, ask, askAndWait, send };

@@ -1,11 +1,12 @@
 "use strict";
 // Response trails, in and out, through the diagnostics channels of `node:http` and `fetch`.
 
-const { subscribe } = require("node:diagnostics_channel");
+const channels = require("node:diagnostics_channel");
+const { guarded } = require("./guard.js");
 const trail = require("./trail.js");
 
 /** @typedef {import("node:http").IncomingMessage} IncomingMessage */
-/** @typedef {{request: IncomingMessage, response: import("node:http").ServerResponse}} Exchange */
+/** @typedef {{request: IncomingMessage, response: import("node:http").ServerResponse, socket: import("node:net").Socket}} Exchange */
 
 /**
  * Whether a request failed before any of it was sent.
@@ -26,31 +27,43 @@ function undiciTracestate({ headers }) {
 }
 
 /**
+ * Takes the trail off each of the three views of a response's headers.
+ * @param {IncomingMessage} response
+ * @returns {string}
+ */
+function takeTrail(response) {
+  const header = response.headers[trail.REPLY_HEADER];
+  if (header === undefined) return "";
+  // Each of these is made from the raw headers on first use, by their first count.
+  for (const view of [response.headers, response.headersDistinct]) delete view[trail.REPLY_HEADER];
+  response.rawHeaders = response.rawHeaders.filter((_, place, all) => all[place & ~1].toLowerCase() !== trail.REPLY_HEADER);
+  return String(header);
+}
+
+/**
  * Reports each response to a traced request, and takes its trail off so that a proxying handler cannot pass it on.
  * A failure to connect is reported as a response with no trail, since that call can have no receiver running on.
  * @param {(tracestate: string, header: string, proxied: boolean) => void} onReply
+ * @param {() => void} countLoss
  */
-function watchReplies(onReply) {
+function watchReplies(onReply, countLoss) {
+  /** @type {(name: string, hook: (message: unknown) => void) => void} */
+  const subscribe = (name, hook) => channels.subscribe(name, guarded(hook, countLoss));
   subscribe("http.client.response.finish", (message) => {
     const { request, response } =
       /** @type {{request: import("node:http").ClientRequest, response: IncomingMessage}} */ (message);
-    const tracestate = request.getHeader("tracestate");
-    if (typeof tracestate !== "string") return;
-    const { headers } = response;
-    const proxied = trail.PROXY_HEADERS.some((name) => name in headers);
-    onReply(tracestate, String(headers[trail.REPLY_HEADER] ?? ""), proxied);
-    delete headers[trail.REPLY_HEADER];
+    const proxied = trail.PROXY_HEADERS.some((name) => name in response.headers);
+    onReply(String(request.getHeader("tracestate")), takeTrail(response), proxied);
   });
   subscribe("undici:request:headers", (message) => {
     // Names and values in turn, as strings or buffers.
     const { request, response } = /** @type {Record<string, {headers: unknown[]}>} */ (message);
-    const tracestate = undiciTracestate(request);
-    if (!tracestate || !Array.isArray(response.headers)) return;
+    if (!Array.isArray(response.headers)) return;
     const names = response.headers.map((text, place) => (place % 2 ? "" : String(text).toLowerCase()));
     const place = names.indexOf(trail.REPLY_HEADER);
     const header = place < 0 ? "" : String(response.headers.splice(place, 2)[1]);
     const proxied = trail.PROXY_HEADERS.some((name) => names.includes(name));
-    onReply(tracestate, header, proxied);
+    onReply(undiciTracestate(request) ?? "", header, proxied);
   });
   subscribe("http.client.request.error", (message) => {
     const { request, error } = /** @type {{request: import("node:http").ClientRequest, error: object}} */ (message);
@@ -70,7 +83,7 @@ function watchRequests() {
   // The channel fires just before the instrumentation starts the request's span.
   /** @type {Exchange | undefined} */
   let latest;
-  subscribe("http.server.request.start", (message) => {
+  channels.subscribe("http.server.request.start", (message) => {
     latest = /** @type {Exchange} */ (message);
   });
   return () => {
@@ -81,20 +94,24 @@ function watchRequests() {
 }
 
 /**
- * Gives a trail to the response of a request that had one.
+ * Gives a trail to the response of a request from inside the fleet.
  * @param {Exchange} exchange
  * @param {import("./visit.js").Visit} visit
  * @param {{crumb: string}} link
  */
-function answerTrail({ request, response }, visit, link) {
-  if (!visit.begin.inbound || !request.headers.tracestate?.includes(visit.begin.inbound)) return;
-  const { localAddress = "", localPort } = request.socket;
+function answerTrail({ request, response, socket }, visit, link) {
+  if (!visit.begin.isSigned || !request.headers.tracestate?.includes(visit.begin.inbound)) return;
+  const { localAddress = "", localPort } = socket;
   const host = localAddress.replace(/^::ffff:/, "");
   const address = host && (host.includes(":") ? `[${host}]:${localPort}` : `${host}:${localPort}`);
-  visit.onServed = () => {
-    if (!response.headersSent) response.setHeader(trail.REPLY_HEADER, trail.reply(link.crumb, visit.served, address));
+  // Every head is written through this method. After a `setHeader`, `writeHead` would read its arguments otherwise.
+  const stockStore = Reflect.get(response, "_storeHeader");
+  /** @type {(statusLine: string, headers: unknown) => void} */
+  const store = (statusLine, headers) => {
+    const header = trail.reply(link.crumb, visit.served, address, trail.echo(visit.begin.inbound));
+    stockStore.call(response, `${statusLine}${trail.REPLY_HEADER}: ${header}\r\n`, headers);
   };
-  visit.onServed();
+  Object.defineProperty(response, "_storeHeader", { value: store, configurable: true, writable: true });
 }
 
 module.exports = { answerTrail, watchReplies, watchRequests };

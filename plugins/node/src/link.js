@@ -1,17 +1,18 @@
 "use strict";
 // The way to the agent: a spool if this process can reach the agent's folder, and otherwise OTLP from a timer.
 
-const { statSync } = require("node:fs");
+const { readFileSync, statSync } = require("node:fs");
 const { resolve } = require("node:path");
 const { diag } = require("@opentelemetry/api");
 const agent = require("./agent.js");
 const otlp = require("./otlp.js");
-const { Spool } = require("./spool.js");
+const { FAILURES_BYTES, Spool } = require("./spool.js");
 const { UNKNOWN_CRUMB } = require("./trail.js");
 
 const INTERVAL_MS = 200;
 const INTRODUCTION_LIFE_MS = 1000;
 const MAX_UNSENT_CHARACTERS = 16 << 20;
+const KEY_FILE = "trail.key";
 // The agent lists its host as one that may hold unreported visits for as long as it gets this note.
 const HEARTBEAT_TRACE = "f".repeat(32);
 
@@ -22,29 +23,45 @@ class Outbox {
   /** @type {[string, string][]} */
   #lines = [];
   #characters = 0;
+  #hurry;
+
+  /** @param {() => void} hurry Has the lines sent without waiting for the timer. */
+  constructor(hurry) {
+    this.#hurry = hurry;
+  }
 
   /**
    * @param {string} source
    * @param {string} span
+   * @param {boolean} [isFailure]
    */
-  write(source, span) {
-    if (this.#characters + span.length > MAX_UNSENT_CHARACTERS) return;
+  write(source, span, isFailure) {
+    if (this.#characters + span.length > MAX_UNSENT_CHARACTERS + (isFailure ? FAILURES_BYTES : 0)) return;
     this.#characters += span.length;
     this.#lines.push([source, span]);
+    if (isFailure) this.#hurry();
   }
 
   /**
-   * Keeps the lines if the request fails.
+   * Keeps the lines if the request fails, but drops each that the agent refuses, since it would hold up all others.
    * @param {string} url
+   * @param {number} count How many of the oldest lines to send.
    */
-  async send(url) {
-    const count = this.#lines.length;
+  async send(url, count = this.#lines.length) {
     if (count === 0) return;
     /** @type {Record<string, string[]>} */
     const bySource = {};
-    for (const [source, span] of this.#lines) (bySource[source] ??= []).push(span);
+    for (const [source, span] of this.#lines.slice(0, count)) (bySource[source] ??= []).push(span);
     const resources = Object.entries(bySource).map((pair) => otlp.withSpans(...pair));
-    await agent.send(url, `{"resourceSpans":[${resources.join(",")}]}`);
+    try {
+      await agent.send(url, `{"resourceSpans":[${resources.join(",")}]}`);
+    } catch (error) {
+      if (!(error instanceof agent.Refusal)) throw error;
+      if (count > 1) {
+        for (const half of [count >> 1, count - (count >> 1)]) await this.send(url, half);
+        return;
+      }
+    }
     for (const [, span] of this.#lines.splice(0, count)) this.#characters -= span.length;
   }
 }
@@ -58,6 +75,8 @@ class Outbox {
 
 class Link {
   crumb = UNKNOWN_CRUMB;
+  /** The fleet's key for trails, once it is known. */
+  key = "";
   #address;
   #hooks;
   #folder = resolve(process.env.BACKTRAIL_DATA_DIR || "/dev/shm/backtrail", "rings");
@@ -65,7 +84,8 @@ class Link {
   #spool;
   /** @type {Map<string, Spool>} Open visits may still write to a spool that has been given up, so each is kept. */
   #spools = new Map();
-  #outbox = new Outbox();
+  // While the agent is down, failures wait for the timer like the rest.
+  #outbox = new Outbox(() => this.#introductionExpires > 0 && queueMicrotask(() => this.flush()));
   #introductionExpires = 0;
   #warning = "";
   /** @type {Promise<void> | undefined} */
@@ -83,7 +103,8 @@ class Link {
     try {
       this.#meetAgent(agent.askAndWait(address));
     } catch {
-      // The tick asks again, and warns.
+      // The tick asks again, and warns. Meanwhile the key may be in the folder that the agent has left.
+      this.key = keyIn(this.#folder);
     }
     this.#tick();
   }
@@ -97,6 +118,11 @@ class Link {
     // The agent is down. If it has left a folder here, it will read that when it is back.
     this.#attach(this.#folder);
     return this.#spool;
+  }
+
+  /** Without a spool, the agent learns of a loss from the visit that it leaves short or open. */
+  countLoss() {
+    this.#spool?.countLoss();
   }
 
   /** @returns {Promise<void>} */
@@ -145,10 +171,10 @@ class Link {
    * @returns {string} The agent's own name for its folder.
    */
   #meetAgent(introduction) {
-    const { crumb, rings, rings_id: id } = JSON.parse(introduction);
+    const { crumb, rings, rings_id: id, trail_key: key } = JSON.parse(introduction);
     if (!/^[\w-]{12}$/.test(crumb)) throw new Error("malformed crumb");
     this.#attach([this.#folder, rings].find((folder) => identify(folder) === id));
-    this.crumb = crumb;
+    [this.crumb, this.key] = [crumb, checkedKey(key)];
     this.#hooks.onAgent();
     return rings;
   }
@@ -182,6 +208,21 @@ function identify(folder) {
   try {
     const found = statSync(folder, { bigint: true, throwIfNoEntry: false });
     return found ? `${found.dev}:${found.ino}` : "";
+  } catch {
+    return "";
+  }
+}
+
+/** @type {(key: string | undefined) => string} */
+const checkedKey = (key = "") => (/^[0-9a-f]{32}$/.test(key) ? key : "");
+
+/**
+ * @param {string} folder
+ * @returns {string}
+ */
+function keyIn(folder) {
+  try {
+    return checkedKey(readFileSync(resolve(folder, KEY_FILE), "latin1"));
   } catch {
     return "";
   }

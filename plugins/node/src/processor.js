@@ -1,8 +1,10 @@
 "use strict";
 // Sorts spans into visits, counts their calls, and records each span as it ends.
 
-const { SpanKind, createContextKey, trace } = require("@opentelemetry/api");
+const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
 const otlp = require("./otlp.js");
+const outcome = require("./outcome.js");
+const { W3C_PARENT } = require("./propagators.js");
 const trail = require("./trail.js");
 const { Visit } = require("./visit.js");
 
@@ -10,7 +12,7 @@ const { Visit } = require("./visit.js");
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/api").SpanContext} SpanContext */
 /** @typedef {import("@opentelemetry/api").Context} Context */
-/** @typedef {{visit: Visit, number: number, dialled: string}} Call */
+/** @typedef {{visit: Visit, number: number, spanId: string, dialled: string}} Call */
 
 /**
  * A span's part in its visit. Without a visit, the span is left to the SDK's exporter.
@@ -20,10 +22,9 @@ const { Visit } = require("./visit.js");
  * @property {string} role
  * @property {Span | undefined} server The span itself or its nearest ancestor that takes a request.
  * @property {string} [awaits] The `tracestate` of its last call, which is the one that a response answers.
+ * @property {import("./http.js").Exchange} [exchange] The request that it takes, until it ends.
  */
 
-// The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
-const W3C_PARENT = createContextKey("backtrail-w3c-parent");
 // The stamp that tells the agent to ignore the SDK's export of a span.
 const COPY = "copy";
 // Past this, a call's reply goes unrecorded, which costs a roll call if its trace is flagged.
@@ -42,7 +43,7 @@ class Processor {
 
   /**
    * @param {import("./link.js").Link} link
-   * @param {{seesCalls(): boolean, onRequest(span: Span, visit: Visit): void}} hooks
+   * @param {{seesCalls(): boolean, onRequest(span: Span, visit: Visit): import("./http.js").Exchange | undefined}} hooks
    */
   constructor(link, hooks) {
     this.#link = link;
@@ -67,7 +68,9 @@ class Processor {
       return;
     }
     const down = trailOf(parent, context);
-    const entry = consumes || !down;
+    // An outsider can send a trail too. It is recorded all the same: its sender may only lack the key.
+    const isSigned = down !== undefined && trail.isSigned(down, this.#link.key, span.spanContext().traceId);
+    const entry = consumes || !isSigned;
     const outlet = this.#hooks.seesCalls() ? this.#link.outlet() : undefined;
     const visit =
       outlet &&
@@ -78,15 +81,21 @@ class Processor {
         start: span.startTime,
         parentId: parent?.spanId,
         inbound: down?.text ?? "",
+        isSigned,
         passed: down?.passed ?? "",
         operation: span.name,
       });
-    this.#places.set(span.spanContext(), { span, visit, role: entry ? "entry" : "top", server });
-    if (visit && (down || takesRequest)) this.#hooks.onRequest(span, visit);
+    /** @type {Place} */
+    const place = { span, visit, role: entry ? "entry" : "top", server };
+    this.#places.set(span.spanContext(), place);
+    if (visit && (down || takesRequest)) place.exchange = this.#hooks.onRequest(span, visit);
   }
 
-  /** @param {Span} span */
-  onEnding(span) {
+  /**
+   * Call it before any exporter has the span.
+   * @param {ReadableSpan} span
+   */
+  stamp(span) {
     // Not through `setAttribute`, whose limits could cut the stamp or drop it.
     if (this.delivers(span)) span.attributes[otlp.ATTRIBUTE] = COPY;
   }
@@ -94,8 +103,26 @@ class Processor {
   /** @param {ReadableSpan} span */
   onEnd(span) {
     const place = this.#places.get(span.spanContext());
-    if (place?.awaits) this.#awaited.delete(place.awaits);
-    place?.visit?.endSpan(place.role, this.#sourceOf(span), otlp.unstamped(span));
+    if (!place?.visit) return;
+    const { visit, exchange, awaits } = place;
+    place.exchange = undefined;
+    let record = { role: "note", source: visit.begin.source, text: otlp.note(visit.begin.traceId), isFailure: false };
+    try {
+      if (awaits && outcome.isAnswered(span)) this.reply(awaits, "", false);
+      const hasFailed = outcome.hasFailed(span);
+      const interruption = exchange && !hasFailed && span.status.code !== SpanStatusCode.OK ? outcome.interruption(exchange) : {};
+      const isEntry = place.role === "entry";
+      record = {
+        role: isEntry && interruption.isCancelled ? "cancelled" : place.role,
+        source: this.#sourceOf(span),
+        text: otlp.unstamped(span, interruption),
+        isFailure: isEntry && (hasFailed || interruption.error !== undefined),
+      };
+    } finally {
+      if (awaits) this.#awaited.delete(awaits);
+      // After an error the visit counts the span and lacks it, which is a gap. It must still end.
+      visit.endSpan(record.role, record.source, record.text, record.isFailure);
+    }
   }
 
   /**
@@ -107,16 +134,6 @@ class Processor {
     return this.#places.get(span.spanContext())?.visit !== undefined;
   }
 
-  /** @returns {Promise<void>} */
-  forceFlush() {
-    return this.#link.flush();
-  }
-
-  /** @returns {Promise<void>} */
-  shutdown() {
-    return this.#link.stop();
-  }
-
   /**
    * Records a call from the context's span, and returns its `tracestate`.
    * @param {Context} context
@@ -125,17 +142,18 @@ class Processor {
   call(context) {
     const own = trace.getSpanContext(context);
     const place = own && this.#places.get(own);
-    const visit = place && this.#enter(place, place.span.name);
+    if (!place) return undefined;
+    const [{ span }, { spanId }] = [place, own];
+    const [dialled, inbound] = [dialledBy(span.attributes), own.traceState?.serialize?.() ?? ""];
+    const visit = this.#enter(place, span.name);
     if (!visit) return undefined;
-    const { span } = place;
-    const dialled = dialledBy(span.attributes);
-    const number = visit.call(own.spanId, span.kind === SpanKind.PRODUCER, dialled);
-    const inbound = own.traceState?.serialize() ?? "";
-    const tracestate = trail.tracestate(own.spanId, number, this.#link.crumb, visit.begin.passed, inbound);
+    const number = visit.call(spanId, span.kind === SpanKind.PRODUCER, dialled);
+    const rest = visit.begin.passed + trail.signature(this.#link.key, own.traceId);
+    const tracestate = trail.tracestate(spanId, number, this.#link.crumb, rest, inbound);
     if (place.awaits) this.#awaited.delete(place.awaits);
     if (span.kind === SpanKind.CLIENT && !span.ended && this.#awaited.size < MAX_AWAITED) {
       place.awaits = tracestate;
-      this.#awaited.set(tracestate, { visit, number, dialled });
+      this.#awaited.set(tracestate, { visit, number, spanId, dialled });
     }
     return tracestate;
   }
@@ -149,22 +167,22 @@ class Processor {
   reply(tracestate, header, proxied) {
     const call = this.#awaited.get(tracestate);
     this.#awaited.delete(tracestate);
-    call?.visit.reply(call.number, header, proxied ? "" : call.dialled, this.#link.crumb);
+    call?.visit.reply(proxied ? { ...call, dialled: "" } : call, header, this.#link.crumb);
   }
 
   /**
-   * Enters the visit of `place`. Work that begins after its end becomes a visit of its own.
+   * Enters the visit of `place`. Work that begins after its end is a visit with that one as its parent.
    * @param {Place} place
    * @param {string} operation
    * @param {[number, number]} [start]
    * @returns {Visit | undefined}
    */
-  #enter({ span, visit }, operation, start) {
+  #enter({ visit }, operation, start) {
     if (!visit || visit.enter()) return visit;
     const [outlet, now] = [this.#link.outlet(), Date.now()];
     start ??= [Math.floor(now / 1000), (now % 1000) * 1e6];
-    const parentId = span.spanContext().spanId;
-    return outlet && new Visit(outlet, { ...visit.begin, entry: false, start, parentId, inbound: "", operation });
+    const late = { entry: false, start, parentId: visit.id, inbound: "", isSigned: false, operation };
+    return outlet && new Visit(outlet, { ...visit.begin, ...late });
   }
 
   /**
@@ -183,13 +201,13 @@ class Processor {
 /**
  * @param {SpanContext | undefined} parent
  * @param {Context} context
- * @returns {{text: string, passed: string} | undefined}
+ * @returns {import("./trail.js").Down | undefined}
  */
 function trailOf(parent, context) {
   if (!parent?.isRemote) return undefined;
   const w3c = /** @type {SpanContext | undefined} */ (context.getValue(W3C_PARENT));
   const { traceState } = w3c?.traceId === parent.traceId ? w3c : parent;
-  return trail.parseDown(traceState?.get(trail.TRACESTATE_KEY) ?? "");
+  return trail.parseDown(traceState?.get?.(trail.TRACESTATE_KEY) ?? "");
 }
 
 /**
@@ -205,4 +223,3 @@ function dialledBy(attributes) {
 }
 
 exports.Processor = Processor;
-exports.W3C_PARENT = W3C_PARENT;

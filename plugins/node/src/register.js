@@ -3,17 +3,19 @@
 
 const { SamplingDecision, diag, propagation, trace } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
+const { guarded } = require("./guard.js");
 const { answerTrail, watchReplies, watchRequests } = require("./http.js");
 const { Link } = require("./link.js");
 const otlp = require("./otlp.js");
-const { Processor, W3C_PARENT } = require("./processor.js");
+const { Processor } = require("./processor.js");
+const { API_GLOBALS, Propagators } = require("./propagators.js");
 const { Streams } = require("./streams.js");
 const { SPAN_ID_MARK } = require("./trail.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/sdk-trace-base").Sampler} Sampler */
 /** @typedef {import("@opentelemetry/sdk-trace-base").IdGenerator} IdGenerator */
-/** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
+/** @typedef {{_sampler: Sampler, _idGenerator: IdGenerator}} Tracer */
 
 /**
  * The private fields in which an OTLP exporter keeps its endpoint.
@@ -26,66 +28,13 @@ const { SPAN_ID_MARK } = require("./trail.js");
  * @typedef {object} Provider
  * @property {{_spanProcessors: Exporting[]}} [_activeSpanProcessor]
  * @property {ReadableSpan["resource"]} _resource
- * @property {(name: string) => {_sampler: Sampler, _idGenerator: IdGenerator}} getTracer
+ * @property {Map<string, Tracer>} _tracers
+ * @property {(...names: unknown[]) => Tracer} getTracer
  */
-
-const API_GLOBALS = Symbol.for("opentelemetry.js.api.1");
-
-/**
- * Returns a function that says whether calls are being counted, and patches the W3C propagator's class when it
- * first appears. The class, because applications also use instances of their own.
- * @param {(context: import("@opentelemetry/api").Context) => string | undefined} call
- * @returns {() => boolean}
- */
-function countCalls(call) {
-  const patched = new WeakSet();
-  /** @type {Propagator | undefined} */
-  let checked;
-  let seesCalls = false;
-
-  /** @type {(propagator: Propagator) => boolean} */
-  const patch = (propagator) => {
-    if (propagator._propagators) return propagator._propagators.map(patch).includes(true);
-    /** @type {Propagator} */
-    const prototype = Object.getPrototypeOf(propagator);
-    if (!propagator.fields().includes("traceparent") || propagator.inject !== prototype.inject) return false;
-    if (patched.has(prototype)) return true;
-    patched.add(prototype);
-    const { inject: stockInject, extract: stockExtract } = prototype;
-    prototype.extract = function (context, carrier, getter) {
-      const extracted = stockExtract.call(this, context, carrier, getter);
-      const parent = trace.getSpanContext(extracted);
-      return parent?.traceState ? extracted.setValue(W3C_PARENT, parent) : extracted;
-    };
-    prototype.inject = function (context, carrier, setter) {
-      /** @type {string | undefined} */
-      let tracestate;
-      stockInject.call(this, context, carrier, {
-        set(carrier, key, value) {
-          if (key === "traceparent") tracestate = call(context);
-          if (key !== "tracestate" || !tracestate) setter.set(carrier, key, value);
-        },
-      });
-      if (tracestate) setter.set(carrier, "tracestate", tracestate);
-    };
-    return true;
-  };
-
-  return () => {
-    /** @type {Propagator | undefined} */
-    const propagator = Reflect.get(globalThis, API_GLOBALS)?.propagation;
-    if (propagator !== checked) {
-      checked = propagator;
-      seesCalls = propagator !== undefined && patch(propagator);
-      if (!seesCalls) diag.warn("Backtrail cannot prove traces complete unless OTEL_PROPAGATORS includes tracecontext");
-    }
-    return seesCalls;
-  };
-}
 
 /**
  * Records every span. The application's sampler still decides which ones its exporters get.
- * @param {Sampler} sampler The one that all the provider's tracers share.
+ * @param {Sampler} sampler
  */
 function recordAll(sampler) {
   const stockDecide = sampler.shouldSample.bind(sampler);
@@ -95,10 +44,27 @@ function recordAll(sampler) {
   };
 }
 
-/** @param {IdGenerator} generator The one that the provider's tracers share. */
+/** @param {IdGenerator} generator */
 function markSpanIds(generator) {
   const stockGenerate = generator.generateSpanId.bind(generator);
   generator.generateSpanId = () => SPAN_ID_MARK + stockGenerate().slice(SPAN_ID_MARK.length);
+}
+
+/**
+ * Patches each tracer's sampler and ID generator. In early SDKs of 2.x the tracers do not share them.
+ * @param {Provider} provider
+ */
+function patchTracers(provider) {
+  const [patched, stockGet] = [new WeakSet(), provider.getTracer.bind(provider)];
+  /** @type {(tracer: Tracer) => Tracer} */
+  const patch = (tracer) => {
+    if (!patched.has(tracer._sampler)) recordAll(tracer._sampler);
+    if (!patched.has(tracer._idGenerator)) markSpanIds(tracer._idGenerator);
+    patched.add(tracer._sampler).add(tracer._idGenerator);
+    return tracer;
+  };
+  provider._tracers.forEach(patch);
+  provider.getTracer = (...names) => patch(stockGet(...names));
 }
 
 /**
@@ -118,16 +84,16 @@ function skipCopies(exporting, address, isDelivered) {
 
 /**
  * @param {Provider} provider
- * @returns {Processor | undefined}
+ * @param {() => boolean} seesCalls
+ * @returns {{processor: Processor, link: Link} | undefined}
  */
-function install(provider) {
+function install(provider, seesCalls) {
   const { _activeSpanProcessor: active, _resource: resource } = provider;
   if (!active) {
     process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x");
     return undefined;
   }
-  const [address, seesCalls] = [agentAddress(), countCalls((context) => processor.call(context))];
-  const [streams, takeExchange] = [new Streams(), watchRequests()];
+  const [address, streams, takeExchange] = [agentAddress(), new Streams(), watchRequests()];
   /** @type {Link} */
   const link = new Link(address, {
     source: () => otlp.source(resource, { name: "" }),
@@ -144,11 +110,20 @@ function install(provider) {
       const exchange = takeExchange();
       if (exchange) answerTrail(exchange, visit, link);
       if (exchange && visit.begin.entry) streams.watch(span, exchange.response);
+      return exchange;
     },
   });
-  active._spanProcessors.push(processor);
-  recordAll(provider.getTracer("backtrail")._sampler);
-  markSpanIds(provider.getTracer("backtrail")._idGenerator);
+  const countLoss = () => link.countLoss();
+  const [onStart, stamp, onEnd] = [processor.onStart.bind(processor), processor.stamp.bind(processor), processor.onEnd.bind(processor)];
+  // The stamp comes before every exporter, and the record after whatever the application's processors change.
+  active._spanProcessors.unshift({ onStart() {}, onEnd: guarded(stamp, countLoss), async forceFlush() {}, async shutdown() {} });
+  active._spanProcessors.push({
+    onStart: guarded(onStart, countLoss),
+    onEnd: guarded(onEnd, countLoss),
+    forceFlush: () => link.flush(),
+    shutdown: () => link.stop(),
+  });
+  patchTracers(provider);
   resource.waitForAsyncAttributes?.().catch(diag.warn);
 
   // The propagator must be patched before it extracts the first request, whether it is set before or after this.
@@ -159,21 +134,24 @@ function install(provider) {
     seesCalls();
     return isSet;
   };
-  return processor;
+  return { processor, link };
 }
 
 if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   process.emitWarning("backtrail-opentelemetry is off: load it before the OpenTelemetry SDK");
 } else {
   process.env.OTEL_TRACES_SAMPLER ||= "always_on";
-  /** @type {Processor | undefined} */
-  let processor;
+  /** @type {ReturnType<typeof install>} */
+  let installed;
+  const countLoss = () => installed?.link.countLoss();
+  const propagators = new Propagators(guarded((context) => installed?.processor.call(context), countLoss));
   // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
-  watchReplies((...reply) => processor?.reply(...reply));
+  watchReplies((...reply) => installed?.processor.reply(...reply), countLoss);
   const stockRegister = trace.setGlobalTracerProvider.bind(trace);
   trace.setGlobalTracerProvider = (provider) => {
     const registered = stockRegister(provider);
-    if (registered) processor = install(/** @type {Provider} */ (/** @type {unknown} */ (provider)));
+    const sdk = /** @type {Provider} */ (/** @type {unknown} */ (provider));
+    if (registered) installed = install(sdk, () => propagators.seesCalls());
     return registered;
   };
 }

@@ -4,7 +4,7 @@
 
 const { randomBytes } = require("node:crypto");
 const { createServer } = require("node:net");
-const { join } = require("node:path");
+const { basename, dirname, join } = require("node:path");
 // Copied before the SDK can patch the module, so that these calls are not traced.
 const fs = { ...require("node:fs") };
 
@@ -14,41 +14,44 @@ const READ_OFFSET_AT = 16;
 const SOURCES_AT = 128;
 const LINES_AT = 1 << 20;
 const MAX_UNREAD_BYTES = 32 << 20;
+// The room beyond an outlet's bound that only the spans of failed requests may take.
+const FAILURES_BYTES = 4 << 20;
 // Bounds what a host's spools hold while no agent runs, since each process that exits leaves one behind.
 const MAX_FOLDER_BYTES = 256 << 20;
 const SET_GROUP_ID = 0o2000;
 
-/** One spool file, and the socket that listens beside it until this process dies. */
+/** One spool file. */
 class File {
   /** @type {Map<string, number>} */
   #sources = new Map();
   #sourcesEnd = SOURCES_AT;
   #end = LINES_AT;
   #readOffset = LINES_AT;
-  #dropped = 0n;
+  /** The lines that were dropped, and the failures among them. */
+  #dropped = new Uint32Array(2);
   #fd;
-  /** @type {Set<import("node:net").Socket>} */
-  #connections = new Set();
-  #listener = createServer((connection) => {
-    this.#connections.add(connection.unref().resume());
-    connection.on("error", () => {}).on("close", () => this.#connections.delete(connection));
-  });
 
-  /** @param {string} folder */
-  constructor(folder) {
-    const id = randomBytes(8).toString("hex");
-    const [unfinished, lifeline] = [join(folder, `${id}.draft`), join(folder, `${id}.sock`)];
+  /**
+   * @param {string} stem The file's path, less its extension.
+   * @param {File} [old] The file whose place it takes. The agent keeps a process's numbers for its sources.
+   */
+  constructor(stem, old) {
+    const [hasRemoved, unfinished] = [makeRoom(dirname(stem)), `${stem}.draft`];
     this.#fd = fs.openSync(unfinished, "wx+", 0o600);
     try {
       fs.ftruncateSync(this.#fd, LINES_AT);
       fs.writeSync(this.#fd, MAGIC, 0);
-      listen(this.#listener, folder, `${id}.sock`);
-      shareWithAgent(folder, [unfinished, lifeline]);
-      // The agent never sees a spool that is half made, or that has no listener yet.
-      fs.renameSync(unfinished, join(folder, `${id}.spool`));
+      for (const source of old ? old.#sources.keys() : []) {
+        if (this.#addSource(source) === undefined) throw new Error(`cannot write to ${unfinished}`);
+      }
+      if (hasRemoved) this.countDrop();
+      if (old) old.#handOver(this);
+      shareWithAgent(unfinished);
+      // The agent never sees a spool that is half made.
+      fs.renameSync(unfinished, `${stem}.spool`);
     } catch (error) {
       this.close();
-      for (const path of [unfinished, lifeline]) fs.rmSync(path, { force: true });
+      fs.rmSync(unfinished, { force: true });
       throw error;
     }
   }
@@ -56,15 +59,17 @@ class File {
   /**
    * @param {string} source
    * @param {string} span
+   * @param {boolean} isFailure
    */
-  append(source, span) {
+  append(source, span, isFailure) {
     const number = this.#sources.get(source) ?? this.#addSource(source);
     const line = `${number} ${span}\n`;
     const length = Buffer.byteLength(line);
-    const fits = this.#end - this.#readOffset + length <= MAX_UNREAD_BYTES || this.unread() + length <= MAX_UNREAD_BYTES;
-    const written = number !== undefined && fits ? this.#write(line, this.#end) : 0;
-    this.#end += written;
-    if (written < length) this.countDrop();
+    const room = MAX_UNREAD_BYTES + (isFailure ? FAILURES_BYTES : 0) - length;
+    const fits = this.#end - this.#readOffset <= room || this.#unread() <= room;
+    // The next line overwrites a part of one, which the agent leaves alone since it has no newline.
+    if (number !== undefined && fits && this.#write(line, this.#end) === length) this.#end += length;
+    else this.countDrop(isFailure);
   }
 
   /**
@@ -79,7 +84,7 @@ class File {
   }
 
   /**
-   * @param {string | BigUint64Array} data
+   * @param {string | Uint32Array | Buffer} data
    * @param {number} position
    * @returns {number} The bytes written.
    */
@@ -93,107 +98,132 @@ class File {
     }
   }
 
-  countDrop() {
+  countDrop(isFailure = false) {
+    this.#dropped[0]++;
+    if (isFailure) this.#dropped[1]++;
     // The page has been written before, so this works on a full file system too.
-    this.#write(BigUint64Array.of(++this.#dropped), DROPPED_AT);
+    this.#write(this.#dropped, DROPPED_AT);
   }
 
-  /** @returns {Buffer} */
-  #header() {
-    const header = Buffer.alloc(READ_OFFSET_AT + 8);
-    fs.readSync(this.#fd, header, 0, header.length, 0);
-    return header;
+  /**
+   * @param {number} position
+   * @param {number} length
+   * @returns {Buffer} With zeros for what is past the end.
+   */
+  #read(position, length) {
+    const bytes = Buffer.alloc(length);
+    fs.readSync(this.#fd, bytes, 0, length, position);
+    return bytes;
   }
 
   /** @returns {number} */
-  unread() {
-    this.#readOffset = Math.max(Number(this.#header().readBigUInt64LE(READ_OFFSET_AT)), LINES_AT);
+  #unread() {
+    this.#readOffset = Math.max(Number(this.#read(READ_OFFSET_AT, 8).readBigUInt64LE()), this.#readOffset);
     return this.#end - this.#readOffset;
   }
 
   /** @returns {boolean} */
   isSound() {
     const { nlink, size } = fs.fstatSync(this.#fd);
-    return nlink > 0 && size >= LINES_AT && this.#header().toString("latin1").startsWith(MAGIC);
+    return nlink > 0 && size >= LINES_AT && this.#read(0, MAGIC.length).toString("latin1") === MAGIC;
   }
 
-  /** @returns {boolean} */
-  mayHaveLost() {
-    return this.#dropped > 0 || this.unread() !== 0;
+  /**
+   * Counts what may be lost with this file, and moves the lines that were written since it was emptied.
+   * @param {File} file
+   */
+  #handOver(file) {
+    const unread = this.#unread();
+    if (this.#dropped[0] > 0 || unread !== 0) file.countDrop();
+    if (this.#read(0, MAGIC.length).some(Boolean) || unread <= 0) return;
+    const rest = this.#read(this.#readOffset, unread);
+    file.#end += file.#write(rest.subarray(rest.lastIndexOf(0) + 1), file.#end);
   }
 
   close() {
     fs.closeSync(this.#fd);
-    this.#listener.close();
-    for (const connection of this.#connections) connection.destroy();
   }
 }
 
-/** An outlet that has each line in shared memory by the time `write` returns. */
+/**
+ * An outlet that has each line in shared memory by the time `write` returns.
+ *
+ * The agent knows a process by its spool's name, and that it lives by the socket that listens beside the file. So a
+ * file that replaces another has the same name, and the open visits go on in it.
+ */
 class Spool {
   /** How long a line may wait in this process. */
   delayMs = 0;
-  #folder;
+  #stem;
   #file;
+  #listener;
 
   /** @param {string} folder */
   constructor(folder) {
-    this.#folder = folder;
-    this.#file = this.#makeFile();
+    this.#stem = join(folder, randomBytes(8).toString("hex"));
+    // The agent never sees a spool that has no listener yet.
+    this.#listener = listen(`${this.#stem}.sock`);
+    try {
+      this.#file = new File(this.#stem);
+    } catch (error) {
+      this.#listener.close();
+      fs.rmSync(`${this.#stem}.sock`, { force: true });
+      throw error;
+    }
   }
 
   /**
    * @param {string} source
    * @param {string} span
+   * @param {boolean} [isFailure] The span fires an error trigger.
    */
-  write(source, span) {
-    this.#file.append(source, span);
+  write(source, span, isFailure = false) {
+    this.#file.append(source, span, isFailure);
   }
 
-  /** Replaces a file that was removed or ruined, and reports what was unread in it as lost. */
+  countLoss() {
+    this.#file.countDrop();
+  }
+
+  /** Replaces what was removed or ruined, and reports what was unread as lost. */
   maintain() {
-    const old = this.#file;
+    const [old, lifeline] = [this.#file, `${this.#stem}.sock`];
+    if (!fs.existsSync(lifeline)) {
+      fs.mkdirSync(dirname(lifeline), { mode: 0o700, recursive: true });
+      // The old listener goes first, since closing it removes its path. Its connections stay open.
+      this.#listener.close();
+      this.#listener = listen(lifeline);
+    }
     if (old.isSound()) return;
-    fs.mkdirSync(this.#folder, { mode: 0o700, recursive: true });
-    this.#file = this.#makeFile();
-    if (old.mayHaveLost()) this.#file.countDrop();
+    this.#file = new File(this.#stem, old);
     old.close();
-  }
-
-  /** @returns {File} */
-  #makeFile() {
-    const hasRemoved = makeRoom(this.#folder);
-    const file = new File(this.#folder);
-    if (hasRemoved) file.countDrop();
-    return file;
   }
 }
 
 /**
- * @param {import("node:net").Server} listener
- * @param {string} folder
- * @param {string} name
+ * @param {string} path
+ * @returns {import("node:net").Server}
  */
-function listen(listener, folder, name) {
+function listen(path) {
+  const listener = createServer((connection) => connection.on("error", () => {}).unref().resume());
   // A socket's address has only 108 bytes.
-  const fd = fs.openSync(folder, "r");
+  const fd = fs.openSync(dirname(path), "r");
   // With `exclusive` the socket listens at once, and belongs to this process even in a cluster's worker.
-  listener.on("error", () => {}).listen({ path: `/proc/self/fd/${fd}/${name}`, exclusive: true });
+  listener.on("error", () => {}).listen({ path: `/proc/self/fd/${fd}/${basename(path)}`, exclusive: true });
   fs.closeSync(fd);
-  if (!listener.unref().listening) throw new Error(`cannot listen in ${folder}`);
+  if (!listener.unref().listening) throw new Error(`cannot listen at ${path}`);
+  shareWithAgent(path);
+  return listener;
 }
 
 /**
  * The agent owns the folder. A set-group-ID folder is how an operator lets in other users' applications.
- * @param {string} folder
- * @param {string[]} files
+ * @param {string} file
  */
-function shareWithAgent(folder, files) {
-  const { mode, uid } = fs.statSync(folder);
-  for (const file of files) {
-    fs.chmodSync(file, mode & SET_GROUP_ID ? 0o660 : 0o600);
-    if (process.geteuid?.() === 0 && uid !== 0 && !(mode & SET_GROUP_ID)) fs.chownSync(file, uid, -1);
-  }
+function shareWithAgent(file) {
+  const { mode, uid } = fs.statSync(dirname(file));
+  fs.chmodSync(file, mode & SET_GROUP_ID ? 0o660 : 0o600);
+  if (process.geteuid?.() === 0 && uid !== 0 && !(mode & SET_GROUP_ID)) fs.chownSync(file, uid, -1);
 }
 
 /**
@@ -222,4 +252,5 @@ function makeRoom(folder) {
   return hasRemoved;
 }
 
+exports.FAILURES_BYTES = FAILURES_BYTES;
 exports.Spool = Spool;

@@ -1,6 +1,8 @@
 "use strict";
 // The text of trails, as docs/trail-format.md specifies. Crumbs are spliced, never decoded.
 
+const { createHash, timingSafeEqual } = require("node:crypto");
+
 const TRACESTATE_KEY = "bt";
 const REPLY_HEADER = "backtrail-trail";
 // A response with one of these came through a proxy.
@@ -15,23 +17,55 @@ const HOST_LEN = 8;
 const MAX_MEMBERS = 32;
 const MAX_TRACESTATE_LEN = 512;
 const LONG_MEMBER = 128;
-const DOWN = /^(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))[\w-]*$/;
-const BACK = /^(1((?:[\w-]{12}){1,8}))[\w-]*(?:\.(.*))?$/;
+const DOWN = /^(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))([\w-]*)$/;
+const BACK = /^(1((?:[\w-]{12}){1,8}))([\w-]*)(?:\.(.*))?$/;
+const ECHO_LEN = 8;
 const MEMBER = /^[a-z0-9][a-z0-9_*/@-]{0,255}=[ -<>-~]{1,256}$/;
 const LOOPBACK = /^(localhost|127\.[\d.]+|\[::1\]|\[::ffff:127\.[\d.]+\]):/i;
 
-/** @typedef {{text: string, crumbs: string[], address: string}} Back A response's valid trail. */
+/** @typedef {{text: string, crumbs: string[], echo: string, address: string}} Back A response's valid trail. */
+/** @typedef {{text: string, passed: string, signature: string}} Down */
 
 /**
  * A request's valid trail, and what the visit's own calls carry after its crumb: the entry, the caller, then the
  * earlier hosts.
  * @param {string} value
- * @returns {{text: string, passed: string} | undefined}
+ * @returns {Down | undefined}
  */
 function parseDown(value) {
-  const [, text, crumbs] = DOWN.exec(value) ?? [];
+  const [, text, crumbs, signature] = DOWN.exec(value) ?? [];
   if (!text) return undefined;
-  return { text, passed: crumbs.slice(12, 24) + crumbs.slice(0, 12) + crumbs.slice(24, 12 * MAX_OTHER_CRUMBS) };
+  return { text, passed: crumbs.slice(12, 24) + crumbs.slice(0, 12) + crumbs.slice(24, 12 * MAX_OTHER_CRUMBS), signature };
+}
+
+/**
+ * What follows the crumbs of the fleet's own calls in this trace. Without the fleet's key it is empty.
+ * @param {string} key
+ * @param {string} traceId
+ * @returns {string}
+ */
+function signature(key, traceId) {
+  return key && createHash("sha256").update(key + traceId, "hex").digest().toString("base64url", 0, 6);
+}
+
+/**
+ * @param {Down} down
+ * @param {string} key
+ * @param {string} traceId
+ * @returns {boolean}
+ */
+function isSigned(down, key, traceId) {
+  const [given, right] = [Buffer.from(down.signature), Buffer.from(signature(key, traceId))];
+  return given.length > 0 && given.length === right.length && timingSafeEqual(given, right);
+}
+
+/**
+ * What a reply repeats of its request's trail: the end of the calling span's ID.
+ * @param {string} down
+ * @returns {string}
+ */
+function echo(down) {
+  return down.slice(17 - ECHO_LEN, 17);
 }
 
 /**
@@ -39,12 +73,12 @@ function parseDown(value) {
  * @param {string} spanId
  * @param {number} number
  * @param {string} own
- * @param {string} passed
+ * @param {string} rest The crumbs that are passed on, and the signature.
  * @param {string} inbound
  * @returns {string}
  */
-function tracestate(spanId, number, own, passed, inbound) {
-  const members = [`${TRACESTATE_KEY}=1${spanId}${number.toString(16)}.${own}${passed}`];
+function tracestate(spanId, number, own, rest, inbound) {
+  const members = [`${TRACESTATE_KEY}=1${spanId}${number.toString(16)}.${own}${rest}`];
   for (const untrimmed of inbound.split(",")) {
     const member = untrimmed.trim();
     const key = member.slice(0, member.indexOf("=") + 1);
@@ -64,8 +98,8 @@ function tracestate(spanId, number, own, passed, inbound) {
  * @returns {Back | undefined}
  */
 function parseBack(header) {
-  const [, text, crumbs, address = ""] = BACK.exec(header) ?? [];
-  return text ? { text, crumbs: crumbs.match(/.{12}/g) ?? [], address } : undefined;
+  const [, text, crumbs, rest, address = ""] = BACK.exec(header) ?? [];
+  return text ? { text, crumbs: crumbs.match(/.{12}/g) ?? [], echo: rest.length === ECHO_LEN ? rest : "", address } : undefined;
 }
 
 /**
@@ -86,10 +120,11 @@ function addServed(served, back, own) {
  * @param {string} own
  * @param {string[]} served
  * @param {string} address Where this server listens. It is left out if it is empty, long or not printable.
+ * @param {string} echo
  * @returns {string}
  */
-function reply(own, served, address) {
-  return `1${own}${served.join("")}${/^[!-~]{1,128}$/.test(address) ? `.${address}` : ""}`;
+function reply(own, served, address, echo = "") {
+  return `1${own}${served.join("")}${echo}${/^[!-~]{1,128}$/.test(address) ? `.${address}` : ""}`;
 }
 
 /**
@@ -111,9 +146,12 @@ module.exports = {
   UNKNOWN_CRUMB,
   SPAN_ID_MARK,
   addServed,
+  echo,
+  isSigned,
   parseBack,
   parseDown,
   provesDirect,
   reply,
+  signature,
   tracestate,
 };

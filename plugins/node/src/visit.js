@@ -1,14 +1,13 @@
 "use strict";
 // One stay of a request in this process, and the stamps that carry its records to the agent.
 
-const { randomBytes } = require("node:crypto");
+const { randomInt } = require("node:crypto");
 const { uptime } = require("node:os");
 const otlp = require("./otlp.js");
 const trail = require("./trail.js");
 
 const CLOCK_CHECK_MS = 1000;
-const idPrefix = randomBytes(4).toString("hex");
-let visits = 0;
+let visits = randomInt(2 ** 47);
 let [suspendedMs, clockCheckedMs] = [0, -Infinity];
 
 /**
@@ -33,11 +32,12 @@ function bootMs() {
  * @property {[number, number]} start Seconds and nanoseconds.
  * @property {string | undefined} parentId
  * @property {string} inbound The request's trail, or empty.
+ * @property {boolean} isSigned The trail is the fleet's own.
  * @property {string} passed
  * @property {string} operation
  */
 
-/** @typedef {{delayMs: number, write(source: string, span: string): void}} Outlet */
+/** @typedef {{delayMs: number, write(source: string, span: string, isFailure?: boolean): void}} Outlet */
 
 /**
  * Open from its first span's start until its last span's end.
@@ -47,10 +47,9 @@ function bootMs() {
 class Visit {
   /** @type {string[]} */
   served = [];
-  /** @type {(() => void) | undefined} Keeps the response's trail up to date. */
-  onServed;
+  /** Marked, because it is the parent of the visit's late work, which is not complete without it. */
+  id = trail.SPAN_ID_MARK + (++visits).toString(16).padStart(12, "0");
   #outlet;
-  #id;
   #open = 1;
   #calls = 0;
   #records = 0;
@@ -65,10 +64,8 @@ class Visit {
     const { entry, start, parentId, inbound, operation } = begin;
     const name = String(operation).slice(0, 255).replaceAll("\n", " ");
     const times = `${otlp.nanoseconds(start)}/${bootMs()}`;
-    visits = (visits % 0xffff_ffff) + 1;
     this.begin = begin;
     this.#outlet = outlet;
-    this.#id = idPrefix + visits.toString(16).padStart(8, "0");
     this.#pending = `begin ${entry ? "entry" : "inner"} ${times} ${parentId ?? 0} ${inbound} ${name}\n`;
     this.#note();
   }
@@ -98,20 +95,18 @@ class Visit {
 
   /**
    * Records the answer to a call. The visit must have been entered.
-   * @param {number} number
+   * @param {import("./processor.js").Call} call
    * @param {string} header
-   * @param {string} dialled
    * @param {string} crumb This host's.
    */
-  reply(number, header, dialled, crumb) {
-    const back = trail.parseBack(header);
+  reply({ number, spanId, dialled }, header, crumb) {
+    const parsed = trail.parseBack(header);
+    // A cache gives the trail of some earlier call.
+    const back = parsed && spanId.endsWith(parsed.echo) ? parsed : undefined;
     const direct = back && trail.provesDirect(back, dialled, crumb);
     this.#records++;
     this.#pending += `reply ${direct ? "direct" : "indirect"} ${number} ${back?.text ?? ""}\n`;
-    if (back && this.onServed) {
-      trail.addServed(this.served, back, crumb);
-      this.onServed();
-    }
+    if (back) trail.addServed(this.served, back, crumb);
   }
 
   /**
@@ -119,16 +114,16 @@ class Visit {
    * @param {string} role
    * @param {string} source
    * @param {string} unstamped
+   * @param {boolean} isFailure The span fires an error trigger.
    */
-  endSpan(role, source, unstamped) {
+  endSpan(role, source, unstamped, isFailure) {
     this.#countAndLeave();
-    this.#write(role, source, unstamped);
+    this.#write(role, source, unstamped, isFailure);
   }
 
   #countAndLeave() {
     this.#records++;
     if (--this.#open > 0) return;
-    this.onServed = undefined;
     this.#pending += `end ${this.#records}\n`;
   }
 
@@ -140,11 +135,12 @@ class Visit {
    * @param {string} role
    * @param {string} source
    * @param {string} unstamped
+   * @param {boolean} [isFailure]
    */
-  #write(role, source, unstamped) {
-    const stamp = `1 ${this.#id} ${role} ${this.#outlet.delayMs}\n${this.#pending}.`;
+  #write(role, source, unstamped, isFailure) {
+    const stamp = `1 ${this.id} ${role} ${this.#outlet.delayMs}\n${this.#pending}.`;
     this.#pending = "";
-    this.#outlet.write(source, otlp.stamped(unstamped, stamp));
+    this.#outlet.write(source, otlp.stamped(unstamped, stamp), isFailure);
   }
 }
 

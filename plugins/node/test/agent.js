@@ -8,6 +8,7 @@ const { json } = require("node:stream/consumers");
 const { Worker, isMainThread, parentPort, workerData } = require("node:worker_threads");
 
 const OWN = "OWNOWNOWNOWN";
+const { key: KEY } = require("../../../docs/trail-vectors.json");
 
 /** `agent.up[0] = 0` makes it answer 503, and `agent.received()` gives the spans that were posted to it. */
 async function startAgent({ mounted = true } = {}) {
@@ -37,10 +38,11 @@ if (!isMainThread) {
   const { dev, ino } = fs.statSync(rings, { bigint: true });
   const spans = [];
   const server = require("node:http").createServer(async (request, response) => {
-    const body = request.method === "POST" && (await json(request));
+    const body = request.method === "POST" && (await json(request).catch(() => null));
+    if (body === null) return response.writeHead(400).end();
     if (body && up[0]) spans.push(...body.resourceSpans.flatMap((each) => each.scopeSpans[0].spans));
     response.writeHead(up[0] ? 200 : 503);
-    response.end(JSON.stringify({ crumb: OWN, rings, rings_id: mounted ? `${dev}:${ino}` : "0:0" }));
+    response.end(JSON.stringify({ crumb: OWN, trail_key: KEY, rings, rings_id: mounted ? `${dev}:${ino}` : "0:0" }));
   });
   server.listen(0, "127.0.0.1", () => parentPort.postMessage(server.address().port));
   parentPort.on("message", () => parentPort.postMessage(spans));

@@ -69,3 +69,70 @@ for (const lines of [0, 1]) {
     assert.deepEqual(dropped(agent.rings), [lines]);
   });
 }
+
+test("a line that the agent refuses holds up no other", async (t) => {
+  const { agent, link } = await start(t, { mounted: false });
+  for (const line of ["1", "", "2", "3"]) link.outlet().write(SOURCE, line ? otlp.stamped(otlp.note("1"), line) : "{");
+  await link.flush();
+  assert.deepEqual((await agent.received()).map(stampOf).filter((stamp) => stamp !== HEARTBEAT), ["1", "2", "3"]);
+});
+
+test("a full spool keeps room for failures, and then counts them", async (t) => {
+  const { agent, link } = await start(t);
+  link.outlet().write(SOURCE, "x".repeat(31 << 20));
+  for (const isFailure of [false, true, true]) link.outlet().write(SOURCE, "x".repeat(3 << 20), isFailure);
+  assert.equal(spools(agent.rings)[0].bytes.readBigUInt64LE(8), (1n << 32n) + 2n);
+});
+
+test("an emptied spool is replaced under its name, with its sources and the lines written since", async (t) => {
+  const { agent, link } = await start(t);
+  link.outlet().write(SOURCE, "lost");
+  const [{ path }] = spools(agent.rings);
+  fs.truncateSync(path);
+  link.outlet().write(SOURCE, "kept");
+  link.outlet().maintain();
+  assert.equal(fs.readFileSync(path, "latin1").slice(128).replaceAll("\0", ""), `${SOURCE}\n0 kept\n`);
+});
+
+test("the first question to the agent does not run the plug-in's file, which a bundle makes the application", async (t) => {
+  const { agent } = await start(t);
+  const [bundle, starts] = ["bundle.js", "starts"].map((name) => `${agent.dataDir}/${name}`);
+  const plugin = fs.readFileSync(require.resolve("../src/agent.js"), "utf8");
+  const api = JSON.stringify(require.resolve("@opentelemetry/api"));
+  const application = `require("fs").appendFileSync(${JSON.stringify(starts)}, "x");`;
+  fs.writeFileSync(bundle, application + plugin.replace('"@opentelemetry/api"', api));
+  require(bundle).askAndWait(agent.address);
+  assert.equal(fs.readFileSync(starts, "utf8"), "x");
+});
+
+test("requests to the agent are made with tracing suppressed", async (t) => {
+  const { agent } = await start(t);
+  const { context } = require("@opentelemetry/api");
+  const entered = t.mock.method(context, "with");
+  await require("../src/agent.js").ask(agent.address);
+  assert.ok(require("@opentelemetry/core").isTracingSuppressed(entered.mock.calls[0].arguments[0]));
+});
+
+/** Passes only if `check` throws the error that it is given. */
+function knownIssue(name, reason, check) {
+  const issue = new Error(reason);
+  test(`known_issue_${name}`, (t) => assert.rejects(check(t, issue), (error) => error === issue));
+}
+
+test("without the folder, a failure is sent without waiting for the timer", { timeout: 20_000 }, async (t) => {
+  const { agent, link } = await start(t, { mounted: false });
+  link.outlet().write(SOURCE, otlp.stamped(otlp.note("1"), "failure"), true);
+  while (!(await agent.received()).map(stampOf).includes("failure")) t.signal.throwIfAborted();
+});
+
+knownIssue("a_failure_just_before_a_kill_reaches_the_agent_without_the_folder", "Node cannot connect at once", async (t, issue) => {
+  const { agent } = await start(t, { mounted: false });
+  const program = `
+    const link = new (require("../src/link.js").Link)("${agent.address}", { source: () => ${JSON.stringify(SOURCE)}, seesCalls: () => true, onAgent() {} });
+    link.flush().then(() => {
+      link.outlet().write(${JSON.stringify(SOURCE)}, ${JSON.stringify(otlp.stamped(otlp.note("1"), "failure"))}, true);
+      process.kill(process.pid, "SIGKILL");
+    });`;
+  assert.equal(require("node:child_process").spawnSync(process.execPath, ["-e", program], { cwd: __dirname }).signal, "SIGKILL");
+  if (!(await agent.received()).map(stampOf).includes("failure")) throw issue;
+});

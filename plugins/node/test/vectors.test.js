@@ -2,7 +2,7 @@
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
 const trail = require("../src/trail.js");
-const { own, ...vectors } = require("../../../docs/trail-vectors.json");
+const { own, key, echo, ...vectors } = require("../../../docs/trail-vectors.json");
 
 // Parsing `traceparent` and finding our member are the SDK's work.
 for (const vector of vectors.down) {
@@ -19,7 +19,7 @@ for (const vector of vectors.back) {
   test(`back: ${vector.name}`, () => {
     const served = [];
     for (const back of vector.replies.map(trail.parseBack).filter(Boolean)) trail.addServed(served, back, own);
-    assert.equal(trail.reply(own, served, vector.address), vector.reply);
+    assert.equal(trail.reply(own, served, vector.address, echo), vector.reply);
   });
 }
 
@@ -27,5 +27,14 @@ for (const vector of vectors.direct) {
   test(`direct: ${vector.name}`, () => {
     const back = trail.parseBack(vector.reply);
     assert.equal(back !== undefined && trail.provesDirect(back, vector.dialled, own), vector.direct);
+  });
+}
+
+for (const vector of vectors.signed) {
+  test(`signed: ${vector.name}`, () => {
+    const down = trail.parseDown(vector.trail);
+    assert.equal(trail.signature(key, vector.trace_id), vector.signature);
+    assert.deepEqual([key, ""].map((key) => trail.isSigned(down, key, vector.trace_id)), [vector.signed, false]);
+    assert.equal(trail.echo(down.text), echo);
   });
 }

@@ -7,11 +7,25 @@ const { ROOT_CONTEXT, SpanKind, context, propagation, trace } = require("@opente
 const { OWN, spools, stampOf, startAgent } = require("./agent.js");
 
 const INBOUND = "100000000000000aa1.CALLERCALLER";
-const HEADERS = { traceparent: `00-${"ab".repeat(16)}-00000000000000aa-00`, tracestate: `other=1,bt=${INBOUND}` };
+const SIGNATURE = "tCsnL6uw";
+const HEADERS = { traceparent: `00-${"ab".repeat(16)}-00000000000000aa-00`, tracestate: `other=1,bt=${INBOUND}${SIGNATURE}` };
 const INNER_VISIT = [["note", "begin inner"], ["top", "end 1"]];
 const tracer = trace.getTracer("test");
 const under = (span) => trace.setSpan(ROOT_CONTEXT, span);
 let agent, server, sdk, exporter, http, address, spoolStart;
+
+/** The bytes with which a handler answers. `onSocket` gets the client's end. */
+async function exchange(handler, headers = {}, onSocket = () => {}) {
+  const own = await listen(handler);
+  const socket = require("node:net").connect(own.address().port, "127.0.0.1");
+  const lines = Object.entries({ host: "x", connection: "close", ...headers }).map((pair) => `${pair.join(": ")}\r\n`);
+  socket.write(`GET / HTTP/1.1\r\n${lines.join("")}\r\n`);
+  onSocket(socket, own);
+  const answer = await socket.toArray().catch(() => []);
+  await once(own.close(), "close");
+  while (!stamps().at(-1)?.includes("\nend ")) await new Promise(setImmediate);
+  return answer.join("");
+}
 
 async function listen(handler) {
   const server = require("node:http").createServer(handler).listen(0, "127.0.0.1");
@@ -82,7 +96,8 @@ function outline(stamp) {
 const clients = {
   async http(url) {
     const [response] = await once(http.get(url), "response");
-    return [response.headers["backtrail-trail"], (await response.toArray()).join("")];
+    const views = JSON.stringify([response.headers, response.rawHeaders, response.headersDistinct]);
+    return [views.match(/backtrail-trail/)?.[0], (await response.toArray()).join("")];
   },
   async fetch(url) {
     const response = await fetch(url);
@@ -101,7 +116,7 @@ for (const [name, get] of Object.entries(clients)) {
       while (stamps().length < 6) await new Promise(setImmediate);
       root.end();
       const client = spooled().findLast((span) => span.kind === SpanKind.CLIENT + 1).spanId;
-      assert.equal(received, `bt=1${client}1.${OWN}CALLERCALLER,other=1`);
+      assert.equal(received, `bt=1${client}1.${OWN}CALLERCALLER${SIGNATURE},other=1`);
       assert.equal(header, undefined);
       const visit = visitOf(stamps()[0]);
       const [own, callee] = [true, false].map((is) => stamps().filter((stamp) => (visitOf(stamp) === visit) === is));
@@ -134,11 +149,16 @@ for (const [name, get] of Object.entries(clients)) {
   });
 }
 
+for (const signature of ["", "forgedxx"]) {
+  test(`an outsider's trail with the signature "${signature}" makes an entry and earns no trail`, async () => {
+    const headers = { ...HEADERS, tracestate: `bt=${INBOUND}${signature}` };
+    assert.doesNotMatch(await exchange((_, response) => response.end(), headers), /backtrail/);
+    assert.deepEqual(outlines(), [["note", "begin entry"], ["entry", "end 1"]]);
+  });
+}
+
 test("an outsider is an entry and gets no trail", async () => {
-  const socket = require("node:net").connect(server.address().port, "127.0.0.1");
-  socket.write("GET / HTTP/1.1\r\nhost: x\r\nconnection: close\r\n\r\n");
-  assert.doesNotMatch((await socket.toArray()).join(""), /backtrail/);
-  while (stamps().length < 2) await new Promise(setImmediate);
+  assert.doesNotMatch(await exchange((_, response) => response.end()), /backtrail/);
   assert.deepEqual(outlines(), [["note", "begin entry"], ["entry", "end 1"]]);
   assert.equal(exporter.getFinishedSpans()[0].attributes["backtrail.visit"], "copy");
 });
@@ -177,6 +197,8 @@ test("work after the end is a new visit", () => {
   propagation.inject(under(root), {});
   assert.deepEqual(outlines().slice(2), [...INNER_VISIT, ["note", "begin inner"], ["note", "call request", "end 1"]]);
   assert.equal(new Set(stamps().map(visitOf)).size, 3);
+  const [first, ...late] = stamps().filter((stamp) => stamp.includes("\nbegin"));
+  assert.deepEqual(late.map((stamp) => stamp.split(/\s/)[7]), [visitOf(first), visitOf(first)]);
 });
 
 test("the beginning and a call are written before the application goes on", () => {
@@ -229,4 +251,77 @@ test("span IDs are marked, and differ", () => {
   for (const span of spans) span.end();
   assert.match(first, /^b7ac[0-9a-f]{12}$/);
   assert.notEqual(first, second);
+});
+
+const COOKIES = [["Set-Cookie", "a=1"], ["set-cookie", "b=2"]];
+for (const [form, headers] of Object.entries({ pairs: COOKIES, flat: COOKIES.flat(), object: Object.fromEntries(COOKIES) })) {
+  test(`headers given to writeHead as ${form} gain only the trail`, async () => {
+    const handler = (_, response) => {
+      response.sendDate = false;
+      response.writeHead(200, headers).end(JSON.stringify(response.getHeaders()));
+    };
+    const [plain, traced] = [await exchange(handler), await exchange(handler, HEADERS)];
+    assert.notEqual(traced, plain);
+    assert.equal(traced.replace(/backtrail-trail: 1\w{12}000000aa\.[\d.:]+\r\n/, ""), plain);
+  });
+}
+
+const ENDINGS = {
+  "its socket is destroyed midway": [(request, response) => response.write("row", () => request.socket.destroy()), "entry", 2],
+  "it is destroyed with an error": [(_, response) => response.destroy(new Error("no file")), "entry", 2],
+  "its client gives up": [() => {}, "cancelled", 0, (socket, own) => own.on("request", () => socket.destroy())],
+  "its client leaves a stream": [(_, response) => response.write("row"), "entry", 0, (socket) => socket.once("data", () => socket.destroy())],
+};
+for (const [name, [handler, role, code, onSocket]] of Object.entries(ENDINGS)) {
+  test(`a response is recorded as ${role} with the status ${code} if ${name}`, async () => {
+    await exchange(handler, {}, onSocket);
+    assert.deepEqual([outlines().at(-1)[0], spooled().at(-1).status.code], [role, code]);
+    assert.equal(exporter.getFinishedSpans().at(-1).status.code, 0);
+  });
+}
+
+test("odd data throws nothing, and costs only itself", () => {
+  const restored = JSON.parse(JSON.stringify(trace.getSpanContext(propagation.extract(ROOT_CONTEXT, HEADERS))));
+  const links = [{ context: undefined }, { context: { traceId: "x", spanId: "y" } }, { context: restored }];
+  const span = tracer.startSpan("job", { links, kind: "client" }, trace.setSpanContext(ROOT_CONTEXT, restored));
+  propagation.inject(under(span), {});
+  span.addEvent("invalid", new Date(NaN)).addEvent("early", new Date(-5000)).setStatus({ code: "ECONNRESET" }).end();
+  const { kind, status, events, links: kept, droppedLinksCount } = spooled().at(-1);
+  assert.deepEqual([kind, status.code, kept.length, droppedLinksCount], [0, 0, 1, 2]);
+  assert.deepEqual(events.map((event) => event.timeUnixNano), ["0", "0"]);
+});
+
+test("a span that cannot be written throws nothing, and leaves its visit short", () => {
+  const root = tracer.startSpan("root", {}, propagation.extract(ROOT_CONTEXT, HEADERS));
+  tracer.startSpan(Object.create(null), {}, under(root)).end();
+  root.end();
+  assert.deepEqual(outlines(), [["note", "begin inner"], ["note"], ["top", "end 2"]]);
+});
+
+test("a call through a second copy of the propagator is counted", () => {
+  const path = Object.keys(require.cache).find((path) => /W3CTraceContextPropagator\.c?js$/.test(path));
+  delete require.cache[path];
+  const span = tracer.startSpan("rpc", { kind: SpanKind.CLIENT });
+  new (require(path).W3CTraceContextPropagator)().inject(under(span), {}, { set() {} });
+  span.end();
+  assert.deepEqual(outlines()[1], ["note", "call request"]);
+});
+
+for (const [code, replies] of [[5, ["reply indirect"]], [4, []]]) {
+  test(`a gRPC call that ends with the code ${code} has ${replies.length} replies`, () => {
+    const span = tracer.startSpan("rpc", { kind: SpanKind.CLIENT });
+    propagation.inject(under(span), {});
+    span.setAttribute("rpc.grpc.status_code", code).end();
+    assert.deepEqual(outlines().at(-1).slice(1, -1), replies);
+  });
+}
+
+test("a cached reply's trail is not this call's", async () => {
+  const head = "HTTP/1.1 200 OK\r\ncontent-length: 0\r\nbacktrail-trail: 1CALLEECALLEE000000aa\r\n\r\n";
+  const cache = require("node:net").createServer((socket) => socket.resume().end(head)).listen(0, "127.0.0.1");
+  await once(cache, "listening");
+  await clients.http(`http://127.0.0.1:${cache.address().port}/`);
+  cache.close();
+  while (!stamps().at(-1).includes("\nend ")) await new Promise(setImmediate);
+  assert.equal(stamps().at(-1).split("\n")[1], "reply indirect 1 ");
 });

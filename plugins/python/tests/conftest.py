@@ -13,16 +13,28 @@ from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanE
 
 from backtrail_opentelemetry import install
 
+KEY = "000102030405060708090a0b0c0d0e0f"
+SIGNATURE = "tCsnL6uw"
+TRAIL = "100000000000000aa1.CALLERCALLER"
+INBOUND = {"traceparent": f"00-{'ab' * 16}-00000000000000aa-00", "tracestate": f"other=1,bt={TRAIL}{SIGNATURE}"}
+
+
+class KnownIssue(Exception):
+    pass
+
 
 class Agent(BaseHTTPRequestHandler):
     def do_GET(self):
         rings = self.server.rings
         found = rings.stat()
         folder = {"rings": str(rings), "rings_id": f"{found.st_dev}:{found.st_ino}" if self.server.mounted else "0:0"}
-        self.answer(json.dumps({"crumb": "OWNOWNOWNOWN"} | folder).encode())
+        self.answer(json.dumps({"crumb": "OWNOWNOWNOWN", "trail_key": KEY} | folder).encode())
 
     def do_POST(self):
-        request = json.loads(self.rfile.read(int(self.headers["content-length"])))
+        try:
+            request = json.loads(self.rfile.read(int(self.headers["content-length"])))
+        except ValueError:
+            return self.send_error(400)
         if self.server.up:
             self.server.spans += [span for each in request["resourceSpans"] for span in each["scopeSpans"][0]["spans"]]
         self.answer(b"{}")
@@ -68,7 +80,8 @@ def installed(tmp_path_factory):
     tracer = provider.get_tracer("test")
     processor = install(provider)
     processor.process().link.stop()
-    return SimpleNamespace(rings=agent.rings, exporter=exporter, to_agent=to_agent, tracer=tracer, processor=processor)
+    parts = {"provider": provider, "tracer": tracer, "processor": processor}
+    return SimpleNamespace(rings=agent.rings, exporter=exporter, to_agent=to_agent, **parts)
 
 
 @pytest.fixture
@@ -84,3 +97,18 @@ def sdk(installed):
     installed.to_agent.clear()
     installed.spooled = spooled
     return installed
+
+
+def stamps(sdk):
+    return [span["attributes"][-1]["value"]["stringValue"] for span in sdk.spooled()]
+
+
+def outline(stamp):
+    """The role, then the first two words of each record."""
+    head, *lines, last = stamp.split("\n")
+    assert last == "."
+    return [head.split()[2], *(" ".join(line.split()[:2]) for line in lines)]
+
+
+def outlines(sdk):
+    return [outline(stamp) for stamp in stamps(sdk)]

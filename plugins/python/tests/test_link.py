@@ -4,12 +4,17 @@ import json
 import os
 import shutil
 import socket
+import subprocess
+import sys
+import time
 from contextlib import closing
 
 import pytest
+from conftest import KnownIssue
 
 from backtrail_opentelemetry import otlp, spool
-from backtrail_opentelemetry.link import Link, Outbox
+from backtrail_opentelemetry.link import Link
+from backtrail_opentelemetry.outbox import Outbox
 from backtrail_opentelemetry.spool import Spool
 
 SOURCE = '{"scopeSpans":[{"scope":{}}]}'
@@ -17,6 +22,7 @@ SOURCE = '{"scopeSpans":[{"scope":{}}]}'
 
 def link_to(agent, counts=True):
     link = Link(agent.address, SOURCE, lambda: counts)
+    link.start()
     link.stop()
     return link
 
@@ -104,3 +110,73 @@ def test_a_forked_child_does_not_hide_its_parents_death(sdk):
         (lifeline,) = set(sdk.rings.glob("*.sock")) - before
         with pytest.raises(ConnectionRefusedError):
             probe.connect(str(lifeline))
+
+
+def test_a_line_that_the_agent_refuses_holds_up_no_other(agent):
+    agent.mounted = False
+    link = link_to(agent)
+    agent.spans.clear()
+    for line in ("1", None, "2", "3"):
+        link.outlet().write(SOURCE, otlp.stamped(otlp.note(1), line) if line else "{")
+    link.flush()
+    assert [stamp for stamp in stamps(agent) if len(stamp) == 1] == ["1", "2", "3"]
+
+
+def test_a_full_spool_keeps_room_for_failures_and_then_counts_them(tmp_path):
+    outlet = Spool(tmp_path)
+    outlet.write(SOURCE, "x" * (31 << 20))
+    for is_failure in (False, True, True):
+        outlet.write(SOURCE, "x" * (3 << 20), is_failure)
+    assert dropped(tmp_path) == [1 << 32 | 2]
+
+
+def test_an_emptied_spool_is_replaced_under_its_name_with_its_sources_and_the_lines_written_since(tmp_path):
+    outlet = Spool(tmp_path)
+    outlet.write(SOURCE, "lost")
+    (path,) = tmp_path.glob("*.spool")
+    os.truncate(path, 0)
+    outlet.write(SOURCE, "kept")
+    outlet.maintain()
+    assert (path.read_bytes()[128:].replace(b"\0", b""), dropped(tmp_path)) == (f"{SOURCE}\n0 kept\n".encode(), [1])
+
+
+DAEMON = """
+import os, pathlib, sys
+from backtrail_opentelemetry.spool import Spool
+folder = pathlib.Path(sys.argv[1])
+outlet = Spool(folder)
+os.closerange(3, 100)
+files = [os.open(folder / f"{number}.csv", os.O_RDWR | os.O_CREAT) for number in range(8)]
+outlet.write("{}", "span")
+outlet.maintain()
+outlet.disown()
+for file in files:
+    os.write(file, b"row")
+"""
+
+
+def test_descriptors_that_the_application_has_closed_are_left_alone(tmp_path):
+    subprocess.run([sys.executable, "-c", DAEMON, tmp_path], check=True)
+    assert {path.read_bytes() for path in tmp_path.glob("*.csv")} == {b"row"}
+    assert sum(path.read_bytes().endswith(b"0 span\n") for path in tmp_path.glob("*.spool")) == 1
+
+
+def test_without_the_folder_a_failure_leaves_at_once_and_is_not_sent_again(agent):
+    agent.mounted = False
+    link = link_to(agent)
+    link.outlet().write(SOURCE, otlp.stamped(otlp.note(1), "failure"), is_failure=True)
+    deadline = time.monotonic() + 20
+    while "failure" not in stamps(agent):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    link.flush()
+    assert stamps(agent).count("failure") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="OTLP has no way to tell the agent of a dropped trigger")
+def test_known_issue_a_failure_that_a_full_outbox_drops_is_made_known_to_the_agent():
+    outbox, bodies = Outbox(), []
+    outbox.write(SOURCE, "x" * (21 << 20), is_failure=True)
+    outbox.send(bodies.append)
+    if not bodies:
+        raise KnownIssue

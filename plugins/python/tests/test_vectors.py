@@ -25,10 +25,18 @@ def test_back(case):
     served = []
     for back in filter(None, map(trail.parse_back, case["replies"])):
         trail.add_served(served, back, OWN)
-    assert trail.reply(OWN, served, case["address"]) == case["reply"]
+    assert trail.reply(OWN, served, case["address"], VECTORS["echo"]) == case["reply"]
 
 
 @pytest.mark.parametrize("case", VECTORS["direct"], ids=lambda case: case["name"])
 def test_direct(case):
     back = trail.parse_back(case["reply"])
     assert (back is not None and trail.proves_direct(back, case["dialled"], OWN)) == case["direct"]
+
+
+@pytest.mark.parametrize("case", VECTORS["signed"], ids=lambda case: case["name"])
+def test_signed(case):
+    down, trace_id = trail.parse_down(case["trail"]), int(case["trace_id"], 16)
+    assert trail.signature(VECTORS["key"], trace_id) == case["signature"]
+    assert trail.is_signed(down, VECTORS["key"], trace_id) == case["signed"]
+    assert (trail.is_signed(down, "", trace_id), trail.echo(down)) == (False, VECTORS["echo"])

@@ -1,12 +1,15 @@
+import datetime
 import os
 import pickle
 import re
 import socket
+import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from conftest import INBOUND, SIGNATURE, TRAIL, KnownIssue, outlines, stamps
 from opentelemetry import propagate
 from opentelemetry.instrumentation.propagators import get_global_response_propagator
 from opentelemetry.propagators.composite import CompositePropagator
@@ -16,13 +19,6 @@ from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapProp
 
 from backtrail_opentelemetry.plugin import _record_all
 
-TRAIL = "100000000000000aa1.CALLERCALLER"
-INBOUND = {"traceparent": f"00-{'ab' * 16}-00000000000000aa-00", "tracestate": f"other=1,bt={TRAIL}"}
-
-
-def stamps(sdk):
-    return [span["attributes"][-1]["value"]["stringValue"] for span in sdk.spooled()]
-
 
 def test_span_ids_are_marked_and_differ(sdk):
     spans = [sdk.tracer.start_span("work") for _ in range(2)]
@@ -30,17 +26,6 @@ def test_span_ids_are_marked_and_differ(sdk):
     for span in spans:
         span.end()
     assert first[:4] == second[:4] == "b7ac" and first != second
-
-
-def outline(stamp):
-    """The role, then the first two words of each record."""
-    head, *lines, last = stamp.split("\n")
-    assert last == "."
-    return [head.split()[2], *(" ".join(line.split()[:2]) for line in lines)]
-
-
-def outlines(sdk):
-    return [outline(stamp) for stamp in stamps(sdk)]
 
 
 def visit_of(stamp):
@@ -59,8 +44,8 @@ def test_a_visit_counts_its_spans_calls_and_replies(sdk, extra, route):
             client.set_attributes(reply | extra)
         get_global_response_propagator().inject(response)
     span_id = client.get_span_context().span_id
-    assert sent["tracestate"] == f"bt=1{span_id:016x}1.OWNOWNOWNOWNCALLERCALLER,other=1"
-    assert response == {"backtrail-trail": "1OWNOWNOWNOWNCALLEECALLEE"}
+    assert sent["tracestate"] == f"bt=1{span_id:016x}1.OWNOWNOWNOWNCALLERCALLER{SIGNATURE},other=1"
+    assert response == {"backtrail-trail": "1OWNOWNOWNOWNCALLEECALLEE000000aa"}
     visit = visit_of(stamps(sdk)[0])
     assert [re.sub(r"5/\d+ aa", "5/BOOT aa", stamp) for stamp in stamps(sdk)] == [
         f"1 {visit} note 0\nbegin inner 5/BOOT aa {TRAIL} GET /\n.",
@@ -73,9 +58,10 @@ def test_a_visit_counts_its_spans_calls_and_replies(sdk, extra, route):
     assert set(client.attributes) == {"http.url", "http.status_code", "backtrail.visit"}
 
 
-def test_an_outsider_is_an_entry_and_gets_no_trail(sdk):
+@pytest.mark.parametrize("tracestate", ["", f"bt={TRAIL}", f"bt={TRAIL}forgedxx"])
+def test_an_outsider_is_an_entry_and_gets_no_trail(sdk, tracestate):
     response = {}
-    with sdk.tracer.start_as_current_span("GET", propagate.extract({"traceparent": INBOUND["traceparent"]})):
+    with sdk.tracer.start_as_current_span("GET", propagate.extract(INBOUND | {"tracestate": tracestate})):
         get_global_response_propagator().inject(response)
     assert response == {}
     assert outlines(sdk) == [["note", "begin entry"], ["entry", "end 1"]]
@@ -96,6 +82,8 @@ def test_work_after_the_end_is_a_new_visit(sdk):
     late_span, late_call = ["top", "end 1"], ["note", "call request", "end 1"]
     assert outlines(sdk)[2:] == [["note", "begin inner"], late_span, ["note", "begin inner"], late_call]
     assert len({visit_of(stamp) for stamp in stamps(sdk)}) == 3
+    first, *late = (stamp for stamp in stamps(sdk) if "\nbegin" in stamp)
+    assert [stamp.split()[7] for stamp in late] == [visit_of(first)] * 2
 
 
 def test_the_beginning_and_a_call_are_written_before_the_application_goes_on(sdk):
@@ -214,3 +202,81 @@ def test_without_the_w3c_propagator_spans_are_left_to_the_exporter_and_entries_a
     propagate.set_global_textmap(stock)
     marks = [span.attributes.get("backtrail.visit") for span in sdk.to_agent.get_finished_spans()]
     assert (marks, sdk.spooled()) == ([None, "entry", "entry"], [])
+
+
+@pytest.mark.parametrize(
+    ("attributes", "replies"),
+    [
+        ({"rpc.grpc.status_code": 5}, ["reply indirect 1 "]),
+        ({"rpc.response.status_code": "DEADLINE_EXCEEDED"}, []),
+        ({"db.system": "postgresql"}, ["reply indirect 1 "]),
+        # A cache's copy of the trail that answered some other span.
+        (
+            {"http.status_code": 200, "http.response.header.backtrail_trail": ["1CALLEECALLEE000000aa"]},
+            ["reply indirect 1 "],
+        ),
+    ],
+)
+def test_an_answer_from_outside_the_fleet_is_a_reply_with_no_trail(sdk, attributes, replies):
+    with sdk.tracer.start_as_current_span("call", kind=SpanKind.CLIENT, attributes=attributes):
+        propagate.inject({})
+    assert stamps(sdk)[-1].split("\n")[1:-2] == replies
+
+
+@pytest.mark.parametrize("kind", [SpanKind.SERVER, SpanKind.CONSUMER])
+@pytest.mark.parametrize(("error", "code"), [(SystemExit, 2), (GeneratorExit, 0)])
+def test_a_request_that_is_aborted_has_failed_for_the_agent_alone(sdk, kind, error, code):
+    with pytest.raises(error), sdk.tracer.start_as_current_span("GET", kind=kind):
+        raise error
+    assert sdk.spooled()[-1]["status"]["code"] == code
+    assert sdk.exporter.get_finished_spans()[0].status.is_unset
+
+
+def test_odd_data_raises_nothing_and_costs_only_itself(sdk):
+    deep = "leaf"
+    for _ in range(60):
+        deep = {"inner": deep}
+    with sdk.tracer.start_as_current_span("scan", attributes={"deep": deep, "plain": 1}, start_time=-1) as span:
+        span.add_event("dated", timestamp=datetime.datetime.now())
+        span.add_event("early", timestamp=-5)
+        span.add_link(SpanContext(2**130, 1, True), {"a": 1})
+    line = sdk.spooled()[-1]
+    assert [line["startTimeUnixNano"], *(event["timeUnixNano"] for event in line["events"])] == [0, 0, 0]
+    assert (line["attributes"][0]["key"], line["droppedAttributesCount"], line["droppedLinksCount"]) == ("plain", 1, 1)
+
+
+def test_a_span_that_cannot_be_written_raises_nothing_and_leaves_its_visit_short(sdk):
+    class Nameless:
+        def __str__(self):
+            raise KeyError
+
+    with sdk.tracer.start_as_current_span("root"):
+        sdk.tracer.start_span(Nameless()).end()
+    assert outlines(sdk) == [["note", "begin entry"], ["note"], ["entry", "end 2"]]
+
+
+def test_greenlets_that_pass_the_lock_share_one_process(sdk, monkeypatch):
+    stock_start, waiting = threading.Thread.start, [lambda: sdk.tracer.start_span("second").end()]
+
+    def start_and_yield(thread):
+        """As under gevent, where another request runs on this thread meanwhile."""
+        stock_start(thread)
+        while waiting:
+            waiting.pop()()
+
+    spools = set(sdk.rings.glob("*.spool"))
+    if (child := os.fork()) == 0:
+        monkeypatch.setattr(threading.Thread, "start", start_and_yield)
+        sdk.tracer.start_span("first").end()
+        os._exit(0)
+    os.waitpid(child, 0)
+    assert len(set(sdk.rings.glob("*.spool")) - spools) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a span that is never ended cannot be told from running work")
+def test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open(sdk):
+    leaked = []
+    with sdk.tracer.start_as_current_span("request", kind=SpanKind.SERVER):
+        leaked.append(sdk.tracer.start_span("publish"))
+    if not outlines(sdk)[-1][-1].startswith("end"):
+        raise KnownIssue

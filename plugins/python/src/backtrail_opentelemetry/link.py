@@ -7,18 +7,19 @@ import logging
 import os
 import threading
 import time
-from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from . import otlp, trail
+from .descriptor import Descriptor
+from .outbox import Outbox, Refusal
 from .spool import Spool
 
 _INTERVAL_S = 0.2
 _INTRODUCTION_LIFE_S = 1.0
 _TIMEOUT_S = 2.0
-_MAX_UNSENT_BYTES = 16 << 20
+_KEY_FILE = "trail.key"
 # The agent lists its host as one that may hold unreported visits for as long as it gets this note.
 _HEARTBEAT_TRACE = (1 << 128) - 1
 
@@ -35,46 +36,17 @@ def agent_address() -> str:
     return address_of(endpoint or "localhost:4318")
 
 
-class Outbox:
-    """An outlet whose lines wait for the link's thread. A line that finds it full leaves its visit short."""
-
-    #: How long a line may wait in this process, with time to send it.
-    delay_ms = 700
-
-    def __init__(self) -> None:
-        self._lines: deque[tuple[str, str]] = deque()
-        self._bytes = 0
-        self._lock = threading.RLock()
-
-    def write(self, source: str, span: str) -> None:
-        with self._lock:
-            if self._bytes + len(span) <= _MAX_UNSENT_BYTES:
-                self._bytes += len(span)
-                self._lines.append((source, span))
-
-    def send(self, post: Callable[[bytes], object]) -> None:
-        """Keeps the lines if `post` raises an exception."""
-        lines = self._lines.copy()
-        by_source: dict[str, list[str]] = {}
-        for source, span in lines:
-            by_source.setdefault(source, []).append(span)
-        if lines:
-            post(f'{{"resourceSpans":[{",".join(otlp.with_spans(*pair) for pair in by_source.items())}]}}'.encode())
-        for _ in lines:
-            with self._lock:
-                self._bytes -= len(self._lines.popleft()[1])
-
-
 class Link:
     """One process's link. A forked child makes its own from its parent's."""
 
     def __init__(self, address: str, source: str, on_agent: Callable[[], bool], parent: "Link | None" = None) -> None:
         """`on_agent` is called whenever the agent has introduced itself, and says whether visits are being counted."""
         self.crumb: str = parent.crumb if parent else trail.UNKNOWN_CRUMB
+        #: The fleet's key for trails, once it is known.
+        self.key: str = parent.key if parent else ""
         self.spool: Spool | None = None
         self._address, self._source, self._on_agent = address, source, on_agent
         self._folder = Path(os.environ.get("BACKTRAIL_DATA_DIR") or "/dev/shm/backtrail", "rings").absolute()
-        self._connection = http.client.HTTPConnection(address, timeout=_TIMEOUT_S)
         self._outbox = Outbox()
         # Open visits may still write to a spool that has been given up, so each is kept.
         self._spools: dict[Path, Spool] = {}
@@ -85,9 +57,15 @@ class Link:
         self._stopped = threading.Event()
         if parent and parent.spool:
             self._attach(parent.spool.folder)
+        self._is_known = parent is not None and (self.spool is not None or parent.spool is None)
+
+    def start(self) -> None:
         # Before any visit begins, the agent has either a spool or a heartbeat from this process or its parent.
-        if parent is None or (parent.spool and not self.spool):
+        if not self._is_known:
             self.flush()
+        # If the agent is down, the key may be in the folder that it left.
+        with contextlib.suppress(OSError, ValueError):
+            self.key = self.key or _checked_key((self._folder / _KEY_FILE).read_text())
         threading.Thread(target=self._run, name="backtrail", daemon=True).start()
 
     def outlet(self) -> Spool | Outbox | None:
@@ -123,8 +101,7 @@ class Link:
                     self._meet_agent()
                 self._outbox.send(lambda body: self._request("POST", "/v1/traces", body))
             except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
-                self._connection.close()
-                self._introduction_expires = 0.0
+                self._introduction_expires, self._outbox.agent = 0.0, None
                 self._warn("No Backtrail agent answers at %s; still trying: %r", self._address, error)
 
     def _meet_agent(self) -> None:
@@ -134,7 +111,7 @@ class Link:
         folders = (self._folder, Path(agent["rings"]))
         with self._attaching:
             self._attach(next((path for path in folders if _identify(path) == agent["rings_id"]), None))
-            self.crumb = agent["crumb"]
+            self.crumb, self.key = agent["crumb"], _checked_key(agent.get("trail_key", ""))
         self._introduction_expires = time.monotonic() + _INTRODUCTION_LIFE_S
         if not (self._on_agent() and self.spool):
             stamp = f"1 1 note {Outbox.delay_ms}\n."
@@ -162,12 +139,28 @@ class Link:
             _log.warning(message, *details)
 
     def _request(self, method: str, path: str, body: bytes | None) -> bytes:
-        self._connection.request(method, path, body, {"Content-Type": "application/json"})
-        response = self._connection.getresponse()
-        content = response.read()
+        # A connection that was kept could be closed by the application, and its number given to another file.
+        connection = http.client.HTTPConnection(self._address, timeout=_TIMEOUT_S)
+        connection.connect()
+        stream, descriptor = connection.sock, Descriptor(connection.sock.fileno())
+        try:
+            peer = stream.family, stream.getpeername()
+            connection.request(method, path, body, {"Content-Type": "application/json"})
+            response = connection.getresponse()
+            content = response.read()
+        finally:
+            if not descriptor.is_ours():
+                stream.detach()
+            connection.close()
         if response.status != 200:
-            raise http.client.HTTPException(f"{method} {path} answered {response.status}")
+            failure = Refusal if response.status in (400, 413) else http.client.HTTPException
+            raise failure(f"{method} {path} answered {response.status}")
+        self._outbox.agent = peer
         return content
+
+
+def _checked_key(text: str) -> str:
+    return text if trail.KEY.fullmatch(text) else ""
 
 
 def _identify(folder: Path) -> str:

@@ -1,18 +1,17 @@
-"""The hooks into the SDK: its sampler, its span IDs, its exporters, the W3C propagator, and a response propagator."""
+"""The hooks into the SDK: its sampler, its span IDs, its exporters, and the W3C propagator."""
 
 import os
 from collections.abc import Callable
 from typing import Any
 
 from opentelemetry.context import Context, set_value
-from opentelemetry.instrumentation import propagators as responses
 from opentelemetry.propagators.textmap import Setter, default_setter
 from opentelemetry.sdk.trace import ReadableSpan, TracerProvider, sampling
 from opentelemetry.trace import SpanKind, get_current_span
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 from opentelemetry.util.types import Attributes
 
-from . import link, otlp, trail
+from . import link, otlp, servers, trail
 from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, Processor, place_of
 from .streams import Streams
 
@@ -77,20 +76,6 @@ class _WithoutTracestate(Setter[Any]):
             self._setter.set(carrier, key, value)
 
 
-class _ReplyPropagator(responses.ResponsePropagator):
-    def __init__(self, inner: responses.ResponsePropagator | None) -> None:
-        self._inner = inner
-
-    def inject(self, carrier: Any, context: Context | None = None, setter: Any = responses.default_setter) -> None:
-        if self._inner is not None:
-            self._inner.inject(carrier, context, setter)
-        place = place_of(get_current_span(context).get_span_context())
-        # Only a caller that sent a trail gets one, so that none leaves the fleet. It names no address, since
-        # WSGI and ASGI instrumentation knows only the Host header, which proxies pass on.
-        if place and place.visit and place.visit.begin.down.text:
-            setter.set(carrier, trail.REPLY_HEADER, trail.reply(place.visit.process.link.crumb, place.visit.served))
-
-
 def _patch_w3c_propagator(processor: Processor) -> None:
     """Patches the class, because applications also use instances of their own."""
     stock_inject, stock_extract = TraceContextTextMapPropagator.inject, TraceContextTextMapPropagator.extract
@@ -127,8 +112,7 @@ def install(provider: TracerProvider) -> Processor:
     _record_all(provider)
     _mark_span_ids(provider)
     _patch_w3c_propagator(processor)
-    previous = responses.get_global_response_propagator()  # type: ignore[no-untyped-call]
-    responses.set_global_response_propagator(_ReplyPropagator(previous))  # type: ignore[no-untyped-call]
+    servers.install(processor)
     # The HTTP client instrumentations then put these headers on the span, from where they are taken off again.
     os.environ[CAPTURE_SETTING] = ",".join(filter(None, [os.environ.get(CAPTURE_SETTING), *CAPTURED_HEADERS]))
     return processor

@@ -1,24 +1,26 @@
 """The span processor, which sorts spans into visits and records them."""
 
-import errno
+import contextlib
 import logging
 import os
 import re
-import socket
-import sys
 import threading
+import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from opentelemetry import propagate
+from opentelemetry.attributes import BoundedAttributes
 from opentelemetry.context import Context, create_key, get_value
 from opentelemetry.propagators.textmap import TextMapPropagator
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
-from opentelemetry.trace import SpanContext, SpanKind, StatusCode, get_current_span
+from opentelemetry.trace import Span as AnySpan
+from opentelemetry.trace import SpanContext, SpanKind, get_current_span
 
-from . import otlp, trail
+from . import otlp, outcome, trail
+from .guard import guarded
 from .link import Link
-from .streams import STATUS_KEYS, Streams
+from .streams import Streams
 from .visit import Begin, Process, Visit
 
 #: The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
@@ -33,8 +35,6 @@ _LOOSE_ENTRY = "entry"
 _PLACE = "_backtrail_place"
 _CAPTURED_ATTRIBUTES = tuple(f"http.response.header.{name.replace('-', '_')}" for name in CAPTURED_HEADERS)
 _NO_TRAIL = trail.Down("", "")
-_CONNECT_ERRORS = (errno.ECONNREFUSED, errno.EHOSTUNREACH, errno.ENETUNREACH)
-_MAX_WRAPPERS = 16
 _URL = re.compile(r"(https?)://(?:[^/?#@]*@)?([^/?#]*?)(?::(\d+))?(?:[/?#]|$)")
 _ADDRESS = re.compile(r"[!-~]{1,255}")
 
@@ -46,6 +46,7 @@ class _Request:
     """A request that this process is taking. It is open until its server span ends."""
 
     span_id: int
+    parent_id: int
     is_open: bool = True
 
 
@@ -59,6 +60,8 @@ class Place:
     request: _Request | None
     #: The number and address of its last call, which is the one that a response answers.
     call: tuple[int, str] | None = None
+    #: What ended a request whose span has no status.
+    interruption: BaseException | None = None
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         """A span context that is pickled or copied deeply has no place."""
@@ -79,13 +82,14 @@ class Processor(SpanProcessor):
 
         self._textmap: TextMapPropagator | None = None
         self._sees_calls = False
-        self._streams = streams
+        self.streams = streams
         # A user who captures response headers may want the proxies' ones too.
         self._ours_alone = _CAPTURED_ATTRIBUTES[: 1 if os.environ.get(CAPTURE_SETTING) else None]
         self._sources: dict[tuple[int, int], tuple[str, object, object]] = {}
         self._link_settings = address, source, is_counting
         self._forking = threading.RLock()
         self._process = Process(Link(*self._link_settings))
+        self._process.link.start()
 
     def process(self) -> Process:
         """A forked child links itself on first use, since it may close its descriptors before that."""
@@ -94,33 +98,47 @@ class Processor(SpanProcessor):
                 if self._process.pid != os.getpid():
                     self._process.link.disown()
                     self._process = Process(Link(*self._link_settings, parent=self._process.link))
+                    # Only this lets another greenlet run, and every greenlet passes a lock that predates gevent.
+                    self._process.link.start()
         return self._process
 
     def after_fork(self) -> None:
         self._forking = threading.RLock()
-        self._streams.requests.clear()
+        self.streams.requests.clear()
         self._process.link.disown()
 
+    def count_loss(self) -> None:
+        """Without a spool, the agent learns of a loss from the visit that it leaves short or open."""
+        with contextlib.suppress(Exception):
+            if spool := self.process().link.spool:
+                spool.count_loss()
+
+    @guarded
     def on_start(self, span: Span, parent_context: Context | None = None) -> None:
         own, parent = span.get_span_context(), span.parent
         above = place_of(parent)
         request = above.request if above else None
         # A request that finds some other span current, such as the one that started its server, is new all the same.
         if not (request and request.is_open) and _takes_request(span):
-            above, request = None, _Request(own.span_id)
+            above, request = None, _Request(own.span_id, parent.span_id if parent else 0)
         consumes = span.kind is SpanKind.CONSUMER
         if above is None:
             down = _trail_of(parent, parent_context)
-            entry = consumes or not down.text
-            visit = self._begin(span, entry, parent, down, span.start_time) if self._propagates_w3c() else None
+            # An outsider can send a trail too. It is recorded all the same: its sender may only lack the key.
+            is_signed = trail.is_signed(down, self.process().link.key, own.trace_id)
+            entry, parent_id = consumes or not is_signed, parent.span_id if parent else 0
+            source = self._source_of(span)
+            begin = Begin(own.trace_id, source, entry, parent_id, down, is_signed, span.name, span.start_time)
+            visit = self._open(begin) if self._propagates_w3c() else None
             role = "entry" if entry else "top"
             if entry and request:
-                self._streams.requests[id(span)] = span
+                self.streams.requests[id(span)] = span
         else:
-            visit = above.visit and self._enter(above.visit, span, parent, span.start_time)
+            visit = above.visit and self._enter(above.visit, span, span.start_time)
             role = "entry" if consumes else "span" if visit is above.visit else "top"
         vars(own)[_PLACE] = Place(visit, role, request)
 
+    @guarded
     def _on_ending(self, span: Span) -> None:
         # A stamp must not be cut or push out an attribute, as it could through `set_attribute`.
         attributes = otlp.attributes_of(span)
@@ -133,23 +151,61 @@ class Processor(SpanProcessor):
         own = span.get_span_context()
         if (place := place_of(own)) is None:
             return
-        if place.request and place.request.span_id == own.span_id:
+        is_request = place.request is not None and place.request.span_id == own.span_id
+        if place.request and is_request:
             place.request.is_open = False
         if place.visit and place.visit.process is not self.process():
-            place.visit, place.call = self._enter(place.visit, span, span.parent, span.start_time), None
+            place.visit, place.call = self._enter(place.visit, span, span.start_time), None
         if place.visit is None:
             if place.role == "entry":
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
-        if place.call and (not attributes.keys().isdisjoint(STATUS_KEYS) or _failed_to_connect(span)):
+        if is_request or span.kind is SpanKind.CONSUMER:
+            place.interruption = outcome.interruption(span)
+        if place.call and outcome.is_answered(span):
             number, dialled = place.call
             text = str(header[0]) if isinstance(header, tuple) and header else ""
-            place.visit.reply(number, text, "" if proxied else dialled)
+            place.visit.reply(own.span_id, number, text, "" if proxied else dialled)
         attributes[otlp.ATTRIBUTE] = _COPY
 
+    @guarded
     def on_end(self, span: ReadableSpan) -> None:
         if span.context and (place := place_of(span.context)) and place.visit:
-            place.visit.end_span(place.role, self._source_of(span), otlp.unstamped(span, span.context))
+            error, place.interruption = place.interruption, None
+            self._record(place.visit, place.role, span, span.context, error)
+
+    @guarded
+    def fail_late(self, request: AnySpan, error: BaseException) -> None:
+        """Fails a request whose span has ended, by one more span of the same name. No exporter gets that span."""
+        parent = request.get_span_context()
+        place = place_of(parent)
+        if not (isinstance(request, Span) and place and place.visit) or outcome.has_failed(request):
+            return
+        if visit := self._enter(place.visit, request, request.end_time):
+            own = SpanContext(parent.trace_id, next(visit.process.visit_ids), is_remote=False)
+            span = ReadableSpan(
+                request.name,
+                own,
+                parent,
+                request.resource,
+                BoundedAttributes(),
+                start_time=request.end_time or request.start_time,
+                end_time=time.time_ns(),
+                instrumentation_scope=request.instrumentation_scope,
+            )
+            self._record(visit, place.role, span, own, error)
+
+    def _record(
+        self, visit: Visit, role: str, span: ReadableSpan, context: SpanContext, error: BaseException | None
+    ) -> None:
+        try:
+            source, text = self._source_of(span), otlp.unstamped(span, context, error)
+            has_failed = role == "entry" and (error is not None or outcome.has_failed(span))
+        except Exception:
+            # The visit counts the span and lacks it, which is a gap. It must still end.
+            visit.end_span("note", visit.begin.source, otlp.note(context.trace_id), has_failed=False)
+            raise
+        visit.end_span(role, source, text, has_failed)
 
     def shutdown(self) -> None:
         if self._process.pid == os.getpid():
@@ -159,6 +215,7 @@ class Processor(SpanProcessor):
         self.process().link.flush()
         return True
 
+    @guarded
     def call(self, context: Context | None) -> str | None:
         """Records a call from the current span, and returns its `tracestate`."""
         current = get_current_span(context)
@@ -166,28 +223,23 @@ class Processor(SpanProcessor):
         if (place := place_of(own)) is None or place.visit is None:
             return None
         span = current if isinstance(current, Span) else None
-        if (visit := self._enter(place.visit, span, own, None)) is None:
-            return None
         kind, dialled = (span.kind, _dialled(otlp.attributes_of(span))) if span else (None, "")
+        if (visit := self._enter(place.visit, span, None)) is None:
+            return None
         number = visit.call(own.span_id, kind is SpanKind.PRODUCER, dialled)
         if kind is SpanKind.CLIENT and visit is place.visit:
             place.call = number, dialled
-        crumb, passed = visit.process.link.crumb, visit.begin.down.passed
-        return trail.tracestate(own.span_id, number, crumb, passed, own.trace_state.to_header())
+        link = visit.process.link
+        rest = visit.begin.down.passed + trail.signature(link.key, own.trace_id)
+        return trail.tracestate(own.span_id, number, link.crumb, rest, own.trace_state.to_header())
 
-    def _begin(
-        self, span: Span, entry: bool, parent: SpanContext | None, down: trail.Down, start_ns: int | None
-    ) -> Visit | None:
-        trace_id, parent_id = span.get_span_context().trace_id, parent.span_id if parent else 0
-        return self._open(Begin(trace_id, self._source_of(span), entry, parent_id, down, span.name, start_ns))
-
-    def _enter(self, visit: Visit, span: Span | None, parent: SpanContext | None, start_ns: int | None) -> Visit | None:
-        """Enters `visit`. Work that begins after its end, or in a forked child, becomes a visit of its own."""
+    def _enter(self, visit: Visit, span: Span | None, start_ns: int | None) -> Visit | None:
+        """Enters `visit`. Work that begins after its end, or in a forked child, is a visit with that one as parent."""
         if visit.process is self.process() and visit.enter():
             return visit
-        was, parent_id = visit.begin, parent.span_id if parent else 0
+        was = visit.begin
         down, operation = trail.Down("", was.down.passed), span.name if span else was.operation
-        return self._open(Begin(was.trace_id, was.source, False, parent_id, down, operation, start_ns))
+        return self._open(Begin(was.trace_id, was.source, False, visit.id, down, False, operation, start_ns))
 
     def _open(self, begin: Begin) -> Visit | None:
         process = self.process()
@@ -218,19 +270,6 @@ def _takes_request(span: Span) -> bool:
         return span.kind is SpanKind.SERVER
     keys = otlp.attributes_of(span)
     return ("http.request.method" in keys and "url.scheme" in keys) or ("http.method" in keys and "http.scheme" in keys)
-
-
-def _failed_to_connect(span: Span) -> bool:
-    """Whether the exception that is ending the span was raised before any of its request was sent."""
-    error = sys.exc_info()[1] if span.status.status_code is StatusCode.ERROR else None
-    # Libraries wrap the system's error in their own. What lies beneath the system's belongs to some earlier failure.
-    for _ in range(_MAX_WRAPPERS):
-        if error is None or isinstance(error, TimeoutError):
-            break
-        if isinstance(error, OSError) and isinstance(error.errno, int):
-            return error.errno in _CONNECT_ERRORS or isinstance(error, socket.gaierror)
-        error = error.__cause__ or error.__context__
-    return False
 
 
 def _trail_of(parent: SpanContext | None, context: Context | None) -> trail.Down:

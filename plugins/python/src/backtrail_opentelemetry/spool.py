@@ -11,89 +11,108 @@ import stat
 import threading
 from pathlib import Path
 
+from .descriptor import Descriptor
+
 _MAGIC = b"BTSPOOL1"
 _DROPPED_AT = 8
 _READ_OFFSET_AT = 16
 _SOURCES_AT = 128
 _LINES_AT = 1 << 20
 _MAX_UNREAD_BYTES = 32 << 20
+#: The room beyond an outlet's bound that only the spans of failed requests may take.
+FAILURES_BYTES = 4 << 20
 # Bounds what a host's spools hold while no agent runs, since each process that exits leaves one behind.
 _MAX_FOLDER_BYTES = 256 << 20
 
 # `os.write` gives up the GIL, and the request would then wait 5 ms for each busy thread. PyDLL keeps it.
-_write = ctypes.PyDLL(None).write
-_write.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t
-_write.restype = ctypes.c_ssize_t
+_write, _seek = ctypes.PyDLL(None).write, ctypes.PyDLL(None).lseek
+_write.argtypes, _write.restype = (ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t), ctypes.c_ssize_t
+_seek.argtypes, _seek.restype = (ctypes.c_int, ctypes.c_long, ctypes.c_int), ctypes.c_long
 
 
 class _File:
-    """One spool file, and the socket that listens beside it until this process dies."""
+    """One spool file. Its methods need a descriptor that is still this file's: see `is_held`."""
 
-    def __init__(self, folder: Path) -> None:
-        self.path = folder / f"{os.urandom(8).hex()}.spool"
-        self._sources: dict[str, int] = {}
-        self._sources_end = _SOURCES_AT
+    def __init__(self, path: Path, sources: dict[str, int]) -> None:
+        """Takes the place of any file at `path`. The agent keeps a process's numbers for its `sources`."""
+        self.sources = sources
+        table = "".join(f"{source}\n" for source in sources).encode()
+        self._sources_end = _SOURCES_AT + len(table)
         self._end = self._read_offset = _LINES_AT
-        self._dropped = 0
-        unfinished, lifeline = self.path.with_suffix(".draft"), self.path.with_suffix(".sock")
-        with contextlib.ExitStack() as held, contextlib.ExitStack() as on_error:
-            on_error.callback(lifeline.unlink, missing_ok=True)
+        self._dropped_lines = self._dropped_failures = 0
+        unfinished = path.with_suffix(".draft")
+        with contextlib.ExitStack() as on_error:
             on_error.callback(unfinished.unlink, missing_ok=True)
             self._fd = os.open(unfinished, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
-            held.callback(os.close, self._fd)
+            self.descriptor = Descriptor(self._fd)
+            on_error.callback(self.descriptor.close)
             os.ftruncate(self._fd, _LINES_AT)
-            os.write(self._fd, _MAGIC)
+            os.write(self._fd, _MAGIC.ljust(_SOURCES_AT, b"\0") + table)
             os.lseek(self._fd, _LINES_AT, os.SEEK_SET)
-            _listen(held.enter_context(socket.socket(socket.AF_UNIX)), lifeline)
-            _share_with_agent(folder, unfinished, lifeline)
-            # The agent never sees a spool that is half made, or that has no listener yet.
-            unfinished.rename(self.path)
+            _share_with_agent(unfinished)
+            # The agent never sees a spool that is half made.
+            unfinished.rename(path)
             on_error.pop_all()
-            self.close = held.pop_all().close
 
-    def append(self, source: str, span: str) -> None:
-        number = self._sources.get(source)
+    def is_held(self) -> bool:
+        """Whether the descriptor is still this file's. Its offset says so, and `fstat` would give up the GIL."""
+        return bool(_seek(self._fd, 0, os.SEEK_CUR) == self._end) or self.descriptor.is_ours()
+
+    def append(self, source: str, span: str, is_failure: bool) -> None:
+        number = self.sources.get(source)
         if number is None and (number := self._add_source(source)) is None:
-            return self.count_drop()
+            return self.count_drop(is_failure)
         line = f"{number} {span}\n".encode()
-        if (
-            self._end + len(line) - self._read_offset > _MAX_UNREAD_BYTES
-            and self.unread() + len(line) > _MAX_UNREAD_BYTES
-        ):
-            return self.count_drop()
-        written = _write(self._fd, line, len(line))
-        self._end += max(written, 0)
-        if written != len(line):
-            self.count_drop()
+        room = _MAX_UNREAD_BYTES + is_failure * FAILURES_BYTES - len(line)
+        if (self._end - self._read_offset > room and self._unread() > room) or not self._write_whole(line):
+            self.count_drop(is_failure)
+
+    def _write_whole(self, lines: bytes) -> bool:
+        written: int = _write(self._fd, lines, len(lines))
+        if 0 < written < len(lines):
+            # The next line overwrites this part of one, which the agent leaves alone since it has no newline.
+            os.lseek(self._fd, self._end, os.SEEK_SET)
+        elif written > 0:
+            self._end += written
+        return written == len(lines)
 
     def _add_source(self, source: str) -> int | None:
         line = f"{source}\n".encode()
         with contextlib.suppress(OSError):
             if self._sources_end + len(line) < _LINES_AT and os.pwrite(self._fd, line, self._sources_end) == len(line):
                 self._sources_end += len(line)
-                return self._sources.setdefault(source, len(self._sources))
+                return self.sources.setdefault(source, len(self.sources))
         return None
 
-    def count_drop(self) -> None:
-        self._dropped += 1
+    def count_drop(self, is_failure: bool = False) -> None:
+        self._dropped_lines = (self._dropped_lines + 1) % 2**32
+        self._dropped_failures = (self._dropped_failures + is_failure) % 2**32
         # The page has been written before, so this works on a full file system too.
         with contextlib.suppress(OSError):
-            os.pwrite(self._fd, self._dropped.to_bytes(8, "little"), _DROPPED_AT)
+            os.pwrite(self._fd, (self._dropped_failures << 32 | self._dropped_lines).to_bytes(8, "little"), _DROPPED_AT)
 
-    def unread(self) -> int:
-        self._read_offset = max(int.from_bytes(os.pread(self._fd, 8, _READ_OFFSET_AT), "little"), _LINES_AT)
+    def _unread(self) -> int:
+        self._read_offset = max(int.from_bytes(os.pread(self._fd, 8, _READ_OFFSET_AT), "little"), self._read_offset)
         return self._end - self._read_offset
 
     def is_sound(self) -> bool:
         found = os.fstat(self._fd)
         return found.st_nlink > 0 and found.st_size >= _LINES_AT and os.pread(self._fd, 8, 0) == _MAGIC
 
-    def may_have_lost(self) -> bool:
-        return self._dropped > 0 or self.unread() != 0
+    def hand_over(self, new: "_File") -> None:
+        """Counts what may be lost with this file, and moves the lines that were written since it was emptied."""
+        if self._dropped_lines or self._unread():
+            new.count_drop()
+        if not any(os.pread(self._fd, 8, 0)):
+            new._write_whole(os.pread(self._fd, self._unread(), self._read_offset).rpartition(b"\0")[2])
 
 
 class Spool:
-    """An outlet that has each line in shared memory by the time `write` returns."""
+    """An outlet that has each line in shared memory by the time `write` returns.
+
+    The agent knows a process by its spool's name, and that it lives by the socket that listens beside the file. So a
+    file that replaces another has the same name, and the open visits go on in it.
+    """
 
     #: How long a line may wait in this process.
     delay_ms = 0
@@ -102,53 +121,83 @@ class Spool:
         self.folder = folder
         # Re-entrant, because the garbage collector can end a span at any allocation.
         self._lock = threading.RLock()
-        self._file = self._make_file()
+        self._open()
 
-    def write(self, source: str, span: str) -> None:
+    def _open(self) -> None:
+        path = self.folder / f"{os.urandom(8).hex()}.spool"
+        # The agent never sees a spool that has no listener yet.
+        listener = _listen(path.with_suffix(".sock"))
+        try:
+            self._path, self._listener, self._file = path, listener, _make_file(path, {})
+        except OSError:
+            listener.close()
+            path.with_suffix(".sock").unlink(missing_ok=True)
+            raise
+
+    def _held_file(self) -> _File:
+        """A process whose descriptors were closed has died as far as the agent knows, and so takes a new name."""
+        if not self._file.is_held():
+            self._listener.close()
+            self._open()
+        return self._file
+
+    def write(self, source: str, span: str, is_failure: bool = False) -> None:
+        """`is_failure` says that the span fires a trigger."""
         with self._lock:
-            self._file.append(source, span)
+            self._held_file().append(source, span, is_failure)
+
+    def count_loss(self) -> None:
+        with self._lock, contextlib.suppress(OSError):
+            self._held_file().count_drop()
 
     def maintain(self) -> None:
-        """Replaces a file that was removed or ruined, and reports what was unread in it as lost."""
-        if self._file.is_sound():
-            return
-        self.folder.mkdir(0o700, parents=True, exist_ok=True)
-        new = self._make_file()
+        """Replaces what was removed, ruined or closed, and reports what was unread as lost."""
         with self._lock:
-            old, self._file = self._file, new
-            if old.may_have_lost():
-                new.count_drop()
-        old.close()
+            old, lifeline = self._held_file(), self._path.with_suffix(".sock")
+        if not (self._listener.is_ours() and lifeline.exists()):
+            self.folder.mkdir(0o700, parents=True, exist_ok=True)
+            lifeline.unlink(missing_ok=True)
+            listener, self._listener = self._listener, _listen(lifeline)
+            listener.close()
+        if not old.is_sound():
+            with self._lock:
+                self._file = _make_file(self._path, dict(old.sources))
+                old.hand_over(self._file)
+            old.descriptor.close()
 
     def disown(self) -> None:
         """Closes a forked child's copies of the descriptors, which would make its parent seem to live on."""
-        self._file.close()
-
-    def _make_file(self) -> _File:
-        has_removed = _make_room(self.folder)
-        file = _File(self.folder)
-        if has_removed:
-            file.count_drop()
-        return file
+        self._file.descriptor.close()
+        self._listener.close()
 
 
-def _listen(listener: socket.socket, path: Path) -> None:
+def _make_file(path: Path, sources: dict[str, int]) -> _File:
+    has_removed = _make_room(path.parent)
+    file = _File(path, sources)
+    if has_removed:
+        file.count_drop()
+    return file
+
+
+def _listen(path: Path) -> Descriptor:
     # A socket's address has only 108 bytes.
     folder = os.open(path.parent, os.O_PATH)
     try:
-        listener.bind(f"/proc/self/fd/{folder}/{path.name}")
+        with socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(f"/proc/self/fd/{folder}/{path.name}")
+            listener.listen()
+            _share_with_agent(path)
+            return Descriptor(listener.detach())
     finally:
         os.close(folder)
-    listener.listen()
 
 
-def _share_with_agent(folder: Path, *files: Path) -> None:
+def _share_with_agent(file: Path) -> None:
     """The agent owns the folder. A set-group-ID folder is how an operator lets in other users' applications."""
-    found = folder.stat()
-    for file in files:
-        file.chmod(0o660 if found.st_mode & stat.S_ISGID else 0o600)
-        if os.geteuid() == 0 and found.st_uid != 0 and not found.st_mode & stat.S_ISGID:
-            os.chown(file, found.st_uid, -1)
+    found = file.parent.stat()
+    file.chmod(0o660 if found.st_mode & stat.S_ISGID else 0o600)
+    if os.geteuid() == 0 and found.st_uid != 0 and not found.st_mode & stat.S_ISGID:
+        os.chown(file, found.st_uid, -1)
 
 
 def _make_room(folder: Path) -> bool:

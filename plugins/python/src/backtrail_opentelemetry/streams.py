@@ -8,8 +8,7 @@ from opentelemetry.sdk.trace import Span
 from opentelemetry.trace import Tracer, set_span_in_context
 
 from . import otlp
-
-STATUS_KEYS = ("http.response.status_code", "http.status_code")
+from .outcome import HTTP_STATUS_KEYS
 
 # Younger requests are left alone, so that an ordinary response gets no extra span.
 _STREAM_AGE_NS = 1_000_000_000
@@ -22,6 +21,8 @@ class Streams:
         self._tracer = tracer
         #: The spans of entry requests that have not been marked.
         self.requests: weakref.WeakValueDictionary[int, Span] = weakref.WeakValueDictionary()
+        #: The spans of gRPC requests that have sent a message.
+        self.sending: weakref.WeakSet[object] = weakref.WeakSet()
 
     def mark(self) -> None:
         """WSGI's instrumentation puts the status on the request's span when the response begins."""
@@ -30,7 +31,9 @@ class Streams:
             if span is None or not span.is_recording() or time.time_ns() < (span.start_time or 0) + _STREAM_AGE_NS:
                 continue
             attributes = otlp.attributes_of(span)
-            if status := next(filter(None, map(attributes.get, STATUS_KEYS)), None):
+            if status := next(
+                filter(None, map(attributes.get, HTTP_STATUS_KEYS)), 200 if span in self.sending else None
+            ):
                 self.requests.pop(id(span), None)
                 parent = set_span_in_context(span, Context())
-                self._tracer.start_span("http send", parent, attributes={STATUS_KEYS[0]: status}).end()
+                self._tracer.start_span("http send", parent, attributes={HTTP_STATUS_KEYS[0]: status}).end()

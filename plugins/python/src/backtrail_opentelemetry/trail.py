@@ -1,5 +1,8 @@
 """The text of trails, as docs/trail-format.md specifies. Crumbs are spliced, never decoded."""
 
+import base64
+import hashlib
+import hmac
 import ipaddress
 import re
 from collections.abc import Sequence
@@ -11,17 +14,19 @@ REPLY_HEADER = "backtrail-trail"
 PROXY_HEADERS = ("via", "x-envoy-upstream-service-time")
 UNKNOWN_CRUMB = "A" * 12
 CRUMB = re.compile(r"[\w-]{12}", re.ASCII)
+KEY = re.compile(r"[0-9a-f]{32}")
 
 #: The first 16 bits of every span ID, which show a parent to be inside the fleet when its trail has been stripped.
 SPAN_ID_MARK = 0xB7AC
 
 _MAX_OTHER_CRUMBS = 7
 _HOST_LEN = 8
+_ECHO_LEN = 8
 _MAX_MEMBERS = 32
 _MAX_TRACESTATE_LEN = 512
 _LONG_MEMBER = 128
-_DOWN = re.compile(r"(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))[\w-]*", re.ASCII)
-_BACK = re.compile(r"(1((?:[\w-]{12}){1,8}))[\w-]*(?:\.(.*))?", re.ASCII)
+_DOWN = re.compile(r"(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))([\w-]*)", re.ASCII)
+_BACK = re.compile(r"(1((?:[\w-]{12}){1,8}))([\w-]*)(?:\.(.*))?", re.ASCII)
 _ADDRESS = re.compile(r"[!-~]{1,128}")
 _MEMBER = re.compile(r"[a-z0-9][a-z0-9_*/@-]{0,255}=[ -<>-~]{1,256}")
 
@@ -32,6 +37,7 @@ class Down(NamedTuple):
     text: str
     #: What the visit's own calls carry after its crumb: the entry, the caller, then the earlier hosts.
     passed: str
+    signature: str = ""
 
 
 class Back(NamedTuple):
@@ -39,6 +45,8 @@ class Back(NamedTuple):
 
     text: str
     crumbs: list[str]
+    #: The end of the ID of the span whose call it answers, or nothing.
+    echo: str
     address: str
 
 
@@ -47,12 +55,25 @@ def parse_down(value: str) -> Down | None:
     if match is None:
         return None
     crumbs = match[2]
-    return Down(match[1], crumbs[12:24] + crumbs[:12] + crumbs[24 : 12 * _MAX_OTHER_CRUMBS])
+    return Down(match[1], crumbs[12:24] + crumbs[:12] + crumbs[24 : 12 * _MAX_OTHER_CRUMBS], match[3])
 
 
-def tracestate(span_id: int, number: int, own: str, passed: str, inbound: str) -> str:
-    """Our member, then as many of the other vendors' members of `inbound` as W3C Trace Context allows."""
-    ours = f"{TRACESTATE_KEY}=1{span_id:016x}{number:x}.{own}{passed}"
+def signature(key: str, trace_id: int) -> str:
+    """What follows the crumbs of the fleet's own calls in this trace. Without the fleet's key it is empty."""
+    digest = hashlib.sha256(bytes.fromhex(f"{key}{trace_id:032x}")).digest()
+    return base64.urlsafe_b64encode(digest[:6]).decode() if key else ""
+
+
+def is_signed(down: Down, key: str, trace_id: int) -> bool:
+    return bool(down.signature) and hmac.compare_digest(down.signature, signature(key, trace_id))
+
+
+def tracestate(span_id: int, number: int, own: str, rest: str, inbound: str) -> str:
+    """Our member, then as many of the other vendors' members of `inbound` as W3C Trace Context allows.
+
+    `rest` is the crumbs that are passed on, and the signature.
+    """
+    ours = f"{TRACESTATE_KEY}=1{span_id:016x}{number:x}.{own}{rest}"
     by_key = {TRACESTATE_KEY: ours}
     for member in inbound.split(","):
         member = member.strip(" \t")
@@ -68,7 +89,9 @@ def tracestate(span_id: int, number: int, own: str, passed: str, inbound: str) -
 
 def parse_back(header: str) -> Back | None:
     match = _BACK.fullmatch(header)
-    return None if match is None else Back(match[1], CRUMB.findall(match[2]), match[3] or "")
+    if match is None:
+        return None
+    return Back(match[1], CRUMB.findall(match[2]), match[3] if len(match[3]) == _ECHO_LEN else "", match[4] or "")
 
 
 def add_served(served: list[str], back: Back, own: str) -> None:
@@ -78,9 +101,14 @@ def add_served(served: list[str], back: Back, own: str) -> None:
             served.append(crumb)
 
 
-def reply(own: str, served: Sequence[str], address: str = "") -> str:
+def echo(down: Down) -> str:
+    """What a reply repeats of its request's trail: the end of the calling span's ID."""
+    return down.text[17 - _ECHO_LEN : 17]
+
+
+def reply(own: str, served: Sequence[str], address: str = "", echo: str = "") -> str:
     """The address is left out if it is empty, long or not printable."""
-    return f"1{own}{''.join(served)}{f'.{address}' if _ADDRESS.fullmatch(address) else ''}"
+    return f"1{own}{''.join(served)}{echo}{f'.{address}' if _ADDRESS.fullmatch(address) else ''}"
 
 
 def proves_direct(back: Back, dialled: str, own: str) -> bool:

@@ -7,7 +7,8 @@ import time
 from typing import NamedTuple
 
 from . import otlp, trail
-from .link import Link, Outbox
+from .link import Link
+from .outbox import Outbox
 from .spool import Spool
 
 
@@ -19,7 +20,8 @@ class Process:
         self.link = link
         # Re-entrant, because the garbage collector can end a span at any allocation.
         self.lock = threading.RLock()
-        self.visit_ids = itertools.count(int.from_bytes(os.urandom(8), "big") >> 1 | 1)
+        # Marked, because a visit's ID is the parent of its late work, which is not complete without it.
+        self.visit_ids = itertools.count(trail.SPAN_ID_MARK << 48 | int.from_bytes(os.urandom(6), "big") >> 1)
 
 
 class Begin(NamedTuple):
@@ -30,6 +32,8 @@ class Begin(NamedTuple):
     parent_id: int
     #: The request's trail, which is empty if it had none.
     down: trail.Down
+    #: The trail is the fleet's own.
+    is_signed: bool
     operation: str
     start_ns: int | None
 
@@ -40,7 +44,7 @@ class Visit:
     The beginning and each call are written before the application goes on. A reply waits for the next line.
     """
 
-    __slots__ = ("_calls", "_id", "_open", "_outlet", "_pending", "_records", "begin", "process", "served")
+    __slots__ = ("_calls", "_open", "_outlet", "_pending", "_records", "begin", "id", "process", "served")
 
     def __init__(self, process: Process, outlet: Spool | Outbox, begin: Begin) -> None:
         """Opens the visit with one span in it."""
@@ -48,10 +52,11 @@ class Visit:
         self.begin = begin
         self.served: list[str] = []
         self._outlet = outlet
-        self._id = f"{next(process.visit_ids):x}"
+        self.id = next(process.visit_ids)
         self._open = 1
         self._calls = self._records = 0
-        start = f"{int(begin.start_ns or time.time_ns())}/{time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000}"
+        start_ns = otlp.nanoseconds(begin.start_ns) or time.time_ns()
+        start = f"{start_ns}/{time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000}"
         role, operation = "entry" if begin.entry else "inner", str(begin.operation)[:255].replace("\n", " ")
         self._pending = f"begin {role} {start} {begin.parent_id:x} {begin.down.text} {operation}\n"
         self._note()
@@ -72,9 +77,12 @@ class Visit:
             self._note()
             return number
 
-    def reply(self, number: int, header: str, dialled: str) -> None:
+    def reply(self, span_id: int, number: int, header: str, dialled: str) -> None:
         """Records the answer to a call. The visit must have been entered."""
         back, own = trail.parse_back(header), self.process.link.crumb
+        if back is not None and not f"{span_id:016x}".endswith(back.echo):
+            # A cache gives the trail of some earlier call.
+            back = None
         direct = back is not None and trail.proves_direct(back, dialled, own)
         with self.process.lock:
             if back is not None:
@@ -82,11 +90,11 @@ class Visit:
             self._records += 1
             self._pending += f"reply {'direct' if direct else 'indirect'} {number} {back.text if back else ''}\n"
 
-    def end_span(self, role: str, source: str, unstamped: str) -> None:
+    def end_span(self, role: str, source: str, unstamped: str, has_failed: bool) -> None:
         """Records a span and leaves the visit."""
         with self.process.lock:
             self._count_and_leave()
-            self._write(role, source, unstamped)
+            self._write(role, source, unstamped, has_failed and role == "entry")
 
     def _count_and_leave(self) -> None:
         self._records += 1
@@ -97,6 +105,7 @@ class Visit:
     def _note(self) -> None:
         self._write("note", self.begin.source, otlp.note(self.begin.trace_id))
 
-    def _write(self, role: str, source: str, unstamped: str) -> None:
+    def _write(self, role: str, source: str, unstamped: str, is_failure: bool = False) -> None:
         lines, self._pending = self._pending, ""
-        self._outlet.write(source, otlp.stamped(unstamped, f"1 {self._id} {role} {self._outlet.delay_ms}\n{lines}."))
+        stamp = f"1 {self.id:x} {role} {self._outlet.delay_ms}\n{lines}."
+        self._outlet.write(source, otlp.stamped(unstamped, stamp), is_failure)

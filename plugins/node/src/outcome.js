@@ -1,0 +1,56 @@
+"use strict";
+// How a request or a call ended, where its span's status does not say.
+
+const { SpanStatusCode } = require("@opentelemetry/api");
+
+/** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
+
+const HTTP_STATUS_KEYS = ["http.response.status_code", "http.status_code"];
+const GRPC_STATUS_KEYS = ["rpc.grpc.status_code", "rpc.response.status_code"];
+// The gRPC codes, by number and by name, that a client also makes up when it has had no answer.
+const GRPC_UNANSWERED = /^(1|CANCELLED|4|DEADLINE_EXCEEDED|13|INTERNAL|14|UNAVAILABLE)$/;
+const GRPC_SERVER_FAULTS = /^(2|UNKNOWN|4|DEADLINE_EXCEEDED|12|UNIMPLEMENTED|13|INTERNAL|14|UNAVAILABLE|15|DATA_LOSS)$/;
+const DATABASE_KEYS = ["db.system.name", "db.system"];
+const CLIENT_LEFT = /^(ECONNRESET|EPIPE|ETIMEDOUT|HPE_|ERR_HTTP_REQUEST_TIMEOUT)/;
+
+/**
+ * The agent's rule, which docs/triggers.md gives.
+ * @param {ReadableSpan} span
+ * @returns {boolean}
+ */
+function hasFailed({ status, attributes }) {
+  if (status.code === SpanStatusCode.ERROR || status.code === SpanStatusCode.OK) return status.code === SpanStatusCode.ERROR;
+  return (
+    HTTP_STATUS_KEYS.some((key) => String(attributes[key]).startsWith("5")) ||
+    GRPC_STATUS_KEYS.some((key) => GRPC_SERVER_FAULTS.test(String(attributes[key])))
+  );
+}
+
+/**
+ * Whether a client span shows that its call, which was not plain HTTP, has had its answer.
+ * @param {ReadableSpan} span
+ * @returns {boolean}
+ */
+function isAnswered({ status, attributes }) {
+  const key = GRPC_STATUS_KEYS.find((key) => key in attributes);
+  if (key) return !GRPC_UNANSWERED.test(String(attributes[key]));
+  // An SQL commenter makes a query a call.
+  return status.code !== SpanStatusCode.ERROR && DATABASE_KEYS.some((key) => key in attributes);
+}
+
+/**
+ * What became of a response that closed unfinished, for which the stock instrumentation reports the status 200.
+ * @param {import("./http.js").Exchange} exchange
+ * @returns {{error?: string, isCancelled?: boolean}} The type of the error with which this server broke it off, or
+ *   whether the client gave up before it began. A client that leaves a stream has done neither.
+ */
+function interruption({ socket, response }) {
+  if (response.writableEnded || !(response.destroyed || socket.destroyed)) return {};
+  /** @type {(NodeJS.ErrnoException | null)[]} */
+  const [own, sockets] = [response.errored, socket.errored];
+  if (!own && (socket.readableEnded || CLIENT_LEFT.test(String(sockets?.code)))) return { isCancelled: !response.headersSent };
+  const error = own ?? sockets;
+  return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff") };
+}
+
+module.exports = { hasFailed, interruption, isAnswered };

@@ -1,0 +1,109 @@
+"use strict";
+// Patches the W3C propagator's class, because applications also use instances of their own.
+
+const Module = require("node:module");
+const { createContextKey, diag, trace } = require("@opentelemetry/api");
+
+/** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
+/** @typedef {import("@opentelemetry/api").Context} Context */
+
+const API_GLOBALS = Symbol.for("opentelemetry.js.api.1");
+// The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
+const W3C_PARENT = createContextKey("backtrail-w3c-parent");
+const CLASS_FILE = /\/W3CTraceContextPropagator\.c?js$/;
+const ownSetters = new WeakSet();
+
+class Propagators {
+  #patched = new WeakSet();
+  /** @type {Propagator | undefined} */
+  #checked;
+  #seesCalls = false;
+  #call;
+
+  /**
+   * Patches the class in each copy of `@opentelemetry/core`, since npm gives a library its own for another version.
+   * @param {(context: Context) => string | undefined} call Records a call, and returns its `tracestate`.
+   */
+  constructor(call) {
+    this.#call = call;
+    /** @type {(module: NodeJS.Module | undefined) => void} */
+    const patchExport = (module) => {
+      const prototype = module && CLASS_FILE.test(module.filename) && module.exports.W3CTraceContextPropagator?.prototype;
+      if (prototype) this.#patchClass(prototype);
+    };
+    Object.values(require.cache ?? {}).forEach(patchExport);
+    const modules = /** @type {{load(this: NodeJS.Module, filename: string): void}} */ (/** @type {unknown} */ (Module.prototype));
+    const stockLoad = modules.load;
+    modules.load = function (filename) {
+      stockLoad.call(this, filename);
+      patchExport(this);
+    };
+  }
+
+  /**
+   * Whether the global propagator's calls are being counted. It is patched here if no file of its own was loaded.
+   * @returns {boolean}
+   */
+  seesCalls() {
+    /** @type {Propagator | undefined} */
+    const propagator = Reflect.get(globalThis, API_GLOBALS)?.propagation;
+    if (propagator !== this.#checked) {
+      this.#checked = propagator;
+      this.#seesCalls = propagator !== undefined && this.#patch(propagator);
+      if (!this.#seesCalls) diag.warn("Backtrail cannot prove traces complete unless OTEL_PROPAGATORS includes tracecontext");
+    }
+    return this.#seesCalls;
+  }
+
+  /**
+   * @param {Propagator} propagator
+   * @returns {boolean} Whether it is, or holds, the W3C propagator.
+   */
+  #patch(propagator) {
+    if (propagator._propagators) return propagator._propagators.map((inner) => this.#patch(inner)).includes(true);
+    /** @type {Propagator} */
+    const prototype = Object.getPrototypeOf(propagator);
+    if (!propagator.fields?.().includes("traceparent") || propagator.inject !== prototype.inject) return false;
+    this.#patchClass(prototype);
+    return true;
+  }
+
+  /** @param {Propagator} prototype */
+  #patchClass(prototype) {
+    if (this.#patched.has(prototype)) return;
+    this.#patched.add(prototype);
+    const [{ inject: stockInject, extract: stockExtract }, call] = [prototype, this.#call];
+    prototype.extract = function (context, carrier, getter) {
+      const extracted = stockExtract.call(this, context, carrier, getter);
+      const parent = trace.getSpanContext(extracted);
+      return parent?.traceState ? extracted.setValue(W3C_PARENT, parent) : extracted;
+    };
+    prototype.inject = function (context, carrier, setter) {
+      /** @type {string | undefined} */
+      let tracestate;
+      /** @type {import("@opentelemetry/api").TextMapSetter} */
+      const counting = {
+        set(carrier, key, value) {
+          // An application's propagator may wrap the stock one, and both are patched. Only the outer makes a call.
+          if (key === "traceparent" && !ownSetters.has(setter)) tracestate = call(context);
+          if (key !== "tracestate" || !tracestate) setter.set(carrier, key, value);
+        },
+      };
+      ownSetters.add(counting);
+      stockInject.call(this, withoutBrokenState(context), carrier, counting);
+      if (tracestate) setter.set(carrier, "tracestate", tracestate);
+    };
+  }
+}
+
+/**
+ * A span context that was kept as JSON has a `traceState` with no methods, which it owes to the caller's trail.
+ * @param {Context} context
+ * @returns {Context}
+ */
+function withoutBrokenState(context) {
+  const own = trace.getSpanContext(context);
+  return own?.traceState && !own.traceState.serialize ? trace.setSpanContext(context, { ...own, traceState: undefined }) : context;
+}
+
+module.exports = { API_GLOBALS, Propagators, W3C_PARENT };

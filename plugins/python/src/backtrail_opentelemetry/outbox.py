@@ -1,0 +1,109 @@
+"""The way to the agent for a process that cannot reach its folder."""
+
+import contextlib
+import http.client
+import os
+import select
+import socket
+import threading
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from . import otlp
+from .descriptor import Descriptor
+from .spool import FAILURES_BYTES
+
+_MAX_UNSENT_BYTES = 16 << 20
+# Each keeps a connection until the link's thread has read its answer.
+_MAX_HURRIED = 16
+_ANSWER_WAIT_MS = 2000
+_POST = b"POST /v1/traces HTTP/1.0\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
+
+#: A source, and a stamped span.
+_Line = tuple[str, str]
+
+
+class Refusal(http.client.HTTPException):
+    """The agent has read a request, and will never take it."""
+
+
+class Outbox:
+    """An outlet whose lines wait for the link's thread. A line that finds it full leaves its visit short."""
+
+    #: How long a line may wait in this process, with time to send it.
+    delay_ms = 700
+
+    def __init__(self) -> None:
+        #: The family and address of the socket on which the agent last answered.
+        self.agent: tuple[int, Any] | None = None
+        self._lines: deque[_Line] = deque()
+        self._hurried: deque[tuple[_Line, Descriptor]] = deque()
+        self._bytes = 0
+        self._lock = threading.RLock()
+
+    def write(self, source: str, span: str, is_failure: bool = False) -> None:
+        if is_failure and self._hurry((source, span)):
+            return
+        with self._lock:
+            if self._bytes + len(span) <= _MAX_UNSENT_BYTES + is_failure * FAILURES_BYTES:
+                self._bytes += len(span)
+                self._lines.append((source, span))
+
+    def _hurry(self, line: _Line) -> bool:
+        """Hands a line to the kernel, where it outlives this process, if that takes no waiting.
+
+        A connection within one host is made by the time `connect` returns.
+        """
+        if (agent := self.agent) is None or len(self._hurried) >= _MAX_HURRIED:
+            return False
+        body = _body([line])
+        request = _POST % (len(body), body)
+        with contextlib.suppress(OSError), socket.socket(agent[0]) as stream:
+            stream.setblocking(False)
+            stream.connect_ex(agent[1])
+            if stream.send(request, socket.MSG_NOSIGNAL) == len(request):
+                self._hurried.append((line, Descriptor(stream.detach())))
+                return True
+        return False
+
+    def send(self, post: Callable[[bytes], object]) -> None:
+        """Keeps the lines if `post` fails, but drops each that the agent refuses, since it would hold up all others."""
+        is_answering = True
+        for _ in range(len(self._hurried)):
+            line, connection = self._hurried.popleft()
+            is_answering = _was_taken(connection, _ANSWER_WAIT_MS if is_answering else 0)
+            if not is_answering:
+                with self._lock:
+                    self._bytes += len(line[1])
+                    self._lines.append(line)
+        if lines := list(self._lines.copy()):
+            self._send_oldest(lines, post)
+
+    def _send_oldest(self, lines: list[_Line], post: Callable[[bytes], object]) -> None:
+        try:
+            post(_body(lines))
+        except Refusal:
+            if half := len(lines) // 2:
+                self._send_oldest(lines[:half], post)
+                return self._send_oldest(lines[half:], post)
+        for _ in lines:
+            with self._lock:
+                self._bytes -= len(self._lines.popleft()[1])
+
+
+def _body(lines: list[_Line]) -> bytes:
+    by_source: dict[str, list[str]] = {}
+    for source, span in lines:
+        by_source.setdefault(source, []).append(span)
+    return f'{{"resourceSpans":[{",".join(otlp.with_spans(*pair) for pair in by_source.items())}]}}'.encode()
+
+
+def _was_taken(connection: Descriptor, wait_ms: int) -> bool:
+    """Reads the answer's status, and closes the connection."""
+    with contextlib.closing(connection), contextlib.suppress(OSError):
+        waiting = select.poll()
+        waiting.register(connection.number, select.POLLIN)
+        if waiting.poll(wait_ms) and connection.is_ours():
+            return os.read(connection.number, 4096)[8:13] == b" 200 "
+    return False

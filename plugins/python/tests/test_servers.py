@@ -1,0 +1,136 @@
+"""Applications under the stock instrumentation of ASGI, Flask and gRPC."""
+
+import asyncio
+import contextlib
+import copy
+from concurrent.futures import ThreadPoolExecutor
+
+import flask
+import grpc
+import pytest
+from conftest import INBOUND, outlines
+from opentelemetry import trace
+from opentelemetry.instrumentation.asgi import OpenTelemetryMiddleware
+from opentelemetry.instrumentation.flask import FlaskInstrumentor
+from opentelemetry.instrumentation.grpc import server_interceptor
+
+HEADER = (b"content-type", b"text/plain")
+REPLY = "1OWNOWNOWNOWN000000aa"
+
+
+def ask(app, headers):
+    """The messages that an ASGI application sends."""
+    sent = []
+    scope = {"type": "http", "method": "GET", "path": "/", "scheme": "http", "server": ("rates", 80)}
+    scope["headers"] = [(name.encode(), value.encode()) for name, value in headers.items()]
+
+    async def send(message):
+        sent.append(message | ({"headers": list(map(tuple, message["headers"]))} if "headers" in message else {}))
+
+    asyncio.run(app(scope, None, send))
+    return sent
+
+
+def answering(start):
+    async def app(scope, receive, send):
+        await send(start())
+        await send({"type": "http.response.body", "body": b"ok"})
+
+    return app
+
+
+def traced(sdk, app):
+    return OpenTelemetryMiddleware(app, tracer_provider=sdk.provider)
+
+
+@pytest.mark.parametrize("form", [list, tuple, iter, lambda pairs: dict(pairs).items()])
+def test_asgi_headers_of_any_form_gain_only_the_trail(sdk, form):
+    app = answering(lambda: {"type": "http.response.start", "status": 200, "headers": form([HEADER])})
+    expected = ask(app, INBOUND)
+    expected[0]["headers"].append((b"backtrail-trail", REPLY.encode()))
+    assert ask(traced(sdk, app), INBOUND) == expected
+
+
+def test_a_constant_response_is_not_changed_and_a_trail_in_it_is_not_passed_on(sdk):
+    start = {"type": "http.response.start", "status": 200, "headers": [HEADER, (b"backtrail-trail", b"1CALLEECALLEE")]}
+    before, app = copy.deepcopy(start), traced(sdk, answering(lambda: start))
+    assert ask(app, INBOUND)[0]["headers"] == [HEADER, (b"backtrail-trail", REPLY.encode())]
+    assert (ask(app, {})[0]["headers"], start) == ([HEADER], before)
+
+
+@pytest.mark.parametrize("headers", [INBOUND, {}])
+def test_a_request_that_finds_an_earlier_one_current_has_its_own_trace(sdk, headers):
+    app = traced(sdk, answering(lambda: {"type": "http.response.start", "status": 200}))
+    earlier = sdk.tracer.start_span("earlier", kind=trace.SpanKind.SERVER)
+    earlier.end()
+    with trace.use_span(earlier):
+        ask(app, headers)
+    first, *_, last = sdk.spooled()
+    assert last["traceId"] != first["traceId"]
+    assert outlines(sdk)[-1][0] == ("top" if headers else "entry")
+
+
+def test_one_request_through_two_instrumented_layers_is_one_visit(sdk):
+    ask(traced(sdk, traced(sdk, answering(lambda: {"type": "http.response.start", "status": 200}))), INBOUND)
+    assert [lines for lines in outlines(sdk) if lines[0] == "note"] == [["note", "begin inner"]]
+
+
+def flask_client(sdk, handler):
+    app = flask.Flask("app")
+    app.get("/")(handler)
+    FlaskInstrumentor.instrument_app(app, tracer_provider=sdk.provider)
+    return app.test_client()
+
+
+@pytest.mark.parametrize(("headers", "trails"), [(INBOUND, [REPLY]), ({}, [])])
+def test_a_flask_proxy_does_not_pass_on_its_callees_trail(sdk, headers, trails):
+    client = flask_client(sdk, lambda: ("ok", {"Backtrail-Trail": "1CALLEECALLEE"}))
+    assert client.get("/", headers=headers).headers.getlist("backtrail-trail") == trails
+
+
+def test_a_flask_body_that_raises_fails_its_request(sdk):
+    def rows():
+        yield "row"
+        raise KeyError
+
+    with pytest.raises(KeyError):
+        flask_client(sdk, rows).get("/").get_data()
+    assert (outlines(sdk)[-1][0], sdk.spooled()[-1]["status"]["code"]) == ("entry", 2)
+    assert [span.status.is_unset for span in sdk.exporter.get_finished_spans()] == [True]
+
+
+def call_grpc(sdk, handler):
+    """Takes the whole stream of a handler, and returns the code with which it ended."""
+    handlers = grpc.method_handlers_generic_handler("a.B", {"C": grpc.unary_stream_rpc_method_handler(handler)})
+    with ThreadPoolExecutor(1) as pool:
+        server = grpc.server(pool, [handlers], [server_interceptor(sdk.provider)])
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        with grpc.insecure_channel(f"127.0.0.1:{port}", [("grpc.enable_http_proxy", 0)]) as channel:
+            stream = channel.unary_stream("/a.B/C")(b"")
+            with contextlib.suppress(grpc.RpcError):
+                list(stream)
+        server.stop(None).wait()
+    return stream.code().name
+
+
+@pytest.mark.parametrize(("aborts", "expected"), [(False, ("UNKNOWN", 2)), (True, ("NOT_FOUND", 0))])
+def test_a_grpc_handler_that_raises_has_failed_and_one_that_blames_its_client_has_not(sdk, aborts, expected):
+    def handler(_, context):
+        yield context.abort(grpc.StatusCode.NOT_FOUND, "no tariff") if aborts else {}["tariff"]
+
+    assert (call_grpc(sdk, handler), sdk.spooled()[-1]["status"]["code"]) == expected
+
+
+def test_a_grpc_stream_is_marked_once_it_has_sent_a_message(sdk, monkeypatch):
+    monkeypatch.setattr("backtrail_opentelemetry.streams._STREAM_AGE_NS", 0)
+    marks = []
+
+    def handler(*_):
+        for _ in range(2):
+            sdk.processor.streams.mark()
+            own = trace.get_current_span().get_span_context()
+            marks.append(sum(span.parent == own for span in sdk.exporter.get_finished_spans()))
+            yield b"moved"
+
+    assert (call_grpc(sdk, handler), marks) == ("OK", [0, 1])
