@@ -7,7 +7,7 @@ mod trace;
 use std::hint::black_box;
 use std::time::Instant;
 
-use backtrail_digest::{Builder, Digest};
+use backtrail_digest::{Builder, Clocks, Digest};
 use trace::{Tree, call, inner, merged, piece, server};
 
 const ROUNDS: u32 = 20_000;
@@ -44,7 +44,10 @@ fn main() {
         pieces.concat().len() as f64 / count
     );
     println!("coordinator, decoding and merging a piece: {:.0} ns", nanoseconds(merge) / count);
-    println!("coordinator, finishing a trace: {:.0} ns", nanoseconds(|| drop(black_box(digest.finish(&[], &[])))));
+    println!(
+        "coordinator, finishing a trace: {:.0} ns",
+        nanoseconds(|| drop(black_box(digest.finish(&[], &[], &Clocks::default()))))
+    );
     println!(
         "coordinator, storing a trace's digest: {:.0} ns, {} bytes",
         nanoseconds(|| drop(black_box(stored()))),

@@ -8,7 +8,8 @@ use backtrail_model::{Source, Text};
 use backtrail_rules::{Callee, Redactor, failure, name};
 
 use crate::node::{Failure, Node, role};
-use crate::{Call, Digest, MAX_NODES, NARROW, WIDE};
+use crate::reduce::Budget;
+use crate::{Call, Digest, Dropped, MAX_NODES};
 
 /// OTLP's span kinds.
 const INTERNAL: u8 = 1;
@@ -89,18 +90,19 @@ impl Builder {
 
     fn keep_bounded(&mut self) {
         if self.digest.is_full() || self.bare_replies.len() > MAX_NODES {
-            self.reduce(WIDE);
+            self.reduce(Budget::WIDE);
         }
     }
 
     /// Appends the digest of the records added since the last call, for [`crate::Merger::add`].
     pub fn finish(&mut self, out: &mut Vec<u8>) {
-        // Other pieces can change the own time of a whole visit's spans only through its calls.
         let is_whole = self.begins == 1 && self.ends == 1 && !self.has_loose_spans;
-        self.reduce(if is_whole { 1 } else { NARROW });
+        self.reduce(if is_whole { Budget::WHOLE_VISIT } else { Budget::PART });
         (self.begins, self.ends, self.has_loose_spans) = (0, 0, false);
         append(&self.digest, out);
         self.digest.nodes.clear();
+        self.digest.covers.clear();
+        self.digest.dropped = Dropped::default();
         self.digest.calls.clear();
         self.digest.replies.clear();
     }
@@ -137,9 +139,10 @@ impl Builder {
         });
     }
 
-    fn reduce(&mut self, width: usize) {
+    fn reduce(&mut self, budget: Budget) {
         let nodes = &mut self.digest.nodes;
-        for node in nodes.iter_mut().filter(|node| self.callers.contains(&node.id)) {
+        self.callers.sort_unstable();
+        for node in nodes.iter_mut().filter(|node| self.callers.binary_search(&node.id).is_ok()) {
             node.roles |= role::CALLS;
         }
         self.callers.clear();
@@ -150,7 +153,7 @@ impl Builder {
         self.digest.replies.extend(self.bare_replies.drain(..).filter(is_answer));
 
         self.digest.tidy();
-        self.digest.reduce(width);
+        self.digest.reduce(budget);
     }
 }
 

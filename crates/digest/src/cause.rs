@@ -1,8 +1,5 @@
 //! Follows a failure down from the request to where it began.
 
-use std::borrow::Cow;
-use std::cmp::Reverse;
-
 use backtrail_model::conceal::plainest;
 use backtrail_model::{Basis, Class, Gap, GapReason, RootCause, Site, Text, TriggerNote};
 
@@ -11,23 +8,23 @@ use crate::node::{self, Failure, Node, role};
 
 /// The label that an agent's `crash` trigger has too.
 const DIED: &str = "the process died";
+/// A span that ends sooner than this after its child's failure may only have been wrapping or logging that failure.
+const UNWINDING_NS: u64 = 10_000_000;
 
 impl Digest {
-    /// The digest in which the visits that crashed count as failed.
-    pub(crate) fn with_crashes(&self, gaps: &[Gap]) -> Cow<'_, Self> {
-        let mut digest = Cow::Borrowed(self);
-        for (place, node) in self.nodes.iter().enumerate().filter(|(_, node)| node.is_running()) {
+    /// Counts the visits that crashed as failed.
+    pub(crate) fn fail_crashes(&mut self, gaps: &[Gap]) {
+        for node in self.nodes.iter_mut().filter(|node| node.is_running()) {
             if gaps.iter().any(|gap| gap.reason == GapReason::Crashed && gap.host.as_ref() == Some(&node.host)) {
                 let failure = Failure { label: DIED.into(), callee: Text::default(), is_answered: None };
-                digest.to_mut().nodes[place].failure = Some(failure.into());
+                node.failure = Some(failure.into());
             }
         }
-        digest
     }
 }
 
 pub struct Inquiry<'a> {
-    /// [With its crashes](Digest::with_crashes).
+    /// [With its crashes](Digest::fail_crashes).
     pub digest: &'a Digest,
     pub gaps: &'a [Gap],
 }
@@ -96,8 +93,9 @@ impl<'a> Inquiry<'a> {
     /// Many frameworks put a span that never fails between a server span and its calls. So a visit that gives only a
     /// status code is explained by a call to another service that failed in the second half of that visit.
     fn failed_dependency(&self, visit: &Node) -> Option<&'a Node> {
-        let label = &visit.failure.as_ref()?.label;
-        let is_bare = label.is_empty() || label.starts_with("HTTP ") || label.starts_with("gRPC ");
+        if !visit.failure.as_ref()?.is_bare() || !visit.is(role::TOP) || visit.is_running() {
+            return None;
+        }
         let middle_unix_ns = visit.end_unix_ns() - visit.duration_ns / 2;
         let explains = |call: &&Node| {
             call.failure.is_some()
@@ -107,7 +105,7 @@ impl<'a> Inquiry<'a> {
                 && call.end_unix_ns() >= middle_unix_ns
                 && (failed_child(self.nodes(), call).is_some() || self.missing_callee(call).is_some())
         };
-        decisive(self.nodes().iter().filter(explains)).filter(|_| is_bare && visit.is(role::TOP) && !visit.is_running())
+        decisive(self.nodes().iter().filter(explains))
     }
 
     /// A callee that answered with an error was running, though its spans are lost. If a visit with no known parent
@@ -153,7 +151,7 @@ impl<'a> Inquiry<'a> {
         let gaps =
             self.gaps.iter().filter(is_lost).filter(|gap| gap.reason != GapReason::Evicted || caller.is(role::CLIENT));
         let gap = gaps.filter(|_| !caller.is_running()).find(|gap| gap.parent_span == caller.id);
-        let call = self.digest.unanswered(caller.id).max();
+        let call = self.digest.unanswered(caller).max();
         let failure = caller.failure.as_deref();
         if gap.is_none() && failure.and_then(|failure| failure.is_answered).unwrap_or(call.is_none()) {
             return None;
@@ -176,39 +174,53 @@ impl Node {
     }
 }
 
-/// The child whose failure became its parent's. A consumer's failure never does, nor one that came after its caller
-/// had given up.
-fn failed_child<'a>(nodes: &'a [Node], parent: &Node) -> Option<&'a Node> {
+impl Failure {
+    /// Whether it gives no more than a status code.
+    fn is_bare(&self) -> bool {
+        self.label.is_empty() || self.label.starts_with("HTTP ") || self.label.starts_with("gRPC ")
+    }
+}
+
+/// The child whose failure became its parent's. A consumer's failure never does.
+pub fn failed_child<'a>(nodes: &'a [Node], parent: &Node) -> Option<&'a Node> {
+    let children = nodes[node::children(nodes, parent.id)].iter();
+    let failed = children.filter(|child| child.failure.is_some() && child.is_awaited() && is_in_time(child, parent));
+    let (child, last) = (decisive(failed.clone())?, failed.max_by_key(|child| child.end_unix_ns())?);
+    (passes_up(nodes, child, parent) || passes_up(nodes, last, parent)).then_some(child)
+}
+
+/// A failure that came after its caller had given up did not reach that caller.
+fn is_in_time(child: &Node, parent: &Node) -> bool {
     let gave_up = parent.failure.as_ref().is_some_and(|failure| failure.is_answered == Some(false));
-    let is_in_time = |child: &&Node| !gave_up || child.duration_ns <= parent.duration_ns;
-    let children = nodes[node::children(nodes, parent.id)].iter().filter(is_in_time);
-    decisive(children.filter(|child| child.failure.is_some() && !child.is(role::CONSUMER) && child.id != parent.id))
+    !gave_up || child.duration_ns <= parent.duration_ns
+}
+
+/// Whether a failed span may owe its failure to this one below it. It does not if it names another error, and went on
+/// for over half of its time after the child, and the work that ran beside the child, had ended.
+pub fn passes_up(nodes: &[Node], child: &Node, parent: &Node) -> bool {
+    let (Some(thrown), Some(own)) = (&child.failure, &parent.failure) else { return false };
+    let may_have_caught =
+        !own.is_bare() && own.label != thrown.label && !parent.is(role::CLIENT) && child.shares_process_with(parent);
+    let went_on = || {
+        let ended_unix_ns = outlasting_sibling(nodes, child).unwrap_or(child).end_unix_ns();
+        parent.end_unix_ns().saturating_sub(ended_unix_ns) > UNWINDING_NS.max(parent.duration_ns / 2)
+    };
+    is_in_time(child, parent) && !(may_have_caught && !child.is_running() && went_on())
+}
+
+/// The last to end of the siblings that were running when this span ended.
+pub fn outlasting_sibling<'a>(nodes: &'a [Node], span: &Node) -> Option<&'a Node> {
+    let end_unix_ns = span.end_unix_ns();
+    let outlasts =
+        |other: &&Node| other.is_awaited() && other.start_unix_ns < end_unix_ns && other.end_unix_ns() > end_unix_ns;
+    nodes[node::children(nodes, span.parent)].iter().filter(outlasts).max_by_key(|other| other.end_unix_ns())
 }
 
 /// Of failures in turn, such as retries, the last one decides. Of failures that ran side by side the first to end
 /// decides, since the others are usually cancelled because of it.
-fn decisive<'a>(failures: impl Iterator<Item = &'a Node> + Clone) -> Option<&'a Node> {
+pub fn decisive<'a>(failures: impl Iterator<Item = &'a Node> + Clone) -> Option<&'a Node> {
     // A visit that crashed has no end, and nothing else in its parent can have been later.
     let last = failures.clone().max_by_key(|node| (node.is_running(), node.end_unix_ns()))?;
     let beside = failures.filter(|node| !last.is_running() && node.end_unix_ns() > last.start_unix_ns);
     Some(beside.min_by_key(|node| node.end_unix_ns()).unwrap_or(last))
-}
-
-/// For each failed node, how soon a reduction should keep it: first the chain that starts at the title, then the
-/// chains that start at the longest failures.
-pub fn failure_ranks(nodes: &[Node]) -> Vec<Option<usize>> {
-    let mut starts: Vec<&Node> = nodes.iter().filter(|node| node.failure.is_some()).collect();
-    let title = nodes.iter().min_by_key(|node| node.title_rank());
-    starts.sort_by_key(|&node| (Some(node) != title, Reverse(node.duration_ns)));
-    let (mut ranks, mut next_rank) = (vec![None; nodes.len()], 0..);
-    for start in starts {
-        for link in std::iter::successors(Some(start), |link| failed_child(nodes, link)) {
-            let rank = &mut ranks[nodes.partition_point(|node| node.key() < link.key())];
-            if rank.is_some() {
-                break;
-            }
-            *rank = next_rank.next();
-        }
-    }
-    ranks
 }

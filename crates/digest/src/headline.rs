@@ -2,15 +2,20 @@
 
 use backtrail_model::{Class, Gap, GapReason, Headline, TriggerNote, Wait};
 
-use crate::Digest;
 use crate::cause::Inquiry;
-use crate::node::{Node, role};
+use crate::node::{self, Node, role};
+use crate::{Clocks, Digest, Dropped};
+
+/// Where reductions leave own times in doubt, a wait is named only if no other can exceed it by more than this fraction.
+const WAIT_SLACK_DIVISOR: u64 = 10;
 
 impl Digest {
     /// The headline, without the counts of spans and hosts, which a digest does not keep.
-    pub fn finish(&self, gaps: &[Gap], triggers: &[TriggerNote]) -> Headline {
+    pub fn finish(&self, gaps: &[Gap], triggers: &[TriggerNote], clocks: &Clocks) -> Headline {
         let trigger = TriggerNote::main(triggers);
-        let digest = self.with_crashes(gaps);
+        let mut digest = self.clone();
+        digest.set_clocks(clocks, gaps);
+        digest.fail_crashes(gaps);
         let inquiry = Inquiry { digest: &digest, gaps };
         let nodes = inquiry.nodes();
         let Some(title) = nodes.iter().min_by_key(|node| node.title_rank()) else {
@@ -18,10 +23,14 @@ impl Digest {
         };
         let is_entry = title.parent == 0 || title.is(role::ENTRY) && !has_lost_caller(title, gaps);
         let response_ns = (is_entry && !title.is_running()).then_some(title.duration_ns);
+        let own_triggers = triggers.iter().filter(|note| title.is_running() && note.host == title.host);
+        let fired_unix_ns = own_triggers.map(|note| clocks.common(&note.host, note.unix_us.saturating_mul(1000))).max();
         let (start_unix_ns, duration_ns) = match response_ns {
-            Some(_) if title.start_unix_ns != 0 => (title.start_unix_ns, duration_from_entry(title, nodes)),
-            _ => extent(nodes, triggers.iter().filter(|note| title.is_running() && note.host == title.host)),
+            Some(_) if title.start_unix_ns != 0 => (title.start_unix_ns, digest.duration_from_entry(title, clocks)),
+            _ => extent(nodes, fired_unix_ns),
         };
+        // The start is given on the clock of the title's own span.
+        let ahead_ns = clocks.ahead_ns(&title.host).filter(|_| start_unix_ns != 0).unwrap_or(0);
 
         // A request that was slow did not wait for its queue tasks, however long they took.
         let is_task =
@@ -32,14 +41,17 @@ impl Digest {
         let is_for_task =
             |node: &Node| node.is(role::QUEUED) || has_tasks && response_ns.is_some_and(|ns| node.own_ns > ns);
         let waits = nodes.iter().filter(|node| node.own_ns > 0 && !(omits_tasks && is_for_task(node)));
-        let longest = waits.max_by_key(|node| node.own_ns);
+        // The dropped wait may be a task's.
+        let wait_ns = if omits_tasks && has_tasks { 0 } else { self.dropped.wait_ns };
+        let hung = title.is_running().then(|| hung_visit(nodes, fired_unix_ns)).flatten();
+        let longest = longest_wait(waits.chain(&hung), Dropped { wait_ns, ..self.dropped });
         // The wait of a request that is still running may be in a span that has not ended.
         let is_for_wait = !title.is_running() && trigger.is_none_or(|trigger| trigger.class != Class::Error);
         let wait_cause = || longest.filter(|_| is_for_wait).map(|longest| inquiry.wait(longest));
         Headline {
             service: title.service.clone(),
             operation: title.name.clone(),
-            start_unix_ns,
+            start_unix_ns: start_unix_ns.saturating_add_signed(ahead_ns),
             duration_ns,
             response_ns,
             longest_wait: longest.map(|node| Box::new(Wait { site: node.site(), duration_ns: node.own_ns })),
@@ -47,6 +59,65 @@ impl Digest {
             ..Headline::default()
         }
     }
+
+    /// From the entry's start to the end of the latest work.
+    ///
+    /// An exporter's clock may be minutes off its agent's, so another host's spans are taken to have begun while the entry
+    /// ran, and those that fit in the entry to lie inside it. A start is believed only for work that nobody waited
+    /// for: a queue task, and on a measured clock, a visit that still runs or whose caller had given up.
+    fn duration_from_entry(&self, entry: &Node, clocks: &Clocks) -> u64 {
+        let is_measured = |node: &Node| clocks.ahead_ns(&node.host).and(clocks.ahead_ns(&entry.host)).is_some();
+        let calls = self.nodes.iter().filter(|node| node.is(role::CLIENT));
+        let callees = calls.flat_map(|call| {
+            let children = &self.nodes[node::children(&self.nodes, call.id)];
+            children.iter().filter(move |callee| self.gave_up_on(call, callee))
+        });
+        let running = self.nodes.iter().filter(|node| node.is_running() && node.duration_ns > 0);
+        let unawaited = callees.chain(running).filter(|visit| is_measured(visit));
+        let believed_ns = |node: &Node| node.end_unix_ns().saturating_sub(entry.start_unix_ns);
+        let end = |node: &Node| {
+            let offset_ns = node.start_unix_ns.saturating_sub(entry.start_unix_ns);
+            match node {
+                _ if node.host == entry.host => believed_ns(node),
+                _ if node.is(role::QUEUED) => offset_ns.saturating_add(node.duration_ns),
+                _ if node.duration_ns > entry.duration_ns => {
+                    offset_ns.min(entry.duration_ns).saturating_add(node.duration_ns)
+                }
+                _ => 0,
+            }
+        };
+        self.nodes.iter().map(end).chain(unawaited.map(believed_ns)).max().unwrap_or(0)
+    }
+
+    /// Whether a call ended without this callee's answer. Where nothing says, it did if only the call failed.
+    fn gave_up_on(&self, call: &Node, callee: &Node) -> bool {
+        match call.failure.as_deref().map(|failure| failure.is_answered) {
+            Some(Some(is_answered)) => !is_answered,
+            Some(None) if !call.is(role::ANSWERED) && callee.failure.is_none() => true,
+            _ => !self.is_answered(call),
+        }
+    }
+}
+
+/// The running visit that began last, which those before it are taken to wait for. Its own time is that for which it has
+/// finished no span.
+fn hung_visit(nodes: &[Node], fired_unix_ns: Option<u64>) -> Option<Node> {
+    let running = nodes.iter().filter(|node| node.is_running() && node.failure.is_none() && node.start_unix_ns != 0);
+    let visit = running.max_by_key(|node| (!node.is(role::CONSUMER), node.start_unix_ns))?;
+    let finished = nodes.iter().filter(|node| !node.is_running() && node.is_part_of(visit));
+    let since_unix_ns = finished.map(Node::end_unix_ns).fold(visit.start_unix_ns, u64::max);
+    let own_ns = visit.end_unix_ns().max(fired_unix_ns.unwrap_or(0)).saturating_sub(since_unix_ns);
+    (own_ns > 0).then(|| Node { own_ns, ..visit.clone() })
+}
+
+/// The node with the most own time, unless what was dropped may well change the answer.
+fn longest_wait<'a>(waits: impl Iterator<Item = &'a Node> + Clone, dropped: Dropped) -> Option<&'a Node> {
+    let longest = waits.clone().max_by_key(|node| node.own_ns)?;
+    let callee_ns = if longest.is(role::CALLS) { dropped.callee_ns } else { 0 };
+    let least_ns = longest.own_ns.saturating_sub(callee_ns.max(dropped.children_ns));
+    let rivals = waits.filter(|node| !std::ptr::eq(*node, longest));
+    let rival_ns = rivals.map(|node| node.own_ns).fold(dropped.wait_ns, u64::max);
+    (least_ns >= rival_ns - rival_ns / WAIT_SLACK_DIVISOR).then_some(longest)
 }
 
 fn without_spans(trigger: &TriggerNote) -> Headline {
@@ -64,29 +135,10 @@ fn has_lost_caller(title: &Node, gaps: &[Gap]) -> bool {
     gaps.iter().any(|gap| gap.reason != GapReason::Unverified && is_elsewhere(gap))
 }
 
-/// From the entry's start to the end of the latest work.
-///
-/// Another host's clock may be minutes off, so its spans are taken to have begun while the entry ran, and those that
-/// fit in the entry to lie inside it. Only a queue task's start is believed, since a message may wait for any time.
-fn duration_from_entry(entry: &Node, nodes: &[Node]) -> u64 {
-    let end = |node: &Node| {
-        let offset_ns = node.start_unix_ns.saturating_sub(entry.start_unix_ns);
-        match node {
-            _ if node.host == entry.host => node.end_unix_ns().saturating_sub(entry.start_unix_ns),
-            _ if node.is(role::QUEUED) => offset_ns.saturating_add(node.duration_ns),
-            _ if node.duration_ns > entry.duration_ns => {
-                offset_ns.min(entry.duration_ns).saturating_add(node.duration_ns)
-            }
-            _ => 0,
-        }
-    };
-    nodes.iter().map(end).max().unwrap_or(0)
-}
-
 /// The start and length of the time that the nodes and triggers cover. With no entry there is no clock to prefer.
-fn extent<'a>(nodes: &[Node], triggers: impl Iterator<Item = &'a TriggerNote>) -> (u64, u64) {
+fn extent(nodes: &[Node], fired_unix_ns: Option<u64>) -> (u64, u64) {
     let timed = nodes.iter().filter(|node| node.start_unix_ns != 0);
     let Some(start) = timed.clone().map(|node| node.start_unix_ns).min() else { return (0, 0) };
-    let ends = timed.map(Node::end_unix_ns).chain(triggers.map(|trigger| trigger.unix_us.saturating_mul(1000)));
+    let ends = timed.map(Node::end_unix_ns).chain(fired_unix_ns);
     (start, ends.max().unwrap_or(start) - start)
 }

@@ -7,6 +7,9 @@
 
 mod builder;
 mod cause;
+mod chains;
+mod clocks;
+mod cover;
 mod headline;
 mod merger;
 mod node;
@@ -15,28 +18,48 @@ mod wire;
 
 use backtrail_model::Text;
 pub use builder::{Builder, Outline};
+pub use clocks::Clocks;
 pub use merger::Merger;
 use serde::{Deserialize, Serialize};
 
+use crate::cover::Cover;
 use crate::node::{Node, role};
+use crate::reduce::Budget;
 
-/// A digest with more nodes than this is reduced to [`WIDE`]. Up to this size, merging loses nothing.
-const MAX_NODES: usize = 256;
-/// How many nodes a reduction keeps for each purpose, in a trace that outgrew [`MAX_NODES`].
-const WIDE: usize = 16;
-/// The same for a piece with part of a visit, and for a digest that is stored.
-const NARROW: usize = 3;
+/// A digest with more nodes than this is reduced to [`Budget::WIDE`]. Up to this size, merging loses nothing.
+const MAX_NODES: usize = 768;
 
 /// A sketch of a trace's span tree, or of one piece of it. Its size is bounded whatever the number of spans.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Digest {
     /// Sorted by [`Node::key`], with no key twice, and [settled](node::settle).
-    #[serde(with = "wire")]
     nodes: Vec<Node>,
+    /// [Tidy](cover::tidy).
+    covers: Vec<Cover>,
+    dropped: Dropped,
     /// The requests whose piece had no reply to them.
     calls: Vec<Call>,
     /// The keys of the replies whose piece did not have their request.
     replies: Vec<u32>,
+}
+
+/// Bounds on what reductions have forgotten, from which a headline knows when it cannot name the longest wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Dropped {
+    /// The most own time of a dropped span.
+    wait_ns: u64,
+    /// The most time that forgotten callees account for in any one call.
+    callee_ns: u64,
+    /// The most time that forgotten children account for in any one other span.
+    children_ns: u64,
+}
+
+impl Dropped {
+    fn merge(&mut self, other: Self) {
+        self.wait_ns = self.wait_ns.max(other.wait_ns);
+        self.callee_ns = self.callee_ns.max(other.callee_ns);
+        self.children_ns = self.children_ns.max(other.children_ns);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,18 +75,20 @@ impl Digest {
     /// Adds what another digest of the same trace knows.
     pub fn merge(&mut self, other: Self) {
         self.nodes.extend(other.nodes);
+        self.covers.extend(other.covers);
+        self.dropped.merge(other.dropped);
         self.tidy();
         self.calls.extend(other.calls);
         self.replies.extend(other.replies);
         if self.is_full() {
-            self.reduce(WIDE);
+            self.reduce(Budget::WIDE);
         }
     }
 
     /// A smaller digest to store with a revision, into which later pieces can still be merged.
     pub fn compacted(&self) -> Self {
         let mut compacted = self.clone();
-        compacted.reduce(NARROW);
+        compacted.reduce(Budget::STORED);
         compacted
     }
 
@@ -77,20 +102,22 @@ impl Digest {
             }
             is_same
         });
-        node::settle(&mut self.nodes);
+        cover::tidy(&mut self.covers);
+        node::settle(&mut self.nodes, &self.covers);
     }
 
     fn is_full(&self) -> bool {
-        self.nodes.len().max(self.calls.len()).max(self.replies.len()) > MAX_NODES
+        self.nodes.len().max(self.covers.len()).max(self.calls.len()).max(self.replies.len()) > MAX_NODES
     }
 
-    /// A call record that is sent again can outlive its reply, so a reply that was once seen decides.
     fn is_answered(&self, call: &Node) -> bool {
-        call.is(role::ANSWERED) || self.unanswered(call.id).next().is_none()
+        self.unanswered(call).next().is_none()
     }
 
-    /// The requests from this span that have no reply.
-    fn unanswered(&self, span: u64) -> impl Iterator<Item = &Call> {
-        self.calls.iter().filter(move |call| call.span == span && !self.replies.contains(&call.key))
+    /// The requests from this span that have no reply. A call record that was stored, or is sent again, can outlive its
+    /// reply, so a reply that was once seen decides.
+    fn unanswered(&self, caller: &Node) -> impl Iterator<Item = &Call> {
+        let calls = if caller.is(role::ANSWERED) { &[] } else { &self.calls[..] };
+        calls.iter().filter(move |call| call.span == caller.id && !self.replies.contains(&call.key))
     }
 }

@@ -6,10 +6,11 @@
 use serde::Deserialize;
 use serde::de::DeserializeSeed;
 
+use crate::reduce::Budget;
 use crate::wire::Appended;
-use crate::{Call, Digest, WIDE};
+use crate::{Call, Digest};
 
-/// So many bytes hold about as many nodes as a digest may have.
+/// So many bytes hold about a third of the nodes that a digest may have.
 const MOST_UNREAD: usize = 8 << 10;
 /// The digests of a usual trace fit in this.
 const USUAL_BYTES: usize = 1536;
@@ -33,19 +34,18 @@ impl Merger {
 
     /// All that has been added.
     pub fn merged(&mut self) -> &mut Digest {
-        let (Digest { nodes, calls, replies }, unread) =
-            (&mut self.merged, &mut postcard::Deserializer::from_bytes(&self.unread));
-        nodes.reserve(self.unread.len() / 32);
-        while Appended(nodes).deserialize(&mut *unread).is_ok()
-            && let Ok((its_calls, its_replies)) = <(Vec<Call>, Vec<u32>)>::deserialize(&mut *unread)
+        let unread = &mut postcard::Deserializer::from_bytes(&self.unread);
+        self.merged.nodes.reserve(self.unread.len() / 32);
+        while Appended(&mut self.merged).deserialize(&mut *unread).is_ok()
+            && let Ok((calls, replies)) = <(Vec<Call>, Vec<u32>)>::deserialize(&mut *unread)
         {
-            calls.extend(its_calls);
-            replies.extend(its_replies);
+            self.merged.calls.extend(calls);
+            self.merged.replies.extend(replies);
         }
         self.unread = Vec::new();
         self.merged.tidy();
         if self.merged.is_full() {
-            self.merged.reduce(WIDE);
+            self.merged.reduce(Budget::WIDE);
         }
         &mut self.merged
     }

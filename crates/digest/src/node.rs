@@ -2,7 +2,8 @@
 
 use backtrail_model::{Site, Text};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+
+use crate::cover::{self, Cover};
 
 /// The loser of a hedge ends no later than this fraction of its duration after the winner.
 const HEDGE_SLACK_DIVISOR: u64 = 50;
@@ -26,7 +27,7 @@ pub mod role {
     pub const CALLS: u8 = 32;
     /// A reduction found its parent.
     pub const PLACED: u8 = 64;
-    /// A reduction found the reply to its call.
+    /// A reduction found the replies to its calls.
     pub const ANSWERED: u8 = 128;
 }
 
@@ -78,6 +79,11 @@ impl Node {
         self.id == 0
     }
 
+    /// Whether its parent may have waited for it.
+    pub fn is_awaited(&self) -> bool {
+        !self.is(role::CONSUMER) && (self.is_running() || self.id != self.parent)
+    }
+
     pub fn end_unix_ns(&self) -> u64 {
         self.start_unix_ns.saturating_add(self.duration_ns)
     }
@@ -109,21 +115,10 @@ impl Node {
     }
 
     /// The least names the trace: a root, then an entry, then any visit, each before a queue's consumer. Among equals
-    /// an ended span comes first, and then the earliest.
+    /// a span whose parent is not in the trace comes first, then an ended span, and then the earliest.
     pub fn title_rank(&self) -> impl Ord + use<> {
         let roles = (!self.is(role::TOP), self.is(role::CONSUMER), !self.is(role::ENTRY));
-        (self.parent != 0, roles, self.is_running(), self.start_unix_ns.wrapping_sub(1))
-    }
-
-    /// The part of `parent` that this child accounts for, as offsets from the parent's start.
-    fn within(&self, parent: &Self) -> (u64, u64) {
-        let mut from = i128::from(self.start_unix_ns) - i128::from(parent.start_unix_ns);
-        if self.host != parent.host {
-            // The clocks may differ, so the child is moved as little as it takes to lie inside its parent.
-            from = from.clamp(0, parent.duration_ns.saturating_sub(self.duration_ns).into());
-        }
-        let clip = |offset: i128| offset.clamp(0, parent.duration_ns.into()) as u64;
-        (clip(from), clip(from + i128::from(self.duration_ns)))
+        (self.parent != 0, roles, self.is(role::PLACED), self.is_running(), self.start_unix_ns.wrapping_sub(1))
     }
 }
 
@@ -135,6 +130,11 @@ pub fn sort(nodes: &mut [Node]) {
     nodes.sort_unstable_by(|a, b| (a.parent, a.id).cmp(&(b.parent, b.id)).then_with(|| a.key().cmp(&b.key())));
 }
 
+/// The place of one of the nodes, which are sorted by key.
+pub fn place(nodes: &[Node], node: &Node) -> usize {
+    nodes.partition_point(|other| other.key() < node.key())
+}
+
 /// The places of a span's children among nodes that are sorted by key.
 pub fn children(nodes: &[Node], id: u64) -> std::ops::Range<usize> {
     let first = nodes.partition_point(|node| node.parent < id);
@@ -143,7 +143,7 @@ pub fn children(nodes: &[Node], id: u64) -> std::ops::Range<usize> {
 
 /// Drops each running visit whose own span is there, marks the spans of queue tasks, and takes
 /// each child's time off its parent's own.
-pub fn settle(nodes: &mut Vec<Node>) {
+pub fn settle(nodes: &mut Vec<Node>, covers: &[Cover]) {
     let mut place = 0;
     while let Some(node) = nodes.get(place) {
         let mut siblings = nodes[place..].iter().take_while(|next| next.parent == node.parent);
@@ -161,21 +161,13 @@ pub fn settle(nodes: &mut Vec<Node>) {
             nodes.iter_mut().filter(|node| node.is_part_of(&task)).for_each(|node| node.roles |= role::QUEUED);
         }
     }
-    let mut stretches = SmallVec::<[_; USUAL_NODES]>::new();
     for place in 0..nodes.len() {
-        let (parent, children) = (&nodes[place], children(nodes, nodes[place].id));
-        if children.is_empty() {
+        let parent = &nodes[place];
+        let (children, covered) = (children(nodes, parent.id), cover::under(covers, parent.id));
+        if children.is_empty() && covered.is_empty() {
             continue;
         }
-        let awaited = nodes[children.clone()].iter().filter(|child| !child.is(role::CONSUMER) && child.id != parent.id);
-        stretches.clear();
-        stretches.extend(awaited.map(|child| child.within(parent)));
-        stretches.sort_unstable();
-        let (mut own_ns, mut covered_to) = (parent.duration_ns, 0);
-        for &(from, to) in &stretches {
-            own_ns -= to.saturating_sub(from.max(covered_to));
-            covered_to = covered_to.max(to);
-        }
+        let own_ns = cover::own_ns(parent, &nodes[children.clone()], &covers[covered]);
         nodes[place].own_ns = parent.own_ns.min(own_ns);
         nodes[children].iter_mut().for_each(|child| child.roles |= role::PLACED);
     }

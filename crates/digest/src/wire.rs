@@ -1,4 +1,7 @@
 //! The compact form of a digest's nodes. Each one is written as its difference from the one before.
+//!
+//! A row with no ID and no [`role::TOP`] is neither a span nor a running visit. It is a [`Cover`] if it has a parent, and
+//! otherwise the digest's [`Dropped`]. Digests that version 0.4.0 stored have no such rows.
 
 use std::fmt::{self, Formatter};
 
@@ -6,7 +9,12 @@ use serde::de::{DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::node::{self, Failure, Node, USUAL_NODES};
+use crate::cover::{self, Cover, Stretch};
+use crate::node::{self, Failure, Node, USUAL_NODES, role};
+use crate::{Call, Digest, Dropped};
+
+/// The bit of a cover's row that holds [`Cover::has_callee`].
+const HAS_CALLEE: u8 = role::ENTRY;
 
 /// `T` is text and `F` a failure.
 #[derive(Serialize, Deserialize)]
@@ -26,12 +34,70 @@ struct Written<T, F> {
     failure: Option<F>,
 }
 
-pub fn serialize<S: Serializer>(nodes: &[Node], serializer: S) -> Result<S::Ok, S::Error> {
-    // Reading sorts the nodes again. In order of their start, a parent usually comes just before its child.
-    let mut by_start: SmallVec<[&Node; USUAL_NODES]> = nodes.iter().collect();
-    by_start.sort_by_key(|node| node.start_unix_ns);
+impl Serialize for Digest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (Rows(self), &self.calls, &self.replies).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Digest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (Read(digest), calls, replies) = <(Read, Vec<Call>, Vec<u32>)>::deserialize(deserializer)?;
+        Ok(Self { calls, replies, ..digest })
+    }
+}
+
+/// Writes all of a digest but its calls and replies.
+struct Rows<'a>(&'a Digest);
+
+impl Serialize for Rows<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Digest { nodes, covers, dropped, .. } = self.0;
+        let dropped = (*dropped != Dropped::default()).then(|| dropped_row(*dropped));
+        let others: Vec<Node> = covers.iter().map(cover_row).chain(dropped).collect();
+        // Reading sorts the nodes again. In order of their start, a parent usually comes just before its child.
+        let mut rows: SmallVec<[&Node; USUAL_NODES]> = nodes.iter().collect();
+        rows.sort_by_key(|node| node.start_unix_ns);
+        rows.extend(&others);
+        write(&rows, serializer)
+    }
+}
+
+fn cover_row(Cover { parent, host, stretch, has_callee }: &Cover) -> Node {
+    Node {
+        parent: *parent,
+        host: host.clone(),
+        roles: if *has_callee { HAS_CALLEE } else { 0 },
+        start_unix_ns: stretch.from_ns,
+        duration_ns: stretch.to_ns - stretch.from_ns,
+        own_ns: stretch.busy_ns,
+        ..Node::default()
+    }
+}
+
+fn dropped_row(Dropped { wait_ns, callee_ns, children_ns }: Dropped) -> Node {
+    let duration_ns = wait_ns.saturating_add(callee_ns);
+    Node { start_unix_ns: children_ns, duration_ns, own_ns: wait_ns, ..Node::default() }
+}
+
+impl Digest {
+    fn add_row(&mut self, row: Node) {
+        if row.id != 0 || row.is(role::TOP) {
+            self.nodes.push(row);
+        } else if row.parent != 0 {
+            let stretch = Stretch { from_ns: row.start_unix_ns, to_ns: row.end_unix_ns(), busy_ns: row.own_ns };
+            let has_callee = row.is(HAS_CALLEE);
+            self.covers.push(Cover { parent: row.parent, host: row.host, stretch, has_callee });
+        } else {
+            let callee_ns = row.duration_ns - row.own_ns;
+            self.dropped.merge(Dropped { wait_ns: row.own_ns, callee_ns, children_ns: row.start_unix_ns });
+        }
+    }
+}
+
+fn write<S: Serializer>(rows: &[&Node], serializer: S) -> Result<S::Ok, S::Error> {
     let mut previous = &Node::default();
-    serializer.collect_seq(by_start.into_iter().map(|node| {
+    serializer.collect_seq(rows.iter().map(|&node| {
         let previous = std::mem::replace(&mut previous, node);
         Written {
             id: node.id,
@@ -47,15 +113,21 @@ pub fn serialize<S: Serializer>(nodes: &[Node], serializer: S) -> Result<S::Ok, 
     }))
 }
 
-pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Node>, D::Error> {
-    let mut nodes = Vec::new();
-    Appended(&mut nodes).deserialize(deserializer)?;
-    node::sort(&mut nodes);
-    Ok(nodes)
+/// What [`Rows`] wrote.
+struct Read(Digest);
+
+impl<'de> Deserialize<'de> for Read {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut digest = Digest::default();
+        Appended(&mut digest).deserialize(deserializer)?;
+        node::sort(&mut digest.nodes);
+        cover::tidy(&mut digest.covers);
+        Ok(Self(digest))
+    }
 }
 
-/// Reads nodes to the end of a list, unsorted.
-pub struct Appended<'a>(pub &'a mut Vec<Node>);
+/// Adds rows to a digest, and leaves it untidy.
+pub struct Appended<'a>(pub &'a mut Digest);
 
 impl<'de> DeserializeSeed<'de> for Appended<'_> {
     type Value = ();
@@ -78,7 +150,7 @@ impl<'de> Visitor<'de> for Appended<'_> {
             process = written.process.unwrap_or(process);
             start_unix_ns = start_unix_ns.wrapping_add_signed(written.start_step_ns);
             let duration_ns = written.duration_ns.min(u64::MAX - start_unix_ns);
-            self.0.push(Node {
+            self.0.add_row(Node {
                 id: written.id,
                 parent: written.parent.map_or(previous_id, u64::from_le_bytes),
                 host: process.0.into(),

@@ -87,6 +87,8 @@ pub enum ToCoordinator {
     /// Answers a [`ToAgent::Welcome`] before anything else, and a [`ToAgent::Ping`] after all that came before it.
     Pong {
         sent_at_ms: u64,
+        /// The same moment on the host's wall clock, which dates its spans.
+        unix_us: u64,
     },
     /// The host is leaving the fleet for good, and the coordinator answers roll calls in its place. An agent that will
     /// restart does not send it.

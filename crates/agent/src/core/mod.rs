@@ -53,6 +53,12 @@ pub struct Now {
     pub unix_us: u64,
 }
 
+impl Now {
+    fn pong(self) -> ToCoordinator {
+        ToCoordinator::Pong { sent_at_ms: self.ms, unix_us: self.unix_us }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub name: Text,
@@ -231,7 +237,7 @@ impl Agent {
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
             ToAgent::Allow { trace, ticket, allowance } => self.allow(link, trace, ticket, allowance),
             ToAgent::HadExporters { delay_ms } => drop(self.ingest(now, &Batch::new(Feed::Exporter { delay_ms }))),
-            ToAgent::Welcome => self.links[link].out.push(ToCoordinator::Pong { sent_at_ms: now.ms }),
+            ToAgent::Welcome => self.links[link].out.push(now.pong()),
             ToAgent::Thresholds(thresholds) => self.judge.set_thresholds(thresholds, now.ms),
             ToAgent::Counted { refusals } => self.forget_refusals(refusals),
             ToAgent::Draining => {

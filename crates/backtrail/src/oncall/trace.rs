@@ -19,6 +19,8 @@ use super::waterfall::Waterfall;
 pub const COLLECTION_TIME: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(100);
 const FAILURES_SHOWN: usize = 10;
+/// The spans that are not drawn are searched for failures in pages of this many.
+const PAGE_SPANS: usize = 200_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -89,31 +91,64 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let left @ 1.. = heading.summary.span_count.saturating_sub(waterfall.spans.len() as u64) {
         writeln!(out, "  and {}: raise --limit, or open the web page", count(left, "more span"))?;
     }
-    let failed = waterfall.failures(heading.summary.cause.span_id.as_deref());
-    if !failed.is_empty() {
+    let (failed, total) = find_failures(&client, args.id, &heading.summary, &waterfall).await?;
+    if total > 0 {
         writeln!(out, "\nFailed spans:")?;
     }
-    for &place in failed.iter().take(FAILURES_SHOWN) {
-        let span = &waterfall.spans[place];
+    for Failed { place, site, .. } in &failed {
         let query =
             [("revision", heading.summary.revision.to_string()), ("offset", place.to_string()), ("limit", "1".into())];
         let whole: Value = client.read(&format!("traces/{}", args.id), &query).await?;
         let message = whole["resourceSpans"][0]["scopeSpans"][0]["spans"][0]["status"]["message"].as_str();
-        writeln!(
-            out,
-            "  {} on {}: {}",
-            waterfall.title(span),
-            waterfall.host(span),
-            harmless(message.unwrap_or("no message"))
-        )?;
+        writeln!(out, "  {site}: {}", harmless(message.unwrap_or("no message")))?;
     }
-    if failed.len() > FAILURES_SHOWN {
-        writeln!(out, "  and {} more", failed.len() - FAILURES_SHOWN)?;
+    if total > failed.len() {
+        writeln!(out, "  and {} more", total - failed.len())?;
     }
     if !waterfall.gaps.is_empty() {
         writeln!(out, "\nGaps:")?;
     }
     Ok(waterfall.gaps.iter().try_for_each(|gap| writeln!(out, "  {}", gap.describe()))?)
+}
+
+/// A failed span, by its place in the revision and its name and host.
+struct Failed {
+    place: usize,
+    site: String,
+    is_cause: bool,
+}
+
+/// The failed spans to show, the cause first, and the number of all. Spans are stored as they end, so a request's own
+/// failure is usually among the last, which may not be drawn.
+async fn find_failures(
+    client: &Client,
+    id: TraceId,
+    summary: &Summary,
+    drawn: &Waterfall,
+) -> anyhow::Result<(Vec<Failed>, usize)> {
+    let (cause, mut shown, mut total) = (summary.cause.span_id.as_deref(), Vec::new(), 0);
+    let mut add = |page: &Waterfall, offset: usize| {
+        let places = page.failures(cause);
+        total += places.len();
+        shown.extend(places.into_iter().take(FAILURES_SHOWN).map(|place| {
+            let span = &page.spans[place];
+            let site = format!("{} on {}", page.title(span), page.host(span));
+            Failed { place: offset + place, site, is_cause: Some(&*span.id) == cause }
+        }));
+    };
+    add(drawn, 0);
+    for offset in (drawn.spans.len()..summary.span_count as usize).step_by(PAGE_SPANS) {
+        let query = [("revision", summary.revision as usize), ("offset", offset), ("limit", PAGE_SPANS)];
+        add(
+            &client
+                .read(&format!("traces/{id}/outline"), &query.map(|(name, value)| (name, value.to_string())))
+                .await?,
+            offset,
+        );
+    }
+    shown.sort_by_key(|failed| !failed.is_cause);
+    shown.truncate(FAILURES_SHOWN);
+    Ok((shown, total))
 }
 
 /// Gives a stored trace, or fails with the reason why there is none.

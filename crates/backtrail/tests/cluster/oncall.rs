@@ -20,6 +20,12 @@ fn on_call_finds_the_failure_and_then_the_host_that_died() {
         &waterfall,
         &["revision 1: complete", "customs load tariff table on host-5: no tariff table for atlantis"],
     );
+    let failures = |shown: &str| {
+        let mut lines: Vec<_> = shown.split_once("Failed spans:").expect(shown).1.lines().map(str::to_owned).collect();
+        lines[2..].sort();
+        lines
+    };
+    assert_eq!(failures(&up.ask(&["trace", &id, "--limit", "1"]).unwrap()), failures(&waterfall));
     let search =
         ["search", "--service", "customs", "--attribute", "parcel.to=atlantis", "--since", "5m", "--limit", "500"];
     assert_shows(&up.ask(&search).unwrap(), &[&id]);

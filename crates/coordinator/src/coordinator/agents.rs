@@ -99,7 +99,10 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
-            ToCoordinator::Pong { sent_at_ms } => fleet[host].take_pong(sent_at_ms, *now),
+            ToCoordinator::Pong { sent_at_ms, unix_us } => {
+                fleet[host].take_pong(sent_at_ms, *now);
+                fleet[host].clock.note_wall(sent_at_ms, unix_us, *now);
+            }
             ToCoordinator::Goodbye { fingerprints, losses } => {
                 fleet.depart(host, Departure { at: *now, farewell: Some((fingerprints, losses)) });
                 rounds.catch_up(fleet, host, *now);

@@ -9,7 +9,21 @@ use crate::time::{LONG_AGO, Time, millis};
 const DRIFT: Time = 1000;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RemoteClock(Option<Bounds>);
+pub(crate) struct RemoteClock {
+    bounds: Option<Bounds>,
+    wall: Option<Wall>,
+}
+
+/// How a host's wall clock stands to its boot clock.
+#[derive(Clone, Copy, Debug)]
+struct Wall {
+    ahead_us: i64,
+    /// When `ahead_us` was last seen to jump.
+    stepped_at: Time,
+}
+
+/// Wall clocks that differ by less than this, beyond the error of measuring, count as the same.
+pub(crate) const SAME_WALL_TIME: Time = millis(100);
 
 /// The coordinator's time less the remote one, as it was at `measured_at`.
 #[derive(Clone, Copy, Debug)]
@@ -21,7 +35,7 @@ struct Bounds {
 
 impl RemoteClock {
     fn bounds(self, now: Time) -> Option<(Time, Time)> {
-        let Bounds { least, most, measured_at } = self.0?;
+        let Bounds { least, most, measured_at } = self.bounds?;
         let drift = (now - measured_at) / DRIFT;
         Some((least - drift, most + drift))
     }
@@ -31,7 +45,21 @@ impl RemoteClock {
         let narrowed = self.bounds(now).map(|known| (known.0.max(least), known.1.min(most)));
         // Bounds that contradict each other show that a clock has stood still, as a paused virtual machine's may.
         let (least, most) = narrowed.filter(|(least, most)| least <= most).unwrap_or((least, most));
-        self.0 = Some(Bounds { least, most, measured_at: now });
+        self.bounds = Some(Bounds { least, most, measured_at: now });
+    }
+
+    pub(crate) fn note_wall(&mut self, remote_ms: u64, unix_us: u64, now: Time) {
+        let ahead_us = (unix_us as i64).saturating_sub(millis(remote_ms));
+        let has_stepped = |wall: Wall| wall.ahead_us.abs_diff(ahead_us) > SAME_WALL_TIME as u64;
+        let stepped_at = self.wall.map_or(LONG_AGO, |wall| if has_stepped(wall) { now } else { wall.stepped_at });
+        self.wall = Some(Wall { ahead_us, stepped_at });
+    }
+
+    /// The least that the host's wall clock reads now, and by how much that may be short. `None` unless the clock is
+    /// measured, and has not been seen to step after `since`.
+    pub(crate) fn wall_us(self, since: Time, now: Time) -> Option<(i64, Time)> {
+        let (wall, (least, most)) = (self.wall.filter(|wall| wall.stepped_at <= since)?, self.bounds(now)?);
+        Some(((now - most).saturating_add(wall.ahead_us), most - least))
     }
 
     /// No later than the remote time was.

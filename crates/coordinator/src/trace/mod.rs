@@ -1,5 +1,6 @@
 //! One trace, from its offer to its seal.
 
+mod clocks;
 mod collection;
 mod decide;
 mod few;

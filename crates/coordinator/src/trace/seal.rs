@@ -174,7 +174,8 @@ impl Collection {
         let as_of_unix_us =
             common.store_clock.remote_us(as_of, now).max(self.base.as_ref().map_or(0, |base| base.as_of_unix_us));
         let digest = self.digest.merged();
-        let (mut headline, digest) = (digest.finish(&gaps, &self.triggers.notes), digest.compacted());
+        let clocks = super::clocks::measure(&digest.hosts(), self.born_at, as_of_unix_us, common, now);
+        let (mut headline, digest) = (digest.finish(&gaps, &self.triggers.notes, &clocks), digest.compacted());
         if let Some(cause) = headline.cause.as_mut().filter(|cause| cause.basis == Basis::Missing) {
             common.fleet.name_callee(&mut cause.site);
         }

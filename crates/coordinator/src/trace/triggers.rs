@@ -15,6 +15,8 @@ pub(crate) struct Triggers {
     highest: Option<Trigger>,
     pub class: Class,
     pub notes: Vec<TriggerNote>,
+    /// The ID of each note's trigger. A stored note has none, until its trigger is offered again.
+    ids: Vec<Option<TriggerId>>,
     /// Those whose origin has yet to be found in the roster, and put in the walk.
     pub unplaced: Vec<(Trigger, Cause)>,
     /// Those from the query API that wait for this collection.
@@ -28,6 +30,7 @@ impl Triggers {
             highest: None,
             class: Class::Slow,
             notes: Vec::new(),
+            ids: Vec::new(),
             unplaced: Vec::new(),
             manual: Vec::new(),
         }
@@ -52,27 +55,40 @@ impl Triggers {
     pub(crate) fn list(&mut self, trigger: Trigger, cause: Cause, fleet: &Fleet) {
         let unlisted = if trigger.id.host == HostId::API { "api" } else { "unknown" };
         let host = fleet.get(trigger.id.host).map_or(Text::const_new(unlisted), |origin| origin.info.name.clone());
-        self.add_note(TriggerNote { host, class: trigger.class, unix_us: trigger.unix_us, cause });
+        self.add_note(Some(trigger.id), TriggerNote { host, class: trigger.class, unix_us: trigger.unix_us, cause });
     }
 
     /// Puts a stored revision's triggers before these.
     pub(crate) fn build_on(&mut self, first: Trigger, stored: Vec<TriggerNote>) {
         let class = self.class;
         (self.first, self.class) = (Some(first), stored.iter().map(|note| note.class).fold(first.class, Class::max));
-        std::mem::replace(&mut self.notes, stored).into_iter().for_each(|note| self.add_note(note));
+        let ids = std::mem::replace(&mut self.ids, vec![None; stored.len()]);
+        std::iter::zip(ids, std::mem::replace(&mut self.notes, stored)).for_each(|(id, note)| self.add_note(id, note));
         self.class = self.class.max(class);
     }
 
-    fn add_note(&mut self, note: TriggerNote) {
-        let same =
-            |known: &TriggerNote| (known.unix_us, known.class, &known.host) == (note.unix_us, note.class, &note.host);
+    /// Triggers are told apart by their IDs, since those of one export share host and time. Each stored note stands for
+    /// one trigger that matches it.
+    fn add_note(&mut self, id: Option<TriggerId>, note: TriggerNote) {
+        // An orphaned pin's offer knows the trigger but not its cause.
+        let is_blank = |note: &TriggerNote| note.cause == Cause::default();
+        let matches = |known: &TriggerNote| {
+            (known.unix_us, known.class, &known.host) == (note.unix_us, note.class, &note.host)
+                && (known.cause == note.cause || is_blank(known) || is_blank(&note))
+        };
+        let by_id = self.ids.iter().position(|known| known.is_some() && *known == id);
+        let stored = || self.ids.iter().zip(&self.notes).position(|(id, known)| id.is_none() && matches(known));
         let is_highest = self.notes.iter().all(|known| known.class < note.class);
+        let known = by_id.or_else(stored);
         self.class = self.class.max(note.class);
-        match self.notes.iter().position(same) {
-            // An orphaned pin's offer knows the trigger but not its cause.
-            Some(place) if self.notes[place].cause == Cause::default() => self.notes[place] = note,
-            None if self.notes.len() < MOST_LISTED || is_highest => self.notes.push(note),
-            _ => {}
+        if let Some(place) = known {
+            self.ids[place] = id;
+            if is_blank(&self.notes[place]) {
+                self.notes[place] = note;
+            }
+        } else if self.notes.len() < MOST_LISTED || is_highest {
+            self.ids.push(id);
+            self.notes.push(note);
         }
     }
 }

@@ -5,6 +5,7 @@ mod causes;
 mod deadline;
 mod doubts;
 mod flow;
+mod headlines;
 mod limits;
 mod losses;
 mod pools;

@@ -144,8 +144,11 @@ impl Rig {
         self.hosts[host].info.uncounted |= self.hosts[host].info.export_delay_ms > 0;
         self.hosts[host].link = Some((LinkId(self.links), Intake::default()));
         let (info, key_check) = (self.hosts[host].info.clone(), ClusterKey::default().check());
-        let source =
-            Box::new(Source { service: info.services.first().cloned().unwrap_or_default(), ..Source::default() });
+        let source = Box::new(Source {
+            host: info.name.clone(),
+            service: info.services.first().cloned().unwrap_or_default(),
+            ..Source::default()
+        });
         let (pool_made_at_ms, stock_services) = (self.hosts[host].pool_born_ms, info.services.clone());
         let hello = Hello { info, key_check, pool_made_at_ms, horizon_ms: 60_000, stock_services };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
@@ -409,7 +412,9 @@ impl Rig {
                 host.released.push(outcome);
             }
             ToAgent::Allow { allowance, .. } => host.allowed = allowance,
-            ToAgent::Welcome | ToAgent::Ping => self.send(index, ToCoordinator::Pong { sent_at_ms: self.now_ms }),
+            ToAgent::Welcome | ToAgent::Ping => {
+                self.send(index, ToCoordinator::Pong { sent_at_ms: self.now_ms, unix_us: self.now_ms * 1000 })
+            }
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}

@@ -1,8 +1,10 @@
 //! Each trace gets its true headline, from either sort of SDK and however its records are split into pieces.
 
+mod large;
+mod plain;
 mod trace;
 
-use backtrail_digest::{Builder, Digest};
+use backtrail_digest::{Builder, Clocks, Digest};
 use backtrail_model::{Basis, Cause, Class, Gap, GapReason, Headline, TriggerNote};
 use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
 use rand::rngs::StdRng;
@@ -15,6 +17,7 @@ struct Case {
     tree: Tree,
     gaps: Vec<Gap>,
     trigger: TriggerNote,
+    clocks: Clocks,
     /// For each sort of SDK to try, whether it is a stock one.
     sdks: &'static [bool],
 }
@@ -23,7 +26,7 @@ fn kept(class: Class, service: &str, operation: &str, tree: Tree) -> Case {
     let cause = Cause { service: service.into(), operation: operation.into(), ..Cause::default() };
     let trigger =
         TriggerNote { host: format!("{service}-1").into(), class, unix_us: (START_NS + 9000 * MS) / 1000, cause };
-    Case { tree, gaps: Vec::new(), trigger, sdks: &[false, true] }
+    Case { tree, gaps: Vec::new(), trigger, clocks: Clocks::default(), sdks: &[false, true] }
 }
 
 /// A request of 50 ms that ends in HTTP 500.
@@ -37,6 +40,17 @@ impl Case {
         self
     }
 
+    /// Each host's clock has been measured to be ahead by so many milliseconds. The verdict is as of 20 s.
+    fn measured(self, ahead_ms: &[(&str, i64)]) -> Self {
+        let mut ahead_ns: Vec<_> = ahead_ms.iter().map(|&(host, ms)| (host.into(), ms * MS as i64)).collect();
+        ahead_ns.sort();
+        Self { clocks: Clocks { as_of_unix_ns: START_NS + 20_000 * MS, ahead_ns }, ..self }
+    }
+
+    fn headline(&self, digest: &Digest) -> Headline {
+        digest.finish(&self.gaps, std::slice::from_ref(&self.trigger), &self.clocks)
+    }
+
     fn counted_only(self) -> Self {
         Self { sdks: &[false], ..self }
     }
@@ -46,7 +60,7 @@ impl Case {
         for &is_stock in self.sdks {
             let visits = self.tree.visits(is_stock);
             for seed in 0..SEEDS {
-                let headline = merged(&visits, seed).finish(&self.gaps, std::slice::from_ref(&self.trigger));
+                let headline = self.headline(&merged(&visits, seed));
                 assert_eq!(read(headline), expected, "seed {seed}, stock SDK: {is_stock}");
             }
         }
@@ -147,7 +161,7 @@ fn a_killed_service_is_the_cause_and_not_its_caller() {
 fn a_refused_call_names_its_service_though_it_records_a_reply() {
     let refused = call(server("rates", "lookup", 3, 4).lost()).failed("refused").with("http.method", "GET");
     let case = failed_quote([refused.with("server.address", "10.0.0.9")]);
-    let cause = merged(&case.tree.visits(false), 0).finish(&[], &[case.trigger]).cause.unwrap();
+    let cause = case.headline(&merged(&case.tree.visits(false), 0)).cause.unwrap();
     assert_eq!((cause.basis, cause.site.service.as_str()), (Basis::Missing, "rates"));
 }
 
@@ -281,6 +295,82 @@ fn a_request_that_is_still_running_lasts_until_its_trigger_and_blames_no_finishe
 }
 
 #[test]
+fn a_request_that_hangs_lasts_until_the_verdict_and_has_the_wait() {
+    let hung = |callee: Tree| {
+        let tree = server("gateway", "quote", 0, 0).never_ends().over([callee]).skewed(60_000);
+        let mut case = kept(Class::Manual, "api", "", tree).gap("gateway-1", GapReason::Running, 0).counted_only();
+        case.trigger.host = "api".into();
+        case.gap("depots-1", GapReason::Running, 0).measured(&[("gateway-1", 60_000), ("depots-1", 0)])
+    };
+    let wait = |it: Headline| it.longest_wait.map(|wait| (wait.site.service, wait.duration_ns / MS));
+    hung(call(server("rates", "lookup", 2, 8)))
+        .is_listed_as("gateway quote", 20_000, None)
+        .gives(START_NS + 60_000 * MS, |it| it.start_unix_ns)
+        .gives(Some(("gateway".into(), 19_991)), wait);
+    hung(server("depots", "list", 5, 5).never_ends()).gives(Some(("depots".into(), 19_995)), wait);
+}
+
+#[test]
+fn a_call_that_is_answered_after_a_revision_is_not_missing() {
+    let quote = server("gateway", "quote", 0, 900);
+    let case = kept(Class::Slow, "gateway", "quote", quote.over([client("GET", 1, 890).answered_by("rates")]));
+    let Visit { source, records, .. } = &case.tree.visits(false)[0];
+    let read = |records| postcard::from_bytes::<Digest>(&piece(&mut Builder::default(), source, records)).unwrap();
+    // The first revision has the visit's beginning and its call. The host then sends the whole visit.
+    let mut digest = read(&records[..2]).compacted();
+    digest.merge(read(records));
+    assert_eq!(case.headline(&digest).cause.unwrap().basis, Basis::Wait);
+}
+
+#[test]
+fn a_failure_that_its_parent_caught_and_long_outlived_is_not_the_cause() {
+    let quote = |error: &str, children: Vec<Tree>| {
+        kept(Class::Error, "gateway", "quote", server("gateway", "quote", 0, 900).failed(error).over(children))
+    };
+    let cache = |to_ms| inner("cache", 1, to_ms).failed("miss");
+    quote("no key", vec![cache(2), inner("SELECT", 3, 800)]).blames(Basis::Failure, "gateway quote: no key");
+    // The same error, an error that wraps it at once, and one that waits for the rest of a fan-out.
+    for case in [
+        quote("miss", vec![cache(2)]),
+        quote("wrapped", vec![cache(890)]),
+        quote("one failed", vec![cache(5), inner("SELECT", 2, 890)]),
+    ] {
+        case.blames(Basis::Failure, "gateway cache: miss");
+    }
+}
+
+#[test]
+fn a_callee_whose_clock_is_behind_does_not_name_the_trace() {
+    let work = (0..40).map(|at| inner("render", 100 + 40 * at, 130 + 40 * at));
+    let auth = call(server("auth", "check", 2, 12));
+    let tree = server("gateway", "quote", 0, 2000).over([auth]).over(work).called_from_outside().skewed(5);
+    Case { sdks: &[true], ..kept(Class::Manual, "", "", tree) }.is_listed_as("gateway quote", 2000, Some(2000));
+}
+
+#[test]
+fn a_measured_skew_changes_neither_cause_nor_duration() {
+    let tries = [
+        server("rates", "lookup", 2, 20).failed("first try"),
+        server("spare", "lookup", 25, 48).failed("last try").skewed(-5000),
+    ];
+    let mail = server("mailer", "mail", 20, 70).kind(SpanKind::Consumer).skewed(5000);
+    failed_quote([client("call rates", 1, 49).http_500().over(tries), inner("send", 10, 11).over([mail])])
+        .measured(&[("gateway-1", 0), ("rates-1", 0), ("spare-1", -5000), ("mailer-1", 5000)])
+        .blames(Basis::Failure, "spare lookup: last try")
+        .is_listed_as("gateway quote", 70, Some(50));
+}
+
+#[test]
+fn a_callee_that_runs_after_its_caller_gave_up_sets_the_duration() {
+    let late = |call: Tree| {
+        failed_quote([call.over([server("rates", "lookup", 5000, 5010)])]).measured(&[("gateway-1", 0), ("rates-1", 0)])
+    };
+    late(client("GET", 1, 49).failed("timeout")).is_listed_as("gateway quote", 5010, Some(50));
+    // A callee that answered ran during its call, whatever its spans' times say.
+    late(client("GET", 1, 49)).is_listed_as("gateway quote", 50, Some(50));
+}
+
+#[test]
 fn an_applications_own_trigger_is_not_explained_by_a_handled_failure() {
     let tree = server("gateway", "quote", 0, 50).over([client("GET key", 1, 5).failed("miss")]);
     kept(Class::Error, "gateway", "quote", tree).gives(None, |it| it.cause);
@@ -291,7 +381,7 @@ fn the_last_request_under_a_reused_trace_id_gives_the_cause() {
     let later = server("gateway", "quote", 7_200_000, 7_200_050).failed("out of memory");
     let case = failed_quote([]);
     let visits: Vec<Visit> = [&case.tree, &later].iter().flat_map(|tree| tree.visits(false)).collect();
-    let headline = merged(&visits, 0).finish(&[], &[case.trigger]);
+    let headline = case.headline(&merged(&visits, 0));
     assert_eq!((headline.start_unix_ns, headline.cause.unwrap().error.as_str()), (START_NS, "out of memory"));
 }
 
@@ -304,11 +394,16 @@ fn a_giant_has_a_small_digest_and_its_true_cause() {
     let guilty = server("index", "merge", 900, 940).http_500().over([client("write", 901, 939).failed("disk full")]);
     let tree = server("gateway", "quote", 0, 999).http_500().over((0..300).map(shard).chain([call(guilty).http_500()]));
     let visits = tree.visits(false);
-    assert!(visits.iter().all(|visit| piece(&mut Builder::default(), &visit.source, &visit.records).len() < 800));
+    for visit in &visits {
+        // Only the shards can tell which of the gateway's calls had the longest wait, so its piece has up to 128.
+        let most_bytes = if visit.source.service == "gateway" { 6000 } else { 800 };
+        assert!(piece(&mut Builder::default(), &visit.source, &visit.records).len() < most_bytes);
+    }
     for seed in 0..3 {
         let digest = merged(&visits, seed).compacted();
-        assert!(postcard::to_stdvec(&digest).unwrap().len() < 2500);
-        assert_eq!(digest.finish(&[], &[failed_quote([]).trigger]).cause.unwrap().error, "disk full", "seed {seed}");
+        let bytes = postcard::to_stdvec(&digest).unwrap().len();
+        assert!(bytes < 8000, "seed {seed}: {bytes} bytes");
+        assert_eq!(failed_quote([]).headline(&digest).cause.unwrap().error, "disk full", "seed {seed}");
     }
 }
 
@@ -330,7 +425,7 @@ fn a_damaged_digest_never_panics() {
         let mut bytes = intact.clone();
         (0..3).for_each(|_| bytes[random.random_range(0..intact.len())] = random.random());
         if let Ok(digest) = postcard::from_bytes::<Digest>(&bytes) {
-            digest.compacted().finish(&[], std::slice::from_ref(&case.trigger));
+            case.headline(&digest.compacted());
             finished += 1;
         }
     }

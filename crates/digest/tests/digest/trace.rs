@@ -87,6 +87,10 @@ impl Tree {
         self.with("http.response.status_code", "500").failed("")
     }
 
+    pub fn answered_by(self, service: &'static str) -> Self {
+        Self { call: Some((service, true)), ..self }
+    }
+
     pub fn unanswered_by(self, service: &'static str) -> Self {
         Self { call: Some((service, false)), ..self }
     }
@@ -94,6 +98,12 @@ impl Tree {
     /// Its visit has begun, and its own span is never recorded.
     pub fn never_ends(self) -> Self {
         Self { has_no_end: true, ..self }
+    }
+
+    /// Its parent is a caller outside the fleet.
+    pub fn called_from_outside(mut self) -> Self {
+        self.span.parent_span_id = id("outside", 0).to_be_bytes().into();
+        self
     }
 
     /// Its host's records do not arrive.
@@ -109,7 +119,8 @@ impl Tree {
     /// Each visit's records, as the Rust SDK writes them or, if `is_stock`, as a stock SDK's spans become records.
     pub fn visits(&self, is_stock: bool) -> Vec<Visit> {
         let mut visits = Vec::new();
-        self.record_visit(0, is_stock, &mut visits);
+        let parent = self.span.parent_span_id[..].try_into().map_or(0, u64::from_be_bytes);
+        self.record_visit(parent, is_stock, &mut visits);
         visits
     }
 
@@ -203,6 +214,10 @@ pub fn piece(builder: &mut Builder, source: &Source, piece: &[Vec<u8>]) -> Vec<u
 /// The merged digest. Seed zero gives one piece a visit. Other seeds cut the visits at random, send some records
 /// twice, shuffle the pieces, and store the digest once on the way.
 pub fn merged(visits: &[Visit], seed: u64) -> Digest {
+    merged_from_pieces(visits, seed, seed != 0)
+}
+
+pub fn merged_from_pieces(visits: &[Visit], seed: u64, is_stored: bool) -> Digest {
     let (random, builder, mut pieces) = (&mut StdRng::seed_from_u64(seed), &mut Builder::default(), Vec::new());
     for Visit { source, records, .. } in visits {
         let mut from = 0;
@@ -217,7 +232,7 @@ pub fn merged(visits: &[Visit], seed: u64) -> Digest {
     let (mut merger, stored_after) = (backtrail_digest::Merger::default(), random.random_range(0..pieces.len()));
     for (place, piece) in pieces.iter().enumerate() {
         merger.add(piece);
-        if seed != 0 && place == stored_after {
+        if is_stored && place == stored_after {
             let stored = postcard::to_stdvec(&std::mem::take(&mut merger).merged().compacted()).unwrap();
             merger.merged().merge(postcard::from_bytes(&stored).unwrap());
         }

@@ -326,3 +326,16 @@ fn late_work_stays_pinned_when_a_waiting_collection_is_refused_after_another_has
     rig.wait(2_100);
     assert_eq!(rig.offers().last().unwrap().1.reason, OfferReason::Late);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a host offers only 8 triggers")]
+fn known_issue_every_trigger_of_a_trace_is_offered_to_be_listed() {
+    let mut rig = flagged(1, Class::Error);
+    (1..12).for_each(|_| rig.fire(1, Class::Error));
+    assert_eq!(rig.counts(Class::Error).fired, 12);
+    let mut offered: Vec<_> = rig.offers().iter().map(|(_, offer)| trigger_of(offer).id.sequence).collect();
+    offered.sort_unstable();
+    offered.dedup();
+    assert!(offered.len() >= 8);
+    assert_eq!(offered.len(), 12, "KNOWN ISSUE: a host offers only 8 triggers");
+}

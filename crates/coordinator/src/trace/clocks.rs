@@ -1,0 +1,51 @@
+//! How the wall clocks of a trace's hosts stand to each other.
+
+use backtrail_digest::Clocks;
+use backtrail_model::{HostId, Text};
+
+use super::shared::Common;
+use crate::fleet::SAME_WALL_TIME;
+use crate::time::Time;
+
+/// A host's name, how far its clock is ahead of the store's in microseconds, and the error of that.
+type Reading<'a> = (&'a Text, i64, Time);
+
+/// The clocks of these hosts, which are sorted. One that has been stepped since the trace was born is left out.
+pub(super) fn measure(hosts: &[&Text], born_at: Time, as_of_unix_us: u64, common: &Common, now: Time) -> Clocks {
+    let store_us @ 1.. = common.store_clock.remote_us(now, now) as i64 else { return Clocks::default() };
+    let read = |name: &Text| {
+        let (wall_us, error_us) = common.fleet.get(HostId::of(name))?.clock.wall_us(born_at, now)?;
+        Some((wall_us.saturating_sub(store_us), error_us))
+    };
+    let readings = hosts.iter().filter_map(|&name| read(name).map(|(ahead_us, error_us)| (name, ahead_us, error_us)));
+    align(&readings.collect::<Vec<_>>(), as_of_unix_us)
+}
+
+/// The common clock is that of the host nearest to the store's. Clocks that may agree get the very same offset, so that
+/// the error of measuring moves no span against another.
+fn align(readings: &[Reading<'_>], as_of_unix_us: u64) -> Clocks {
+    let Some(&nearest) = readings.iter().min_by_key(|(_, ahead_us, _)| ahead_us.unsigned_abs()) else {
+        return Clocks::default();
+    };
+    let mut distinct = vec![(nearest.1, nearest.2)];
+    let offset = |&(name, ahead_us, error_us): &Reading<'_>| {
+        let agrees = |&&(other_us, its_error_us): &&(i64, Time)| {
+            other_us.abs_diff(ahead_us) <= (SAME_WALL_TIME + error_us + its_error_us) as u64
+        };
+        let same_us = distinct.iter().find(agrees).map(|&(other_us, _)| other_us);
+        distinct.extend(same_us.is_none().then_some((ahead_us, error_us)));
+        (name.clone(), same_us.unwrap_or(ahead_us).saturating_sub(nearest.1).saturating_mul(1000))
+    };
+    let ahead_ns = readings.iter().map(offset).collect();
+    Clocks { as_of_unix_ns: as_of_unix_us.saturating_add_signed(nearest.1).saturating_mul(1000), ahead_ns }
+}
+
+#[test]
+fn only_clocks_that_surely_differ_are_moved() {
+    let names = ["a", "b", "c", "d"].map(Text::const_new);
+    let measured = [(7_000_000, 1000), (7_300_000, 400_000), (12_000_000, 1000), (12_002_000, 1000)];
+    let readings: Vec<_> = names.iter().zip(measured).map(|(name, (ahead, error))| (name, ahead, error)).collect();
+    let Clocks { as_of_unix_ns, ahead_ns } = align(&readings, 1_000_000);
+    let offsets_ns: Vec<i64> = ahead_ns.iter().map(|(_, ns)| *ns).collect();
+    assert_eq!((as_of_unix_ns, offsets_ns), (8_000_000_000, vec![0, 0, 5_000_000_000, 5_000_000_000]));
+}

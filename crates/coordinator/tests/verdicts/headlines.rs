@@ -1,0 +1,64 @@
+//! What a revision says of its request: the duration, and the triggers.
+
+use backtrail_model::record::Body;
+use backtrail_model::{Cause, Class, HostId, Trigger, TriggerId};
+use backtrail_wire::link::OfferReason;
+
+use crate::chain;
+use crate::rig::{Rig, Via};
+
+/// Offers triggers of host 0 that share their class, cause and instant, as those of one export do.
+fn fire_together(rig: &mut Rig, sequences: impl IntoIterator<Item = u64>) {
+    for sequence in sequences {
+        let id = TriggerId { host: HostId::of("host-0"), epoch: rig.hosts[0].info.epoch, sequence };
+        let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
+        rig.offer(0, OfferReason::Fired { trigger, cause: Cause { rule: "failed".into(), ..Cause::default() } });
+    }
+    rig.run(1000);
+}
+
+fn listed(rig: &Rig) -> usize {
+    rig.revisions.last().expect("the trace is stored").1.triggers.len()
+}
+
+#[test]
+fn a_request_that_is_still_running_lasts_until_its_verdict() {
+    let mut rig = Rig::new(2);
+    let entry = rig.begin(0, 0, "");
+    rig.remove(entry, |body| matches!(body, Body::Span(_)));
+    assert_eq!(rig.collect(0, 7100), ["0 spans, host-0 running"]);
+    let seal = &rig.revisions[0].1;
+    let end_unix_us = (seal.headline.start_unix_ns + seal.headline.duration_ns) / 1000;
+    assert!(end_unix_us.abs_diff(seal.as_of_unix_us) < 100_000, "{end_unix_us} is not {}", seal.as_of_unix_us);
+}
+
+#[test]
+fn triggers_of_one_instant_are_each_listed_once() {
+    let mut rig = chain(Via::Direct);
+    fire_together(&mut rig, [1, 2, 1]);
+    assert_eq!(listed(&rig), 2);
+
+    // The host has not heard that they were stored, and offers them again with new work.
+    rig.visit(0, 0, "");
+    fire_together(&mut rig, [2, 1]);
+    assert_eq!((rig.revisions.len(), listed(&rig)), (2, 2));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a later trigger is not listed")]
+fn known_issue_a_trigger_that_brings_no_span_and_no_higher_class_is_listed() {
+    let mut rig = chain(Via::Direct);
+    fire_together(&mut rig, [1]);
+    assert_eq!(listed(&rig), 1);
+    fire_together(&mut rig, [2]);
+    assert_eq!(listed(&rig), 2, "KNOWN ISSUE: a later trigger is not listed");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: triggers past 32 are not listed")]
+fn known_issue_a_revision_lists_all_of_forty_triggers() {
+    let mut rig = chain(Via::Direct);
+    fire_together(&mut rig, 1..=40);
+    assert!(listed(&rig) >= 32);
+    assert_eq!(listed(&rig), 40, "KNOWN ISSUE: triggers past 32 are not listed");
+}

@@ -1,0 +1,99 @@
+//! Traces with more spans than a digest keeps.
+
+use backtrail_digest::{Builder, Digest, Merger};
+use backtrail_model::{Basis, Class, work};
+
+use crate::trace::*;
+use crate::{failed_quote, kept};
+
+#[test]
+fn the_work_for_a_span_is_the_same_when_half_of_a_giants_spans_have_failed() {
+    let item = |at: u64| match at % 2 {
+        0 => inner("item", at, at + 1).failed("bad"),
+        _ => inner("item", at, at + 50 + at % 49),
+    };
+    let visits = server("jobs", "job", 0, 30_000).http_500().over((1..20_000).map(item)).visits(true);
+    let (source, records) = (&visits[0].source, &visits[0].records);
+    let built = work::steps_of(|| drop(piece(&mut Builder::default(), source, records)));
+    let pieces: Vec<_> = records.chunks(10).map(|part| piece(&mut Builder::default(), source, part)).collect();
+    let mut merger = Merger::default();
+    let merging = work::steps_of(|| pieces.iter().for_each(|piece| merger.add(piece)));
+    assert!(built.max(merging) < 3 * 20_000, "{built} steps to build, and {merging} to merge");
+}
+
+#[test]
+fn the_cause_is_the_end_of_a_chain_however_long() {
+    for depth in [10, 30, 400] {
+        let layer = |below, level| inner("layer", level, 2000 - level).failed("boom").over([below]);
+        let chain = (1..depth).rev().fold(inner("SELECT", 900, 1100).failed("boom"), layer);
+        kept(Class::Error, "gateway", "quote", server("gateway", "quote", 0, 2000).failed("boom").over([chain]))
+            .blames(Basis::Failure, "gateway SELECT: boom");
+    }
+}
+
+#[test]
+fn the_first_of_many_parallel_failures_is_the_cause() {
+    for width in [40, 300] {
+        let lookup = |number: u64| match number == width / 2 {
+            true => server("rates", "lookup", 2 + number, 400)
+                .failed("no tariff")
+                .over([inner("SELECT", 350, 399).failed("no tariff")]),
+            false => server("rates", "lookup", 2 + number, 800 + number).failed("cancelled"),
+        };
+        let calls = (0..width).map(|number| call(lookup(number)).failed("upstream"));
+        kept(Class::Error, "gateway", "quote", server("gateway", "quote", 0, 1200).http_500().over(calls))
+            .blames(Basis::Failure, "rates SELECT: no tariff");
+    }
+}
+
+#[test]
+fn many_quick_children_are_not_their_parents_wait() {
+    let queries = (0..400).map(|at| client("SELECT", 6 * at, 6 * at + 5));
+    kept(
+        Class::Slow,
+        "reports",
+        "report",
+        server("reports", "report", 0, 2900).over(queries).over([inner("render", 2400, 2900)]),
+    )
+    .blames(Basis::Wait, "reports render: ");
+}
+
+/// Calls of 100 ms that their callees account for, and one of 80 ms that waits 76 ms for a connection.
+fn calls_in_turn(count: u64) -> crate::Case {
+    let lookup = |at: u64| {
+        let halves = [inner("SELECT", at + 1, at + 50), inner("SELECT", at + 50, at + 99)];
+        call(server("rates", "lookup", at + 1, at + 99).over(halves))
+    };
+    let last = 100 * count;
+    let depots = client("call depots", last, last + 80).over([server("depots", "list", last + 75, last + 79)]);
+    let tree = server("gateway", "quote", 0, last + 80).over((0..count).map(|at| lookup(100 * at))).over([depots]);
+    kept(Class::Slow, "gateway", "quote", tree)
+}
+
+#[test]
+fn the_wait_among_many_calls_is_found_or_is_not_named() {
+    for (count, is_stock, seed) in
+        (0..40).flat_map(|seed| [(40, seed % 2 == 0, seed / 2), (500, seed % 2 == 0, seed / 2)])
+    {
+        let case = calls_in_turn(count);
+        let wait = |is_stored| {
+            let wait = case.headline(&merged_from_pieces(&case.tree.visits(is_stock), seed, is_stored)).longest_wait;
+            wait.map(|wait| (wait.site.operation, wait.duration_ns / MS))
+        };
+        let right = Some(("call depots".into(), 76));
+        assert!(count > 40 || wait(false) == right, "seed {seed}: {:?}", wait(false));
+        for wait in [wait(false), wait(true)] {
+            assert!(wait.is_none() || wait == right, "{count} calls, seed {seed}, stock SDK: {is_stock}: {wait:?}");
+        }
+    }
+}
+
+#[test]
+fn a_digest_that_version_0_4_0_stored_gives_its_headline() {
+    let rates = server("rates", "lookup", 3, 40).http_500().over([client("SELECT", 5, 39).failed("no table")]);
+    let case = failed_quote([call(rates).http_500(), client("GET", 42, 44).unanswered_by("ads")]);
+    let fresh = merged(&case.tree.visits(false), 0);
+    let stored: Digest = postcard::from_bytes(include_bytes!("stored-0.4.0.bin")).unwrap();
+    assert_eq!(case.headline(&stored), case.headline(&fresh));
+    assert_eq!(case.headline(&stored).cause.unwrap().error, "no table");
+}
