@@ -10,7 +10,8 @@ A tester of the API found three cases.
 
 **A shared resource.** OTLP repeats the resource for each group, and a whole entry was written into one buffer. A piece now ends with the
 group that takes it past 4 MiB. The packer appended the resource's term hashes for each group, and now does so once for each entry.
-Confirming a match and building the term index walked it for each group too, and no longer do.
+Confirming a match and building the term index walked it for each group too, and no longer do. Jaeger's format repeats a scope on each span, so a
+group is also cut where that would pass 4 MiB (`a_group_is_cut_where_its_scope_on_each_span_would_pass_a_piece`).
 
 **Large spans.** A reservation took every chunk to have 1 MiB. An entry's real size is in no directory, so the reader learns it by
 loading. If it is too large, the reader drops it and those loaded ahead, waits for a larger reservation, and loads it again. Waiting

@@ -15,8 +15,12 @@ benchmarks' made-up traces moved from the future to the past.
 
 **Test.** `a_trace_from_the_future_is_found_and_counted_when_it_was_stored`.
 
+Reading the code showed that a clock that is behind stops paging in the same way, since it widens every segment's range. A segment now keeps up to 16
+stretches of time, and a page sorts segments by the stretch that it has reached. Test:
+`a_later_page_does_not_scan_newer_segments_for_the_sake_of_a_clock_that_is_behind`.
+
 ## Still open: a clock that is behind
 
 To the store, its trace looks like one that waited out an outage, and moving those to their commit's time would put a real failure at the
-wrong hour. So a recent search misses it, and, by reading, paging still scans again each segment that holds one. A fix needs each agent's measured
-offset in the seal, which I did not try. `known_issue_a_recent_search_misses_a_trace_whose_hosts_clocks_are_all_behind` shows the first effect.
+wrong hour. So a recent search misses it. A fix needs each agent's measured
+offset in the seal, which I did not try. `known_issue_a_recent_search_misses_a_trace_whose_hosts_clocks_are_all_behind` shows it.

@@ -98,6 +98,8 @@ impl<R: Render> Writer<R> {
                 return Some(place);
             }
             chosen.clear();
+            // Jaeger's format repeats the scope on each span.
+            let most = PIECE_BYTES.div_ceil(group.source.scope.len().max(1));
             for span in self.set.add(group) {
                 if *after_entries > 0 || id.is_some_and(|id| SpanHead::scan(span).id != id) {
                     continue;
@@ -108,10 +110,17 @@ impl<R: Render> Writer<R> {
                 } else {
                     *limit = limit.map(|left| left - 1);
                     chosen.push(span);
+                    if chosen.len() == most {
+                        break;
+                    }
                 }
             }
             if !chosen.is_empty() {
                 self.render.spans(&group.source, &chosen, out);
+            }
+            // The next piece begins with this group again, and the set passes over the spans that were written.
+            if chosen.len() == most {
+                return Some(place);
             }
         }
         *after_entries = after_entries.saturating_sub(1);
@@ -153,7 +162,7 @@ impl Loader {
 
 pub(crate) type Pieces = BoxStream<'static, Result<Vec<u8>, Unavailable>>;
 
-/// The output for the revision's entries in turn, in pieces that each end with a whole group. Nothing follows an error.
+/// The output for the revision's entries in turn, in pieces that are each whole in the format. Nothing follows an error.
 pub(crate) fn render(opened: &Opened, window: Window, format: impl Render) -> Pieces {
     render_within(None, opened, window, format)
 }

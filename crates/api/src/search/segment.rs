@@ -9,6 +9,7 @@
 //! parts the table, the rows, the row of each filter, and for each size of filter its columns
 //! ```
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
@@ -29,6 +30,8 @@ const MAGIC: [u8; 4] = *b"BTS\x05";
 const PREFIX_LEN: u64 = 8;
 pub(super) const CHECKSUM_LEN: usize = 8;
 const ROW_LEN: usize = 72;
+/// See [`Table::stretches`].
+const MOST_STRETCHES: usize = 16;
 pub(super) const EXTENSION: &str = "segment";
 
 /// The commits that a segment covers: those after the first position, up to the second.
@@ -145,6 +148,21 @@ impl Draft {
         self.range(|outline| (outline.listed_unix_ns(), outline.listed_unix_ns()))
     }
 
+    fn stretches(&self) -> Vec<RangeInclusive<u64>> {
+        let mut times: Vec<u64> =
+            self.rows.as_chunks().0.iter().map(|row| Row::read(row).outline.listed_unix_ns()).collect();
+        times.sort_unstable();
+        times.dedup();
+        let mut firsts: Vec<usize> = (0..times.len()).collect();
+        firsts.sort_by_key(|&place| {
+            Reverse(place.checked_sub(1).map_or(u64::MAX, |before| times[place] - times[before]))
+        });
+        firsts.truncate(MOST_STRETCHES);
+        firsts.sort_unstable();
+        let ends = firsts.iter().copied().skip(1).chain([times.len()]);
+        firsts.iter().zip(ends).map(|(&first, end)| times[first]..=times[end - 1]).collect()
+    }
+
     fn range(&self, of: impl Fn(Outline) -> (u64, u64)) -> Option<RangeInclusive<u64>> {
         let ranges = self.rows.as_chunks().0.iter().map(|row| of(Row::read(row).outline));
         ranges.map(|(first, last)| first..=last).reduce(covering)
@@ -157,6 +175,7 @@ impl Draft {
             through: self.through,
             rows: self.rows.len() / ROW_LEN,
             times: self.times().unwrap_or(0..=0),
+            stretches: self.stretches(),
             active: self.range(|outline| (outline.start_unix_ns, outline.last_unix_ns())).unwrap_or(0..=0),
             sizes: self.filters.iter().map(|(&blocks, filters)| (blocks, filters.owners.len())).collect(),
         };
@@ -197,6 +216,9 @@ pub(super) struct Table {
     rows: usize,
     /// See [`Draft::times`].
     pub times: RangeInclusive<u64>,
+    /// The same times, in order, without the longest gaps between them. A clock that is behind widens every segment's
+    /// `times`, and each page of a search would then scan all the newer segments again.
+    stretches: Vec<RangeInclusive<u64>>,
     /// From the earliest start to the latest work or trigger.
     pub active: RangeInclusive<u64>,
     /// (blocks in a filter, filters of that size).
@@ -226,6 +248,11 @@ impl Segment {
 
     pub fn commits(&self) -> Commits {
         (self.table.after, self.table.through)
+    }
+
+    /// A bound on the times by which its rows are listed, of those up to `ceiling_unix_ns`. `None` if there are none.
+    pub fn newest_up_to(&self, ceiling_unix_ns: u64) -> Option<u64> {
+        self.table.stretches.iter().rfind(|stretch| *stretch.start() <= ceiling_unix_ns).map(|stretch| *stretch.end())
     }
 
     /// As [`Draft::scan`]. `buffers` is scratch space.

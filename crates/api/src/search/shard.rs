@@ -195,14 +195,14 @@ impl View {
         self.draft.scan(&seek.hashes, |row, met| best.offer(row, met));
 
         let ceiling = seek.below.map_or(u64::MAX, |below| below.unix_ns);
-        let mut segments: Vec<_> = self.overlapping(&seek.bounds).collect();
-        segments.retain(|segment| *segment.table.times.start() <= ceiling);
-        segments.sort_unstable_by_key(|segment| Reverse(*segment.table.times.end()));
+        let segments = self.overlapping(&seek.bounds);
+        let mut segments: Vec<_> =
+            segments.filter_map(|segment| Some((segment.newest_up_to(ceiling)?, segment))).collect();
+        segments.sort_unstable_by_key(|&(newest, _)| Reverse(newest));
         let (mut buffers, mut unscanned) = (Default::default(), None);
         let conditions = [seek.hashes.clone(), seek.bounds.hashes()].concat();
         let mut skipper = Skipper::new(&self.runs, &conditions, allowance);
-        for segment in segments {
-            let newest = *segment.table.times.end();
+        for (newest, segment) in segments {
             // Until the scan has passed the ceiling it has nothing to show, and so it may use all the time.
             let stop = if newest.saturating_add(1) < ceiling { allowance.scan_until } else { allowance.deadline };
             if best.dropped.is_some_and(|dropped| newest < dropped.unix_ns) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use backtrail_model::{Source, SpanGroup};
 use bytes::Buf;
+use opentelemetry_proto::tonic::common::v1::InstrumentationScope;
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::Span;
 use prost::Message;
@@ -61,4 +62,17 @@ async fn readers_of_large_spans_hold_memory_for_their_real_size() {
         lens.push(answer.bytes().await.ok().map(|bytes| bytes.len() >> 20));
     }
     assert!(lens[0] == Some(45) && lens.contains(&None), "{lens:?}");
+}
+
+#[tokio::test]
+async fn a_group_is_cut_where_its_scope_on_each_span_would_pass_a_piece() {
+    let node = Node::start().await;
+    let scope = InstrumentationScope { attributes: vec![text("schema", &"x".repeat(200_000))], ..Default::default() };
+    let spans = (1..=100).map(|id| span(id, 0, "step").encode_to_vec());
+    node.put(&[seal(1, 0, vec![raw_group(Source { scope: scope.encode_to_vec(), ..source("h", "s") }, spans)])]);
+    let data = node.protobuf("1").await;
+    assert!(data.resource_spans.iter().all(|resource| resource.scope_spans[0].spans.len() <= 21));
+    assert!(decoded_spans(data).into_iter().map(|span| span.span_id[7]).eq(1..=100));
+    let window = node.ok("/api/v1/traces/1?offset=10&limit=42").await;
+    assert_eq!((names(&window).len(), window["more_spans"].as_bool()), (42, Some(true)));
 }

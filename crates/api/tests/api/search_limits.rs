@@ -1,8 +1,13 @@
 //! Searches end on time, say how far they got, and leave room for reads.
 
+use backtrail_model::{GapReason, Seal, TraceId};
 use futures::future::join_all;
+use opentelemetry_proto::tonic::common::v1::any_value::Value;
+use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue};
+use opentelemetry_proto::tonic::trace::v1::Span;
 use serde_json::json;
 
+use crate::memory::SHARDS;
 use crate::search::{all_pages, ids, tagged};
 use crate::support::*;
 
@@ -65,4 +70,38 @@ async fn a_crowd_of_searches_is_bounded_and_reads_go_on() {
     node.store.state().stuck.clear();
     drop(crowd);
     until(async || node.get("/api/v1/traces").await.0 == 200).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: deep values are not searched")]
+async fn known_issue_a_value_nested_over_eight_deep_is_not_found() {
+    let node = Node::start().await;
+    let nested = |depth: u64| {
+        let wrap = |value, _| Value::ArrayValue(ArrayValue { values: vec![AnyValue { value: Some(value) }] });
+        let attributes = vec![pair("deep", (0..depth).fold(Value::StringValue("v".into()), wrap))];
+        seal(depth, 0, vec![group("h", "s", [Span { attributes, ..span(1, 0, "step") }])])
+    };
+    node.put(&[nested(8), nested(9)]);
+    let found = all_pages(&node, "attribute=deep=v").await;
+    assert!(found.contains(&8));
+    assert!(found.contains(&9), "KNOWN ISSUE: deep values are not searched");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: unconfirmed counts")]
+async fn known_issue_a_count_of_over_ten_thousand_candidates_a_shard_includes_traces_that_do_not_match() {
+    let node = Node::start().await;
+    let traces: Vec<u64> =
+        (1..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0).take(10_100).collect();
+    for traces in traces.chunks(500) {
+        let with_gap =
+            |&trace: &u64| Seal { gaps: vec![gap("late", GapReason::Running, 0)], ..seal(trace, 0, Vec::new()) };
+        node.put(&traces.iter().map(with_gap).collect::<Vec<_>>());
+        node.put(&traces.iter().map(|&trace| seal(trace, 1, Vec::new())).collect::<Vec<_>>());
+    }
+    until(async || node.get("/api/v1/kinds").await.1["total"] == 10_100).await;
+    let answer = node.ok("/api/v1/kinds?host=late").await;
+    assert_eq!(answer["total"], answer["unconfirmed"]);
+    let is_exact = answer["total"] == 0 && answer["truncated"] == false && answer["unreachable_shards"] == json!([]);
+    assert!(is_exact, "KNOWN ISSUE: unconfirmed counts");
 }

@@ -8,7 +8,7 @@ use backtrail_model::{GapReason, Seal, SpanGroup, TraceId};
 use opentelemetry_proto::tonic::trace::v1::Span;
 
 use crate::memory::{DISK_BYTES, SHARDS};
-use crate::search::{all_pages, files, numbered, put_twice, tagged};
+use crate::search::{all_pages, files, ids, numbered, put_twice, tagged};
 use crate::support::*;
 
 const HOUR_US: u64 = 3_600_000_000;
@@ -170,4 +170,26 @@ async fn a_segment_lists_a_bounded_part_of_what_it_inherits_and_is_still_searche
     sizes.sort_unstable();
     assert!(sizes[0] < 4096, "the second revision's segment lists the first one's terms: {sizes:?}");
     assert_eq!(all_pages(&node, "attribute=n=1399999").await, [traces[0]]);
+}
+
+#[tokio::test]
+async fn a_later_page_does_not_scan_newer_segments_for_the_sake_of_a_clock_that_is_behind() {
+    let (node, traces) = (Node::start().await, traces().take(603).collect::<Vec<_>>());
+    node.put(&traces[..600].iter().map(|&trace| tagged(trace, 1)).collect::<Vec<_>>());
+    fill_segment(&node, traces[600]);
+    let mut behind = tagged(traces[602], 1);
+    behind.headline.start_unix_ns -= HOUR_US * 1000;
+    behind.triggers[0].unix_us -= HOUR_US;
+    node.put(&[behind]);
+    fill_segment(&node, traces[601]);
+    assert_eq!(
+        all_pages(&node, "limit=250").await,
+        traces[..602].iter().rev().chain(&traces[602..]).copied().collect::<Vec<_>>()
+    );
+
+    let first = node.ok("/api/v1/traces?limit=3").await;
+    let newer = files(&node, "segment").remove(1);
+    fs::remove_file(&newer).unwrap();
+    let second = node.ok(&format!("/api/v1/traces?limit=1&page={}", first["next"].as_str().unwrap())).await;
+    assert_eq!((ids(&second), newer.exists()), (vec![traces[598]], false));
 }
