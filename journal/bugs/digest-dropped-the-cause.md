@@ -20,4 +20,4 @@ which will join up, and 5 of the 1,200 were wrong. It now has the same 128 as a 
 
 **Cost.** The stored digest of the test's trace with 90,000 failures grew from under 2,500 bytes to 6,114, and that test's limit
 is now 8,000. A bounded digest can still drop the deciding failure where hundreds wait for parents in other pieces. The cause is then
-a failure above or beside the true one.
+a failure above or beside the true one, as `known_issue_the_cause_is_followed_into_one_of_a_thousand_failed_callees` shows.

@@ -20,4 +20,5 @@ children, and took the wait. Every dropped cover now counts in the bounds.
 
 **Cost.** A piece with 128 calls or more that may have the wait carries up to 6 kB of digest, where it had under 800 bytes, and the
 giant's test allows that for its gateway. A trace with hundreds of equal calls has no longest wait. Own time is still an upper bound: it is too
-high where a child comes late into a window whose pauses have been joined.
+high where a child comes late into a window whose pauses have been joined, as
+`known_issue_a_late_child_that_overlaps_hundreds_of_others_leaves_the_exact_wait` shows.

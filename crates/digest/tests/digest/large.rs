@@ -97,3 +97,36 @@ fn a_digest_that_version_0_4_0_stored_gives_its_headline() {
     assert_eq!(case.headline(&stored), case.headline(&fresh));
     assert_eq!(case.headline(&stored).cause.unwrap().error, "no table");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the cause stops at the call")]
+fn known_issue_the_cause_is_followed_into_one_of_a_thousand_failed_callees() {
+    // Every lookup fails, and the gateway gets by without all but one.
+    let lookup = |at: u64| {
+        let call = call(server("rates", "lookup", 2 + at, 9 + at).failed("no tariff"));
+        if at == 500 { call.failed("upstream") } else { call }
+    };
+    let tree = server("gateway", "quote", 0, 1100).http_500().over((0..1000).map(lookup));
+    let case = kept(Class::Error, "gateway", "quote", tree);
+    let mut digest = Digest::default();
+    for Visit { source, records, .. } in case.tree.visits(false) {
+        digest.merge(postcard::from_bytes(&piece(&mut Builder::default(), &source, &records)).unwrap());
+    }
+    let cause = case.headline(&digest).cause.unwrap();
+    assert!(["no tariff", "upstream"].contains(&cause.error.as_str()), "{cause:?}");
+    assert_eq!(cause.site.service, "rates", "KNOWN ISSUE: the cause stops at the call");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the wait is too long")]
+fn known_issue_a_late_child_that_overlaps_hundreds_of_others_leaves_the_exact_wait() {
+    let queries = (0..400).map(|at| inner("SELECT", 6 * at, 6 * at + 1));
+    let tree = server("reports", "report", 0, 2500).over(queries).over([inner("render", 1800, 2500)]);
+    let case = kept(Class::Slow, "reports", "report", tree);
+    let Visit { source, records, .. } = &case.tree.visits(true)[0];
+    let mut merger = Merger::default();
+    records.chunks(400).for_each(|part| merger.add(&piece(&mut Builder::default(), source, part)));
+    let wait = case.headline(merger.merged()).longest_wait.unwrap();
+    assert_eq!(wait.site.operation, "report");
+    assert_eq!(wait.duration_ns / MS, 1500, "KNOWN ISSUE: the wait is too long");
+}
