@@ -36,11 +36,12 @@ pub struct Args {
     #[arg(value_parser = |text: &str| Place::parse(text, COORDINATOR_PORT))]
     coordinators: Vec<Place>,
 
-    /// Hosts that get a certificate of their own, which holds for that name only. Others share the one in agent/
+    /// Hosts that get a certificate of their own, which holds for that name only. Others share the one in agent/.
+    /// Later runs remember them
     #[arg(long, value_delimiter = ',', value_name = "NAME,...", value_parser = parse::name)]
     agents: Vec<String>,
 
-    /// Further names by which browsers reach the store nodes, such as a load balancer's
+    /// Further names by which browsers reach the store nodes, such as a load balancer's. Later runs remember them
     #[arg(long, value_delimiter = ',', value_name = "NAME,...", value_parser = parse::name)]
     web_names: Vec<String>,
 
@@ -117,6 +118,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let cluster = Cluster::open(&args.dir, args.new_authority)?;
     let dialled = |places: &[Place]| Value::from(places.iter().map(Place::dialled).collect::<Vec<_>>());
+    let (web_names, agents) =
+        (cluster.remember("web-names", &args.web_names)?, cluster.remember("agents", &args.agents)?);
     for (role, places) in [(Role::Store, &args.stores), (Role::Coordinator, &args.coordinators)] {
         for place in places {
             let name = cluster.name(role, place)?;
@@ -125,7 +128,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
                 vec![("listen", place.bound(place.port).into()), ("http", place.bound(place.port + 1).into())];
             settings.push(("advertise", place.dialled().into()));
             if role == Role::Store {
-                hosts.extend_from_slice(&args.web_names);
+                hosts.extend_from_slice(&web_names);
                 settings.push(("peers", dialled(&args.stores)));
                 settings.push(("data-dir", "/var/lib/backtrail/store".into()));
             } else {
@@ -136,7 +139,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let agent = vec![("coordinators", dialled(&args.coordinators))];
     cluster.write_node(Role::Agent, "agent", None, &[], agent.clone())?;
-    for name in &args.agents {
+    for name in &agents {
         cluster.write_node(
             Role::Agent,
             &format!("agents/{name}"),
@@ -186,29 +189,32 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    fn list_path(&self, role: Role) -> PathBuf {
-        self.dir.join("authority").join(format!("{role}s.json"))
+    /// The list of this name in `authority/`, once it has all of `more`.
+    fn remember(&self, list: &str, more: &[String]) -> anyhow::Result<Vec<String>> {
+        let path = self.dir.join("authority").join(format!("{list}.json"));
+        let mut known: Vec<String> = if path.exists() { read_json(&path)? } else { Vec::new() };
+        for item in more {
+            if !known.contains(item) {
+                known.push(item.clone());
+                write_json(&path, &known)?;
+            }
+        }
+        Ok(known)
     }
 
     /// The addresses that have been given a folder.
     fn known(&self, role: Role) -> anyhow::Result<Vec<String>> {
-        let path = self.list_path(role);
-        if path.exists() { read_json(&path) } else { Ok(Vec::new()) }
+        self.remember(&format!("{role}s"), &[])
     }
 
     /// An address keeps its name, and so its folder, however the lists change between runs.
     fn name(&self, role: Role, place: &Place) -> anyhow::Result<String> {
-        let mut known = self.known(role)?;
-        let index = known.iter().position(|address| *address == place.dialled()).unwrap_or(known.len());
-        if index == known.len() {
-            known.push(place.dialled());
-            write_json(&self.list_path(role), &known)?;
-        }
-        Ok(format!("{role}-{index}"))
+        let known = self.remember(&format!("{role}s"), &[place.dialled()])?;
+        Ok(format!("{role}-{}", known.iter().take_while(|address| **address != place.dialled()).count()))
     }
 
     /// Only store nodes get the token that reads traces. An operator's changes to the file are kept, other than to
-    /// the lists of nodes, and a new folder starts with those of its role's first.
+    /// its lists of nodes, and a new folder starts with those of its role's first.
     fn write_node(
         &self,
         role: Role,
@@ -231,8 +237,13 @@ impl<'a> Cluster<'a> {
         settings.extend([("token-file", token_file.into()), ("metrics-token-file", METRICS_TOKEN.into())]);
         let path = dir.join(format!("{role}.toml"));
         let mut table = if path.exists() { read_settings(&path)? } else { self.inherit(role, &dir)? };
+        let known = [self.known(Role::Store)?, self.known(Role::Coordinator)?].concat();
+        let is_own_list =
+            |list: &Vec<Value>| list.iter().all(|it| known.iter().any(|known| it.as_str() == Some(known)));
         for (key, value) in settings {
-            if value.is_array() || !(table.contains_key(key) || table.contains_key(&key.replace('-', "_"))) {
+            let present = table.get(key).or(table.get(&key.replace('-', "_")));
+            // A list that names anything else, such as a DNS name for every coordinator, is the operator's.
+            if present.is_none_or(|present| present.as_array().is_some_and(is_own_list)) {
                 table.insert(key.into(), value);
             }
         }

@@ -17,6 +17,7 @@ mod delays;
 mod disk;
 pub mod fleet;
 mod gathering;
+mod generation;
 mod hearing;
 mod lane;
 mod layout;

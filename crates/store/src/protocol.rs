@@ -14,6 +14,7 @@ use crate::cluster_id::ClusterId;
 use crate::delays::Delay;
 use crate::disk::log::Base;
 use crate::fleet::Question;
+use crate::generation::Generation;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
 use crate::node::proxy::Get;
@@ -112,7 +113,7 @@ pub enum Inner {
     Tally(Group, Question),
     RemoveHost(HostId),
     /// Whether the group has this entry, from a replica whose log has reached that generation.
-    Holds(Group, LogId, u64),
+    Holds(Group, LogId, Generation),
 }
 
 impl From<Inner> for Request {

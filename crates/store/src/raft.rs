@@ -30,16 +30,6 @@ pub fn node_id(address: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(address.as_bytes())
 }
 
-/// The generation of a term or of a layout's version: its upper half. Elections count in the lower half, so every term of a
-/// later generation beats every term of an earlier one.
-pub fn generation(term: u64) -> u64 {
-    term >> 32
-}
-
-pub fn first_term(generation: u64) -> u64 {
-    generation << 32
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Command {
     /// The time that the store nodes agreed on, or zero for an entry that needs no date.

@@ -100,6 +100,8 @@ fn settings_come_from_flags_then_the_environment_then_the_file() {
 fn every_metric_in_the_alert_rules_is_served_before_anything_goes_wrong() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let up = Up::start(dir.path(), &["--hosts", "1", "--coordinators", "1", "--stores", "1"]);
+    // A node exports the ledger refusals once it has read them, since a zero before then would look like a rise.
+    up.ledger_when(|_| true);
     let served: String =
         up.processes().map(|node| get(&format!("{}/metrics", text(&node["http"])), 200).unwrap()).collect();
     let rules = std::fs::read_to_string("../../deploy/prometheus/alerts.yml").unwrap();
@@ -135,7 +137,9 @@ fn new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_aut
     let init = |more: &[&str]| output(backtrail(&["init", "--coordinators", "c", "--dir"]).arg(dir.path()).args(more));
     let read = |path: &str| std::fs::read_to_string(dir.path().join(path)).unwrap();
     let add = |path, line| std::fs::write(dir.path().join(path), read(path) + line).unwrap();
-    init(&["--stores", "a"]).unwrap();
+    init(&["--stores", "a", "--web-names", "traces.example.com"]).unwrap();
+    std::fs::write(dir.path().join("agent/agent.toml"), read("agent/agent.toml").replace("c:7420", "any:7420"))
+        .unwrap();
     add("store-0/store.toml", "retention = \"720h\"\n");
     add("agent/agent.toml", "rules = \"rules.toml\"\n");
     std::fs::write(dir.path().join("agent/rules.toml"), "# Redact").unwrap();
@@ -146,6 +150,8 @@ fn new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_aut
     let setting = |path, key: &str| read(path).parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned();
     assert_eq!(["retention", "advertise"].map(|key| setting("store-1/store.toml", key)), ["720h", "b:7430"]);
     assert_eq!(read(&format!("agents/till/{}", setting("agents/till/agent.toml", "rules"))), "# Redact");
+    assert!(read("agent/agent.toml").contains("any:7420") && read("agents/till/agent.toml").contains("any:7420"));
+    assert!(read("authority/web-names.json").contains("traces.example.com"));
     let after = secrets();
     assert_eq!([0, 1, 2, 3].map(|place| after[place] == before[place]), [false, false, false, true]);
 

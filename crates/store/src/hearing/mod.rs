@@ -19,7 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{LogId, Membership, Vote, first_term, generation};
+use crate::generation::Generation;
+use crate::raft::{LogId, Membership, Vote};
 
 /// What a replica's disk says.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,7 +41,7 @@ pub enum Finding {
     /// old memberships, and one of those may have no other voter to hear from.
     Join { vote: Option<Vote>, floor: Option<LogId>, membership: Membership },
     /// Abandoned nodes took the quorum with them, and this replica has the best log that is left: it founds the group
-    /// anew in this term, the first of a new generation.
+    /// anew in this term, the first of a new era.
     Refound { term: u64 },
 }
 
@@ -52,7 +53,14 @@ pub fn judge(
     known: &BTreeMap<u64, String>,
     abandoned: &BTreeSet<u64>,
 ) -> Finding {
-    let newest = heard.values().map(|one| &one.membership).max_by_key(|membership| *membership.log_id());
+    // A log that has reached a later generation without a membership shows that it belongs to a history that was given up.
+    let is_given_up = |id: Option<LogId>| {
+        heard
+            .values()
+            .any(|one| Generation::of_entry(one.last) > Generation::of_entry(id) && *one.membership.log_id() < id)
+    };
+    let memberships = heard.values().map(|one| &one.membership).filter(|membership| !is_given_up(*membership.log_id()));
+    let newest = memberships.max_by_key(|membership| *membership.log_id());
     let Some(membership) = newest.filter(|membership| membership.log_id().is_some()) else {
         return Finding::Waiting(Vec::new());
     };
@@ -74,7 +82,7 @@ pub fn judge(
     if !is_viable {
         let (best, testimony) = heard.iter().max_by_key(|(_, one)| one.last).expect("someone knew the membership");
         let term = vote.map_or(0, |vote| vote.leader_id.term).max(testimony.last.map_or(0, |id| id.leader_id.term));
-        let term = first_term(generation(term) + 1);
+        let term = Generation::of(term).next_era().first_term();
         return if *best == me { Finding::Refound { term } } else { Finding::Waiting(Vec::new()) };
     }
     // Only a voter's log can elect a leader, and every committed entry is in one of those.
@@ -156,7 +164,7 @@ mod tests {
         let (ahead, behind) = (disk(3, "b", "abcd", 5, 9), disk(3, "b", "abcd", 5, 6));
         assert_eq!(
             a_finds(&[("a", ahead.clone()), ("b", behind.clone())], "cd"),
-            Finding::Refound { term: first_term(1) }
+            Finding::Refound { term: Generation::of(3).next_era().first_term() }
         );
         assert_eq!(a_finds(&[("a", behind), ("b", ahead)], "cd"), Finding::Waiting(vec![]));
     }

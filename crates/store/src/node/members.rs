@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 use super::Context;
 use super::folder::{self, Owner};
 use crate::beat::{self, BEAT};
+use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
-use crate::raft::{Note, first_term, generation, node_id};
+use crate::raft::{Note, node_id};
 use crate::replica::Replica;
 use crate::{blocking, unavailable};
 
@@ -130,8 +131,8 @@ impl Context {
         self.fork.subscribe().wait_for(Option::is_some).await.ok();
         let (group, dir) = (self.fork.borrow().clone().unwrap_or_default(), self.data_dir.display());
         format!(
-            "{dir} holds entries of {group} that the cluster went on without, after an abandon or because it is an old \
-             copy: move it away, and start this node with an empty folder"
+            "{dir} holds entries of {group} that the cluster went on without, as after an abandon or a \
+             restore: move it away, and start this node with an empty folder"
         )
     }
 
@@ -172,8 +173,8 @@ impl Context {
 
     /// The next layout's draft: the present one, with the abandoned nodes that it does not show yet.
     fn draft(&self, fleet: &Replica) -> Result<Layout, Unavailable> {
-        // A group that was founded anew outranks every layout of its former self.
-        let least = first_term(generation(fleet.leadership()?.term));
+        // A new generation outranks every layout of the histories that it replaces.
+        let least = Generation::of(fleet.leadership()?.term).first_term();
         let mut draft = Arc::unwrap_or_clone(self.layout()?);
         self.share_declared(&draft);
         draft.version = least.max(draft.version + 1);
@@ -211,8 +212,8 @@ impl Context {
         next.cluster = layout.cluster.advanced(self.is_name_on_every_disk(&layout));
         next.retention = self.retention_to_record(&layout);
         next.place(&self.space(&layout));
-        let is_refounded = generation(next.version) != generation(layout.version);
-        if is_refounded || next != (Layout { version: next.version, ..Layout::clone(&layout) }) {
+        let is_new_generation = Generation::of(next.version) != Generation::of(layout.version);
+        if is_new_generation || next != (Layout { version: next.version, ..Layout::clone(&layout) }) {
             tracing::info!(cluster = %next.cluster, members = ?next.members, "the layout has changed");
             replica.propose(&Note::Layout(next)).await?;
         }

@@ -1,46 +1,43 @@
 //! How a replica comes to take part in its group, by the rule in [`crate::hearing`], and when it has to do so again.
 //!
-//! A group begins a new [generation] when it is founded anew after an abandon, and when it grows from one voter. In
-//! both cases its former self may still run somewhere and commit other entries, which Raft cannot undo. Every term of
-//! the new generation beats those. A replica takes part in only the generation that it joined, and before it joins a
-//! later one it checks that it has committed nothing that the group went on without.
+//! A group begins a new [`Generation`] wherever another history of it may exist, with committed entries that Raft cannot
+//! undo. A replica takes part in only the generation that it joined, and before it joins a later one it checks that it
+//! has committed nothing that the group went on without.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_node::throttled;
 use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::Replica;
 use crate::beat::BEAT;
 use crate::blocking;
+use crate::generation::Generation;
 use crate::hearing::{Finding, judge};
-use crate::protocol::{Inner, Request};
-use crate::raft::{
-    Command, Entry, LogId, Membership, Note, Vote, first_term, founding_entry, generation, log_id, node_id,
-};
+use crate::protocol::{Inner, Request, Status};
+use crate::raft::{Command, Entry, LogId, Membership, Note, Vote, founding_entry, log_id, node_id};
 use crate::rpc::Message;
 use crate::view::Peer;
 
 /// Coordinators have this long to tell a node that starts as a sole voter that the cluster has grown.
 const HEARSAY_PATIENCE: Duration = Duration::from_secs(1);
+/// Voters that start within this many seconds of each other share one new generation.
+const STARTS_TOGETHER_S: u64 = 5;
 const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Joined {
-    generation: AtomicU64,
+    generation: Mutex<Generation>,
     /// In this generation the replica has been the only voter, and the only one that the layout asked for.
     was_alone: AtomicBool,
-}
-
-fn generation_of(id: Option<LogId>) -> u64 {
-    id.map_or(0, |id| generation(id.leader_id.term))
 }
 
 impl Replica {
@@ -97,17 +94,17 @@ impl Replica {
     }
 
     /// The live node whose log ends latest, and that log's generation.
-    fn best_log(&self) -> Option<(u64, Arc<Peer>)> {
+    fn best_log(&self) -> Option<(Generation, Arc<Peer>)> {
         let logs = self.context.view.live().into_iter();
         let logs = logs.filter_map(|(peer, status)| Some((status.replica(self.group)?.testimony.last, peer)));
-        logs.max_by_key(|(last, _)| *last).map(|(last, peer)| (generation_of(last), peer))
+        logs.max_by_key(|(last, _)| *last).map(|(last, peer)| (Generation::of_entry(last), peer))
     }
 
     /// The group's latest generation, once it is certain that it has all that this replica has committed.
-    async fn check_descent(&self) -> Option<u64> {
-        let (own, committed) = (generation_of(self.log.last()), self.log.committed());
+    async fn check_descent(&self) -> Option<Generation> {
+        let (own, committed) = (Generation::of_entry(self.log.last()), self.log.committed());
         let Some((latest, peer)) = self.best_log() else { return Some(own) };
-        if let Some(committed) = committed.filter(|_| latest > generation_of(committed)) {
+        if let Some(committed) = committed.filter(|_| latest > Generation::of_entry(committed)) {
             let request = Message::new(&Request::from(Inner::Holds(self.group, committed, latest)), []);
             if !peer.control.call::<bool>(request, CHECK_PATIENCE).await.ok()?.0 {
                 self.context.report_fork(self.context.view.name(self.group));
@@ -118,8 +115,8 @@ impl Replica {
     }
 
     /// Whether this log, which must have reached `generation`, has the entry or has deleted its position.
-    pub fn holds(&self, id: LogId, generation: u64) -> Result<bool, Unavailable> {
-        if generation_of(self.log.last()) < generation {
+    pub fn holds(&self, id: LogId, generation: Generation) -> Result<bool, Unavailable> {
+        if Generation::of_entry(self.log.last()) < generation {
             return Err(self.problem("is behind"));
         }
         Ok(self.log.log_id(id.index).map_or(Some(id.index) < self.log.purged().index(), |own| own == id))
@@ -127,21 +124,35 @@ impl Replica {
 
     async fn join(
         self: &Arc<Self>,
-        mut joined: u64,
+        mut latest: Generation,
         mut vote: Option<Vote>,
         floor: Option<LogId>,
         membership: Membership,
     ) -> io::Result<()> {
-        let context = &self.context;
-        if membership.voter_ids().eq([context.id]) {
-            if self.is_placed_alone() {
-                self.joined.was_alone.store(true, Relaxed);
-            } else {
-                joined = joined.max(vote.map_or(0, |vote| generation(vote.leader_id.term))) + 1;
-                vote = Some(Vote::new(first_term(joined), context.id));
-            }
-        }
-        self.joined.generation.store(joined, Relaxed);
+        let (context, voted) =
+            (&self.context, vote.map(|vote| Generation::of(vote.leader_id.term)).unwrap_or_default());
+        let (is_sole_voter, now_s) = (membership.voter_ids().eq([context.id]), context.now_us() / 1_000_000);
+        let is_running = |(_, status): &(_, Arc<Status>)| {
+            let is_voter = membership.voter_ids().any(|voter| voter == node_id(&status.address));
+            is_voter && status.address != context.address && status.replica(self.group).is_some_and(|it| it.is_running)
+        };
+        let begun = if is_sole_voter && self.is_placed_alone() {
+            // It may be a copy from before the group grew, which must not outrank the grown group.
+            self.joined.was_alone.store(true, Relaxed);
+            None
+        } else if is_sole_voter {
+            Some(latest.max(voted).next_era())
+        } else if voted >= latest.next_start(now_s.saturating_sub(STARTS_TOGETHER_S)) {
+            // Another voter has just begun the generation, and no log has reached it yet.
+            latest = voted;
+            None
+        } else {
+            let is_first =
+                membership.voter_ids().any(|id| id == context.id) && !context.view.live().iter().any(is_running);
+            is_first.then(|| latest.max(voted).next_start(now_s))
+        };
+        vote = begun.map(|generation| Vote::new(generation.first_term(), context.id)).or(vote);
+        *self.joined.generation.lock() = begun.unwrap_or(latest);
         let replica = self.clone();
         blocking(move || replica.log.remember(membership)).await?;
         *self.floor.lock() = floor;
@@ -151,11 +162,11 @@ impl Replica {
         }
     }
 
-    /// Writes the only two entries that a generation's first term ever has: the new membership, and the date.
+    /// Writes the only two entries that an era's first term ever has: the new membership, and the date.
     async fn refound(&self, term: u64) -> io::Result<()> {
         let (context, next) = (&self.context, self.log.last().next_index());
         tracing::warn!(group = self.group, "the quorum was abandoned; the group goes on from this replica");
-        self.joined.generation.store(generation(term), Relaxed);
+        *self.joined.generation.lock() = Generation::of(term);
         self.log.save_vote(Vote::new(term, context.id)).await?;
         let founding = founding_entry(log_id(term, context.id, next), std::slice::from_ref(&context.address));
         let payload = EntryPayload::Normal(Command::new(&Note::Refounded, Bytes::new(), context.now_us()));
@@ -165,9 +176,8 @@ impl Replica {
 
     /// Whether the group was founded anew so lately that traces which it lost then would not have expired yet.
     pub fn may_have_lost_traces(&self) -> bool {
-        let (horizon, is_refounding) =
-            (self.horizon().position, |term| term > 0 && term == first_term(generation(term)));
-        self.log.leaders().iter().any(|id| is_refounding(id.leader_id.term) && id.index >= horizon)
+        let horizon = self.horizon().position;
+        self.log.leaders().iter().any(|id| Generation::is_refounding(id.leader_id.term) && id.index >= horizon)
     }
 
     fn is_placed_alone(&self) -> bool {
@@ -188,12 +198,12 @@ impl Replica {
         if self.is_placed_alone() && self.is_sole_voter() {
             self.joined.was_alone.store(true, Relaxed);
         }
-        self.has_company() || self.best_log().is_some_and(|(latest, _)| latest > self.joined.generation.load(Relaxed))
+        self.has_company() || self.best_log().is_some_and(|(latest, _)| latest > *self.joined.generation.lock())
     }
 
     /// Refuses the entries of a leader in a generation that this replica has not joined.
     pub(super) fn check_generation(&self, leader: &Vote) -> Result<(), Unavailable> {
-        let is_joined = generation(leader.leader_id.term) <= self.joined.generation.load(Relaxed);
+        let is_joined = Generation::of(leader.leader_id.term) <= *self.joined.generation.lock();
         is_joined.then_some(()).ok_or_else(|| self.problem("has yet to join the group's new generation"))
     }
 }

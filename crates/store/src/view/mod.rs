@@ -25,9 +25,10 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::beat::{self, BEAT};
 use crate::delays::Judge;
+use crate::generation::Generation;
 use crate::layout::Layout;
 use crate::protocol::{Lead, Request, Status};
-use crate::raft::{Group, generation, node_id};
+use crate::raft::{Group, node_id};
 use crate::rpc::{Dialer, Link, Message};
 use crate::unavailable;
 
@@ -140,7 +141,8 @@ impl View {
     /// The live nodes, but for those whose replica of the group is in an older generation than another's. Such a
     /// replica may hold entries that the group went on without.
     pub fn live_in_latest_generation(&self, group: Group) -> Vec<(Arc<Peer>, Arc<Status>)> {
-        let generation_of = |status: &Status| Some(generation(status.replica(group)?.testimony.last?.leader_id.term));
+        let generation_of =
+            |status: &Status| Some(Generation::of(status.replica(group)?.testimony.last?.leader_id.term));
         let mut live = self.live();
         let latest = live.iter().filter_map(|(_, status)| generation_of(status)).max();
         live.retain(|(_, status)| generation_of(status).is_none_or(|own| Some(own) == latest));

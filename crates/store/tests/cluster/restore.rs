@@ -102,3 +102,32 @@ async fn an_index_of_another_log_with_the_same_entry_ids_gives_no_foreign_spans(
     cluster.run(0);
     check_restored(&cluster, writer, later).await;
 }
+
+#[tokio::test]
+async fn a_node_that_was_added_after_the_backup_takes_nothing_from_the_restored_store() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    for node in 0..3 {
+        cluster.crash(node).await;
+    }
+    (0..3).for_each(|node| copy(&cluster.data(node), &backup(&cluster, node)));
+    let (before, added) = (writer.stored.clone(), cluster.add());
+    // The history that is given up has the more elections.
+    for _ in 0..2 {
+        (0..4).for_each(|node| cluster.run(node));
+        cluster.settle().await;
+        writer.store(20).await;
+        for node in 0..4 {
+            cluster.stop(node).await;
+        }
+    }
+    (0..3).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
+    (0..3).for_each(|node| cluster.run(node));
+    writer.stored = before;
+    writer.store(20).await;
+    cluster.run(added);
+    assert!(cluster.refusal(added).await.contains("the cluster went on without"));
+    writer.store(20).await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+}

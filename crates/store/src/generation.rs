@@ -1,0 +1,66 @@
+//! A group's generations, which order histories that have parted.
+//!
+//! Raft assumes one history. An abandon, a restored backup or a copy from a node's days alone can make two, and the
+//! number of elections in each says nothing about which should win. So the upper bits of a term do:
+//!
+//! ```text
+//! era: 14 bits      rises when the group is founded anew after an abandon, or grows from one voter
+//! start: 30 bits    the second at which all its voters last started together, as they do after a restore
+//! count: 20 bits    elections
+//! ```
+//!
+//! The first two are the *generation*. A layout's version is built in the same way, from the fleet's generation.
+
+const COUNT_BITS: u32 = 20;
+const START_BITS: u32 = 30;
+/// Starts are counted from 2025.
+const FIRST_UNIX_S: u64 = 1_735_689_600;
+/// A clock that is further on is wrong. It must leave room for the starts that follow, each one higher.
+const LATEST_START: u64 = (1 << START_BITS) - (1 << 24);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub struct Generation(u64);
+
+impl Generation {
+    /// Of a term, or of a layout's version.
+    pub fn of(term: u64) -> Self {
+        Self(term >> COUNT_BITS)
+    }
+
+    pub fn of_entry(id: Option<crate::raft::LogId>) -> Self {
+        id.map_or(Self(0), |id| Self::of(id.leader_id.term))
+    }
+
+    pub fn first_term(self) -> u64 {
+        self.0 << COUNT_BITS
+    }
+
+    fn era_start(self) -> u64 {
+        self.0 >> START_BITS << START_BITS
+    }
+
+    pub fn next_era(self) -> Self {
+        Self(self.era_start() + (1 << START_BITS))
+    }
+
+    /// For voters that all start at this time.
+    pub fn next_start(self, unix_s: u64) -> Self {
+        Self((self.0 + 1).max(self.era_start() + unix_s.saturating_sub(FIRST_UNIX_S).min(LATEST_START)))
+    }
+
+    /// Whether an entry of this term founded its group anew. No election gives a generation's first term.
+    pub fn is_refounding(term: u64) -> bool {
+        term > 0 && term == Self(Self::of(term).era_start()).first_term()
+    }
+}
+
+#[test]
+fn a_later_start_beats_any_number_of_earlier_ones_and_a_new_era_beats_any_start() {
+    let (backup, now) = (Generation::of(7).next_start(FIRST_UNIX_S + 100), FIRST_UNIX_S + 900);
+    let given_up = (0..5).fold(backup, |generation, restart| generation.next_start(now - 10 + restart));
+    assert!(backup.next_start(now) > given_up && given_up > backup);
+    let wrong = backup.next_start(u64::MAX);
+    assert!(wrong.next_start(now) > wrong && backup.next_era() > wrong.next_start(now));
+    let terms = [0, 7, backup.first_term(), backup.next_era().first_term(), backup.next_era().first_term() + 1];
+    assert_eq!(terms.map(Generation::is_refounding), [false, false, false, true, false]);
+}
