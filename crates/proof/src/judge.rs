@@ -1,6 +1,7 @@
 //! From facts and witnesses to the obligations that are still open.
 
-use backtrail_model::{Crumb, Doubt, HostId};
+use backtrail_model::trail::is_marked;
+use backtrail_model::{Crumb, Doubt, Epoch, HostId};
 
 use crate::Moment;
 use crate::facts::{Facts, Sent};
@@ -19,6 +20,9 @@ pub struct Case<'a> {
     pub changed_at: Moment,
     /// No later than the oldest record among them was written.
     pub born_at: Moment,
+    /// When the request is known to have begun by. It is compared only with the making of a pool, which takes far longer
+    /// than the error of either date.
+    pub began_by: Moment,
     /// How long before that record a loss counts where the request has no root here. The shorter look at what hosts have
     /// forgotten serves only where a parent from outside is all that is missing. If a part inside the fleet is missing
     /// too, nothing dates the request, and the search goes back for ever.
@@ -78,12 +82,23 @@ impl Case<'_> {
             (false, false) => Since::at(self.before_birth.lost),
         };
         let fresh_roll = self.roll.filter(|roll| roll.asked_at() >= self.changed_at);
-        let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
+        let evicting = leads.clone().filter(|lead| lead.may_have_evicted).map(Lead::host);
         // An answer leaves out the evictions that its host remembers, since a piece tells of those.
         let is_evicting =
             |host| evicting.clone().any(|it| it == host) || self.earlier.is_some_and(|it| it.evicting.contains(&host));
         let is_owned =
             |&crumb: &Crumb| !fresh_roll.is_some_and(|roll| roll.disowns(crumb, since)) || is_evicting(crumb.host);
+        // A host may have lost a pool before any coordinator knew of it. A crumb that its first known pool disowns may be
+        // from that one. So may a visit that nothing names, if the known pool is younger than the request.
+        let is_of_unknown_pool = |crumb: &Crumb| {
+            let answer = self.roll.and_then(|roll| roll.answer(crumb.host));
+            let names_a_pool = crumb.epoch_tag != Epoch::default().tag();
+            names_a_pool
+                && answer.is_some_and(|it| it.epoch_tag != crumb.epoch_tag && it.first_pool_at >= Some(since.lost))
+        };
+        let named = callers.clone().chain(absent.clone()).filter(is_of_unknown_pool).map(|crumb| crumb.host);
+        let younger = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(self.began_by));
+        let new_hosts: Vec<HostId> = named.chain(younger).collect();
         open.extend(shape.edges.iter().filter_map(missing_receiver));
         // A request that began here can have had a live pool's crumb only from that pool's own host.
         let is_live = |crumb: &Crumb| {
@@ -93,6 +108,10 @@ impl Case<'_> {
             callers.filter(|crumb| is_owned(crumb) || (shape.has_root && is_live(crumb))).map(Obligation::Caller),
         );
         open.extend(absent.filter(is_owned).map(Obligation::Named));
+        // A marked parent is inside the fleet whatever its crumb says: the roster may have forgotten that host or pool.
+        let disowned = shape.orphans.iter().filter(|begin| begin.caller.is_some_and(|crumb| !is_owned(&crumb)));
+        let is_lost = |span: &u64| is_marked(*span) && shape.outside_parents.binary_search(span).is_ok();
+        open.extend(disowned.map(|begin| begin.parent_span).filter(is_lost).map(Obligation::UnknownCaller));
         // A request that began here has no parent outside.
         let inside = if shape.has_root { &shape.outside_parents[..] } else { &[] };
         open.extend(shape.missing_hops.iter().chain(inside).map(|&span| Obligation::Span(span)));
@@ -107,10 +126,12 @@ impl Case<'_> {
 
         // A stock SDK marks no span, so a parent that seems to be from outside may be one that it dropped.
         let has_stock_sdks = self.roll.is_some_and(|roll| roll.stock_hosts().next().is_some());
-        let is_undated = !shape.has_root && (has_stock_sdks || open.iter().any(Obligation::may_hide_entry));
+        let may_lack_entry = !shape.has_root && (has_stock_sdks || open.iter().any(Obligation::may_hide_entry));
+        // An exporter can hold a span for as long as its agent is away, so the span's arrival does not date the request.
+        let is_undated = may_lack_entry || self.facts.loose().any(|mark| mark.parent_span == 0);
         let lists_all = is_undated && self.roll.is_none_or(|roll| roll.losses() <= MOST_LISTED);
         open.extend((is_undated && !lists_all).then_some(Obligation::NoMoreFromThePast));
-        let mut search = self.search(if lists_all { Since::EVER } else { since }, evicting);
+        let mut search = self.search(if lists_all { Since::EVER } else { since }, evicting, &new_hosts);
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }
@@ -120,7 +141,7 @@ impl Case<'_> {
         Verdict { open, search: Some(search), since: Some(since) }
     }
 
-    fn search(&self, since: Since, evicting: impl Iterator<Item = HostId>) -> Search {
+    fn search(&self, since: Since, evicting: impl Iterator<Item = HostId>, new_hosts: &[HostId]) -> Search {
         let mut search = match self.earlier {
             Some(earlier) if earlier.reaches_back_to(since) => earlier.clone().narrowed_to(since),
             Some(earlier) => Search { since, until: Moment::MIN, ..earlier.clone() },
@@ -132,6 +153,7 @@ impl Case<'_> {
                 search.extend(roll);
             }
         }
+        search.doubts.extend(new_hosts.iter().map(|&host| (host, Doubt::Crashed)));
         search.doubt_for_good(evicting);
         search
     }

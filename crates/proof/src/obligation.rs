@@ -33,7 +33,7 @@ pub enum Obligation {
     NoMore(HostId, Doubt),
     /// The same from every host with a stock SDK, where they are too many to list.
     NoMoreFromStockSdks,
-    /// The entry is missing, so hear the same from every host that has ever lost a record. They are too many to list.
+    /// Nothing dates the request, so hear the same from every host that has ever lost a record. They are too many to list.
     NoMoreFromThePast,
 }
 

@@ -18,6 +18,8 @@ pub struct Answer {
     /// Of the pools that the host had before.
     pub former_epoch_tags: SmallVec<[u32; 2]>,
     pub pool_lost_at: Option<Moment>,
+    /// When its pool was made, if no earlier one is known. There may have been one that never reached a coordinator.
+    pub first_pool_at: Option<Moment>,
     /// When it last dropped a record without knowing whose.
     pub dropped_at: Option<Moment>,
     /// When the newest record that it has evicted and forgotten was written.
@@ -51,14 +53,17 @@ impl Since {
 impl Answer {
     /// The loss that keeps the answer from vouching for the time since then, if there is one.
     pub fn loss(&self, since: Since) -> Option<Doubt> {
+        self.losses(since).next()
+    }
+
+    /// Each such loss, since either a lost pool or lost records may be what took a visit.
+    pub(crate) fn losses(&self, since: Since) -> impl Iterator<Item = Doubt> + use<> {
         let counts = |at: Option<Moment>, since| at.is_some_and(|at| at >= since);
-        if counts(self.pool_lost_at, since.lost) {
-            Some(Doubt::Crashed)
-        } else if counts(self.dropped_at, since.lost) || counts(self.forgot_at, since.forgot) {
-            Some(Doubt::Evicted)
-        } else {
-            counts(self.vanished_at, since.lost).then_some(Doubt::Unreachable)
-        }
+        let crashed = counts(self.pool_lost_at, since.lost);
+        let evicted = counts(self.dropped_at, since.lost) || counts(self.forgot_at, since.forgot);
+        let vanished = counts(self.vanished_at, since.lost) && !crashed && !evicted;
+        let all = [(crashed, Doubt::Crashed), (evicted, Doubt::Evicted), (vanished, Doubt::Unreachable)];
+        all.into_iter().filter_map(|(holds, doubt)| holds.then_some(doubt))
     }
 
     /// Whether it shows that no visit on the host issued the crumb. That visit may be of any age, so any loss from the
@@ -82,6 +87,7 @@ pub struct RollCall {
     forgot: BTreeSet<(Moment, HostId)>,
     /// Likewise, by when they joined.
     joined: BTreeSet<(Moment, HostId)>,
+    first_pools: BTreeSet<(Moment, HostId)>,
     stock_hosts: BTreeSet<HostId>,
 }
 
@@ -99,6 +105,7 @@ impl RollCall {
         self.lost.extend(answer.pool_lost_at.max(answer.dropped_at).max(answer.vanished_at).map(|at| (at, host)));
         self.forgot.extend(answer.forgot_at.map(|at| (at, host)));
         self.joined.extend(answer.joined_at.map(|at| (at, host)));
+        self.first_pools.extend(answer.first_pool_at.map(|at| (at, host)));
         self.stock_hosts.extend(answer.has_stock_sdk.then_some(host));
         self.answers.insert(host, answer);
     }
@@ -124,6 +131,11 @@ impl RollCall {
         self.stock_hosts.iter().copied()
     }
 
+    /// The hosts whose first known pool was made then or later.
+    pub(crate) fn first_pools_since(&self, moment: Moment) -> impl Iterator<Item = HostId> + '_ {
+        self.first_pools.range((moment, HostId(0))..).map(|&(_, host)| host)
+    }
+
     /// The losses of any age that its hosts have told of: up to two for each.
     pub(crate) fn losses(&self) -> usize {
         self.lost.len() + self.forgot.len()
@@ -137,9 +149,10 @@ impl RollCall {
         let lately = Since { lost: since.lost.max(vouched_until), forgot: since.forgot.max(vouched_until) };
         let lossy = self.lost.range(from(lately.lost)).chain(self.forgot.range(from(lately.forgot)));
         let newcomers = (lately != since).then(|| self.joined.range(from(vouched_until))).into_iter().flatten();
-        let lossy = lossy.chain(newcomers).filter_map(move |&(_, host)| {
+        let lossy = lossy.chain(newcomers).flat_map(move |&(_, host)| {
             let answer = &self.answers[&host];
-            Some((host, answer.loss(if answer.joined_at >= Some(vouched_until) { since } else { lately })?))
+            let since = if answer.joined_at >= Some(vouched_until) { since } else { lately };
+            answer.losses(since).map(move |doubt| (host, doubt))
         });
         self.awaited().map(|host| (host, Doubt::Unreachable)).chain(lossy)
     }

@@ -50,11 +50,16 @@ impl Search {
         if roll.asked_at() < self.until {
             return;
         }
-        self.doubts.retain_mut(|(host, doubt)| {
-            let Some(answer) = roll.answer(*host).filter(|_| *doubt == Doubt::Unreachable) else { return true };
-            let no_counts = answer.has_stock_sdk.then_some(Doubt::NoCounts);
-            answer.loss(self.since).or(no_counts).map(|left| *doubt = left).is_some()
-        });
+        for (host, doubt) in std::mem::take(&mut self.doubts) {
+            match roll.answer(host).filter(|_| doubt == Doubt::Unreachable) {
+                Some(answer) => {
+                    let no_counts =
+                        (answer.has_stock_sdk && answer.loss(self.since).is_none()).then_some(Doubt::NoCounts);
+                    self.doubts.extend(answer.losses(self.since).chain(no_counts).map(|left| (host, left)));
+                }
+                None => self.doubts.push((host, doubt)),
+            }
+        }
     }
 
     /// Adds hosts that may have evicted a visit which no revision has, and tidies the doubts. Such a host says so only

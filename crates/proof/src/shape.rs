@@ -163,13 +163,14 @@ impl<'a> Shape<'a> {
             let is_elsewhere = |replier: Crumb| run.binary_search(&(parent, replier.host)).is_err();
             let turn = |edge: &Edge| edge.call.reply.map_or(1, |reply| if reply.has_trail { 2 } else { 0 });
             siblings.sort_by_key(|edge| (turn(edge), edge.missing_replier.is_some_and(is_elsewhere)));
-            let (mut unmatched, mut is_ambiguous) = (siblings.iter_mut().filter(|edge| !edge.is_matched), false);
+            let (mut unmatched, mut guesses) = (siblings.iter_mut().filter(|edge| !edge.is_matched), 0);
             for edge in unmatched.by_ref().take(run.len()) {
-                (edge.is_matched, is_ambiguous) = (true, is_ambiguous || edge.call.reply.is_some());
+                (edge.is_matched, guesses) = (true, guesses + usize::from(edge.call.reply.is_some()));
                 edge.missing_replier
                     .take_if(|replier| take_visit((Some(parent), replier.host)) || take_visit((None, replier.host)));
             }
-            unmatched.for_each(|edge| edge.is_ambiguous = is_ambiguous && edge.call.reply.is_none());
+            // Each receiver that went to an answered call may belong to one that is not. Any further call has none.
+            unmatched.filter(|edge| edge.call.reply.is_none()).take(guesses).for_each(|edge| edge.is_ambiguous = true);
             if count == 0 && spans.binary_search(&parent).is_err() {
                 self.outside_parents.push(parent);
             }

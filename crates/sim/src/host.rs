@@ -31,7 +31,6 @@ pub struct Host {
     pub bottleneck: Bottleneck,
     /// What its agents have been given in all: record bytes, and traces to watch.
     pub fed_bytes: usize,
-    pub watches_asked: usize,
     /// Its machine is shutting down, so no process starts.
     pub is_leaving: bool,
     /// Rings whose source the running agent has seen.
@@ -68,7 +67,6 @@ impl Host {
             bottleneck: Bottleneck::default(),
             is_leaving: false,
             fed_bytes: 0,
-            watches_asked: 0,
             introduced: Vec::new(),
             next_beat: 0,
         }

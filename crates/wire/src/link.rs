@@ -7,7 +7,7 @@
 //!     Offer ──────────────────►│
 //!       ◄──────────────── Ask  │  Ask ──────────────►     pins; subscribes the ticket
 //!     Piece ──────────────────►│◄────────────── Piece     again whenever records arrive
-//!                              │  RollCall ─────────►     where the proof has an open edge, or the walk must wait
+//!                              │  RollCall ─────────►     when the walk has ended, or must wait
 //!                              │◄───────── RollAnswer
 //!       ◄──────────── Release  │  Release ──────────►     after the store's acknowledgement
 //! ```
@@ -39,6 +39,8 @@ pub const HEARTBEAT_MS: u64 = 750;
 pub const MOVABLE_FOR_MS: u64 = 2_000;
 /// How long a host keeps a pin for [`RollCall::held`]. The coordinator renews it three times as often.
 pub const HOLD_MS: u64 = 45_000;
+/// Among [`Hello::stock_services`], it stands for stock SDKs whose names are lost. No declared route can clear it.
+pub const UNNAMED_EXPORTERS: &str = "(services whose names were lost)";
 
 /// An agent's first frame on a connection. It waits for the answer before it sends another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +137,8 @@ pub enum OfferReason {
     /// running they are offered every quarter of the horizon (15 s at most), and otherwise at once. The
     /// coordinator collects only if it finds that the trace really was flagged.
     Late,
+    /// As [`Self::Late`], and some of those records were evicted while the host had no room to pin them.
+    LateAndLost,
 }
 
 /// Part of a subscription's stream: the records that the host holds of the trace, in a fixed order, each once.
@@ -187,8 +191,10 @@ pub struct RollCall {
     pub held: [Bytes; Class::ALL.len()],
     /// Where the host stands in the sender's log once it has answered.
     pub cursor: Option<Cursor>,
-    /// The round is repeated as its watch ends, in case the host had no room to keep it. It is not watched again.
+    /// The round's watch has ended, so the host only says what it has, and does not watch it again.
     pub is_last_look: bool,
+    /// The pool has answered for what came before this time on its boot clock, and leaves that out. Zero for a first call.
+    pub since_ms: u64,
 }
 
 impl RollCall {
@@ -210,10 +216,15 @@ pub struct RollAnswer {
     /// The places, among all of [`RollCall::asked`] in order, of the traces that the host holds or remembers evicting.
     /// It leaves out those that are wholly in a stored revision, or that this link subscribes to and has been sent.
     pub hits: Vec<u32>,
+    /// Those of the hits that the host cannot offer by itself, since it remembers only their hash.
+    pub evicted: Vec<u32>,
+    /// The places of the traces that it holds, and was told are wholly in a stored revision. The store may have lost that.
+    pub stored: Vec<u32>,
     pub losses: Losses,
-    /// How long the host will watch these traces: its horizon, or zero if its table of watches has no room for them.
+    /// How long the host will watch these traces: its horizon, or zero if its table of watches has no room for them. The
+    /// coordinator then repeats the round every few seconds.
     pub watch_ms: u64,
-    /// It has had room for every round of the last horizon, so it needs no [last look](RollCall::is_last_look).
+    /// For the last horizon it has run, and had room for every watch, so it needs no [last look](RollCall::is_last_look).
     pub has_kept_watches: bool,
     /// Given only for a round that is [inherited](RollCall::INHERITED).
     pub cursors: Vec<Cursor>,
@@ -260,7 +271,8 @@ pub enum ToAgent {
     },
     /// The first message to an agent that is accepted.
     Welcome,
-    /// The host's last pool had a stock SDK, which may still be running, with this export delay.
+    /// The host's last pool had a stock SDK, which may still be running, with this export delay. It follows each `Hello`
+    /// until one lists [`UNNAMED_EXPORTERS`].
     HadExporters {
         delay_ms: u32,
     },
@@ -297,7 +309,7 @@ pub enum Outcome {
     /// Answers a `Late` offer: the trace is not stored or being collected here. The agent keeps the pin and offers
     /// again for half a minute, in case another coordinator was about to seal it.
     Unflagged,
-    /// The coordinator has put the trace aside. The agent keeps the pin and offers it again: late work in two seconds.
+    /// The coordinator has put the trace aside. The agent keeps the pin and offers it again in two seconds.
     Later,
     /// The trace is stored and has reached its limit of revisions or size. Pending triggers are merged, and the pin
     /// and the watch end.

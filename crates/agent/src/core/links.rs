@@ -139,6 +139,15 @@ impl Links {
         usable.max_by_key(rank).map(|(place, _)| place)
     }
 
+    /// The trace's best coordinator apart from this one, among those that are live and not busy. Weights are left out:
+    /// one that is cut off from the store has none, and can still pin.
+    pub fn idle_besides(&self, place: usize, trace: TraceId) -> Option<usize> {
+        let is_idle =
+            |&(other, link): &(usize, &Link)| other != place && link.is_live() && !link.draining && !link.is_busy;
+        let rank = |&(_, link): &(usize, &Link)| (link.weight > 0, claim(trace, link.id, FULL_WEIGHT));
+        self.iter().enumerate().filter(is_idle).max_by_key(rank).map(|(other, _)| other)
+    }
+
     /// It is draining, and another coordinator can take its offers.
     pub fn is_passed_over(&self, link: &Link) -> bool {
         link.draining && self.iter().any(|other| other.is_live() && !other.draining)

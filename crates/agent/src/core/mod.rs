@@ -138,8 +138,8 @@ pub struct Agent {
     links: Links,
     reports: Reports,
     judge: Judge,
-    /// Stored or watched traces with work that found no room for its pin, and since when.
-    unpinned: Map<TraceId, u64>,
+    /// Stored or watched traces with work that found no room for its pin.
+    unpinned: Map<TraceId, watch::PutOff>,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
     cursors: Vec<backtrail_wire::link::Cursor>,
     /// When stale visits, sources and watches are next looked for.

@@ -5,6 +5,7 @@ use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 
 use super::Agent;
 use super::pin::Offered;
+use super::watch::LateLoss;
 
 /// A link loses nothing, and pings find a dead coordinator, so one that is live and has not answered is most likely
 /// behind. A repeat only adds to its queue, and the wait for the next doubles.
@@ -13,6 +14,9 @@ const MOST_DOUBLINGS: u8 = 3;
 /// A slow coordinator gets this long to finish a trace that should leave it, which is then offered to another. Nine
 /// traces in ten of a healthy storm are stored sooner, and the other has 1.3 s left to pin this one.
 const MOVE_AFTER_MS: u64 = 700;
+/// A trigger that its coordinator has not answered after this long also goes to another, whatever that one's weight,
+/// which has a second left to pin the trace.
+const SECOND_OFFER_MS: u64 = 1_000;
 const ORPHAN_MS: u64 = 2_000;
 const LONGEST_LATE_MS: u64 = 15_000;
 
@@ -78,9 +82,17 @@ impl Agent {
             self.links.should_leave(&self.links[usize::from(offered.link)], pin.trace, now_ms - offered.at_ms)
         });
         let moves_ms = leaving.map(|offered| offered.at_ms + MOVE_AFTER_MS);
+        let unpinned_ms =
+            pin.pending.first().filter(|_| pin.asked.is_none()).map(|first| first.since_ms + SECOND_OFFER_MS);
+        let unheeded = pin.offered.filter(|offered| !offered.answered && Some(offered.at_ms) < unpinned_ms);
+        let second = unheeded
+            .filter(|_| unpinned_ms <= Some(now_ms))
+            .and_then(|offered| self.links.idle_besides(offered.link.into(), pin.trace));
+        let second_ms = unpinned_ms.filter(|&due_ms| now_ms < due_ms);
         let standing = pin.offered.filter(|offered| {
             let link = &self.links[usize::from(offered.link)];
             link.is_live()
+                && second.is_none()
                 && moves_ms.is_none_or(|moves_ms| now_ms < moves_ms)
                 && match offered.answered {
                     true => pin.subscription(offered.link.into()).is_some(),
@@ -88,13 +100,14 @@ impl Agent {
                 }
         });
         if let Some(offered) = standing.filter(|_| pin.pending.iter().all(|pending| pending.offered)) {
-            return moves_ms.or((!offered.answered).then_some(retry_ms(offered)));
+            let due_ms = moves_ms.or((!offered.answered).then_some(retry_ms(offered)));
+            return due_ms.into_iter().chain(second_ms).min();
         }
         let is_late = pin.pending.is_empty() && pin.asked.is_none();
         let trace = pin.trace;
         let caller = if is_late { self.roll_caller(hash, trace) } else { None };
         let pin = self.pins.get_mut(hash)?;
-        let owner = caller.or_else(|| self.links.owner(pin.trace, Some(pin), now_ms));
+        let owner = second.or(caller).or_else(|| self.links.owner(pin.trace, Some(pin), now_ms));
         let Some(owner) = owner.filter(|&owner| self.links[owner].is_live()) else {
             self.links.set_offered(pin, None, now_ms);
             return self.links.starting_until_ms(now_ms);
@@ -119,13 +132,17 @@ impl Agent {
             // The next coordinator gets what is left of the vanished one's time, and does not begin its waits again.
             (true, Some(trigger)) => offer(OfferReason::Orphaned { trigger }, pin.asked_ms),
             // Each late offer starts a revision of its own, with its whole time for the walk.
-            (true, None) => offer(OfferReason::Late, now_ms),
+            (true, None) if pin.late_loss == LateLoss::None => offer(OfferReason::Late, now_ms),
+            (true, None) => {
+                offer(OfferReason::LateAndLost, now_ms);
+                pin.late_loss = LateLoss::Told(owner as u16);
+            }
             (false, _) => {}
         }
         let unanswered = pin.offered.filter(|offered| !offered.answered && usize::from(offered.link) == owner);
         let repeats = unanswered.map_or(0, |offered| offered.repeats.saturating_add(u8::from(!has_earlier)));
         let offered = Offered { link: owner as u16, at_ms: now_ms, repeats, answered: false };
         self.links.set_offered(pin, Some(offered), now_ms);
-        Some(retry_ms(offered))
+        Some(second_ms.unwrap_or(retry_ms(offered)))
     }
 }

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::Now;
 use super::related::Linked;
+use super::watch::LateLoss;
 use crate::pool::Pool;
 
 /// A pin lists at most this many other hosts. The coordinator finds any more in the records themselves.
@@ -118,6 +119,9 @@ pub struct Pin {
     pub orphaned_ms: Option<u64>,
     /// It has records that no acknowledged revision is known to have.
     pub unstored: bool,
+    /// When one of those came, if that is known: the first since the pin was made or last stored.
+    pub unstored_at_ms: Option<u64>,
+    pub late_loss: LateLoss,
     /// When it was made, or last released.
     pub quiet_ms: u64,
     /// No `Late` offer is made before this time.
@@ -160,6 +164,8 @@ impl Pin {
             held: None,
             orphaned_ms: None,
             unstored: false,
+            unstored_at_ms: None,
+            late_loss: LateLoss::None,
             quiet_ms: now_ms,
             hold_ms: 0,
             denials: 0,

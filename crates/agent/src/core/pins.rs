@@ -168,6 +168,7 @@ impl Pins {
         pin.learn(record, now.ms, now);
         pin.version += 1;
         pin.unstored = true;
+        pin.unstored_at_ms.get_or_insert(now.ms);
         pin.bytes += len as u64;
         self.bytes += len as u64;
         if !std::mem::replace(&mut pin.touched, true) {

@@ -14,13 +14,18 @@ const MOST_CURSORS: usize = 128;
 impl Agent {
     /// Returns its work, in bytes.
     pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
-        let (mut hits, mut before) = (Vec::new(), 0);
+        let (mut answer, mut before) = (RollAnswer { round: call.round, ..RollAnswer::default() }, 0);
         let is_watched = !call.is_last_look && self.has_room_to_watch(&call.asked);
         for (class, batch) in Class::ALL.into_iter().zip(&call.asked).filter(|(_, batch)| !batch.is_empty()) {
             for (place, called) in self.pool.sift(batch) {
-                if self.has_news(link, called) && (!call.is_last_look || self.came_within_horizon(called)) {
-                    hits.push(before + place);
-                    self.pin_hit(called, class, call.is_last_look);
+                if self.has_news(link, called, call.since_ms) {
+                    answer.hits.push(before + place);
+                    match self.find(called) {
+                        Some((trace, hash)) => self.pin_hit(trace, hash, class, call.is_last_look),
+                        None => answer.evicted.push(before + place),
+                    }
+                } else if call.since_ms == 0 && self.holds_as_stored(called) {
+                    answer.stored.push(before + place);
                 }
             }
             if is_watched {
@@ -38,7 +43,7 @@ impl Agent {
             self.cursors.drain(..self.cursors.len().saturating_sub(MOST_CURSORS));
         }
         let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
-        let answer = RollAnswer { round: call.round, hits, losses: self.losses(), watch_ms, has_kept_watches, cursors };
+        let answer = RollAnswer { losses: self.losses(), watch_ms, has_kept_watches, cursors, ..answer };
         self.links[link].out.push(ToCoordinator::RollAnswer(answer));
         before as usize * Fingerprint::BYTES
     }
@@ -66,28 +71,28 @@ impl Agent {
         Losses { dropped_at_ms: self.totals.loss_ms, forgot_at_ms: self.pool.evicted.forgotten_ms(&self.pool.memory) }
     }
 
-    /// Whether the host holds or has evicted anything with this fingerprint that neither the link nor the store has.
+    /// Whether the host holds or has evicted anything with this fingerprint that neither the link nor the store has. What
+    /// came before `since_ms` was dealt with then, though the host may no longer remember how.
     #[inline]
-    fn has_news(&self, link: usize, called: Fingerprint) -> bool {
+    fn has_news(&self, link: usize, called: Fingerprint, since_ms: u64) -> bool {
         let is_news = |hash| match self.pins.get(hash) {
             Some(pin) => pin.subscription(link).is_none_or(|place| pin.subscriptions[place].caught_up != pin.version),
             None => !matches!(self.ending(hash), Some(Ending::Stored(_) | Ending::Closed)),
         };
-        self.pool.log.matches(called).any(|(_, extent)| is_news(extent.hash))
-            || self.pool.evicted.matches(&self.pool.memory, called).any(is_news)
+        let log = &self.pool.log;
+        log.matches(called).any(|(number, extent)| is_news(extent.hash) && log.extent_last_ms(number) >= since_ms)
+            || self.pool.evicted.matches_since(&self.pool.memory, called, since_ms).any(is_news)
     }
 
-    /// What came before a round was dealt with then, though the host may no longer remember how.
-    fn came_within_horizon(&self, called: Fingerprint) -> bool {
-        let is_recent = |extent| self.pool.log.extent_ms(extent) + self.settings.horizon_ms > self.now.ms;
-        self.pool.log.matches(called).any(|(extent, _)| is_recent(extent))
+    /// Whether the host's "no" rests on a revision that it was told of.
+    fn holds_as_stored(&self, called: Fingerprint) -> bool {
+        self.pool.log.matches(called).any(|(_, extent)| self.pins.get(extent.hash).is_none())
     }
 
     /// Pins the trace for the `Ask` that should follow. If none does, the pin is offered as late work.
-    fn pin_hit(&mut self, called: Fingerprint, class: Class, is_last_look: bool) {
-        let Some((trace, hash)) = self.find(called) else { return };
+    fn pin_hit(&mut self, trace: TraceId, hash: u64, class: Class, is_last_look: bool) {
         if !self.pin(trace, hash, class, 0) {
-            return self.put_off(trace);
+            return self.put_off(trace, None);
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
         (pin.held, pin.hold_ms) = (None, pin.hold_ms.max(self.now.ms + LATER_RETRY_MS));

@@ -192,6 +192,10 @@ impl Agent {
             self.visits.excuse(trace, now.ms.saturating_sub(self.real_horizon_ms() / 2));
         }
         self.visits.assume_latest_arrivals(now.ms);
+        // Late work that was put off is not in the journal, and what came while no agent ran may outlast its watch.
+        if self.replaced.is_none() {
+            self.need_last_looks();
+        }
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use backtrail_wire::link::{Outcome, ToCoordinator};
 
 use super::Agent;
 use super::pin::{Offered, Pending, Pin, Subscription};
-use super::watch::Ending;
+use super::watch::{Ending, LateLoss};
 
 /// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its class.
 const MOST_PENDING: usize = 8;
@@ -70,7 +70,7 @@ impl Agent {
             self.links.detach(&mut pin);
             let hash = self.settings.key.hash(pin.trace);
             if pin.unstored && pin.held.is_none() && (self.ending(hash).is_some() || self.was_called(hash)) {
-                self.put_off(pin.trace);
+                self.put_off(pin.trace, pin.unstored_at_ms);
             }
             self.doubt_ending(hash);
         }
@@ -79,15 +79,16 @@ impl Agent {
     pub(super) fn release(&mut self, link: usize, trace: TraceId, ticket: Option<Ticket>, outcome: Outcome) {
         let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
         // A roll call shows that the trace was admitted for another trigger, unless this refuses that collection. An
-        // ask does too: a coordinator that has vanished since may have sealed the trace.
+        // ask does too: a coordinator that has vanished since may have sealed the trace. A collection that has taken
+        // nothing was refused before its turn, so the roll was called by another, perhaps before a restart.
+        let has_taken_nothing =
+            |pin: &Pin| pin.subscription(link).is_none_or(|place| pin.subscriptions[place].sent == 0);
         let may_be_stored = matches!(outcome, Outcome::Refused { .. })
             && match self.ending(hash) {
                 Some(ending) => ending != Ending::Closed,
                 None if self.was_called_by_another(hash, link) => true,
-                None => {
-                    ticket.is_none()
-                        && (self.was_called(hash) || self.pins.get(hash).is_some_and(|pin| pin.asked.is_some()))
-                }
+                None if self.was_called(hash) => ticket.is_none() || self.pins.get(hash).is_some_and(has_taken_nothing),
+                None => ticket.is_none() && self.pins.get(hash).is_some_and(|pin| pin.asked.is_some()),
             };
         let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace) else { return };
         let place = pin.subscription(link).filter(|&place| Some(pin.subscriptions[place].ticket) == ticket);
@@ -104,7 +105,13 @@ impl Agent {
         match outcome {
             Outcome::Stored { class, by, taken } => {
                 let whole = |ended: &Subscription| ended.caught_up == pin.version && taken >= ended.sent;
-                pin.unstored &= !ended.as_ref().is_some_and(whole);
+                if ended.is_some() && pin.late_loss == LateLoss::Told(link as u16) {
+                    pin.late_loss = LateLoss::None;
+                }
+                if pin.late_loss == LateLoss::None {
+                    pin.unstored &= !ended.as_ref().is_some_and(whole);
+                    pin.unstored_at_ms.take_if(|_| taken > 0 || !pin.unstored);
+                }
                 (pin.asked, pin.held, pin.denials, pin.ending) = (None, None, 0, false);
                 // A coordinator that took nothing must not be offered the same again at once.
                 pin.hold_ms = if taken == 0 && (was_late || ended.is_some()) { now_ms + LATER_RETRY_MS } else { 0 };
@@ -157,6 +164,13 @@ impl Agent {
             Outcome::Unflagged | Outcome::Later => {
                 if ended.is_some() && other.is_none() {
                     pin.asked = None;
+                }
+                // The offer stands as one with no answer, so a trigger that cannot be stored now is not repeated at once.
+                if let Some(offered) =
+                    pin.offered.filter(|offered| usize::from(offered.link) == link && offered.answered)
+                    && ended.is_some_and(|ended| ended.sent > 0)
+                {
+                    self.links.set_offered(pin, Some(Offered { at_ms: now_ms, answered: false, ..offered }), now_ms);
                 }
                 if pin.pending.is_empty() && pin.asked.is_none() {
                     self.links.set_offered(pin, None, now_ms);

@@ -9,6 +9,26 @@ use super::links::Link;
 use super::triggers::LATER_RETRY_MS;
 use crate::pool::chains::fingerprint;
 
+/// A watch outlasts its horizon by this much where there is room, to cover records that waited in a ring and a last look.
+const WATCH_SLACK_MS: u64 = 10_000;
+
+/// Late work that has no pin.
+#[derive(Clone, Copy, Debug)]
+pub struct PutOff {
+    since_ms: u64,
+    /// When a record came that no revision has, if that is known.
+    unstored_at_ms: Option<u64>,
+}
+
+/// Whether a pin's trace has lost late work that no revision yet tells of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LateLoss {
+    None,
+    Untold,
+    /// An offer on this link has said so.
+    Told(u16),
+}
+
 /// What is known of a trace whose pin has ended. It takes the place of the low bits of its hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -62,15 +82,20 @@ impl Agent {
     }
 
     /// Revisions have stated the watches that the table holds, so none makes way for a new one. A round that finds no
-    /// room is not watched, its revisions say so, and only the last look finds its late work.
+    /// room is not watched here, and its coordinator repeats it instead.
     pub(super) fn has_room_to_watch(&mut self, batches: &[Bytes]) -> bool {
         let count = batches.iter().map(|batch| batch.len() / Fingerprint::BYTES).sum();
-        self.expire_watches();
-        let has_room = self.pool.called.has_room(count);
+        let ended_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);
+        let has_room = self.pool.called.make_room(&mut self.pool.memory, count, ended_ms);
         if !has_room {
-            self.pool.called.leave_out(&mut self.pool.memory, self.now.ms);
+            self.need_last_looks();
         }
         has_room
+    }
+
+    /// The host may overlook late work of any trace that is watched now, so it vouches for none of them.
+    pub(super) fn need_last_looks(&mut self) {
+        self.pool.called.leave_out(&mut self.pool.memory, self.now.ms);
     }
 
     /// Watches a batch of fingerprints for the coordinator on this link.
@@ -133,37 +158,49 @@ impl Agent {
         self.doubt_ending(hash);
         match is_pinned {
             true => self.pins.raise(hash, class),
-            false => self.put_off(trace),
+            false => self.put_off(trace, Some(self.now.ms)),
         }
         is_pinned
     }
 
     /// Remembers late work that has no pin, to pin what is left of it when there is room.
-    pub(super) fn put_off(&mut self, trace: TraceId) {
-        if self.unpinned.len() < self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED {
-            self.unpinned.entry(trace).or_insert(self.now.ms);
+    pub(super) fn put_off(&mut self, trace: TraceId, unstored_at_ms: Option<u64>) {
+        if self.unpinned.len() >= self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED {
+            return self.need_last_looks();
         }
+        let put_off = self.unpinned.entry(trace).or_insert(PutOff { since_ms: self.now.ms, unstored_at_ms });
+        put_off.unstored_at_ms = put_off.unstored_at_ms.or(unstored_at_ms);
     }
 
     pub(super) fn retry_late_work(&mut self) {
-        let is_due = |&(_, &since_ms): &(&TraceId, &u64)| self.now.ms >= since_ms + LATER_RETRY_MS;
+        let is_due = |(_, put_off): &(&TraceId, &PutOff)| self.now.ms >= put_off.since_ms + LATER_RETRY_MS;
         let due: Vec<TraceId> = self.unpinned.iter().filter(is_due).map(|(&trace, _)| trace).collect();
         for trace in due {
             let hash = self.settings.key.hash(trace);
             if !self.pin(trace, hash, Class::Slow, 0) {
                 return;
             }
-            self.unpinned.remove(&trace);
+            let unstored_at_ms = self.unpinned.remove(&trace).and_then(|put_off| put_off.unstored_at_ms);
             let pin = self.pins.get_mut(hash).expect("it was just pinned");
+            // The pool evicts oldest first, so the unstored record is gone if nothing as old is left.
+            let mut extents = pin.parts.iter().filter_map(|part| part.extent);
+            if unstored_at_ms.is_some_and(|at_ms| extents.all(|extent| self.pool.log.extent_ms(extent) > at_ms)) {
+                (pin.evicted, pin.late_loss) = (true, LateLoss::Untold);
+            }
+            pin.unstored_at_ms = unstored_at_ms.or(pin.unstored_at_ms);
             // If it has been evicted meanwhile, the next revision says so.
             pin.unstored |= pin.evicted;
             self.pins.changed(hash);
         }
     }
 
+    /// An exporter tells of a span only after its end, however long ago it began. So a host that has one keeps each
+    /// watch until a new round needs its room.
     pub(super) fn expire_watches(&mut self) {
-        let (pool, long_ago) = (&mut self.pool, self.now.ms.saturating_sub(self.settings.horizon_ms));
+        let (pool, long_ago) = (&mut self.pool, self.now.ms.saturating_sub(self.settings.horizon_ms + WATCH_SLACK_MS));
         pool.stored.expire(&mut pool.memory, long_ago);
-        pool.called.expire(&mut pool.memory, long_ago);
+        if self.totals.loose_ms.is_none() {
+            pool.called.expire(&mut pool.memory, long_ago);
+        }
     }
 }

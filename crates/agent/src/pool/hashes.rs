@@ -105,9 +105,21 @@ impl Hashes {
     }
 
     /// Whether it can take this many more hashes without forgetting any.
-    pub fn has_room(&self, count: usize) -> bool {
+    fn has_room(&self, count: usize) -> bool {
         let end = (self.chains.end() + count as u64).next_multiple_of(self.entries.per_segment());
         end - self.chains.first() <= self.entries.capacity
+    }
+
+    /// Forgets as few of the segments from before `time_ms` as make room for this many more. Returns whether there is room.
+    pub fn make_room(&mut self, memory: &mut Memory, count: usize, time_ms: u64) -> bool {
+        while !self.has_room(count) && self.has_segment_before(memory, time_ms) {
+            self.forget_segment(memory);
+        }
+        self.has_room(count)
+    }
+
+    fn has_segment_before(&self, memory: &Memory, time_ms: u64) -> bool {
+        !self.is_empty() && memory.load(self.time_at(self.chains.first())) < time_ms
     }
 
     /// Notes that hashes of this time were left out, as if they had been forgotten.
@@ -148,7 +160,7 @@ impl Hashes {
 
     /// Forgets the segments whose every entry is older than `time_ms`.
     pub fn expire(&mut self, memory: &mut Memory, time_ms: u64) {
-        while !self.is_empty() && memory.load(self.time_at(self.chains.first())) < time_ms {
+        while self.has_segment_before(memory, time_ms) {
             self.forget_segment(memory);
         }
     }
@@ -163,6 +175,12 @@ impl Hashes {
     pub fn matches(&self, memory: &Memory, wanted: Fingerprint) -> impl Iterator<Item = u64> {
         let hashes = self.chains.candidates(wanted).map(|number| memory.load(self.entries.place(number)));
         hashes.filter(move |&hash| fingerprint(hash) == wanted)
+    }
+
+    /// Those of [`Self::matches`] that may be from `time_ms` or later.
+    pub fn matches_since(&self, memory: &Memory, wanted: Fingerprint, time_ms: u64) -> impl Iterator<Item = u64> {
+        let recent = self.chains.candidates(wanted).filter(move |&number| memory.load(self.time_at(number)) >= time_ms);
+        recent.map(|number| self.get(memory, number)).filter(move |&hash| fingerprint(hash) == wanted)
     }
 
     /// If the hash is here, a time no later than that of its oldest entry. It is zero where nothing is older.

@@ -175,7 +175,7 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
                         allowance: u64::MAX,
                     });
                 }
-                OfferReason::Late => {
+                OfferReason::Late | OfferReason::LateAndLost => {
                     replies.push(ToAgent::Release { trace: offer.trace, ticket: None, outcome: Outcome::Closed });
                 }
             },

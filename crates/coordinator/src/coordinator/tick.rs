@@ -7,7 +7,7 @@ use backtrail_wire::link::ToAgent;
 
 use super::Coordinator;
 use crate::admission::{Load, PERIOD};
-use crate::fleet::quantile;
+use crate::fleet::{Revisit, quantile};
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
@@ -69,8 +69,11 @@ impl Coordinator {
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
         let has_room = !load.is_blocked && !self.limit.is_near_target() && !self.is_draining;
         let room = if has_room { REVISITS.min(settings.max_traces.div_ceil(16)) } else { 0 };
-        for trace in self.absences.take_due(fleet, *now, room) {
-            self.parts[part_of_trace(trace)].input.errands.push(Errand::Revisit(trace));
+        rounds.evicted.drain(..).for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
+        let due = self.absences.take_due(fleet, *now, room);
+        let doubted = rounds.take_doubted(room - due.len()).into_iter().map(|trace| (trace, Revisit::Search));
+        for (trace, revisit) in due.into_iter().chain(doubted) {
+            self.parts[part_of_trace(trace)].input.errands.push(Errand::Revisit(trace, revisit));
         }
     }
 

@@ -37,8 +37,8 @@ impl Coordinator {
     pub(super) fn take_turns(&mut self, decides: bool) {
         let is_much = self.waiting() >= if self.is_sharing { WORTH_SHARING } else { BURST };
         // A round's tally counts a host's answer, so its hits must reach their traces before those are judged.
-        for (host, epoch_tag, ticket) in self.common.rounds.hits.drain(..) {
-            self.parts[part_of_ticket(ticket)].input.errands.push(Errand::Hit { host, epoch_tag, ticket });
+        for hit in self.common.rounds.hits.drain(..) {
+            self.parts[part_of_ticket(hit.ticket)].input.errands.push(Errand::Hit(hit));
         }
         let turn = |part: &mut Part| part.take_turn(&self.common, self.limit.bytes(), decides);
         match self.threads.as_ref().filter(|_| is_much) {
@@ -58,6 +58,7 @@ impl Coordinator {
                     Effect::Send(host, message) => fleet.send(host, message),
                     Effect::Roll(entrant) => rounds.enter(entrant),
                     Effect::Absent(hosts, trace) => self.absences.remember(hosts, trace),
+                    Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
                     Effect::Refusal(refusal) => self.report.add_refusal(refusal),
                     Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
                     Effect::PutBack(trigger) => self.report.put_back(trigger),

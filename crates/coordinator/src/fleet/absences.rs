@@ -1,31 +1,60 @@
-//! Stored traces whose verdict may improve once some silent hosts are back.
+//! Stored traces that are to be judged again: when silent hosts are back, or because a host has lost late work.
 //!
-//! A returning host offers what it holds by itself. These revisits only turn its "no", or its word that it has evicted
-//! the trace, into a better verdict. So they take the room that no other trace wants, and losing one loses no span.
+//! A returning host offers what it holds of the last minutes' rounds by itself. Revisits bring its "no", its word that it
+//! has evicted the trace, and its pieces of older traces. They take the room that no other trace wants.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use backtrail_model::{HostId, TraceId};
+use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::Watched;
 
 use super::{Fleet, Host};
-use crate::time::Time;
+use crate::time::{DELIVERY, SILENCE, Time};
 
-/// At 16 bytes each, 64 MB. Further traces keep their gaps.
+/// At 16 bytes each, 64 MB. Further traces keep their gaps, unless those of hosts that have expired can make way.
 const MOST_TRACES: usize = 4_000_000;
+/// A revisit that could not be made is tried again after this long.
+const RETRY: Time = 2 * SILENCE;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Revisit {
+    /// Ask the hosts that were silent.
+    Silent,
+    /// Extend the search to the present, since some host may have lost work that came during the watch.
+    Search,
+}
+
+#[derive(Debug, Default)]
+struct Waiting {
+    traces: Vec<TraceId>,
+    /// Since when some of the hosts have been back, though not all.
+    partly_back_since: Option<Time>,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
     /// By the hosts that they wait for, sorted. The traces of one storm share a few such lists.
-    waiting: BTreeMap<Box<[HostId]>, Vec<TraceId>>,
-    due: VecDeque<TraceId>,
+    waiting: BTreeMap<Box<[HostId]>, Waiting>,
+    /// Newest last, and taken from there: hosts are likeliest to hold those still.
+    due: Vec<TraceId>,
+    /// With the time from which each may be made, in order.
+    timed: VecDeque<(Time, TraceId, Revisit)>,
     len: usize,
 }
 
 impl Absences {
     pub(crate) fn remember(&mut self, hosts: Box<[HostId]>, trace: TraceId) {
         if self.len < MOST_TRACES {
-            self.waiting.entry(hosts).or_default().push(trace);
+            self.waiting.entry(hosts).or_default().traces.push(trace);
+            self.len += 1;
+        }
+    }
+
+    /// Has the revisit made after a short wait.
+    pub(crate) fn put_off(&mut self, trace: TraceId, revisit: Revisit, now: Time) {
+        if self.len < MOST_TRACES {
+            self.timed.push_back((now + RETRY, trace, revisit));
             self.len += 1;
         }
     }
@@ -44,21 +73,63 @@ impl Absences {
         self.due.extend(traces);
     }
 
-    /// Takes up to `most` traces whose hosts are all back or gone for good.
-    pub(crate) fn take_due(&mut self, fleet: &Fleet, now: Time, most: usize) -> impl Iterator<Item = TraceId> {
+    /// Takes up to `most` revisits whose time has come.
+    pub(crate) fn take_due(&mut self, fleet: &mut Fleet, now: Time, most: usize) -> Vec<(TraceId, Revisit)> {
+        self.note_returns(fleet, now);
+        self.ping_doubtful(fleet, now);
+        self.make_room(fleet);
+        let timed = std::iter::from_fn(|| self.timed.pop_front_if(|(at, ..)| *at <= now));
+        let mut taken: Vec<_> = timed.take(most.div_ceil(2)).map(|(_, trace, revisit)| (trace, revisit)).collect();
+        let due = self.due.drain(self.due.len().saturating_sub(most - taken.len())..);
+        taken.extend(due.map(|trace| (trace, Revisit::Silent)));
+        self.len -= taken.len();
+        taken
+    }
+
+    /// A list is due when all its hosts are back. When only some are, it waits a while for the others, so that a crowd
+    /// which returns one by one does not cost each trace a revision for each host.
+    fn note_returns(&mut self, fleet: &Fleet, now: Time) {
         let is_back = |host: &Host| {
-            let is_prompt = host.link.as_ref().is_some_and(|link| !fleet.is_overdue(now - link.round_trip, now));
-            is_prompt && host.rounds_unsent.is_empty() && !fleet.is_silent(host, now)
+            let is_prompt = host.link.is_some() && !was_slow(host, fleet, now);
+            is_prompt && host.departure.is_none() && host.rounds_unsent.is_empty() && !fleet.is_silent(host, now)
         };
-        let present = |&id: &HostId| fleet.get(id).filter(|host| host.departure.is_none());
-        for (hosts, traces) in self.waiting.extract_if(.., |hosts, _| hosts.iter().filter_map(present).all(is_back)) {
-            match hosts.iter().any(|id| present(id).is_some()) {
-                true => self.due.extend(traces),
-                false => self.len -= traces.len(),
+        self.waiting.retain(|hosts, waiting| {
+            let awaited = || hosts.iter().filter_map(|&id| fleet.get(id)).filter(|host| host.may_return());
+            let is_any_back = awaited().any(is_back);
+            waiting.partly_back_since = is_any_back.then(|| waiting.partly_back_since.unwrap_or(now));
+            let are_all_back = || awaited().filter(|host| host.departure.is_none()).all(is_back);
+            if waiting.partly_back_since.is_some_and(|since| now - since >= DELIVERY / 2 || are_all_back()) {
+                self.due.append(&mut waiting.traces);
+            } else if awaited().next().is_none() {
+                self.len -= std::mem::take(&mut waiting.traces).len();
+            }
+            !waiting.traces.is_empty()
+        });
+    }
+
+    /// The last round trip of a host that has just resumed includes its absence, and on a quiet cluster no other follows.
+    fn ping_doubtful(&self, fleet: &mut Fleet, now: Time) {
+        for &id in self.waiting.keys().flatten() {
+            let is_doubtful = |&index: &_| was_slow(&fleet[index], fleet, now) && fleet[index].is_idle_since(now);
+            if let Some(index) = fleet.find(id).filter(is_doubtful) {
+                fleet.send(index, ToAgent::Ping);
             }
         }
-        let count = most.min(self.due.len());
-        self.len -= count;
-        self.due.drain(..count)
     }
+
+    /// Every trace lists a dead host until it is removed. The oldest of those make way for hosts that are likelier to return.
+    fn make_room(&mut self, fleet: &Fleet) {
+        if self.len < MOST_TRACES - MOST_TRACES / 8 {
+            return;
+        }
+        let has_expired = |&id: &HostId| fleet.get(id).is_none_or(|host| host.departure.is_some());
+        for (_, waiting) in self.waiting.iter_mut().filter(|(hosts, _)| hosts.iter().all(has_expired)) {
+            self.len -= waiting.traces.drain(..waiting.traces.len() / 2).len();
+            waiting.traces.shrink_to_fit();
+        }
+    }
+}
+
+fn was_slow(host: &Host, fleet: &Fleet, now: Time) -> bool {
+    host.link.as_ref().is_some_and(|link| fleet.is_overdue(now - link.round_trip, now))
 }

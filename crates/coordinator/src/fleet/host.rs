@@ -9,8 +9,9 @@ use bytes::Bytes;
 
 use super::clock::RemoteClock;
 use super::inherited::Replay;
+use super::looks::Watching;
 use crate::ids::LinkId;
-use crate::time::{DELIVERY, Time, millis};
+use crate::time::{DELIVERY, NEVER, Time, millis};
 
 const LOST_EPOCHS_KEPT: usize = 8;
 
@@ -30,8 +31,17 @@ pub(crate) struct Link {
     /// How long the last ping took, and when it was answered.
     pub round_trip: Time,
     pub ponged_at: Time,
-    /// The number and size of each round that it has been sent and has not answered.
-    pub rounds: VecDeque<(u64, usize)>,
+    /// The rounds that it has been sent and has not answered.
+    pub rounds: VecDeque<SentRound>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SentRound {
+    pub number: u64,
+    pub bytes: usize,
+    pub at: Time,
+    /// Where the pool has answered the round before: the time from which it is asked again.
+    pub look_since: Option<Time>,
 }
 
 impl Link {
@@ -94,9 +104,12 @@ pub(crate) struct Host {
     pub(super) pool_made_at_ms: u64,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
     pub(super) rounds_unsent: BTreeSet<u64>,
-    /// When it last said that it had kept every watch for its whole horizon.
-    pub(super) watch_vouched_at: Time,
-    /// Likewise for the rounds of coordinators that have died.
+    pub(super) watching: Watching,
+    /// An earlier pool had a stock SDK, and this one has yet to show that it knows.
+    pub(super) is_owed_exporters: bool,
+    /// Its pool has itself said that it has a stock SDK.
+    pub(super) has_told_of_exporters: bool,
+    /// How far it has got with the rounds of coordinators that have died.
     pub(super) replay: Replay,
 }
 
@@ -112,6 +125,16 @@ impl Host {
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.
     pub(crate) fn is_idle_since(&self, time: Time) -> bool {
         self.link.as_deref().is_some_and(|link| link.pings.is_empty() && link.outbox.is_empty() && link.heard_at < time)
+    }
+
+    /// Empty where they are not all known.
+    pub(crate) fn all_stock_services(&self) -> &[Text] {
+        if self.is_owed_exporters { &[] } else { &self.stock_services }
+    }
+
+    /// Whether it is in the roster, or only silence has taken it out.
+    pub(super) fn may_return(&self) -> bool {
+        self.departure.as_ref().is_none_or(|departure| departure.at == NEVER)
     }
 
     pub(crate) fn has_lost(&self, epoch_tag: u32) -> bool {
@@ -149,13 +172,14 @@ impl Host {
         }
     }
 
-    /// The witness that its answer to a roll call gives. A host's first pool lost nothing by beginning.
+    /// The witness that its answer to a roll call gives.
     pub(super) fn answer(&self, losses: Losses, now: Time) -> Answer {
         let date = |host_ms| self.clock.latest(host_ms, now);
         Answer {
             epoch_tag: self.info.epoch.tag(),
             former_epoch_tags: self.lost_epochs.iter().map(|epoch| epoch.tag()).collect(),
             pool_lost_at: (!self.lost_epochs.is_empty()).then(|| date(self.pool_made_at_ms)),
+            first_pool_at: self.lost_epochs.is_empty().then(|| date(self.pool_made_at_ms).min(self.admitted_at)),
             dropped_at: losses.dropped_at_ms.map(date),
             forgot_at: losses.forgot_at_ms.map(date),
             vanished_at: None,
@@ -171,6 +195,7 @@ impl Host {
             Some((_, losses)) if !self.info.uncounted => self.answer(losses, departure.at),
             _ => Answer {
                 pool_lost_at: None,
+                first_pool_at: None,
                 vanished_at: Some(departure.at),
                 has_stock_sdk: false,
                 ..self.answer(Losses::default(), departure.at)

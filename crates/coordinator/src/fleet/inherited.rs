@@ -24,9 +24,10 @@ use backtrail_wire::store::{StoreRequest, Succession, Watched};
 use bytes::Bytes;
 use foldhash::HashMap;
 
+use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, RemoteClock};
 use crate::ids::HostIndex;
-use crate::time::{HORIZON, SILENCE, Time, millis};
+use crate::time::{HORIZON, Time, millis};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
 const CALL_BYTES: usize = 512 << 10;
@@ -119,7 +120,7 @@ impl Inherited {
         if self.batches.is_empty() {
             return;
         }
-        let ended = self.batches.partition_point(|batch| batch.watched_until < now);
+        let ended = self.batches.partition_point(|batch| batch.watched_until + TIME_TO_VOUCH < now);
         for index in fleet.indices() {
             self.take_last_look(fleet, index, ended, now);
             let host = &fleet[index];
@@ -134,7 +135,7 @@ impl Inherited {
         }
     }
 
-    /// Asks about the first `ended` batches once more, unless the host has just vouched for its table of watches.
+    /// Asks about the first `ended` batches once more, unless the pool was there for their watch and has vouched for it.
     fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, now: Time) {
         let host = &fleet[index];
         let mut looks = self.looks.get(&host.id).copied().unwrap_or_default();
@@ -143,11 +144,15 @@ impl Inherited {
             return;
         }
         let id = host.id;
-        if now - host.watch_vouched_at <= SILENCE {
+        let (first_end, last_end) = (self.batches[looks.next].watched_until, self.batches[ended - 1].watched_until);
+        if host.watching.vouched_at >= last_end && host.clock.latest(host.pool_made_at_ms, now) <= first_end {
             looks = Looks { next: ended, asked: None };
         } else {
             let (asked, next) = fill(&self.batches[..ended], looks.next, |_| true);
-            looks.asked = Some((host.generation, self.call(fleet, index, asked, true), next));
+            // A batch's time is rounded up, and has passed through the store's clock.
+            let since_ms = host.clock.remote_us(first_end - HORIZON - TIME_TO_VOUCH, now) / 1000;
+            let call = RollCall { asked, is_last_look: true, since_ms, ..RollCall::default() };
+            looks.asked = Some((host.generation, self.call(fleet, index, call), next));
         }
         self.looks.insert(id, looks);
     }
@@ -176,15 +181,15 @@ impl Inherited {
     }
 
     fn replay(&mut self, fleet: &mut Fleet, index: HostIndex, asked: Asked, next: usize) {
-        let round = self.call(fleet, index, asked, false);
+        let round = self.call(fleet, index, RollCall { asked, ..RollCall::default() });
         fleet[index].replay = Replay::Asked { generation: fleet[index].generation, round, next };
     }
 
     /// Returns the call's round.
-    fn call(&mut self, fleet: &mut Fleet, index: HostIndex, asked: Asked, is_last_look: bool) -> u64 {
+    fn call(&mut self, fleet: &mut Fleet, index: HostIndex, call: RollCall) -> u64 {
         self.calls += 1;
         let round = RollCall::INHERITED + self.calls;
-        fleet.send(index, ToAgent::RollCall(Box::new(RollCall { round, asked, is_last_look, ..RollCall::default() })));
+        fleet.send(index, ToAgent::RollCall(Box::new(RollCall { round, ..call })));
         round
     }
 }

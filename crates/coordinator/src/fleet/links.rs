@@ -89,7 +89,7 @@ impl Links {
             self.close(former, fleet, now);
         }
         if fleet[index].linked_epoch.replace(info.epoch) != Some(info.epoch) || fleet[index].departure.is_some() {
-            rounds.rewind(fleet, index, now);
+            rounds.rewind(&mut fleet[index]);
         }
         let mut link = Box::new(Link::new(id, now));
         link.pings.push_back(now);
@@ -126,7 +126,11 @@ impl Links {
         let host = &mut fleet[index];
         host.down_since = host.quiet_since().unwrap_or(now);
         let link = host.link.take().expect("a listed link is its host's");
-        host.rounds_unsent.extend(link.rounds.iter().map(|&(number, _)| number));
+        for sent in &link.rounds {
+            let unsent =
+                if sent.look_since.is_some() { &mut host.watching.looks_unsent } else { &mut host.rounds_unsent };
+            unsent.insert(sent.number);
+        }
     }
 
     fn send(&mut self, link: &mut Link, now: Time) {

@@ -5,6 +5,7 @@ mod clock;
 mod host;
 mod inherited;
 mod links;
+mod looks;
 mod roster;
 mod rounds;
 
@@ -16,13 +17,13 @@ use backtrail_proof::Sent;
 use backtrail_wire::link::ToAgent;
 use foldhash::{HashMap, HashSet};
 
-pub(crate) use self::absences::Absences;
 pub(crate) use self::clock::{RemoteClock, SAME_WALL_TIME};
+pub(crate) use self::absences::{Absences, Revisit};
 pub(crate) use self::host::{Departure, Host};
 pub(crate) use self::inherited::Inherited;
 pub use self::links::LinkAction;
 pub(crate) use self::links::{Links, PHASE_STEP};
-pub(crate) use self::rounds::{Entrant, Round, Rounds};
+pub(crate) use self::rounds::{Entrant, Hit, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::time::{SILENCE, Time};
 
@@ -148,9 +149,10 @@ impl Fleet {
         self.after_waits(owed_since, 1 + self.further_waits)
     }
 
-    /// When a sound host will have answered what was asked then, if none of its packets was lost.
+    /// When a sound host will have answered what was asked then, if none of its packets was lost. It leaves out the
+    /// patience that a low weight brings, which would take seals past their deadline.
     pub(crate) fn prompt_by(&self, asked_at: Time) -> Time {
-        asked_at.max(self.listening_since) + (1 + self.further_waits) * self.usual_wait() / OUTLIER
+        asked_at.max(self.listening_since) + self.usual_wait() / OUTLIER
     }
 
     /// On a narrow link the busiest hosts queue behind their own bytes, and lose packets, while the others are still

@@ -1,7 +1,7 @@
 //! Who is in the fleet: what hosts say of themselves, and the store's roster.
 
 use backtrail_model::{ClusterKey, Epoch, HostId, HostInfo, RosterEntry, Text};
-use backtrail_wire::link::{Hello, ToAgent};
+use backtrail_wire::link::{Hello, ToAgent, UNNAMED_EXPORTERS};
 use foldhash::HashSet;
 
 use super::clock::RemoteClock;
@@ -43,6 +43,7 @@ impl Fleet {
         host.horizon = Some(millis(horizon_ms));
         let (is_new_pool, former) = (host.info.epoch != info.epoch, host.info.clone());
         let is_in_doubt = is_new_pool || host.pongs_wanted > 0;
+        host.has_told_of_exporters = info.uncounted || (host.has_told_of_exporters && !is_new_pool);
         self.describe(index, info);
         self.pass_on_exporters(index, &former);
         if is_in_doubt {
@@ -50,13 +51,19 @@ impl Fleet {
         }
     }
 
-    /// A stock SDK outlives its agent's pool, and a new pool would not know of it until its next export.
+    /// A stock SDK outlives its agent's pool, and a new pool would not know of it until its next export. The message
+    /// can be lost with its link, so each registration gets it again until the pool shows that it has had it.
     fn pass_on_exporters(&mut self, index: HostIndex, former: &HostInfo) {
-        let info = &mut self[index].info;
-        if former.epoch != info.epoch && former.uncounted && !info.uncounted {
-            (info.uncounted, info.export_delay_ms) = (true, former.export_delay_ms);
+        let host = &mut self[index];
+        // The coordinator that registered the new pool may have died before it could pass them on.
+        let may_not_know = former.epoch != host.info.epoch || !host.has_told_of_exporters;
+        host.is_owed_exporters |= former.uncounted && may_not_know;
+        host.is_owed_exporters &= !host.stock_services.iter().any(|service| service == UNNAMED_EXPORTERS);
+        if host.is_owed_exporters {
+            let delay_ms = host.info.export_delay_ms.max(former.export_delay_ms);
+            (host.info.uncounted, host.info.export_delay_ms) = (true, delay_ms);
             self.has_changed = true;
-            self.send(index, ToAgent::HadExporters { delay_ms: former.export_delay_ms });
+            self.send(index, ToAgent::HadExporters { delay_ms });
         }
     }
 
@@ -113,7 +120,9 @@ impl Fleet {
         let is_ours_lost = entry.lost_epochs.contains(&host.info.epoch);
         if is_ours_newer && !is_ours_lost {
             host.is_registered = host.info == entry.info && (!entry.departed || has_said_goodbye);
-            self.pass_on_exporters(index, &entry.info);
+            if is_replaced {
+                self.pass_on_exporters(index, &entry.info);
+            }
         } else if host.link.is_none() {
             // For a moment, the roster may be older than the goodbye.
             let stays = entry.departed || (has_said_goodbye && !is_replaced && now - host.down_since < REDIAL);

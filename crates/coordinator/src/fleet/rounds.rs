@@ -1,28 +1,29 @@
 //! The log of roll calls. Each round puts a batch of traces to every host, and each host has a cursor in the log.
 //!
 //! The log is also the watch for late work. A host that was away gets the rounds that it missed, and a new pool gets
-//! those of the last horizon, newest first. Each then pins what it holds of them, and watches the rest. If this
-//! coordinator dies, [another](super::inherited) does the same from the store.
+//! those of the last horizon, newest first. Each then pins what it holds of them, and watches the rest. One that
+//! cannot gets [looks](super::looks). If this coordinator dies, [another](super::inherited) does the same from the store.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use backtrail_model::{Class, Fingerprint, Ticket};
+use backtrail_model::{Class, Fingerprint, Ticket, TraceId};
 use backtrail_proof::RollCall as Tally;
 use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 use bytes::Bytes;
 
-use super::Fleet;
+use super::host::SentRound;
+use super::{Fleet, Host};
 use crate::ids::HostIndex;
-use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, SILENCE, Time, halved_to, millis, next_beat};
+use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, Time, halved_to, millis, next_beat};
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds.
 const INTERVALS: (Time, Time) = (millis(10), LONGEST_ROUND_INTERVAL);
 /// A host gets no further round while this much is unanswered, so that a replay leaves room for asks.
 const MOST_BYTES_UNANSWERED: usize = 1 << 20;
 /// What a round counts for besides its fingerprints: about an agent's work to answer an empty one.
-const ROUND_BYTES: usize = 4 << 10;
-/// Five minutes, the time for which a silent host's rounds are kept, of a storm in which every trace has an open edge.
-const MOST_LOGGED_BYTES: usize = 300 * 75_000 * Fingerprint::BYTES;
+pub(super) const ROUND_BYTES: usize = 4 << 10;
+/// Five minutes, the time for which a silent host's rounds are kept, of a third of a storm.
+const MOST_LOGGED_BYTES: usize = 300 * 25_000 * (Fingerprint::BYTES + size_of::<Option<TraceId>>());
 
 /// A trace for the next round. With a ticket it is asked about, and without one it is only held.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +31,19 @@ pub(crate) struct Entrant {
     pub fingerprint: Fingerprint,
     pub class: Class,
     pub ticket: Option<Ticket>,
+    /// To be judged again if a host loses work during the watch. `None` where the trace is only being judged again, or
+    /// each such revision would start a watch that could cause the next.
+    pub watched: Option<TraceId>,
+}
+
+/// A pool's word that it holds a trace of a round.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Hit {
+    pub host: HostIndex,
+    pub epoch_tag: u32,
+    pub ticket: Ticket,
+    /// The pool was told that a revision has all that it holds.
+    pub is_stored: bool,
 }
 
 #[derive(Debug)]
@@ -38,17 +52,23 @@ pub(crate) struct Round {
     call: RollCall,
     /// Those of the traces asked about, in order, until no seal can be waiting for the round.
     tickets: Vec<Ticket>,
-    /// Likewise. A round that was called without the roster has none.
+    /// In the same order, for as long as the round is kept.
+    pub(super) traces: Vec<Option<TraceId>>,
+    /// Kept as long as the tickets. A round that was called without the roster has none.
     pub tally: Option<Box<Tally>>,
     /// Every host has answered, or is not worth waiting for.
     pub is_settled: bool,
-    /// The least time for which a host that has answered will watch.
+    /// The shortest horizon of a host that has answered.
     pub watch: Time,
 }
 
 impl Round {
-    fn bytes(&self) -> usize {
+    pub(super) fn fingerprint_bytes(&self) -> usize {
         self.call.asked.iter().chain(&self.call.held).map(Bytes::len).sum()
+    }
+
+    fn bytes(&self) -> usize {
+        self.fingerprint_bytes() + size_of_val(&self.traces[..])
     }
 }
 
@@ -57,18 +77,23 @@ pub(crate) struct Rounds {
     /// This process, by which a host's cursor names the log.
     sealer: u64,
     /// The number of the first of `log`. The round being filled follows the last.
-    first: u64,
+    pub(super) first: u64,
     log: VecDeque<Round>,
     bytes: usize,
     /// The rounds before these numbers have given up their tallies, and have settled.
     tallied_from: u64,
     unsettled_from: u64,
     /// The watch of the rounds before this number has ended.
-    watched_from: u64,
+    pub(super) watched_from: u64,
+    pub(super) next_look_at: Time,
+    /// The rounds whose traces are to be judged again, since a host may have lost late work of theirs.
+    pub(super) in_doubt: BTreeSet<u64>,
     filling: Vec<Entrant>,
     next_at: Time,
     /// Hosts that hold a trace of a round, for the caller to take.
-    pub hits: Vec<(HostIndex, u32, Ticket)>,
+    pub hits: Vec<Hit>,
+    /// Likewise, the traces that a host has evicted, where no collection may be waiting to hear of it.
+    pub evicted: Vec<TraceId>,
 }
 
 impl Rounds {
@@ -93,6 +118,10 @@ impl Rounds {
         self.log.get_mut(number.checked_sub(self.first)? as usize)
     }
 
+    pub(super) fn first_asked_after(&self, time: Time) -> u64 {
+        self.first + self.log.partition_point(|round| round.asked_at <= time) as u64
+    }
+
     pub(crate) fn interval(fleet: &Fleet) -> Time {
         halved_to(INTERVALS.1, (fleet.len() as Time * 100).max(INTERVALS.0))
     }
@@ -107,13 +136,15 @@ impl Rounds {
     }
 
     fn start(&mut self, fleet: &mut Fleet, now: Time) {
-        let (number, mut tickets) = (self.next_number(), Vec::new());
+        let (number, mut tickets, mut traces) = (self.next_number(), Vec::new(), Vec::new());
         let (mut asked, mut held): ([Vec<u8>; 3], [Vec<u8>; 3]) = Default::default();
         self.filling.sort_by_key(|entrant| entrant.class);
-        for Entrant { fingerprint, class, ticket } in self.filling.drain(..) {
+        for Entrant { fingerprint, class, ticket, watched } in self.filling.drain(..) {
             fingerprint.append_to(&mut if ticket.is_some() { &mut asked } else { &mut held }[class as usize]);
             tickets.extend(ticket);
+            traces.extend(ticket.map(|_| watched));
         }
+        traces.shrink_to_fit();
         let has_tally = fleet.has_roster() && !tickets.is_empty();
         let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
         let call = RollCall {
@@ -122,7 +153,7 @@ impl Rounds {
             held: held.map(Bytes::from),
             ..RollCall::default()
         };
-        let round = Round { asked_at: now, call, tickets, tally, is_settled: false, watch: HORIZON };
+        let round = Round { asked_at: now, call, tickets, traces, tally, is_settled: false, watch: HORIZON };
         self.bytes += round.bytes();
         self.log.push_back(round);
         for index in fleet.indices() {
@@ -165,40 +196,35 @@ impl Rounds {
             self.tallied_from += 1;
         }
         self.end_watches(fleet, now);
-        let cursors = fleet.iter().filter_map(|(_, host)| host.rounds_unsent.first().copied());
-        let needed_from = cursors.min().unwrap_or(u64::MAX);
+        self.look_again(fleet, now);
+        let oldest = |host: &Host| {
+            let unanswered = host.link.iter().flat_map(|link| &link.rounds).map(|sent| sent.number);
+            unanswered.chain(host.rounds_unsent.first().copied()).chain(host.watching.oldest_round()).min()
+        };
+        let cursors = fleet.iter().filter_map(|(_, host)| oldest(host)).chain(self.in_doubt.first().copied());
+        let needed_from = cursors.fold(self.watched_from, u64::min);
         while let Some(round) = self.log.front()
             && self.first < self.tallied_from
-            && (self.bytes > MOST_LOGGED_BYTES || (self.first < needed_from && now - round.asked_at > HORIZON))
+            && (self.bytes > MOST_LOGGED_BYTES || self.first < needed_from)
         {
             self.bytes -= round.bytes();
             self.log.pop_front();
             self.first += 1;
         }
         if needed_from < self.first {
-            fleet.hosts.iter_mut().for_each(|host| host.rounds_unsent = host.rounds_unsent.split_off(&self.first));
-        }
-    }
-
-    /// A host's table of watches may have had no room for a round. So when a round's watch
-    /// ends, each host that has not just vouched for its table is asked once more, and pins what has come meanwhile.
-    fn end_watches(&mut self, fleet: &mut Fleet, now: Time) {
-        let from = self.watched_from.max(self.first);
-        let has_ended = |&number: &u64| self.get(number).is_some_and(|round| now - round.asked_at > HORIZON);
-        let ended = from..from + (from..).take_while(has_ended).count() as u64;
-        self.watched_from = ended.end;
-        for index in fleet.indices().into_iter().filter(|_| !ended.is_empty()) {
-            if fleet[index].departure.is_none() && now - fleet[index].watch_vouched_at > SILENCE {
-                fleet[index].rounds_unsent.extend(ended.clone());
-                self.catch_up(fleet, index, now);
+            for host in &mut fleet.hosts {
+                host.rounds_unsent = host.rounds_unsent.split_off(&self.first);
+                host.watching.forget_before(self.first);
             }
+            self.in_doubt = self.in_doubt.split_off(&self.first);
         }
     }
 
-    /// A new pool has heard of no trace, so it gets every round that is still watched.
-    pub(super) fn rewind(&self, fleet: &mut Fleet, index: HostIndex, now: Time) {
-        let watched = (self.first..).zip(&self.log).filter(|(_, round)| now - round.asked_at <= HORIZON);
-        fleet[index].rounds_unsent.extend(watched.map(|(number, _)| number));
+    /// A new pool has heard of no trace, and its rings may hold records from before it was made. So it gets every round
+    /// that is still watched, and every round for which the last pool was owed a look.
+    pub(super) fn rewind(&self, host: &mut Host) {
+        let watched = self.watched_from.max(self.first)..self.next_number();
+        host.rounds_unsent.extend(std::mem::take(&mut host.watching).looks_unsent.into_iter().chain(watched));
     }
 
     /// Sends a host the rounds that it has not had, or answers them for one that has left.
@@ -207,28 +233,39 @@ impl Rounds {
             return self.answer_in_absence(fleet, index);
         }
         let Some(link) = &fleet[index].link else { return };
-        let mut unanswered: usize = link.rounds.iter().map(|&(_, bytes)| bytes).sum();
-        while unanswered < MOST_BYTES_UNANSWERED
-            && let Some(number) = fleet[index].rounds_unsent.pop_last()
-        {
+        let mut unanswered: usize = link.rounds.iter().map(|sent| sent.bytes).sum();
+        while unanswered < MOST_BYTES_UNANSWERED {
+            let host = &mut fleet[index];
+            let first_call = host.rounds_unsent.pop_last();
+            // Looks leave room for the next round, which seals wait for.
+            let has_room_to_look = unanswered < MOST_BYTES_UNANSWERED / 2;
+            let look = || has_room_to_look.then(|| host.watching.looks_unsent.pop_first()).flatten();
+            let Some(number) = first_call.or_else(look) else { break };
+            host.watching.looks_unsent.remove(&number);
             let Some(round) = self.get(number) else { continue };
-            let next = fleet[index].rounds_unsent.first().copied().unwrap_or(self.next_number());
-            let mut call =
-                Box::new(RollCall { cursor: Some(Cursor { sealer: self.sealer, next }), ..round.call.clone() });
-            call.is_last_look = number < self.watched_from;
-            if now - round.asked_at > millis(HOLD_MS) / 3 {
+            let next = host.rounds_unsent.first().copied().unwrap_or(self.next_number());
+            let look_since = first_call.is_none().then(|| host.watching.look_since(number, round));
+            let mut call = Box::new(RollCall {
+                cursor: Some(Cursor { sealer: self.sealer, next }),
+                is_last_look: number < self.watched_from,
+                since_ms: look_since.map_or(0, |since| host.clock.remote_us(since, now) / 1000),
+                ..round.call.clone()
+            });
+            if now - round.asked_at > millis(HOLD_MS) / 3 || look_since.is_some() {
                 // They have been renewed since, if they still wait.
                 call.held = Default::default();
             }
-            unanswered += ROUND_BYTES + round.bytes();
-            fleet[index].link.iter_mut().for_each(|link| link.rounds.push_back((number, ROUND_BYTES + round.bytes())));
+            let sent = SentRound { number, bytes: ROUND_BYTES + round.fingerprint_bytes(), at: now, look_since };
+            unanswered += sent.bytes;
+            host.link.iter_mut().for_each(|link| link.rounds.push_back(sent));
             fleet.send(index, ToAgent::RollCall(call));
         }
     }
 
     fn answer_in_absence(&mut self, fleet: &mut Fleet, index: HostIndex) {
         let host = &mut fleet[index];
-        let unanswered = host.link.iter_mut().flat_map(|link| link.rounds.drain(..)).map(|(number, _)| number);
+        host.watching = Default::default();
+        let unanswered = host.link.iter_mut().flat_map(|link| link.rounds.drain(..)).map(|sent| sent.number);
         let numbers: Vec<u64> = unanswered.chain(std::mem::take(&mut host.rounds_unsent)).collect();
         let Some(departure) = &host.departure else { return };
         let held =
@@ -240,7 +277,8 @@ impl Rounds {
             if !held.is_empty() {
                 let asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch)).zip(&*tickets);
                 let hits = asked.filter(|&(fingerprint, _)| is_held(fingerprint));
-                self.hits.extend(hits.map(|(_, &ticket)| (index, host.info.epoch.tag(), ticket)));
+                let epoch_tag = host.info.epoch.tag();
+                self.hits.extend(hits.map(|(_, &ticket)| Hit { host: index, epoch_tag, ticket, is_stored: false }));
             }
             tally.hear(host.id, host.answer_in_absence(departure));
         }
@@ -249,16 +287,19 @@ impl Rounds {
     pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {
         let host = &mut fleet[index];
         let Some(link) = &mut host.link else { return };
-        if link.rounds.pop_front_if(|(number, _)| *number == answer.round).is_none() {
-            return;
-        }
-        if answer.has_kept_watches {
-            host.watch_vouched_at = now;
-        }
+        let Some(sent) = link.rounds.pop_front_if(|sent| sent.number == answer.round) else { return };
+        self.note_watch(host, sent, answer, now);
         if let Some(round) = answer.round.checked_sub(self.first).and_then(|place| self.log.get_mut(place as usize)) {
-            let tickets = answer.hits.iter().filter_map(|&place| round.tickets.get(place as usize));
-            self.hits.extend(tickets.map(|&ticket| (index, host.info.epoch.tag(), ticket)));
-            round.watch = round.watch.min(millis(answer.watch_ms));
+            let epoch_tag = host.info.epoch.tag();
+            for (places, is_stored) in [(&answer.hits, false), (&answer.stored, true)] {
+                let tickets = places.iter().filter_map(|&place| round.tickets.get(place as usize));
+                self.hits.extend(tickets.map(|&ticket| Hit { host: index, epoch_tag, ticket, is_stored }));
+            }
+            let evicted = answer.evicted.iter().filter(|_| round.is_settled);
+            self.evicted.extend(evicted.filter_map(|&place| *round.traces.get(place as usize)?));
+            if answer.watch_ms > 0 {
+                round.watch = round.watch.min(millis(answer.watch_ms));
+            }
             round.tally.iter_mut().for_each(|tally| tally.hear(host.id, host.answer(answer.losses, now)));
         }
         self.catch_up(fleet, index, now);

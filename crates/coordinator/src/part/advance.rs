@@ -88,7 +88,7 @@ impl Turn<'_> {
         if collection.wants_grant(&self.shared.fleet) && !std::mem::replace(&mut collection.is_in_line, true) {
             self.budget.line.push_back(ticket);
         }
-        let charge = collection.due_charge(&next, self.budget.usual_bytes);
+        let charge = collection.due_charge(&next, self.budget.usual_bytes, self.shared.common());
         self.recharge(ticket, charge);
         match next {
             Next::Work(NEVER) | Next::Wait(NEVER) => {}

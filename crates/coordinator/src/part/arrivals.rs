@@ -6,6 +6,7 @@ use backtrail_wire::store::{Manual, ManualOutcome};
 
 use super::{LASTING_REASONS, Sender, Senders, Turn, refusal_key};
 use crate::admission::{Admission, Place, most_held};
+use crate::fleet::Revisit;
 use crate::ids::{HostIndex, PARTS};
 use crate::intake::{Item, Share};
 use crate::time::millis;
@@ -79,19 +80,22 @@ impl Turn<'_> {
         }
     }
 
-    pub(super) fn handle_revisit(&mut self, trace: TraceId) {
-        let Ok(ticket) = self.find_or_admit(trace, None, 0) else { return };
-        self.table.touch(ticket).expect("it was just found or opened").is_recheck = true;
+    pub(super) fn handle_revisit(&mut self, trace: TraceId, revisit: Revisit) {
+        match self.find_or_admit(trace, None, 0).ok().and_then(|ticket| self.table.touch(ticket)) {
+            Some(collection) => collection.revisit(revisit, self.shared.now),
+            None => self.shared.defer(Effect::Revisit(trace, revisit)),
+        }
     }
 
     fn handle_offer(&mut self, host: HostIndex, Offer { trace, reason, waited_ms, crumbs }: Offer) {
         self.shared.stats.offers += 1;
         // An ask pins a trace on a host that holds nothing of it, too.
         let holds_records = !(matches!(reason, OfferReason::Orphaned { .. }) && crumbs.is_empty());
+        let has_lost_late_work = reason == OfferReason::LateAndLost;
         let (trigger, cause) = match reason {
             OfferReason::Fired { trigger, cause } => (Some(trigger), cause),
             OfferReason::Orphaned { trigger } => (Some(trigger), Cause::default()),
-            OfferReason::Late => (None, Cause::default()),
+            OfferReason::Late | OfferReason::LateAndLost => (None, Cause::default()),
         };
         let ticket = match self.find_or_admit(trace, trigger, waited_ms) {
             Ok(ticket) => ticket,
@@ -99,12 +103,19 @@ impl Turn<'_> {
         };
         let shared = &mut self.shared;
         let collection = self.table.touch(ticket).expect("it was just found or opened");
+        // The release that follows a seal in flight would pass for a revision that tells of the loss.
+        if has_lost_late_work && collection.phase == Phase::Sealing {
+            return shared.send(host, ToAgent::Release { trace, ticket: None, outcome: Outcome::Later });
+        }
         if let Some(trigger) = trigger {
             collection.add_trigger(trigger, cause, shared);
         }
         // The host may have evicted its late work before it could pin it.
         collection.is_recheck |= trigger.is_none();
         collection.offered_by(host, holds_records, shared);
+        if has_lost_late_work {
+            collection.lose_late_work(host, shared);
+        }
         collection.follow(&crumbs, shared);
     }
 

@@ -17,6 +17,7 @@ use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AT_ONCE, Table};
 use crate::admission::{Holds, Queue};
+use crate::fleet::{Hit, Revisit};
 use crate::ids::{HostIndex, PARTS};
 use crate::intake::Share;
 use crate::stats::Stats;
@@ -39,14 +40,8 @@ const USUAL_BYTES: u64 = 20_000;
 
 #[derive(Debug)]
 pub(crate) enum Errand {
-    /// A pool said at a roll call that it holds the trace.
-    Hit {
-        host: HostIndex,
-        epoch_tag: u32,
-        ticket: Ticket,
-    },
-    /// The hosts that the trace was sealed without are back.
-    Revisit(TraceId),
+    Hit(Hit),
+    Revisit(TraceId, Revisit),
     Manual(Manual),
     /// The trace's roll call has settled.
     Wake(Ticket),
@@ -197,17 +192,24 @@ impl Turn<'_> {
     /// A hit from a host that owes a piece goes ahead of this turn's pieces. Otherwise the piece that followed the hit would
     /// not answer it. A host that has more after that piece says so in another, before any further hit.
     fn take_early_hit(&mut self, errand: &Errand) -> bool {
-        let &Errand::Hit { host, epoch_tag, ticket } = errand else { return false };
+        let &Errand::Hit(Hit { host, epoch_tag, ticket, is_stored: false }) = errand else { return false };
         let is_asked = |found: &&mut Collection| found.walk.get(host).is_some_and(|stream| stream.asks_open() > 0);
         self.table.touch(ticket).filter(is_asked).map(|found| found.hit(host, epoch_tag, &mut self.shared)).is_some()
     }
 
     fn run_errand(&mut self, errand: Errand) {
         match errand {
-            Errand::Hit { host, epoch_tag, ticket } => {
-                self.table.touch(ticket).into_iter().for_each(|found| found.hit(host, epoch_tag, &mut self.shared));
+            Errand::Hit(Hit { host, epoch_tag, ticket, is_stored }) => {
+                // A host's word that its piece is stored counts only if the store's revision has that host.
+                let id = self.shared.fleet[host].id;
+                let is_news = |found: &&mut Collection| !(is_stored && found.has_stored_piece_of(id));
+                self.table
+                    .touch(ticket)
+                    .filter(is_news)
+                    .into_iter()
+                    .for_each(|found| found.hit(host, epoch_tag, &mut self.shared));
             }
-            Errand::Revisit(trace) => self.handle_revisit(trace),
+            Errand::Revisit(trace, revisit) => self.handle_revisit(trace, revisit),
             Errand::Manual(manual) => self.handle_manual(manual),
             Errand::Wake(ticket) => self.table.touch(ticket).into_iter().for_each(Collection::stop_awaiting),
             Errand::Chores { has_new_links } => self.do_chores(has_new_links),

@@ -5,6 +5,8 @@ use backtrail_wire::link::{Outcome, ToAgent};
 use backtrail_wire::store::{ManualOutcome, Prior, SealResult, StoreReply, StoreRequest};
 
 use super::{LASTING_REASONS, Turn, refusal_key};
+use crate::fleet::Revisit;
+use crate::time::DELIVERY;
 use crate::trace::{CHUNK_BYTES, Charge, Effect, Phase};
 
 /// The mean size of a trace follows about this many of the latest.
@@ -68,6 +70,10 @@ impl Turn<'_> {
                     let (usual, bytes) = (&mut self.budget.usual_bytes, collection.spool.total.min(CHUNK_BYTES));
                     *usual = (*usual * (SIZES_AVERAGED - 1) + bytes).div_ceil(SIZES_AVERAGED);
                 }
+                // Hosts give up late work that other coordinators have called unflagged for half a minute.
+                if now - sealed.at > DELIVERY {
+                    collection.next_revisit = Some(Revisit::Search);
+                }
                 self.finish_stored(ticket);
             }
             SealResult::Conflict if collection.has_lost_pin => self.finish(ticket, |_, _| Outcome::Later),
@@ -107,15 +113,17 @@ impl Turn<'_> {
         }
     }
 
-    /// Work on a stored trace is never refused. Its triggers are merged, and its hosts keep their pins and offer again.
+    /// Work on a stored trace is never refused. Triggers that the stored revision covers are merged, and its hosts keep
+    /// their pins and offer again.
     pub(super) fn refuse(&mut self, ticket: Ticket, reason: RefusalReason) {
         let Some(collection) = self.table.get(ticket) else { return };
         let (trace, class, first) = (collection.trace, collection.triggers.class, collection.triggers.first);
-        if collection.base.is_some() {
+        if collection.base.is_some() && collection.owes_only_spans() {
+            collection.next_revisit = collection.next_revisit.max(collection.revisit);
             let by = |host| first.map(|first| first.id).filter(|first| first.host == host);
             return self.finish(ticket, |host, _| Outcome::Stored { class, by: by(host), taken: 0 });
         }
-        if collection.is_known_stored || first.is_none() {
+        if collection.base.is_some() || collection.is_known_stored || first.is_none() {
             return self.finish(ticket, |_, _| Outcome::Later);
         }
         if !collection.triggers.manual.is_empty() {
@@ -134,6 +142,10 @@ impl Turn<'_> {
             self.budget.queue.remove(place, ticket);
         }
         collection.spool.close(shared);
+        let unmade = collection.revisit.filter(|_| outcome(HostId::API, 0) == Outcome::Later);
+        if let Some(revisit) = unmade.max(collection.next_revisit) {
+            shared.defer(Effect::Revisit(trace, revisit));
+        }
         for stream in collection.walk.iter() {
             let host = &shared.fleet[stream.host];
             let (ticket, outcome) = (stream.is_subscribed(host).then_some(ticket), outcome(host.id, stream.taken));

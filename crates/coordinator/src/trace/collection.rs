@@ -17,9 +17,10 @@ use super::triggers::Triggers;
 use super::walk::{Stream, Walk};
 use super::{Common, Shared, USUAL};
 use crate::admission::Place;
+use crate::fleet::Revisit;
 use crate::ids::HostIndex;
 use crate::intake::{Arrival, Contents};
-use crate::time::{NEVER, SILENCE, Time, millis};
+use crate::time::{LONG_AGO, NEVER, SILENCE, Time, millis};
 
 /// The limits of one trace, over all its revisions.
 const MAX_TRACE_BYTES: u64 = 8 << 30;
@@ -53,6 +54,8 @@ pub(crate) struct Collection {
     pub started_at: Time,
     /// No later than the oldest record that is known of was written.
     pub(super) born_at: Time,
+    /// The same moment, erring late, once a piece has dated it.
+    pub(super) began_by: Time,
     pub triggers: Triggers,
     pub walk: Walk,
     /// Crumbs that came while it waited its turn, or that named no known host before the roster was read.
@@ -76,6 +79,14 @@ pub(crate) struct Collection {
     pub read_at: Option<Time>,
     /// Judge the trace again even if nothing new has arrived.
     pub is_recheck: bool,
+    /// What must be done again if this collection ends with no verdict stored.
+    pub revisit: Option<Revisit>,
+    /// One that came after it had begun, perhaps too late for its verdict. It is made once the collection has ended.
+    pub next_revisit: Option<Revisit>,
+    /// The search must be extended past this time, even if no record is that new.
+    pub(super) search_until: Time,
+    /// The hosts that have evicted work which no revision has.
+    pub(super) lost_late_work: Vec<HostIndex>,
     pub is_over_limit: bool,
     /// A host gave up its pin. Its stream has ended, so at most one more seal is made, of what is here.
     pub has_lost_pin: bool,
@@ -115,6 +126,7 @@ impl Collection {
             fired_at,
             started_at: NEVER,
             born_at: fired_at,
+            began_by: NEVER,
             triggers: Triggers::new(),
             walk: Walk::default(),
             unplaced_crumbs: Vec::new(),
@@ -130,6 +142,10 @@ impl Collection {
             is_known_stored: false,
             read_at: None,
             is_recheck: false,
+            revisit: None,
+            next_revisit: None,
+            search_until: LONG_AGO,
+            lost_late_work: Vec::new(),
             is_over_limit: false,
             has_lost_pin: false,
             round: None,
@@ -228,6 +244,33 @@ impl Collection {
         if !(stream.is_subscribed(host) && stream.asks_open() > 0) {
             self.ask(index, shared);
         }
+    }
+
+    pub(crate) fn revisit(&mut self, revisit: Revisit, now: Time) {
+        if !matches!(self.phase, Phase::Queued(_)) {
+            self.next_revisit = self.next_revisit.max(Some(revisit));
+            return;
+        }
+        (self.is_recheck, self.revisit) = (true, self.revisit.max(Some(revisit)));
+        if revisit == Revisit::Search {
+            self.search_until = now;
+        }
+    }
+
+    pub(crate) fn lose_late_work(&mut self, index: HostIndex, shared: &Shared) {
+        self.stream(index, shared).lead.evict();
+        if !self.lost_late_work.contains(&index) {
+            self.lost_late_work.push(index);
+        }
+    }
+
+    pub(crate) fn has_stored_piece_of(&self, host: HostId) -> bool {
+        self.base.as_ref().is_some_and(|base| base.has_host(host))
+    }
+
+    /// Whether the stored revision lacks nothing that hosts would stop offering once they were told that it is stored.
+    pub(crate) fn owes_only_spans(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| base.class >= self.triggers.class) && self.lost_late_work.is_empty()
     }
 
     /// A trace that waited past its deadline with nothing to store needs a last call for what has now turned up.
@@ -356,6 +399,9 @@ impl Collection {
             let unseen =
                 if piece.longest_loose_ms > 0 { millis(piece.longest_loose_ms) + host.export_delay() } else { 0 };
             let began_at = host.clock.earliest(began_at_ms, *now) - unseen;
+            if !piece.evicted {
+                self.began_by = self.began_by.min(host.clock.latest(began_at_ms, *now));
+            }
             // Dating the stored records again, a little differently, must not undo the stored search.
             if !is_stored || host.clock.latest(began_at_ms, *now) - unseen < self.born_at {
                 self.born_at = self.born_at.min(began_at);

@@ -9,7 +9,7 @@
 //!
 //! Only records that a live host already holds can take a seal past the deadline, with one roll call after them.
 
-use backtrail_model::{Class, GapReason, HostId, RefusalReason};
+use backtrail_model::{Class, Doubt, Gap, GapReason, HostId, RefusalReason};
 use backtrail_proof::{Case, Obligation, RollCall, Sent, Since, Verdict};
 use backtrail_wire::link::ToAgent;
 
@@ -18,7 +18,7 @@ use super::reasons::{Finding, Reasons};
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::admission::RENEW_HOLDS_EVERY;
-use crate::fleet::{Entrant, Round, Rounds};
+use crate::fleet::{Entrant, Host, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::time::{
     DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, Time, WALK_LIMIT, next_beat,
@@ -75,7 +75,7 @@ impl Collection {
             return due_at;
         }
         let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
-        shared.defer(Effect::Roll(Entrant { fingerprint, class: self.triggers.class, ticket: None }));
+        shared.defer(Effect::Roll(Entrant { fingerprint, class: self.triggers.class, ticket: None, watched: None }));
         (shared.stats.held, self.is_held) = (shared.stats.held + 1, true);
         // On a beat, so that a long queue needs few timers.
         self.hold_at = next_beat(now + (8 * (now - self.fired_at)).min(RENEW_HOLDS_EVERY), LONGEST_ROUND_INTERVAL);
@@ -120,7 +120,7 @@ impl Collection {
         if has_roster && ((verdict.open.is_empty() && !is_sought) || self.is_over_limit) {
             return self.seal(Some((verdict, tally)), shared);
         }
-        if self.ask_named_hosts(&verdict, shared) && self.closing.is_none() {
+        if self.ask_named_hosts(&verdict, shared) && now < deadline {
             return Next::Work(self.pin_in_time(shared).min(look_at));
         }
         if !has_roster {
@@ -254,7 +254,11 @@ impl Collection {
         if weight > self.weight {
             self.changed_at = self.changed_at.max(self.last_records.map_or(LONG_AGO, |(at, _)| at));
         }
-        self.weight = weight;
+        (self.weight, self.changed_at) = (weight, self.changed_at.max(self.search_until));
+        // Reading the store excuses an eviction on a host whose piece is stored, but not one of these.
+        for &index in &self.lost_late_work {
+            self.walk.get_mut(index).into_iter().for_each(|stream| stream.lead.evict());
+        }
     }
 
     pub(super) fn last_round<'a>(&self, common: &'a Common) -> Option<&'a Round> {
@@ -283,17 +287,28 @@ impl Collection {
 
     pub(super) fn judge(&self, roll: Option<&RollCall>, common: &Common) -> Verdict {
         let is_off_route = |id: HostId, calls: &[&Sent]| {
-            let services = common.fleet.get(id).map_or(&[][..], |host| &host.stock_services);
+            let services = common.fleet.get(id).map_or(&[][..], Host::all_stock_services);
             let is_avoided = |service| {
                 let mut routes = common.settings.routes.iter().filter(|route| route.service == service).peekable();
                 routes.peek().is_some() && !routes.any(|route| calls.iter().any(|call| route.may_carry(call)))
             };
             !services.is_empty() && services.iter().all(is_avoided)
         };
+        // A revision keeps only the early bound of the request's start, which an export or an eviction puts far too early.
+        let has_evicted = |gap: &Gap| gap.reason == GapReason::Evicted || gap.cause == Some(Doubt::Evicted);
+        let is_born_at_close = self.facts.loose().next().is_none()
+            && !self.walk.iter().any(|stream| stream.has_evicted)
+            && !self.stored_gaps().iter().any(has_evicted);
+        let began_by = match &self.base {
+            None if self.began_by < NEVER || !is_born_at_close => self.began_by,
+            Some(base) if !is_born_at_close => self.began_by.min(base.as_of),
+            _ => self.born_at,
+        };
         let case = Case {
             facts: &self.facts,
             changed_at: self.changed_at,
             born_at: self.born_at,
+            began_by,
             // A hop outside the fleet may hide a caller inside it, so losses from a while before the request count too. A busy
             // host forgets all the time, so for that the margin is the least history in which a trace can be delivered.
             before_birth: Since { lost: self.born_at - HORIZON, forgot: self.born_at - DELIVERY },
@@ -317,6 +332,9 @@ impl Collection {
         for index in verdict.open.iter().filter_map(named).collect::<Vec<HostIndex>>() {
             if !std::mem::replace(&mut self.stream(index, shared).is_wanted, true) {
                 self.ask(index, shared);
+                if self.closing.is_some() {
+                    self.stream(index, shared).make_due();
+                }
                 has_asked |= fleet[index].link.is_some();
             }
         }
@@ -340,7 +358,10 @@ impl Collection {
                 (shared.settings.cluster_key.fingerprint(self.trace), Some(self.attempt.ticket));
             // Late work never takes the place of a trace that has no revision yet.
             let class = if self.base.is_some() { Class::Slow } else { self.triggers.class };
-            shared.defer(Effect::Roll(Entrant { fingerprint, class, ticket }));
+            let is_only_judged_again =
+                self.revisit.is_some() && self.base.as_ref().is_some_and(|base| self.weight <= base.weight);
+            let watched = (!is_only_judged_again).then_some(self.trace);
+            shared.defer(Effect::Roll(Entrant { fingerprint, class, ticket, watched }));
             shared.stats.rolled += 1;
         }
     }

@@ -4,7 +4,7 @@ use backtrail_wire::link::{MAX_PIECE_BYTES, ToAgent};
 
 use super::collection::{Charge, Collection, Phase};
 use super::walk::Stream;
-use super::{Next, Shared};
+use super::{Common, Next, Shared};
 use crate::fleet::Fleet;
 
 /// The record bytes that a host may send for the asking. Nearly every piece fits, and so takes one round trip.
@@ -23,9 +23,13 @@ impl Stream {
 
 impl Collection {
     /// A trace counts from its first ask, as a usual trace until it proves larger. One that only waits for its request
-    /// or for a silent host takes nothing from this coordinator, and counts for nothing.
-    pub(crate) fn due_charge(&self, next: &Next, usual_bytes: u64) -> Charge {
-        let granted = if self.was_pulling { self.walk.iter().map(Stream::granted).sum() } else { 0 };
+    /// or for a silent host takes nothing from this coordinator, and counts for nothing. Nor does a silent host's unused
+    /// allowance, which would keep a live host from ever getting its grant.
+    pub(crate) fn due_charge(&self, next: &Next, usual_bytes: u64, Common { fleet, now, .. }: &Common) -> Charge {
+        let is_flowing = |stream: &&Stream| {
+            stream.left > 0 && stream.is_subscribed(&fleet[stream.host]) && !fleet.is_silent(&fleet[stream.host], *now)
+        };
+        let granted = if self.was_pulling { self.walk.iter().filter(is_flowing).map(Stream::granted).sum() } else { 0 };
         let bulk = granted + self.spool.on_its_way();
         let own = match (self.phase, next) {
             (Phase::Queued(_), _) | (_, Next::Wait(_)) => 0,

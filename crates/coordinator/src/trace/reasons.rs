@@ -191,6 +191,9 @@ impl<'a> Reasons<'a> {
             ),
             Obligation::NoMore(host, cause) => {
                 let detail = match cause {
+                    Doubt::Crashed if self.answer(host).is_some_and(|answer| answer.first_pool_at.is_some()) => {
+                        "joined with a new pool about then, and may have lost an earlier one that had a part of this request"
+                    }
                     Doubt::Crashed => "lost its pool about then; nothing shows that it served this request",
                     Doubt::Evicted => "lost records about then; nothing shows that they were of this request",
                     _ => "did not answer the roll call; nothing shows that it served this request",
@@ -203,7 +206,7 @@ impl<'a> Reasons<'a> {
                 doubt(None, Doubt::NoCounts, detail, fired_at + fleet.export_delay())
             }
             Obligation::NoMoreFromThePast => {
-                let detail = "the request's entry is missing, so any host may have lost an earlier part of it";
+                let detail = "nothing shows when the request began, so any host may have lost an earlier part of it";
                 doubt(None, Doubt::Evicted, detail, LONG_AGO)
             }
             Obligation::UnknownCaller(_) => {
@@ -286,6 +289,13 @@ impl<'a> Reasons<'a> {
         }
     }
 
+    /// For a part that nothing else explains the lack of, on a host whose first known pool is younger than the request.
+    fn lost_before_joining(&self, id: HostId) -> Option<Finding> {
+        self.answer(id)?.first_pool_at?;
+        self.verdict.search.as_ref()?.doubts.binary_search(&(id, Doubt::Crashed)).ok()?;
+        Some(finding(Some(id), GapReason::Crashed, "joined with a new pool since, which lacks its part", LONG_AGO))
+    }
+
     /// Whether the host may yet get records from an exporter.
     fn has_exporter(&self, id: HostId) -> bool {
         self.common.fleet.get(id).is_some_and(|host| host.info.uncounted)
@@ -313,7 +323,12 @@ impl<'a> Reasons<'a> {
                 ..finding(Some(id), GapReason::Running, "the visit had not ended", NEVER)
             },
             (None, Some(_)) if self.is_settled(id) && self.common.fleet.get(id).is_some_and(is_out_of_time) => {
-                finding(Some(id), GapReason::Evicted, "no longer has all of the visit's records", LONG_AGO)
+                let detail = "no longer has all of the visit's records";
+                // The host has told of no loss, so a beginning that it lacks went into a pool that nobody knew of.
+                let is_new = self.answer(id).is_some_and(|answer| answer.first_pool_at >= Some(since.lost));
+                let has_lost_pool = is_new && visit.begin.is_none() && !self.has_exporter(id);
+                let reason = if has_lost_pool { GapReason::Crashed } else { GapReason::Evicted };
+                self.lost_before_joining(id).unwrap_or_else(|| finding(Some(id), reason, detail, LONG_AGO))
             }
             (None, Some(_)) => {
                 finding(Some(id), GapReason::Running, "had yet to send some of the visit's records", NEVER)
@@ -347,6 +362,7 @@ impl<'a> Reasons<'a> {
         let found = self.out_of_reach(crumb).or_else(|| self.loss(id, self.since(), pool, detail));
         found
             .or_else(|| self.loss(id, Since::at(LONG_AGO), pool, detail).filter(|_| is_final))
+            .or_else(|| self.lost_before_joining(id).filter(|_| is_final))
             .unwrap_or_else(|| finding(Some(id), GapReason::Running, "had yet to send its visit", NEVER))
     }
 
@@ -355,15 +371,17 @@ impl<'a> Reasons<'a> {
         let (facts, fleet) = (&self.collection.facts, &self.common.fleet);
         let find_hosts = || {
             let visits = facts.visits.iter().inspect(step);
-            let received: HashSet<(HostId, u64)> =
+            let mut received: HashSet<(HostId, u64)> =
                 visits.filter_map(|visit| Some((visit.id.host, visit.begin?.parent_span))).collect();
-            let unanswered = facts
-                .calls
-                .iter()
-                .inspect(step)
-                .filter(|call| call.reply.is_none_or(|reply| reply.has_trail && reply.replier.is_none()))
-                .filter_map(|call| call.sent.as_ref());
-            let dialled = unanswered.filter_map(|sent| Some((fleet[fleet.dialled_by(sent)?].id, sent.span)));
+            received.extend(facts.loose().inspect(step).map(|mark| (mark.visit.host, mark.parent_span)));
+            let unanswered =
+                facts.calls.iter().inspect(step).filter(|call| call.reply.is_none_or(|reply| reply.replier.is_none()));
+            let dialled = unanswered.filter_map(|call| {
+                let (sent, is_plain) = (call.sent.as_ref()?, call.reply.is_some_and(|reply| !reply.has_trail));
+                let host = &fleet[fleet.dialled_by(sent)?];
+                // A stock SDK's reply has no trail. On any other host, such a reply is not from a traced service.
+                (!is_plain || host.info.uncounted).then_some((host.id, sent.span))
+            });
             dialled.filter(|call| !received.contains(call)).map(|(host, _)| host).collect()
         };
         self.dialled_in_vain.get_or_init(find_hosts).contains(&id)
@@ -372,7 +390,9 @@ impl<'a> Reasons<'a> {
     /// A dialled host may never have had the call, so only a loss during the request is evidence against it.
     fn dialled(&self, id: HostId) -> Option<Finding> {
         let since = Since::at(self.collection.born_at);
-        self.unreachable(id).or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
+        self.unreachable(id)
+            .or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
+            .or_else(|| self.lost_before_joining(id))
     }
 
     fn missing_receiver(&self, caller: HostId, sent: &Sent, is_answered: bool, replier: Option<Crumb>) -> Finding {

@@ -6,12 +6,14 @@ use backtrail_model::{Basis, Class, Doubt, Gap, GapReason, Headline, HostId, Ref
 use backtrail_proof::{Lead, Obligation, RollCall, Search, Verdict};
 use backtrail_store::shard::MAX_REVISIONS;
 use backtrail_wire::store::{Prior, StoreRequest};
+use foldhash::HashSet;
 
 use super::collection::{Collection, Phase};
 use super::reasons::{Finding, Reasons};
 use super::skeleton::{Base, Head};
 use super::{Next, Shared};
-use crate::time::{HORIZON, LONG_AGO, NEVER, SILENCE, Time};
+use crate::fleet::Revisit;
+use crate::time::{DEADLINE, HORIZON, LONG_AGO, NEVER, SILENCE, Time};
 
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
 const MOST_AWAITED_NAMED: usize = 8;
@@ -41,8 +43,23 @@ fn is_news(gaps: &[Gap], stored: &[Gap]) -> bool {
         let count = |reason| gaps.iter().filter(|gap| gap.reason == reason && may_close(gap)).count();
         [GapReason::Unreachable, GapReason::Running, GapReason::Unverified].map(count)
     };
-    let is_new_loss = |gap: &Gap| gap.reason == GapReason::Evicted && !stored.iter().any(|old| old.host == gap.host);
-    (gaps.is_empty() && !stored.is_empty()) || open(gaps) < open(stored) || gaps.iter().any(is_new_loss)
+    let is_new_loss = |gap: &Gap| {
+        gap.reason == GapReason::Evicted && !stored.iter().any(|old| (old.reason, &old.host) == (gap.reason, &gap.host))
+    };
+    let awaited: HashSet<_> = gaps.iter().filter(|gap| gap.awaits_host()).map(|gap| &gap.host).collect();
+    // One host may be back just as another has fallen silent.
+    let is_back = |old: &Gap| old.awaits_host() && old.host.is_some() && !awaited.contains(&old.host);
+    (gaps.is_empty() && !stored.is_empty())
+        || open(gaps) < open(stored)
+        || gaps.iter().any(is_new_loss)
+        || stored.iter().any(is_back)
+}
+
+/// Whether a host is in doubt for lost records, and no stored gap says so.
+fn has_new_doubt(gaps: &[Gap], stored: &[Gap]) -> bool {
+    let is_for_records = |gap: &&Gap| gap.reason == GapReason::Evicted || gap.cause == Some(Doubt::Evicted);
+    let known: HashSet<_> = stored.iter().filter(is_for_records).map(|gap| &gap.host).collect();
+    gaps.iter().filter(is_for_records).any(|gap| !known.contains(&gap.host))
 }
 
 fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
@@ -78,7 +95,7 @@ impl Collection {
             return Next::Work(NEVER);
         }
         self.is_over_limit |= self.base.as_ref().is_some_and(|base| base.revision + 1 >= MAX_REVISIONS);
-        self.keep_unread_losses(&mut gaps);
+        self.keep_unread_gaps(&mut gaps);
         gaps.extend(self.limits_reached());
         self.sealed = Sealed { class: Some(self.triggers.class), at: shared.now, ..Sealed::default() };
         self.sealed.absent = if is_judged { absent_hosts(&findings) } else { Vec::new() };
@@ -89,7 +106,9 @@ impl Collection {
         // A host tells of an eviction after storing only until its release, so that must be kept now.
         let evicting = |search: Option<&Search>| search.map_or(0, |search| search.evicting.len());
         let has_news = |base: &Base| {
-            is_news(&gaps, &base.gaps) || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
+            is_news(&gaps, &base.gaps)
+                || (self.revisit == Some(Revisit::Search) && has_new_doubt(&gaps, &base.gaps))
+                || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
         };
         let same = self.base.as_deref().filter(|base| self.weight <= base.weight && !(is_judged && has_news(base)));
         // No end of a visit will bring these hosts back, so their own late offers must.
@@ -128,7 +147,10 @@ impl Collection {
             findings.iter().filter(|found| may_close(&found.gap)).filter_map(|found| shared.fleet.get(found.host?));
         let may_return = silent.filter(|host| host.departure.is_none() && shared.now < self.fired_at + HORIZON);
         self.awaited_hosts = may_return.map(|host| host.info.name.clone()).take(MOST_AWAITED_NAMED).collect();
-        Some(match self.awaited_hosts.is_empty() {
+        // Another coordinator may hold the only copy of what a host has lost with its pool, and be about to store it.
+        let has_lost_pool = findings.iter().any(|found| found.gap.cause == Some(Doubt::Crashed));
+        let may_be_held = has_lost_pool && shared.now < self.fired_at + DEADLINE;
+        Some(match self.awaited_hosts.is_empty() && !may_be_held {
             true => Next::Refuse(RefusalReason::NotFound),
             false => Next::Wait(shared.now + SILENCE),
         })
@@ -143,13 +165,12 @@ impl Collection {
         over.into_iter().chain(lacks_facts.then(|| gap(GapReason::Unverified, Some(Doubt::Evicted), UNREAD_PROOF)))
     }
 
-    /// Without an earlier revision's proof, nothing can show that one of its losses has been made good.
-    fn keep_unread_losses(&self, gaps: &mut Vec<Gap>) {
+    /// Without an earlier revision's proof, nothing can show that one of its gaps has closed.
+    fn keep_unread_gaps(&self, gaps: &mut Vec<Gap>) {
         let Some(base) = self.base.as_deref().filter(|base| base.lacks_facts) else { return };
-        let is_loss = |gap: &&Gap| matches!(gap.reason, GapReason::Crashed | GapReason::Evicted);
-        let is_new = |old: &&Gap| !gaps.iter().any(|gap| (gap.reason, &gap.host) == (old.reason, &old.host));
-        let kept: Vec<Gap> = base.gaps.iter().filter(is_loss).filter(is_new).cloned().collect();
-        gaps.extend(kept);
+        let fresh: HashSet<_> = gaps.iter().map(|gap| (gap.reason, gap.host.clone())).collect();
+        let is_kept = |old: &&Gap| old.detail != UNREAD_PROOF && !fresh.contains(&(old.reason, old.host.clone()));
+        gaps.extend(base.gaps.iter().filter(is_kept).cloned());
     }
 
     /// The digest of an unreadable proof is lost with it, so the stored headline stands for those spans.
@@ -194,10 +215,10 @@ impl Collection {
             search: verdict.search,
             digest,
         };
-        let counts = (
-            self.facts.spans().max(self.base.as_ref().map_or(0, |base| base.headline.spans)),
-            self.facts.serving_hosts(),
-        );
+        let mut counts = (self.facts.spans(), self.facts.serving_hosts() as u32);
+        if let Some(base) = &self.base {
+            counts = ((counts.0 + base.unread_spans).max(base.headline.spans), counts.1.max(base.headline.hosts));
+        }
         let seal = Arc::new(Seal {
             trace: self.trace,
             attempt: self.attempt,
@@ -205,7 +226,7 @@ impl Collection {
             class: self.triggers.class,
             chunks: self.spool.chunks,
             spans: self.spool.lend(),
-            headline: Headline { spans: counts.0, hosts: counts.1 as u32, ..self.with_unread_spans(headline) },
+            headline: Headline { spans: counts.0, hosts: counts.1, ..self.with_unread_spans(headline) },
             gaps,
             triggers: self.triggers.notes.clone(),
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),

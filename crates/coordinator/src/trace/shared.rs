@@ -4,7 +4,7 @@ use backtrail_model::{HostId, Refusal, TraceId, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{ManualOutcome, StoreRequest};
 
-use crate::fleet::{Entrant, Fleet, RemoteClock, Rounds};
+use crate::fleet::{Entrant, Fleet, RemoteClock, Revisit, Rounds};
 use crate::ids::HostIndex;
 use crate::settings::Settings;
 use crate::stats::Stats;
@@ -27,6 +27,8 @@ pub(crate) enum Effect {
     Roll(Entrant),
     /// The trace was sealed without these hosts, and is to be judged again when they are all back.
     Absent(Box<[HostId]>, TraceId),
+    /// The trace could not be judged again now.
+    Revisit(TraceId, Revisit),
     Refusal(Refusal),
     Manual(TriggerId, ManualOutcome),
     PutBack(TriggerId),

@@ -75,6 +75,8 @@ pub(crate) struct Base {
     pub(super) bytes: u64,
     pub(super) weight: u64,
     pub(super) headline: Headline,
+    /// The spans of revisions in an older format. The upgrade has emptied the pools, so no host sends those again.
+    pub(super) unread_spans: u64,
     pub(super) gaps: Vec<Gap>,
     pub(super) as_of: Time,
     pub(super) as_of_unix_us: u64,
@@ -130,11 +132,12 @@ impl Collection {
 
     /// Builds on a stored revision. Returns false if no later one can be made.
     pub(crate) fn build_on(&mut self, prior: Prior, shared: &mut Shared) -> bool {
-        let (mut stored, mut head) = (Facts::default(), None);
+        let (mut stored, mut head, mut is_too_large) = (Facts::default(), None, false);
         // A later skeleton can take the unreadable one's place in the chain, so only the gap remembers it.
         let mut lacks_facts = prior.gaps.iter().any(|gap| gap.detail == super::seal::UNREAD_PROOF);
         for (layer, skeleton) in Prior::chain(prior.revision).zip(&prior.skeletons) {
             let (its_head, facts) = Head::decode(skeleton).unzip();
+            is_too_large |= matches!(facts, Some(None));
             head = head.or(its_head.filter(|_| layer == prior.revision));
             match facts.flatten() {
                 Some(facts) => {
@@ -150,6 +153,11 @@ impl Collection {
             class: prior.triggers.iter().map(|note| note.class).fold(Class::Slow, Class::max),
             bytes: 0,
             weight: stored.weight(),
+            unread_spans: if is_too_large || !lacks_facts {
+                0
+            } else {
+                prior.headline.spans.saturating_sub(stored.spans())
+            },
             headline: prior.headline,
             gaps: prior.gaps,
             as_of: shared.now - millis(prior.age_ms),

@@ -100,10 +100,19 @@ fn an_older_loss_stops_counting_once_the_entry_is_found() {
 }
 
 #[test]
+fn a_loose_root_does_not_date_its_request_since_its_export_may_have_been_held_up() {
+    let mut rig = after_a_loss(0);
+    rig.run(100_000);
+    rig.loose_span(3, 0, 0);
+    assert!(rig.collect(3, 7100)[0].contains("host-2"));
+}
+
+#[test]
 fn a_loose_span_is_as_old_as_its_length_and_the_export_delay() {
     for (lasted_ms, export_delay_ms, is_named) in [(0, 0, false), (3000, 0, true), (0, 3000, true)] {
         let mut rig = after_a_loss(export_delay_ms);
-        rig.loose_span(3, 0, lasted_ms);
+        rig.visit(0, 0, "");
+        rig.loose_span(3, 1, lasted_ms);
         assert_eq!(rig.collect(3, 7100)[0].contains("host-2"), is_named);
     }
 }

@@ -94,11 +94,14 @@ fn a_host_that_joins_or_reboots_is_told_of_the_traces_that_are_still_watched() {
 }
 
 #[test]
-fn a_revision_states_no_watch_if_a_host_had_no_room_for_it_and_that_host_is_asked_again_after_a_horizon() {
+fn a_host_with_no_room_to_watch_is_asked_again_every_few_seconds_and_the_watch_stands() {
     let mut rig = Rig::new(4);
     rig.hosts[3].has_full_watch_table = true;
     rig.pair(Via::Queue);
-    rig.collect(0, 61_000);
+    rig.collect(0, 70_000);
     let seal = &rig.revisions[0].1;
-    assert_eq!((seal.watched_until_unix_us, rig.hosts[3].rolls_heard), (seal.as_of_unix_us, 2));
+    assert_eq!(seal.watched_until_unix_us, seal.as_of_unix_us + 60_000_000);
+    assert_eq!((rig.hosts[2].rolls_heard, rig.hosts[3].rolls_heard), (2, 17));
+    rig.run(60_000);
+    assert_eq!(rig.hosts[3].rolls_heard, 17);
 }

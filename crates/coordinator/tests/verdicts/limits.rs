@@ -69,4 +69,7 @@ fn a_trace_stored_in_an_older_format_keeps_its_headline_and_its_gaps_in_every_la
         );
         assert!(rig.verdicts().pop().unwrap().contains("host-2 crashed"), "{:?}", rig.verdicts());
     }
+    rig.visit(6, 0, "");
+    let last = rig.revise(6, 8000);
+    assert!(last.starts_with("4 spans") && last.contains("host-2 crashed"), "{last}");
 }

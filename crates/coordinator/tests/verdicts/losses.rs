@@ -187,6 +187,7 @@ fn a_visit_with_no_beginning_counts_an_older_drop() {
 #[test]
 fn a_call_from_a_visit_with_no_beginning_counts_its_repliers_older_drop() {
     let mut rig = Rig::new(2);
+    rig.run(65_000);
     let entry = rig.begin(0, 0, "");
     let dropped = rig.call(entry, 1, Via::Direct);
     rig.drop_visit(dropped);
@@ -227,6 +228,7 @@ fn a_beginning_that_is_exported_again_after_a_lost_pool_is_not_called_running() 
 #[test]
 fn an_exporters_missing_reply_to_an_undated_call_is_not_blamed_on_a_pool_that_it_lost_earlier() {
     let mut rig = Rig::new(4);
+    rig.run(65_000);
     rig.hosts[1].info.export_delay_ms = 1000;
     rig.lose_pool(1);
     rig.run(5000);

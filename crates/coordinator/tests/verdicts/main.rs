@@ -4,6 +4,7 @@ mod ages;
 mod causes;
 mod deadline;
 mod doubts;
+mod duties;
 mod flow;
 mod headlines;
 mod limits;
@@ -16,6 +17,8 @@ mod silence;
 mod stalls;
 mod succession;
 mod timing;
+mod watch;
+mod witnesses;
 
 use backtrail_model::{Class, Epoch, HostId, Trigger, TriggerId};
 use backtrail_wire::link::{OfferReason, Outcome};

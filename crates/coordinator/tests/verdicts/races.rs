@@ -123,6 +123,8 @@ fn a_later_revision_waits_past_the_deadline_for_a_piece_that_a_live_host_has_cla
 #[test]
 fn a_forged_caller_does_not_make_a_host_with_a_finished_visit_running() {
     let mut rig = Rig::new(4);
+    // A younger host may truly have had a pool that nobody knows of.
+    rig.run(65_000);
     let forged = backtrail_model::Crumb::new(HostId::of("host-1"), Epoch(99)).to_text();
     let entry = rig.begin(0, 77, &format!("1{:016x}0.{}", 77, String::from_utf8_lossy(&forged)));
     let callee = rig.call(entry, 1, Via::Direct);

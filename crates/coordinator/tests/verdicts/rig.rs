@@ -9,8 +9,8 @@ use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag, records};
 use backtrail_model::tier::Tier;
 use backtrail_model::{
-    Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, RosterEntry, Seal, Source, Ticket, TraceId,
-    Trigger, TriggerId,
+    Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, RefusalReason, RosterEntry, Seal, Source,
+    Ticket, TraceId, Trigger, TriggerId,
 };
 use backtrail_wire::link::{
     Cursor, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
@@ -50,7 +50,12 @@ pub struct Host {
     pub has_full_watch_table: bool,
     pub is_rejected: bool,
     pub has_evicted: bool,
+    /// It was told that a revision has all its records.
+    pub believes_stored: bool,
+    pub had_exporters_heard: usize,
     pub rolls_heard: usize,
+    /// The time from which the last of those asked.
+    pub since_heard_ms: Option<u64>,
     /// Those of them that were from a dead coordinator's log, while its watch lasted.
     pub replays_heard: usize,
     /// And those from such a log that came as its watch ended.
@@ -75,6 +80,8 @@ pub enum Via {
     Queue,
     /// With a reply that has no trail.
     Outside,
+    /// The same, by the callee's own name.
+    Stock,
 }
 
 pub struct Rig {
@@ -85,6 +92,7 @@ pub struct Rig {
     pub roster: Vec<RosterEntry>,
     pub roster_version: u64,
     pub is_store_down: bool,
+    pub is_store_full: bool,
     pub prior_reads: usize,
     /// While there is a list, seals wait in it.
     pub held_seals: Option<Vec<StoreRequest>>,
@@ -116,6 +124,7 @@ impl Rig {
             roster,
             roster_version: 1,
             is_store_down: false,
+            is_store_full: false,
             prior_reads: 0,
             held_seals: None,
             manual: None,
@@ -272,14 +281,14 @@ impl Rig {
     pub fn send_call(&mut self, caller: u64, host: usize, via: Via) -> String {
         let (from, number) = self.visits[&caller];
         let info = self.hosts[host].info.clone();
-        let dialled = if matches!(via, Via::Direct | Via::Dialled) { info.name.as_bytes() } else { b"" };
+        let dialled = if matches!(via, Via::Direct | Via::Dialled | Via::Stock) { info.name.as_bytes() } else { b"" };
         let (flags, service) = if via == Via::Queue { (flag::MESSAGE, "") } else { (0, info.services[0].as_str()) };
         self.write(caller, flags, Body::Call { span: caller, number, dialled, service: service.as_bytes() });
         if matches!(via, Via::Direct | Via::Proxy) {
             let trail = format!("1{}", self.crumb(host));
             self.write(caller, u8::from(via == Via::Direct), Body::Reply { number, trail: trail.as_bytes() });
         }
-        if via == Via::Outside {
+        if matches!(via, Via::Outside | Via::Stock) {
             self.write(caller, 0, Body::Reply { number, trail: b"" });
         }
         format!("1{caller:016x}{number:x}.{}", self.crumb(from))
@@ -382,6 +391,7 @@ impl Rig {
                 let mut asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch));
                 let ours = asked.position(|one| one == ClusterKey::default().fingerprint(TRACE));
                 host.rolls_heard += usize::from(ours.is_some());
+                host.since_heard_ms = ours.map(|_| call.since_ms).or(host.since_heard_ms);
                 let is_inherited = ours.is_some() && call.round >= RollCall::INHERITED;
                 host.replays_heard += usize::from(is_inherited && !call.is_last_look);
                 host.last_looks_heard += usize::from(is_inherited && call.is_last_look);
@@ -391,7 +401,12 @@ impl Rig {
                     Some((_, _, sent)) => sent < host.records.len(),
                     None => host.has_evicted || !host.records.is_empty(),
                 };
-                let hits = ours.filter(|_| is_hit).map(|place| place as u32).into_iter().collect();
+                let is_hit =
+                    is_hit && (host.stream.is_some() || host.newest_ms >= Some(call.since_ms) || call.since_ms == 0);
+                let place = |holds: bool| Vec::from_iter(ours.filter(|_| holds).map(|place| place as u32));
+                let is_stored = is_hit && host.believes_stored && host.stream.is_none();
+                let (hits, stored) = (place(is_hit && !is_stored), place(is_stored));
+                let evicted = place(is_hit && !is_stored && host.records.is_empty());
                 host.cursors.extend(call.cursor);
                 let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
                 let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
@@ -404,6 +419,8 @@ impl Rig {
                         watch_ms: if is_full { 0 } else { 60_000 },
                         has_kept_watches: !is_full,
                         cursors,
+                        evicted,
+                        stored,
                     }),
                 );
             }
@@ -415,6 +432,7 @@ impl Rig {
             ToAgent::Welcome | ToAgent::Ping => {
                 self.send(index, ToCoordinator::Pong { sent_at_ms: self.now_ms, unix_us: self.now_ms * 1000 })
             }
+            ToAgent::HadExporters { .. } => host.had_exporters_heard += 1,
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
@@ -439,6 +457,9 @@ impl Rig {
             return held.push(request);
         }
         let reply = match request {
+            StoreRequest::Seal(seal) if self.is_store_full => {
+                StoreReply::Seal { attempt: seal.attempt, result: SealResult::Refused(RefusalReason::StoreFull) }
+            }
             StoreRequest::Seal(seal) if seal.base as usize == self.revisions.len() => {
                 let attempt = seal.attempt;
                 self.revisions.push((self.now_ms, Seal::clone(&seal)));

@@ -176,6 +176,7 @@ fn a_host_that_is_heard_and_never_answers_its_ask_is_given_up_on() {
 #[test]
 fn a_silent_host_that_nothing_names_costs_one_wait_and_then_none() {
     let mut rig = Rig::new(8);
+    rig.run(8000);
     let (entry, trail) = rig.pair(Via::Proxy);
     rig.hosts[5].is_paused = true;
     rig.fire_late(0, Class::Error, 8000);

@@ -5,7 +5,7 @@ mod label;
 mod witness;
 
 use backtrail_model::{Gap, GapReason, Seal};
-use backtrail_wire::link::{OfferReason, ToCoordinator};
+use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 use clap::ValueEnum;
 pub use label::Label;
 pub use witness::Witness;
@@ -123,6 +123,10 @@ impl std::str::FromStr for Bug {
     }
 }
 
+fn is_late(offer: &Offer) -> bool {
+    matches!(offer.reason, OfferReason::Late | OfferReason::LateAndLost)
+}
+
 impl Mistake {
     fn symptom(self) -> Check {
         match self {
@@ -144,10 +148,10 @@ impl Mistake {
 
     fn going_up(self, message: &mut ToCoordinator) -> bool {
         match (self, message) {
-            (Self::NoWatch, ToCoordinator::Offer(offer)) => return offer.reason != OfferReason::Late,
+            (Self::NoWatch, ToCoordinator::Offer(offer)) => return !is_late(offer),
             (Self::LoseRollAnswers, ToCoordinator::RollAnswer(_)) => return false,
             (Self::NoFailover, ToCoordinator::Offer(offer)) => {
-                return offer.waited_ms < 100 || offer.reason == OfferReason::Late;
+                return offer.waited_ms < 100 || is_late(offer);
             }
             (Self::LateOffers, ToCoordinator::Offer(offer)) => return offer.waited_ms > 7_500,
             (Self::CountTwice, ToCoordinator::Status { status, .. }) => {

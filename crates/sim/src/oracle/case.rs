@@ -67,10 +67,7 @@ impl Case<'_> {
     pub fn is_in_scope(&self, visit: &Visit) -> bool {
         let as_of = self.revision().as_of;
         let is_unheard_of = visit.exported && self.truth.hosts[visit.host].first_contact(visit.process) > as_of;
-        self.is_in_roster(visit.host)
-            && !self.truth.was_lost_before_joining(visit)
-            && !is_unheard_of
-            && visit.begun < as_of
+        self.is_in_roster(visit.host) && !is_unheard_of && visit.begun < as_of
     }
 }
 

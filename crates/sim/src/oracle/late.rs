@@ -6,7 +6,7 @@ use super::Check;
 use super::case::{Case, Finding};
 use crate::agenda::{SECOND, Time};
 use crate::host_name;
-use crate::truth::Visit;
+use crate::truth::{Trigger, Visit};
 
 /// A host that reaches a healthy tier for this long has pinned the late work that it holds.
 const PIN_TIME: Time = 2 * SECOND;
@@ -37,6 +37,23 @@ impl Case<'_> {
             // Pins are bounded too, and a trace that outgrows its pin says so.
             self.truth.may_be_evicted(visit, now) && gaps.any(|gap| gap.reason == GapReason::Evicted)
         }
+    }
+
+    /// A trigger whose pool is still there has ended in a revision of at least its class.
+    pub fn check_class(&self, is_up: impl Fn(usize) -> bool) -> Finding {
+        let is_alive = |(host, epoch): (usize, _)| self.truth.hosts[host].epoch == epoch && is_up(host);
+        let is_missed = |trigger: &&Trigger| {
+            trigger.class > self.revision().class && !trigger.dropped && trigger.origin.is_none_or(is_alive)
+        };
+        let Some(Trigger { class, at, .. }) = self.trace.triggers.iter().find(is_missed) else { return Ok(()) };
+        self.violation(Check::ClassLost, format!("it is {:?}, and {class:?} fired at {at} us", self.revision().class))
+    }
+
+    /// A host that is up at the end has answered for the trace, whichever other hosts are still away.
+    pub fn check_returns(&self, is_up: impl Fn(usize) -> bool) -> Finding {
+        let is_awaited = |&host: &usize| is_up(host) && self.gaps_on(host).any(|gap| gap.awaits_host());
+        let Some(host) = (0..self.truth.hosts.len()).find(is_awaited) else { return Ok(()) };
+        self.violation(Check::StaleGap, format!("{} is back", host_name(host)))
     }
 
     /// A host that is up at the end and kept its records has made good its `running` gap, whatever the faults.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use backtrail_model::{Gap, GapReason};
+use backtrail_model::{Doubt, Gap, GapReason};
 
 use super::case::{Case, Finding};
 use super::{Check, Revision};
@@ -38,8 +38,7 @@ impl Case<'_> {
         if stated_as_of + error < flagged || stated_as_of > *sealed {
             return self.violation(Check::WrongTime, format!("it states {stated_as_of} us"));
         }
-        let least_watch = if self.truth.watches_overflowed.is_some_and(|at| at <= *sealed) { 0 } else { HORIZON };
-        if *watched_until + error < flagged + least_watch {
+        if *watched_until + error < flagged + HORIZON {
             return self.violation(Check::WrongTime, format!("its watch ends at {watched_until} us"));
         }
         Ok(())
@@ -87,7 +86,7 @@ impl Case<'_> {
         let has_gap = |is_wanted: &dyn Fn(&Gap) -> bool| self.gaps_on(visit.host).any(is_wanted);
         if self.revision().gaps.is_empty() {
             self.violation(Check::FalseComplete, lacks)
-        } else if !has_gap(&|_| true) && self.is_in_roster(visit.host) && !self.truth.was_lost_before_joining(visit) {
+        } else if !has_gap(&|_| true) && self.is_in_roster(visit.host) {
             self.violation(Check::HostNotNamed, lacks)
         } else if visit.exported || !self.is_in_scope(visit) {
             // The host does not know what became of records that an exporter holds, so any true gap will do.
@@ -95,6 +94,8 @@ impl Case<'_> {
         } else if !has_gap(&|gap| gap.reason != GapReason::Unanswered) {
             self.violation(Check::WrongReason, format!("{lacks}, which took the call"))
         } else if self.is_in_evidence(place)
+            // The crumb of a pool that no coordinator knew cannot be told from a forged one, so a doubt is all that is known.
+            && !(self.truth.was_lost_before_joining(visit) && has_gap(&|gap| gap.cause == Some(Doubt::Crashed)))
             && !has_gap(&|gap| !matches!(gap.reason, GapReason::Unanswered | GapReason::Unverified))
         {
             self.violation(Check::WrongReason, format!("{lacks}, which the evidence names"))
@@ -113,7 +114,7 @@ impl Case<'_> {
             let caller = &trace.visits[call.visit];
             // A receiver whose trail was stripped can pass for that of another call from the same span. Any visit that this
             // hides is still covered, if it is in scope.
-            let has_double = trace.calls.iter().any(|other| other.visit == call.visit && other.hop.is_stripped());
+            let has_double = trace.calls.iter().any(|other| other.span == call.span && other.hop.is_stripped());
             let needs_visit = self.shows(caller) && !call.is_reply_plain && !has_double;
             if needs_visit && !trace.receivers(place).any(|visit| self.shows(visit)) {
                 return self

@@ -13,7 +13,7 @@ use std::fmt;
 
 use backtrail_api::Fleet;
 use backtrail_model::record::records;
-use backtrail_model::{Gap, Refusal, RefusalReason, TraceId};
+use backtrail_model::{Class, Gap, Refusal, RefusalReason, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent, ToCoordinator};
 use case::Case;
 
@@ -33,6 +33,10 @@ pub enum Check {
     WrongTime,
     /// The last revision lacks work that began within the watch, and that its host kept.
     LateWorkLost,
+    /// The last revision has a lower class than a trigger that fired and was not refused.
+    ClassLost,
+    /// The last revision still waits for a host that is back.
+    StaleGap,
     /// A revision that lacks nothing has an untrue gap.
     NeedlessGap,
     /// A seal waited when waiting could bring no span.
@@ -72,6 +76,7 @@ impl fmt::Display for Violation {
 
 pub struct Revision {
     pub sealer: usize,
+    pub class: Class,
     /// The time that the revision states, or its trigger's if that is later.
     pub as_of: Time,
     pub watched_until: Time,
@@ -172,6 +177,7 @@ impl Oracle {
         let (stated_as_of, watched_until) = (stated(seal.as_of_unix_us), stated(seal.watched_until_unix_us));
         revisions.push(Revision {
             sealer,
+            class: seal.class,
             as_of: stated_as_of.max(trace.flagged),
             watched_until,
             sealed,
@@ -200,8 +206,10 @@ impl Oracle {
             if let Some(revisions) = self.revisions.get(&trace.id).filter(|_| !self.store_was_full.contains(&trace.id))
             {
                 let case = Case { truth: end.truth, trace, revisions };
+                let late_work = case.check_late_work(end.now, is_up).and(case.check_running(end.now, is_up));
+                let class = if self.refused.contains(&trace.id) { Ok(()) } else { case.check_class(is_up) };
                 self.violations
-                    .extend(case.check_late_work(end.now, is_up).and(case.check_running(end.now, is_up)).err());
+                    .extend([late_work, class, case.check_returns(is_up)].into_iter().filter_map(Result::err));
             }
         }
         self.check_ledger(end);

@@ -5,7 +5,7 @@ use backtrail_model::{Doubt, Gap, GapReason};
 
 use super::case::{Case, Finding, ROSTER_LAG, describe};
 use super::{Check, Revision};
-use crate::agenda::{MS, SECOND, Time};
+use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::application::EXPORT_DELAY;
 use crate::host_place;
 use crate::scenario::HORIZON;
@@ -90,9 +90,7 @@ impl Case<'_> {
     }
 
     fn has_lost_records(&self, visit: &Visit) -> bool {
-        visit.dropped <= self.revision().sealed
-            || self.truth.was_lost_before_joining(visit)
-            || self.truth.may_be_evicted(visit, self.revision().sealed)
+        visit.dropped <= self.revision().sealed || self.truth.may_be_evicted(visit, self.revision().sealed)
     }
 
     /// The calls for which the revision may have no receiver, though they need one.
@@ -115,11 +113,21 @@ impl Case<'_> {
         self.trace.visits_on(host).any(|visit| !self.is_sound(visit))
             || self.unmatched_calls().any(|call| call.dialled == Some(host))
             || self.trace.forged.contains(&host)
+            || self.may_have_stock_callee(host)
+    }
+
+    /// A call that failed to connect leaves the same record as one that a stock SDK answered.
+    fn may_have_stock_callee(&self, host: usize) -> bool {
+        self.truth.hosts[host].has_exporter(self.revision().sealed)
+            && self.trace.calls.iter().any(|call| call.dialled == Some(host) && call.is_reply_plain)
     }
 
     /// Whether the host really could not say "no" for this request, for this cause.
     fn is_in_doubt(&self, host: usize, doubt: Doubt) -> bool {
         let (history, Revision { as_of, sealed, sealer, .. }) = (&self.truth.hosts[host], self.revision());
+        if doubt == Doubt::Crashed && self.may_have_had_an_unknown_pool(host) {
+            return true;
+        }
         let since = self.earliest_possible_start(host);
         // A host that leaves tells the coordinators which traces it held, and owes nothing to any other. A coordinator
         // that was not listening learns only when it left.
@@ -145,6 +153,13 @@ impl Case<'_> {
         }
     }
 
+    /// Nothing can show that a host's first known pool is its first. That matters if the host joined after the request began,
+    /// or if a trail names another pool of it.
+    fn may_have_had_an_unknown_pool(&self, host: usize) -> bool {
+        let joined = self.truth.hosts[host].joined.unwrap_or(NEVER);
+        joined >= self.trace.begun().saturating_sub(self.dating_error(host)) || self.trace.forged.contains(&host)
+    }
+
     /// How far back a loss on the host may count against the request. Without its entry, nothing dates a request.
     fn earliest_possible_start(&self, host: usize) -> Time {
         let (truth, trace, sealed) = (self.truth, self.trace, self.revision().sealed);
@@ -156,17 +171,22 @@ impl Case<'_> {
                 && !truth.hosts[visit.host].was_cut_from(self.revision().sealer, trace.flagged, sealed)
         };
         let is_dated = !trace.is_from_outside && self.shows(&trace.visits[0]) && trace.visits.iter().all(is_at_hand);
-        // An age is as uncertain as the message that carried it was slow.
+        // If the entry itself may be missing, or came through an exporter, the request may be of any age.
+        if !trace.visits.first().is_some_and(|entry| self.is_sound(entry) && !entry.loose) {
+            return 0;
+        }
+        let lookback = if is_dated { 0 } else { HORIZON + EXPORT_DELAY - DATING_ERROR };
+        trace.begun().saturating_sub(lookback + self.dating_error(host))
+    }
+
+    /// An age is as uncertain as the message that carried it was slow.
+    fn dating_error(&self, host: usize) -> Time {
+        let (truth, trace, sealed) = (self.truth, self.trace, self.revision().sealed);
         let is_delayed = |host: usize| truth.hosts[host].was_troubled(trace.flagged, sealed);
         let was_delayed = is_delayed(host)
             || trace.visits.iter().any(|visit| is_delayed(visit.host))
             || truth.was_tier_troubled(trace.flagged, sealed);
-        // If the entry itself may be missing, any part of the request may be of any age.
-        if !trace.visits.first().is_some_and(|entry| self.is_sound(entry)) {
-            return 0;
-        }
-        let lookback = if is_dated { DATING_ERROR } else { HORIZON + EXPORT_DELAY };
-        trace.begun().saturating_sub(lookback + if was_delayed { sealed - trace.flagged } else { 0 })
+        DATING_ERROR + if was_delayed { sealed - trace.flagged } else { 0 }
     }
 
     /// Whether the host had left, or was silent: for longer than a stall if the revision had time to find out.

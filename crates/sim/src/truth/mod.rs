@@ -21,8 +21,6 @@ pub struct Truth {
     pub store: Periods,
     /// The operator has declared that every call is traced and direct.
     pub all_calls_direct: bool,
-    /// When some host had first been asked to watch more traces than its table holds.
-    pub watches_overflowed: Option<Time>,
 }
 
 #[derive(Debug, Default)]

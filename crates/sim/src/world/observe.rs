@@ -1,7 +1,5 @@
-//! Writes down the truths that only the product's own state shows: pins, evictions, watches and the roster.
+//! Writes down the truths that only the product's own state shows: pins, evictions and the roster.
 
-use backtrail_model::Fingerprint;
-use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreRequest;
 
 use super::World;
@@ -27,16 +25,6 @@ impl World<'_> {
             if evictions.last().is_none_or(|&(_, before)| before < through) {
                 evictions.push((self.now, through));
             }
-        }
-    }
-
-    pub(super) fn observe_watches(&mut self, host: usize, message: &ToAgent) {
-        let ToAgent::RollCall(call) = message else { return };
-        let state = &mut self.hosts[host];
-        state.watches_asked += call.asked.iter().map(|batch| batch.len() / Fingerprint::BYTES).sum::<usize>();
-        // The table has an entry for each 512 bytes of the pool and 2,048 at least, and fills a thirty-second at a time.
-        if state.watches_asked > (self.scenario.pool_bytes / 512).max(2048) * 31 / 32 {
-            self.truth.watches_overflowed.get_or_insert(self.now);
         }
     }
 

@@ -116,7 +116,7 @@ fn a_last_look_pins_only_what_came_after_its_round_and_starts_no_watch() {
     rig.record(&whole(2, rig.now));
     rig.now = at(6_000 + HORIZON_MS, LEAD_MS);
     let ToAgent::RollCall(mut call) = roll_call(&[1, 2, 3], &[]) else { unreachable!() };
-    call.is_last_look = true;
+    (call.is_last_look, call.since_ms) = (true, 6_000);
     rig.receive(0, ToAgent::RollCall(call));
     rig.advance();
     rig.record(&whole(3, rig.now));

@@ -11,6 +11,7 @@ mod streams;
 mod templates;
 mod tier;
 mod visits;
+mod watch;
 
 use backtrail_model::record::{Body, Header, Record, records};
 use backtrail_model::{Cause, Counts, RefusalReason, Ticket, Trigger, TriggerId, rendezvous};

@@ -30,9 +30,10 @@ fn a_trigger_is_pinned_offered_to_its_owner_and_counted_once() {
 fn an_unanswered_offer_is_repeated_ever_more_slowly_and_an_answered_one_is_not() {
     let mut rig = flagged(1, Class::Error);
     rig.wait(46_100);
-    let waits: Vec<_> = rig.offers().iter().map(|(_, offer)| offer.waited_ms).collect();
-    assert_eq!(waits, [0, 2_000, 6_000, 14_000, 30_000, 46_000]);
-    rig.ask(owners(1)[0], 1, Class::Error);
+    let (links, waits): (Vec<_>, Vec<_>) = rig.offers().iter().map(|(link, offer)| (*link, offer.waited_ms)).unzip();
+    assert_eq!(waits, [0, 1_000, 3_000, 7_000, 15_000, 31_000]);
+    assert_eq!(links[..3], [0, 1, 1].map(|place| owners(1)[place]), "another coordinator gets the time to pin it");
+    rig.ask(owners(1)[1], 1, Class::Error);
     rig.wait(20_000);
     assert_eq!(rig.offers(), []);
 }

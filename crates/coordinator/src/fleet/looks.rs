@@ -1,0 +1,154 @@
+//! Keeping the watch for a host that cannot keep it alone, and noticing when a host has lost late work.
+//!
+//! A *look* repeats a round to a pool that has answered it, and asks only for what has come since.
+//!
+//! | the host | gets |
+//! | --- | --- |
+//! | had no room to watch a round | A look every few seconds, until it has room or the watch ends |
+//! | did not say, after a round's watch had ended, that it had kept all its watches | A last look, whenever it is back |
+//! | has dropped records during a round's watch, or forgotten some between two looks | Its doubt in each of the round's traces |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use backtrail_model::TraceId;
+use backtrail_wire::link::RollAnswer;
+
+use super::host::SentRound;
+use super::rounds::{ROUND_BYTES, Round};
+use super::{Fleet, Host, Rounds};
+use crate::ids::HostIndex;
+use crate::time::{HORIZON, LONG_AGO, Time, millis};
+
+/// With the walk that follows, this stores late work within the 10 s that a trigger has.
+const LOOK_EVERY: Time = millis(4000);
+/// The most that one coordinator spends on such looks. A fleet of small pools in a storm gets them less often.
+const LOOK_BYTES_PER_S: Time = 8 << 20;
+/// How long after a watch has ended a host may still vouch for it, in its answer to some later round.
+pub(super) const TIME_TO_VOUCH: Time = millis(3000);
+
+/// What one pool has done of the watch.
+#[derive(Debug)]
+pub(crate) struct Watching {
+    pub(super) looks_unsent: BTreeSet<u64>,
+    /// The rounds that it had no room to watch, and when it was last asked about each.
+    unwatched: BTreeMap<u64, Time>,
+    looked_at: Time,
+    /// It has kept every watch that ended before then.
+    pub(super) vouched_at: Time,
+    /// When the latest call that it has answered was sent, and the last drop that it told of.
+    answered_at: Time,
+    dropped_at_ms: Option<u64>,
+    /// The traces of the rounds before this number have been given the doubt of a drop, where they need it.
+    doubted_until: u64,
+}
+
+impl Default for Watching {
+    fn default() -> Self {
+        Self {
+            looks_unsent: BTreeSet::new(),
+            unwatched: BTreeMap::new(),
+            looked_at: LONG_AGO,
+            vouched_at: LONG_AGO,
+            answered_at: LONG_AGO,
+            dropped_at_ms: None,
+            doubted_until: 0,
+        }
+    }
+}
+
+impl Watching {
+    /// The time from which a look at the round asks.
+    pub(super) fn look_since(&self, number: u64, round: &Round) -> Time {
+        self.unwatched.get(&number).copied().unwrap_or(round.asked_at)
+    }
+
+    pub(super) fn forget_before(&mut self, number: u64) {
+        self.looks_unsent = self.looks_unsent.split_off(&number);
+        self.unwatched = self.unwatched.split_off(&number);
+    }
+
+    pub(super) fn oldest_round(&self) -> Option<u64> {
+        self.looks_unsent.first().into_iter().chain(self.unwatched.keys().next()).min().copied()
+    }
+}
+
+impl Rounds {
+    /// Queues a last look at each round whose watch has ended, for each host that has not vouched for it.
+    pub(super) fn end_watches(&mut self, fleet: &mut Fleet, now: Time) {
+        let from = self.watched_from.max(self.first);
+        let end = |number: u64| Some((number, self.get(number)?.asked_at + HORIZON));
+        let ended: Vec<(u64, Time)> =
+            (from..).map_while(end).take_while(|(_, end)| now - end > TIME_TO_VOUCH).collect();
+        self.watched_from = from + ended.len() as u64;
+        for index in fleet.indices().into_iter().filter(|_| !ended.is_empty()) {
+            let Host { watching, departure: None, .. } = &mut fleet[index] else { continue };
+            let is_owed =
+                |(number, end): &&(u64, Time)| watching.vouched_at < *end || watching.unwatched.contains_key(number);
+            watching.looks_unsent.extend(ended.iter().filter(is_owed).map(|&(number, _)| number));
+            self.catch_up(fleet, index, now);
+        }
+    }
+
+    /// Repeats the rounds that hosts had no room to watch, first to the host that has waited longest.
+    pub(super) fn look_again(&mut self, fleet: &mut Fleet, now: Time) {
+        let is_due = |(_, Host { watching, link, .. }): &(HostIndex, &Host)| {
+            let is_idle = watching.looks_unsent.is_empty() && link.as_ref().is_some_and(|link| link.rounds.len() < 8);
+            is_idle && !watching.unwatched.is_empty() && now - watching.looked_at >= LOOK_EVERY
+        };
+        let mut due: Vec<_> =
+            fleet.iter().filter(is_due).map(|(index, host)| (host.watching.looked_at, index)).collect();
+        due.sort_unstable();
+        for (_, index) in due {
+            if now < self.next_look_at {
+                break;
+            }
+            let watching = &mut fleet[index].watching;
+            watching.looks_unsent.extend(watching.unwatched.keys());
+            watching.looked_at = now;
+            let rounds = watching.unwatched.keys().filter_map(|&number| self.get(number));
+            let bytes: usize = rounds.map(|round| ROUND_BYTES + round.fingerprint_bytes()).sum();
+            let takes = bytes as Time * millis(1000) / LOOK_BYTES_PER_S;
+            self.next_look_at = self.next_look_at.max(now - LOOK_EVERY / 8) + takes;
+            self.catch_up(fleet, index, now);
+        }
+    }
+
+    /// Takes what an answer says of the host's watch.
+    pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Time) {
+        let Host { watching, clock, .. } = host;
+        if answer.has_kept_watches {
+            watching.vouched_at = sent.at;
+        }
+        let was_unwatched = watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
+        if let Some(round) = self.get(sent.number) {
+            let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now));
+            if was_unwatched && forgot_at >= Some(sent.look_since.unwrap_or(round.asked_at)) {
+                self.in_doubt.insert(sent.number);
+            } else if answer.watch_ms == 0 && sent.number >= self.watched_from {
+                // A host's first look comes a whole interval after the first round that it declines.
+                watching.looked_at =
+                    if watching.unwatched.is_empty() && sent.look_since.is_none() { now } else { watching.looked_at };
+                watching.unwatched.insert(sent.number, sent.at);
+            }
+        }
+        // The drop came after the last answer. Its records name no trace, so they may be of any that was watched then.
+        if let Some(at_ms) = answer.losses.dropped_at_ms.filter(|&at_ms| Some(at_ms) != watching.dropped_at_ms) {
+            let dropped_at = clock.latest(at_ms, now);
+            let from = self.first_asked_after(watching.answered_at - HORIZON).max(watching.doubted_until);
+            watching.doubted_until = self.first_asked_after(dropped_at).max(watching.doubted_until);
+            self.in_doubt.extend(from..watching.doubted_until);
+        }
+        (watching.answered_at, watching.dropped_at_ms) = (sent.at, answer.losses.dropped_at_ms);
+    }
+
+    /// Takes the traces of the rounds that are in doubt, until it has at least `count` or none is left.
+    pub(crate) fn take_doubted(&mut self, count: usize) -> Vec<TraceId> {
+        let mut traces = Vec::new();
+        while traces.len() < count
+            && let Some(number) = self.in_doubt.pop_first()
+        {
+            traces.extend(self.get(number).into_iter().flat_map(|round| round.traces.iter().flatten()));
+        }
+        traces
+    }
+}

@@ -1,0 +1,81 @@
+//! Work that comes during a revision's watch is in a later revision, or that revision says that it may be lost.
+
+use crate::rig::{Rig, Via};
+
+/// A complete trace whose message can be delivered again.
+fn watched(rig: &mut Rig) -> (u64, String) {
+    let message = rig.pair(Via::Queue);
+    assert_eq!(rig.collect(0, 200), ["2 spans"]);
+    message
+}
+
+#[test]
+fn a_host_that_drops_records_during_the_watch_is_in_doubt_once() {
+    for (wait_ms, later) in [(30_000, &["2 spans, host-3 unverified"][..]), (70_000, &[])] {
+        let mut rig = Rig::new(4);
+        watched(&mut rig);
+        rig.run(wait_ms);
+        rig.hosts[3].lost_ms = Some(rig.now_ms);
+        rig.run(40_000);
+        rig.hosts[2].lost_ms = Some(rig.now_ms);
+        rig.run(100_000);
+        assert_eq!(rig.verdicts()[1..], *later);
+    }
+}
+
+#[test]
+fn a_host_with_no_room_to_watch_is_named_if_it_evicts_or_forgets_between_two_looks() {
+    for (remembers, verdict) in [(true, "2 spans, host-3 evicted"), (false, "2 spans, host-3 unverified")] {
+        let mut rig = Rig::new(4);
+        rig.hosts[3].has_full_watch_table = true;
+        let (entry, trail) = watched(&mut rig);
+        rig.run(10_000);
+        rig.visit(3, entry, &trail);
+        rig.evict(3);
+        rig.hosts[3].has_evicted = remembers;
+        rig.hosts[3].forgot_ms = (!remembers).then_some(rig.now_ms);
+        rig.run(8000);
+        assert_eq!(rig.verdicts()[1..], [verdict]);
+    }
+}
+
+#[test]
+fn a_new_pool_is_asked_about_a_watch_that_ended_while_its_host_was_away() {
+    let mut rig = Rig::new(4);
+    watched(&mut rig);
+    rig.run(30_000);
+    rig.kill(3);
+    rig.run(100_000);
+    (rig.hosts[3].since_heard_ms, rig.hosts[3].info.epoch.0) = (None, 2);
+    rig.start(3);
+    rig.run(500);
+    assert_eq!(rig.hosts[3].since_heard_ms, Some(0), "it has never answered, so it leaves nothing out");
+}
+
+#[test]
+fn a_word_from_just_before_the_end_of_a_watch_does_not_spare_the_host_its_last_look() {
+    let mut rig = Rig::new(4);
+    watched(&mut rig);
+    rig.run(59_400);
+    rig.visit(1, 0, "");
+    rig.revise(1, 100);
+    rig.kill(3);
+    rig.run(10_000);
+    let heard = rig.hosts[3].rolls_heard;
+    rig.start(3);
+    rig.run(500);
+    assert_eq!(rig.hosts[3].rolls_heard, heard + 1);
+}
+
+#[test]
+fn work_that_hosts_gave_up_while_the_first_revision_took_long_to_commit_is_looked_for_again() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.held_seals = Some(Vec::new());
+    rig.collect(0, 5000);
+    rig.visit(3, entry, &trail);
+    rig.run(37_000);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.run(3000);
+    assert_eq!(rig.verdicts(), ["2 spans", "3 spans"]);
+}

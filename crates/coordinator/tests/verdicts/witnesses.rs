@@ -1,0 +1,122 @@
+//! A host's "no" where the host cannot know, and gaps that must claim neither more nor less than is known.
+
+use backtrail_model::trail::mark_span_id;
+use backtrail_model::{Class, Crumb, Doubt, Epoch, HostId, HostInfo};
+use backtrail_wire::link::Outcome;
+
+use crate::rig::{Host, Rig, Via};
+
+fn join(rig: &mut Rig, name: &str) {
+    let mut host = Host::default();
+    (host.info, host.pool_born_ms) =
+        (HostInfo { name: name.into(), epoch: Epoch(2), ..HostInfo::default() }, rig.now_ms);
+    rig.hosts.push(host);
+    rig.start(rig.hosts.len() - 1);
+    rig.run(1000);
+}
+
+fn trail_from(name: &str, span: u64) -> String {
+    let crumb = Crumb::new(HostId::of(name), Epoch(1)).to_text();
+    format!("1{span:016x}1.{}", String::from_utf8_lossy(&crumb))
+}
+
+#[test]
+fn a_first_known_pool_does_not_disown_the_crumb_of_an_earlier_one() {
+    let mut rig = Rig::new(2);
+    join(&mut rig, "new");
+    rig.visit(0, 70, &trail_from("new", 70));
+    assert_eq!(rig.collect(0, 7100), ["1 spans, new unverified"]);
+}
+
+#[test]
+fn a_host_whose_first_known_pool_is_younger_than_the_request_cannot_say_no() {
+    let mut rig = Rig::new(2);
+    rig.pair(Via::Proxy);
+    rig.run(1000);
+    join(&mut rig, "new");
+    assert_eq!(rig.collect(0, 200), ["2 spans, new unverified"]);
+}
+
+#[test]
+fn a_marked_parent_is_missing_though_the_roster_has_forgotten_its_host() {
+    let (mut rig, parent) = (Rig::new(2), mark_span_id(70));
+    rig.visit(0, parent, &trail_from("gone", parent));
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered"]);
+}
+
+#[test]
+fn a_hosts_word_that_its_piece_is_stored_counts_only_if_the_store_has_it() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Direct);
+    rig.collect(0, 200);
+    rig.hosts[..2].iter_mut().for_each(|host| host.believes_stored = true);
+    rig.revisions.clear();
+    rig.visit(3, 0, "");
+    assert_eq!(rig.collect(3, 500), ["3 spans"]);
+}
+
+#[test]
+fn a_new_pool_is_told_of_the_old_ones_stock_sdk_until_it_shows_that_it_knows() {
+    let mut rig = Rig::new(4);
+    rig.describe(3, |info| info.uncounted = true);
+    rig.run(500);
+    rig.hosts[3].info.uncounted = false;
+    rig.lose_pool(3);
+    rig.hosts[3].is_paused = true;
+    rig.run(500);
+    rig.hosts[3].is_paused = false;
+    rig.describe(3, |_| {});
+    rig.run(500);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 200), ["2 spans, host-3 unverified"]);
+    assert!(rig.hosts[3].had_exporters_heard > 0);
+}
+
+#[test]
+fn a_host_that_has_lost_a_pool_and_then_records_is_in_doubt_for_both() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Proxy);
+    rig.run(100);
+    rig.lose_pool(3);
+    rig.hosts[3].lost_ms = Some(rig.now_ms);
+    rig.collect(0, 500);
+    let mut causes: Vec<_> = rig.revisions[0].1.gaps.iter().filter_map(|gap| gap.cause).collect();
+    causes.sort_by_key(|cause| cause.name());
+    assert_eq!(causes, [Doubt::Crashed, Doubt::Evicted]);
+}
+
+#[test]
+fn a_silent_host_with_a_stock_sdk_that_was_dialled_and_answered_is_unreachable() {
+    let mut rig = Rig::new(4);
+    rig.describe(1, |info| info.uncounted = true);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Stock);
+    rig.end(&[entry], 0);
+    rig.run(500);
+    rig.kill(1);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 unreachable"]);
+}
+
+#[test]
+fn a_message_with_no_consumer_is_unanswered_also_beside_a_database_call() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    for via in [Via::Outside, Via::Queue, Via::Queue] {
+        rig.send_call(entry, 1, via);
+    }
+    rig.end(&[entry], 0);
+    rig.visit(1, entry, "");
+    assert!(rig.collect(0, 7100)[0].contains("? unanswered"), "{:?}", rig.verdicts());
+}
+
+#[test]
+fn a_trace_is_not_called_not_found_while_another_coordinator_may_hold_what_a_host_has_lost() {
+    let mut rig = Rig::new(2);
+    rig.lose_pool(1);
+    rig.run(500);
+    rig.fire(0, Class::Manual);
+    rig.run(6500);
+    assert_eq!(rig.hosts[0].released, []);
+    rig.run(2000);
+    assert!(matches!(rig.hosts[0].released[..], [Outcome::Refused { .. }]));
+}
