@@ -47,9 +47,7 @@ def _check_later_revisions(facts: Facts, case: Case) -> Iterator[Finding]:
         brought = next((body.stored_at for body in case.revisions if place not in case.lacking(body)), None)
         outages = facts.timeline.absences(host) + facts.timeline.no_coordinator + facts.timeline.store_stalled
         since = max(case.revisions[0].stored_at, case.ran.get(place, (0, math.inf))[1])
-        # Only the smallest pools have too few watches for the load. A revision then says that its watch has ended.
-        is_watched = not facts.setup.evicts or case.latest_begin(place) <= case.revisions[0].watched_until
-        if brought and is_watched and brought > deadline(since, STORE_SECONDS, outages):
+        if brought and brought > deadline(since, STORE_SECONDS, outages):
             detail = f"visit {place} on {host} came {brought - since:.2f} s after its end and the first revision"
             yield case.finding("visit collected later than 10 s", detail, brought, late=True)
             return

@@ -107,8 +107,7 @@ def _is_owed(facts: Facts, case: Case, body: Body, place: int) -> bool:
     visit = case.request.visits[place]
     if case.request.via == "otlp" and place not in case.ran:
         return False
-    # A doubt gives one cause, so an earlier loss of the host's pool hides an eviction. `gaps` holds it to the truth.
     own = (gap for gap in body.gaps if visit.host in gap.hosts)
-    if facts.setup.evicts and any(gap.reason == "evicted" or gap.cause in ("evicted", "crashed") for gap in own):
+    if facts.setup.evicts and any("evicted" in (gap.reason, gap.cause) for gap in own):
         return False
     return not facts.timeline.wiped(visit.host, case.start + visit.begin, math.inf)

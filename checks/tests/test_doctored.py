@@ -73,11 +73,8 @@ class Doctored(unittest.TestCase):
         self.shows(stranded(doubt).revised(SPANS, 121))
         self.shows(stranded().revised(SPANS, 121), "missing host not named")
         self.shows(stranded(doubt).revised(SPANS, 123), "visit collected later than 10 s")
-        for evicts, watched_until, is_late in ((True, 100.4, False), (True, 161, True), (False, 100.4, True)):
-            sample = stranded(doubt).revised(SPANS, 123).change(Body, watched_until=watched_until)
-            self.assertEqual(
-                "visit collected later than 10 s" in sample.change(Setup, evicts=evicts).findings(), is_late
-            )
+        unwatched = stranded(doubt).revised(SPANS, 123).change(Body, watched_until=100.4).change(Setup, evicts=True)
+        self.shows(unwatched, "visit collected later than 10 s", "watch too short")
         self.shows(stranded(doubt), "surviving spans never stored")
 
     def test_a_host_that_was_dialled_gets_its_mishap_as_the_reason(self) -> None:
@@ -233,13 +230,13 @@ class Doctored(unittest.TestCase):
         lookup = Read("store-0", FLAGGED, "", 101.1, 101.1, 404, state="refused", reason="not_found")
         self.shows(Sample().change(Setup, evicts=True).add(lookup), "untrue refusal: not_found")
 
-    def test_a_higher_class_is_owed_unless_only_a_coordinator_had_the_trace(self) -> None:
+    def test_a_higher_class_is_owed_even_if_only_a_coordinator_had_the_trace(self) -> None:
         def is_owed(sent: float, hosts_wiped: int) -> bool:
             sample = Sample().add(Trigger(FLAGGED, "api", "manual", sent, sent, True))
             sample.add(*(Fault(visit.host, "wipe", 101.05, 101.06) for visit in VISITS[:hosts_wiped]))
             return "higher class never stored" in sample.findings()
 
-        self.assertEqual([is_owed(101.1, 3), is_owed(101.1, 2), is_owed(101.3, 3)], [False, True, True])
+        self.assertEqual([is_owed(101.1, 3), is_owed(101.1, 2), is_owed(101.3, 3)], [True, True, True])
 
     def test_a_search_gives_a_revision_that_was_the_latest_while_it_ran(self) -> None:
         def searched(revision: int, second_stored_at: float) -> Sample:

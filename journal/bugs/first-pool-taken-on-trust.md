@@ -1,0 +1,21 @@
+# A host's first known pool was taken for its first
+
+**Found by** the simulator (harsh seed 98201465), and shown on processes by a tester of verdicts. A new host served a request's entry, lost its pool before it
+had reached a coordinator, and then joined. The trace was `complete` without the entry. A tester of the whole cluster got the same ten minutes after
+the entry's host had left in good order.
+
+**Cause.** A crumb of an unknown pool or host was disowned as forged, so the request seemed to come from outside. The oracle had an excuse for the first case.
+
+**Fix.** A host is `unverified` with the cause `crashed` if its first known pool is younger than the request, or if a crumb names another pool and the known
+one is under a minute older than the request. A parent whose ID is marked is missing whatever its crumb says. The oracle's excuse is gone, and it accepts
+that doubt for a host that joined during the request.
+
+**Tests.** The first three in `witnesses.rs`, among the coordinator's tests.
+
+**Wrong guess.** Comparing the pool with the early bound of the request's start put every host in doubt in a cluster's first seconds, whenever a stall,
+an export or an eviction had blurred the date. The late bound is used.
+
+**Cost.** A host that joins is listed in the traces of the requests that began before its agent.
+
+**Still open.** If the entry itself was in that pool and left no crumb, or every piece has been evicted, nothing dates the request well enough. The trace is
+then partial, but the host may be in no gap. See `known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed`.
