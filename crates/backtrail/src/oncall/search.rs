@@ -152,6 +152,7 @@ struct Found {
     timeline: Timeline,
     total: u64,
     unconfirmed: u64,
+    short_by: u64,
     searched_back_to: Option<String>,
     unreachable_shards: Vec<Unreachable>,
 }
@@ -192,6 +193,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     if found.unconfirmed > 0 {
         eprintln!("warning: {} traces were counted by the index alone, and a few may not match", found.unconfirmed);
+    }
+    if found.short_by > 0 {
+        eprintln!("warning: there were too many kinds to count each, so any may lack up to {} traces", found.short_by);
     }
     if let Some(time) = &found.searched_back_to {
         eprintln!("warning: time ran out, and traces from before {} may be missing", harmless(time));

@@ -167,6 +167,8 @@ fn a_stopped_agent_leaves_only_if_no_application_uses_it_or_its_machine_shuts_do
     eventually(|| up.ask(&["remove-host", "host-0"]));
     eventually(|| {
         let status = up.ask(&["status"])?;
-        holds(status.contains("1 host, 1 silent") && !status.contains("host-0 "), status)
+        // A removal is no goodbye, so the ledger lists the time for which the host's triggers are unknown.
+        let (hosts, unknown) = status.split_once("UNKNOWN").ok_or(status.clone())?;
+        holds(hosts.contains("1 host, 1 silent") && !hosts.contains("host-0 ") && unknown.contains("host-0 "), &status)
     });
 }
