@@ -1,0 +1,16 @@
+# Forked Rust workers shared trace IDs, and their deaths were not seen
+
+**Found by** a tester of the clients.
+
+**How it showed.** Two workers gave different requests the same IDs. A worker that aborted was `running` and `still_open`, and never
+`crash`.
+
+**Cause.** `fork` copies the thread's generator and shares the ring and its lock. The background thread is not copied.
+
+**Fix.** A fork handler clears the seed. Seeding is already a cold path before a thread's first visit, so that is where the child makes its
+own ring and thread; the handler itself does neither, since the child may be about to `exec`. The first version gave both children one ring
+name, because that came from another copied generator. The new test caught it.
+
+**Tests.** `a_forked_child_has_its_own_ids_and_its_death_is_seen` in `crates/sdk/tests/fork.rs`.
+
+**Cost.** Each child that records has a ring, and its first visit makes system calls.

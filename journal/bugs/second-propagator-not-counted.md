@@ -1,0 +1,12 @@
+# Calls through a second copy of Node's propagator were not counted
+
+**Found by** a tester of the clients.
+
+**How it showed.** A library injected with its own copy of `@opentelemetry/core`, and 5 of 5 traces were `complete` without their callee.
+
+**Cause.** Only the global propagator's class was patched.
+
+**Fix.** The class is patched in each CommonJS file that defines it, as that loads. A second copy that is an ES module or lies in a bundle
+is still missed; the roll call then finds its callee.
+
+**Tests.** `a call through a second copy of the propagator is counted` in `plugins/node/test/visits.test.js`.
