@@ -1,14 +1,15 @@
 //! Matches calls to visits. This needs only the facts, and nothing about the hosts.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 
 use backtrail_model::trail::is_marked;
 use backtrail_model::work::step;
 use backtrail_model::{Crumb, HostId};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
-use crate::facts::{Begin, Call, CallId, Facts, Sent, Visit};
+use crate::facts::{Begin, Call, CallId, Facts, Sent, Visit, VisitId};
 
 /// One call, and what was found of its receivers.
 #[derive(Debug)]
@@ -104,13 +105,31 @@ impl<'a> Shape<'a> {
         }
     }
 
+    /// The visits that began after an earlier one on their host had ended. Each has that visit's ID as its parent.
+    fn late_visits(&self) -> HashSet<VisitId> {
+        let ids = LazyCell::new(|| HashSet::from_iter(self.visits.iter().inspect(step).map(|visit| visit.id)));
+        let is_late = |visit: &&Visit| {
+            let Some(Begin { parent_span: id @ 1.., call: None, is_receipt: false, .. }) = visit.begin else {
+                return false;
+            };
+            // The Rust SDK gives a visit's own span the same ID, and that span may have made a call.
+            let is_caller = || self.edges.binary_search_by_key(&id, |edge| edge.id.span).is_ok();
+            id != visit.id.id && !is_caller() && ids.contains(&VisitId { id, ..visit.id })
+        };
+        self.visits.iter().filter(is_late).map(|visit| visit.id).collect()
+    }
+
     /// Matches each visit to the call that its trail names. Returns the parent and host of those that have no such call.
     fn match_trails(&mut self) -> Vec<(u64, HostId)> {
         let mut bare_parents = Vec::new();
+        let late_visits = self.late_visits();
         for visit in self.visits.iter() {
             let Some(begin) = visit.begin.filter(|begin| !begin.is_receipt) else { continue };
             if begin.parent_span == 0 {
                 self.has_root = true;
+                continue;
+            }
+            if late_visits.contains(&visit.id) {
                 continue;
             }
             let Some(place) = begin.call.and_then(|id| self.edges.binary_search_by_key(&id, Edge::id).ok()) else {
@@ -136,7 +155,8 @@ impl<'a> Shape<'a> {
         // A visit with no trail can stand for one reply from its host: to a call of its parent span, or to any call
         // if its parent made none, since a hop may lie between.
         let mut spare_visits = HashMap::<(Option<u64>, HostId), usize>::default();
-        for visit in self.visits.iter() {
+        let late_visits = self.late_visits();
+        for visit in self.visits.iter().filter(|visit| !late_visits.contains(&visit.id)) {
             if let Some(Begin { parent_span: parent @ 1.., call: None, is_receipt: false, .. }) = visit.begin {
                 let is_caller = self.edges.binary_search_by_key(&parent, |edge| edge.id.span).is_ok();
                 *spare_visits.entry((is_caller.then_some(parent), visit.id.host)).or_default() += 1;
@@ -181,7 +201,7 @@ impl<'a> Shape<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::facts::{FRESH, VisitId};
+    use crate::facts::FRESH;
 
     const CONSUMER: HostId = HostId(2);
 
@@ -206,6 +226,20 @@ mod tests {
         assert!(!facts.has_host(CONSUMER) && !shape.has_root && shape.orphans.is_empty());
         assert!(shape.outside_parents.is_empty() && shape.edges.iter().all(|edge| !edge.is_closed));
         shape.edges.iter().filter(|edge| edge.is_matched).map(|edge| edge.call.number).collect()
+    }
+
+    #[test]
+    fn late_work_needs_only_the_visit_that_it_came_from() {
+        let [first, late] = [1, 2].map(backtrail_model::trail::mark_span_id);
+        let visit = |host, id, parent_span| {
+            let begin = Some(Begin { parent_span, call: None, caller: None, is_receipt: false });
+            Visit { begin, end: Some(0), ..Visit::new(VisitId { host: HostId(host), id }) }
+        };
+        for (host_of_first, unknown) in [(1, vec![]), (2, vec![first])] {
+            let facts =
+                Facts { visits: [visit(1, late, first), visit(host_of_first, first, 0)].into(), ..Facts::default() };
+            assert_eq!(Vec::from_iter(Shape::of(&facts).unknown_callers()), unknown);
+        }
     }
 
     #[test]
