@@ -1,14 +1,36 @@
-//! What takes the place of a damaged entry that no replica has.
+//! What takes the place of a damaged entry or base that no replica has.
+
+use std::io;
+use std::path::Path;
 
 use bytes::Bytes;
-use openraft::EntryPayload;
+use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::log::Log;
+use super::log::{Base, Log};
 use super::record::{self, Header};
-use super::segment;
-use crate::raft::{Command, Entry, LogId, Note};
+use super::segment::{self, Segment};
+use super::{small, writer};
+use crate::raft::{Command, Entry, LogId, Note, founding_entry, membership_of};
 
 impl Log {
+    /// Replaces a base that has lost both its copies, for a node that is its cluster's only one. The new base ends just
+    /// before the oldest segment, and has no state. False if the base is not damaged.
+    pub fn replace_damaged_base(dir: &Path, address: &str) -> io::Result<bool> {
+        let path = dir.join("base");
+        if !small::load::<Base>(&path).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            return Ok(false);
+        }
+        let (mark, oldest) = (writer::load_mark(dir)?, segment::list(dir)?.first().copied());
+        let oldest = oldest.map(|first| Segment::load(dir, first..u64::MAX, mark.index())).transpose()?;
+        let last = match oldest.and_then(|oldest| oldest.leaders().first().copied()) {
+            Some(first) => first.index.checked_sub(1).map(|index| LogId { index, ..first }),
+            None => mark,
+        };
+        let membership = last.and_then(|last| membership_of(&founding_entry(last, &[address.into()])));
+        small::save(&path, &Base { last, membership: membership.unwrap_or_default(), state: Bytes::new() })?;
+        Ok(true)
+    }
+
     /// All that is left of the entry. The record stays as it is, because the index may know of intact traces in it.
     /// `None` if the log no longer has the entry, or the disk cannot be read now.
     pub fn stand_in(&self, id: LogId) -> Option<Entry> {
@@ -19,7 +41,7 @@ impl Log {
         }
         let record = match segment::open(&segment::path(&self.shared.dir, first), false) {
             Ok(file) => segment::read_around_bad(&file, start..end).ok()?,
-            Err(error) => (error.kind() == std::io::ErrorKind::NotFound).then(Bytes::new)?,
+            Err(error) => (error.kind() == io::ErrorKind::NotFound).then(Bytes::new)?,
         };
         let header = Header::parse(&record).filter(|header| header.id == id);
         let payload = match header.and_then(|_| record::decode_despite_blocks(&record)) {

@@ -51,7 +51,11 @@ pub(super) fn start(shared: Arc<Shared>, limits: Limits) -> io::Result<mpsc::Sen
 
 /// An entry that was both committed and durable.
 pub fn load_mark(dir: &Path) -> io::Result<Option<LogId>> {
-    let words = small::load_or_forget::<[[u8; 8]; 3]>(&dir.join("committed"))?;
+    // The mark is only a hint, and is rewritten so often that its sector is the likeliest to fail.
+    let words = match small::load_or_forget::<[[u8; 8]; 3]>(&dir.join("committed")) {
+        Err(error) if super::is_device_error(&error) => None,
+        words => words?,
+    };
     Ok(words.map(|words| words.map(u64::from_le_bytes)).map(|[term, leader, index]| log_id(term, leader, index)))
 }
 

@@ -22,7 +22,7 @@ const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 /// Tries until the replica opens. Meanwhile the node reports no capacity, and answers from the other replicas.
-/// It fails only on files that waiting cannot help: those of another format, and damaged ones that no other node has.
+/// It fails only on files that waiting cannot help, such as those of another format.
 pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replica>> {
     let began = Instant::now();
     loop {
@@ -32,6 +32,12 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
             replica => return replica,
         };
         let has_others = context.view.layout().is_some_and(|layout| layout.members.len() > 1);
+        let (dir, address) = (context.group_dir(group), context.address.clone());
+        if !has_others && blocking(move || Log::replace_damaged_base(&dir, &address)).await.unwrap_or(false) {
+            tracing::error!(group, "a base was damaged; if it was the fleet's, the roster and the ledger begin again");
+            context.metrics.failed_repairs.inc();
+            continue;
+        }
         let is_damage = has_others && (error.kind() == io::ErrorKind::InvalidData || disk::is_device_error(&error));
         if error.raw_os_error().is_none() && !is_damage {
             return Err(error);

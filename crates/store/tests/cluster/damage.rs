@@ -194,3 +194,23 @@ async fn a_node_whose_reads_hang_answers_from_the_other_replicas() {
     drop(cluster);
     assert_eq!(read.unwrap(), Ok(vec![name.clone()]));
 }
+
+#[tokio::test]
+async fn a_lone_node_survives_the_loss_of_both_copies_in_each_of_a_replicas_small_files() {
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    for name in ["committed", "base", "vote"] {
+        writer.store(3).await;
+        let files = [0, FLEET].map(|group| cluster.data(0).join(format!("group-{group}/{name}")));
+        until("the files are written", async || files.iter().all(|file| file.exists())).await;
+        cluster.stop(0).await;
+        files.iter().for_each(|file| zero(file, 0, 512));
+        cluster.run(0);
+        cluster.settle().await;
+        cluster.check(&[0], &writer.stored).await;
+    }
+    trigger(&cluster, 0).await;
+    writer.store(3).await;
+    cluster.check(&[0], &writer.stored).await;
+}
