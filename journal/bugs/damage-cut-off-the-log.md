@@ -17,6 +17,7 @@ replica's copy, or a blank if the group was a shard with one member.
 - Other replicas answer with the entry, with the snapshot that replaced it, or that they lack it. When all lack it, a stand-in is applied and replicated: the pack itself if only blocks are damaged, a membership from the segment's table, a blank if there was no pack, and otherwise `Note::Lost`.
 - After `Note::Lost`, IDs that the shard lacks get 503 until the entry expires. They used to read `unknown`.
 - A replica whose small files stay damaged is rebuilt, if two others are current.
+- Both copies of a small file lie in one sector. A lone node makes a new base from its oldest segment, and a lost vote is taken from the last entry. These two were found by reading the fix.
 
 The report proposed writing the stand-in over the record. That would destroy intact blocks that the index still finds, so it is made anew at each read.
 

@@ -186,6 +186,12 @@ impl Log {
         let known = state.segments.iter().map(|segment| segment.committed).chain([mark]).flatten();
         state.committed = known.filter_map(|id| state.shared_with(id)).max().max(state.purged);
         state.committed_at_start = state.committed;
+        // A vote that is lost, or older than the log, would let a sole voter lead in a term that its log has passed.
+        if let Some(leader) = state.last().map(|last| last.leader_id).filter(|leader| leader.term > 0)
+            && state.vote.is_none_or(|vote| vote.leader_id < leader)
+        {
+            state.vote = Some(Vote::new(leader.term, leader.node_id));
+        }
         let (files, failed, appending_bytes) = <_>::default();
         let shared =
             Arc::new(Shared { dir: dir.into(), state: state.into(), files, failed, appending_bytes, _lock: lock });

@@ -211,3 +211,10 @@ fn a_folder_whose_files_take_writes_but_no_sync_is_not_writable() {
     super::check_writable(dir.path(), 0).unwrap_err();
     super::check_writable(dir.path(), 0).unwrap();
 }
+
+#[tokio::test]
+async fn a_lost_vote_is_at_least_for_the_last_entrys_leader() {
+    let dir = tempfile::tempdir().unwrap();
+    committed_log(dir.path(), &["a".into()]).await;
+    assert_eq!(open(dir.path()).vote(), Some(crate::raft::Vote::new(1, 1)));
+}
