@@ -214,3 +214,26 @@ async fn a_lone_node_survives_the_loss_of_both_copies_in_each_of_a_replicas_smal
     writer.store(3).await;
     cluster.check(&[0], &writer.stored).await;
 }
+
+/// Nothing knows whose revisions a lost pack held, and the traces that the index has are answered from what it has.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a lost revision goes unmentioned")]
+async fn known_issue_a_trace_whose_latest_revision_was_lost_does_not_give_an_earlier_one_as_latest() {
+    let (mut cluster, mut writer) = six_packs(1).await;
+    let trace = third(&mut writer.stored);
+    let marker: [u8; 16] = rand::random();
+    let revision = Seal { trace, base: 1, ..writer.seal() };
+    for seal in [revision, Seal { trace: TraceId(marker), ..writer.seal() }] {
+        assert_eq!(writer.commit(seal).await, SealResult::Committed);
+    }
+    cluster.stop(0).await;
+    // The revision's record takes the one page before the next pack's.
+    let (log, next) = record_with(&cluster, 0, 0, &marker).unwrap();
+    zero(&log, next - PAGE as u64, 512);
+    std::fs::remove_dir_all(cluster.data(0).join("group-0/index")).unwrap();
+    cluster.run(0);
+    cluster.settle().await;
+    cluster.check(&[0], &writer.stored).await;
+    let (status, body) = cluster.get(0, &format!("/api/v1/traces/{trace}?revision=latest")).await;
+    assert!(status == 503 || body["latest_revision"] == 2, "KNOWN ISSUE: a lost revision goes unmentioned");
+}
