@@ -43,11 +43,12 @@ export async function trigger(id) {
   return id;
 }
 
-/** Kills a node, and starts its `command` again. */
-export async function restart(name) {
+/** Kills a node, calls `meanwhile`, and starts its `command` again. */
+export async function restart(name, meanwhile = () => {}) {
   const node = named(name);
   process.kill(node.pid, "SIGKILL");
   await until(() => !existsSync(`/proc/${node.pid}`));
+  meanwhile();
   restarted.push(spawn(node.command[0], node.command.slice(1), { stdio: "ignore" }));
   node.pid = restarted.at(-1).pid;
 }

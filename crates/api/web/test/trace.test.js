@@ -1,6 +1,7 @@
 // What the trace view selects and says, where a trace is out of the ordinary.
 
 import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
 import { test } from "node:test";
 
 import {
@@ -9,6 +10,7 @@ import {
   named,
   page,
   quote,
+  restart,
   sendChain,
   shows,
   site,
@@ -84,4 +86,39 @@ test("a crash's cause leads to the gap of the process that died", async () => {
   await page.locator(".row").first().click();
   await page.locator(".findings .panel", { hasText: "Cause" }).first().getByRole("button").click();
   await shows(SELECTED, /crashed\s*host-4/);
+});
+
+test("a dead host that served the request is not said to have had no part in it", async () => {
+  const id = "dead".padEnd(32, "7");
+  const headers = { traceparent: `00-${id}-00f067aa0ba902b7-01` };
+  await fetch(`${named("depots").http}/capacity?to=paris`, { headers });
+  await stored(await trigger(id));
+  process.kill(named("host-3").pid, "SIGKILL");
+  await fetch(`${named("addresses").http}/validate?to=paris`, { headers });
+  await trigger(id);
+  await until(async () => (await stored(id)).gaps.some((gap) => gap.host === "host-3"));
+  await page.goto(`${site}/trace/${id}`);
+  // Host-3 is dead and host-1 has had OTLP from a stock SDK, and the trace has spans of each.
+  for (const host of ["host-3", "host-1"]) {
+    await shows(".row:not(.gap)", host);
+    await page.locator(".row.gap", { hasText: host }).first().click();
+    await shows(".details h2", host);
+    assert.doesNotMatch(await page.locator(".details").innerText(), /nothing (names|shows)/i);
+  }
+});
+
+test("a gap for a pool that was lost after the request says when", async () => {
+  const id = "1057".padEnd(32, "7");
+  const headers = { traceparent: `00-${id}-00f067aa0ba902b7-01` };
+  await fetch(`${named("addresses").http}/validate?to=paris`, { headers });
+  const host = async () => (await api("fleet")).hosts.find(({ name }) => name === "host-2");
+  const [{ epoch }, before] = [await host(), Date.now()];
+  await restart("host-2", () => rmSync(named("host-2").data_dir, { recursive: true }));
+  await until(async () => (await host()).epoch !== epoch);
+  await page.goto(`${site}/trace/${await trigger(id)}`);
+  await page.locator(".row.gap", { hasText: "host-2" }).click();
+  await shows(".details h2", /crashed.*host-2/);
+  const text = await page.locator(".details").innerText();
+  const lost = Date.parse(/lost its pool by (\S+Z)/.exec(text)?.[1]);
+  assert.ok(before <= lost && lost <= Date.now() + 1000, text);
 });

@@ -47,7 +47,9 @@ pub(super) fn gaps(findings: &[Finding], stored: &[Gap], fleet: &Fleet) -> Vec<G
 fn crowd(doubts: &[Gap]) -> Gap {
     let names: Vec<&str> = doubts.iter().filter_map(|gap| gap.host.as_deref()).collect();
     let more = if names.len() < doubts.len() { ", and more" } else { "" };
-    let detail = format_compact!("each of {} hosts {}: {}{more}", names.len(), doubts[0].detail, names.join(", "));
+    // Details that say by when a pool was lost sort by that time, and only the latest holds for every host.
+    let latest = doubts.iter().map(|gap| &gap.detail).max().expect("a crowd is not empty");
+    let detail = format_compact!("each of {} hosts {latest}: {}{more}", names.len(), names.join(", "));
     Gap { host: None, detail, ..doubts[0].clone() }
 }
 

@@ -45,8 +45,8 @@ fn finding(host: Option<HostId>, reason: GapReason, detail: impl Into<Text>, exp
     Finding { gap, host, expiry, running: None, is_cut_short: false }
 }
 
-fn doubt(host: Option<HostId>, cause: Doubt, detail: &'static str, expiry: Time) -> Finding {
-    let mut found = finding(host, GapReason::Unverified, Text::const_new(detail), expiry);
+fn doubt(host: Option<HostId>, cause: Doubt, detail: impl Into<Text>, expiry: Time) -> Finding {
+    let mut found = finding(host, GapReason::Unverified, detail, expiry);
     found.gap.cause = Some(cause);
     found
 }
@@ -186,17 +186,14 @@ impl<'a> Reasons<'a> {
             Obligation::NoMore(host, cause @ Doubt::NoCounts) => doubt(
                 Some(host),
                 cause,
-                "has an SDK that keeps no counts; nothing shows that it served this request",
+                Text::const_new("has an SDK that keeps no counts, so it may hold spans that this trace lacks"),
                 exported_at(host),
             ),
             Obligation::NoMore(host, cause) => {
                 let detail = match cause {
-                    Doubt::Crashed if self.answer(host).is_some_and(|answer| answer.first_pool_at.is_some()) => {
-                        "joined with a new pool about then, and may have lost an earlier one that had a part of this request"
-                    }
-                    Doubt::Crashed => "lost its pool about then; nothing shows that it served this request",
-                    Doubt::Evicted => "lost records about then; nothing shows that they were of this request",
-                    _ => "did not answer the roll call; nothing shows that it served this request",
+                    Doubt::Crashed => self.lost_pool(host),
+                    Doubt::Evicted => Text::const_new("lost records that may have been of this request"),
+                    _ => Text::const_new("did not answer the roll call, so it may hold spans that this trace lacks"),
                 };
                 let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
                 named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO))
@@ -228,6 +225,22 @@ impl<'a> Reasons<'a> {
 
     fn answer(&self, host: HostId) -> Option<&Answer> {
         self.roll?.answer(host)
+    }
+
+    /// A loss is dated by the host's next pool, which may be from long after the request.
+    fn lost_pool(&self, host: HostId) -> Text {
+        let Common { store_clock, now, .. } = self.common;
+        let first_pool_at = self.answer(host).and_then(|answer| answer.first_pool_at);
+        let lost_at = first_pool_at.or_else(|| self.answer(host)?.pool_lost_at);
+        let unix_s = lost_at.map(|at| store_clock.remote_us(at, *now).div_ceil(1_000_000)).filter(|&unix_s| unix_s > 0);
+        let time = unix_s.and_then(|unix_s| jiff::Timestamp::from_second(unix_s as i64).ok());
+        let when = time.map(|time| format_compact!(" by {time}")).unwrap_or_default();
+        match first_pool_at {
+            Some(_) => format_compact!(
+                "joined with a new pool{when}, and may have lost an earlier one that had a part of this request"
+            ),
+            None => format_compact!("lost its pool{when}, which may have held spans that this trace lacks"),
+        }
     }
 
     fn since(&self) -> Since {
