@@ -250,3 +250,32 @@ fn the_agents_wake_ups_do_not_preempt_requests() {
     let batch = libc::SCHED_BATCH.to_string();
     assert!(stats.any(|stat| stat.rsplit(") ").next().unwrap().split(' ').nth(POLICY) == Some(&batch)));
 }
+
+#[test]
+fn an_agent_that_restarts_after_a_bad_edit_keeps_its_last_good_rules() {
+    become_agent_if_asked();
+    const THIS_TEST: &[&str] = &["an_agent_that_restarts_after_a_bad_edit"];
+    let (folder, (sender, streams)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+        if let Seen::Trace(_, stream, _) = event {
+            sender.send(String::from_utf8_lossy(stream).into_owned()).unwrap();
+        }
+    });
+    let start = |name: &str, text: &str| {
+        let path = folder.path().join(name);
+        std::fs::write(&path, text).unwrap();
+        let flags = ["--pool-size=1MiB", &format!("--rules={}", path.display())];
+        AgentProcess::start(THIS_TEST, folder.path(), coordinator, &flags)
+    };
+    start("rules.toml", "redact = ['note']").wait_until_ready();
+    assert!(!start("other.toml", "[[rule]").child.wait().unwrap().success(), "no good rules were ever in that file");
+
+    let agent = start("rules.toml", "[[rule]");
+    agent.wait_until_ready();
+    assert_eq!(agent.metric("rules_rejected"), 1.0);
+    let (recorder, trace) = (recorder(folder.path()), TraceId::from(7));
+    request(&recorder, trace, "secret");
+    assert!(recorder.trigger(trace, Class::Error, REASON));
+    let stream = streams.recv().unwrap();
+    assert!(stream.contains("[redacted]") && !stream.contains("secret"));
+}

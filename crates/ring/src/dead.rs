@@ -38,7 +38,7 @@ pub fn remove_surplus(folder: &Path) -> [u64; COUNTERS] {
         }
         lost = std::array::from_fn(|counter| lost[counter] + harvest.dropped[counter]);
         lost[DROPPED_RECORDS] += record::records(&harvest.records).count() as u64 + u64::from(harvest.corrupt);
-        harvest.triggers.iter().for_each(|fired| lost[fired.class as usize] += 1);
+        harvest.triggers.iter().filter(|fired| !fired.is_refusal()).for_each(|fired| lost[fired.class as usize] += 1);
     }
     lost
 }

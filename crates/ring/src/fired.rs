@@ -9,6 +9,8 @@ use backtrail_model::record::{HEADER_LEN, Header};
 use backtrail_model::{Cause, Class, MAX_RELATED, Source, Text, TraceId, related_traces};
 
 pub const KIND: u8 = 0x80;
+/// The rule of a record that fires nothing, and names a trigger which the ring has refused and counted.
+pub const REFUSAL_RULE: &str = "lane_full";
 const ID_LEN: usize = size_of::<TraceId>();
 const MAX_TEXT: usize = 128;
 pub const MAX_LEN: usize = HEADER_LEN + 3 * (1 + MAX_TEXT) + MAX_RELATED * ID_LEN;
@@ -55,6 +57,11 @@ pub struct Fired {
 }
 
 impl Fired {
+    /// Whether it only names a trigger that the ring has counted as dropped.
+    pub fn is_refusal(&self) -> bool {
+        self.cause.rule == REFUSAL_RULE
+    }
+
     /// Reads the trigger record at the start of `bytes`, and returns it with its length.
     pub(crate) fn parse(bytes: &[u8], sources: &[Source]) -> Option<(Self, usize)> {
         let header: &[u8; HEADER_LEN] = bytes.first_chunk()?;

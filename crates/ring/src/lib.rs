@@ -10,6 +10,7 @@ mod lane;
 mod layout;
 mod mapping;
 mod reader;
+mod refused;
 mod rings;
 mod tables;
 mod writer;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use backtrail_model::trail::{CRUMB_LEN, UNKNOWN_CRUMB};
-use backtrail_model::{Source, record};
+use backtrail_model::{Class, Source, record};
 use backtrail_span::Full;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -19,6 +19,7 @@ use crate::lane::Lane;
 use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, Table};
 use crate::mapping::{Mapping, lock_for_reading};
 use crate::reader::{Harvest, Reader, RingId};
+use crate::refused::Refused;
 use crate::rings::{UNFINISHED_EXTENSION, make_folder, ring_path};
 use crate::{RINGS_FOLDER, dead};
 
@@ -32,6 +33,7 @@ pub struct Writer {
     max_append: usize,
     /// The host's half of the last crumb that a whole ring had.
     known_host: AtomicU64,
+    refused: Refused,
     upkeep: Mutex<Upkeep>,
 }
 
@@ -77,6 +79,7 @@ impl Writer {
             current: AtomicPtr::new(upkeep.make_ring()?),
             max_append: geometry.place(CHUNKS - 1).1.min(record::MAX_LEN),
             known_host: AtomicU64::new(u64::from_ne_bytes(*UNKNOWN_CRUMB.first_chunk().expect("it is longer"))),
+            refused: Refused::new(ring_bytes),
             upkeep: Mutex::new(upkeep),
         };
         writer.count_drops(dead::remove_surplus(&data_dir.join(RINGS_FOLDER)));
@@ -126,17 +129,40 @@ impl Writer {
     #[cold]
     #[inline(never)]
     fn append_slowly(&self, lane: &Lane, parts: [&[u8]; 3], count: u64) -> bool {
-        lane.append_in_new_ring(self.ring(), parts)
-            || append_anywhere(self.ring(), lane, &parts, DROPPED_RECORDS, count)
+        lane.append_in_new_ring(self.ring(), parts) || append_anywhere(self.ring(), lane, &parts, count)
     }
 
-    /// Appends a trigger to its class's lane or failing that to any chunk, or drops and counts it.
+    /// Appends a trigger to its class's lane, or failing that to any chunk of records or to a lower class's lane.
+    /// Otherwise it drops and counts it. While a class is being refused, so is every lower one.
     pub fn fire(&self, firing: &Firing<'_>) -> bool {
         let (ring, class) = (self.ring(), firing.class as usize);
         let mut buffer = [0; fired::MAX_LEN];
         let record = firing.encode(&mut buffer);
-        ring.append(iter::once(class), &[record]).is_some()
-            || append_anywhere(ring, &Lane::at(LANES), &[record], class, 1)
+        let chunks = iter::once(class).chain(LANES..CHUNKS).chain(0..class);
+        let is_taken = !(class + 1..LANES).any(|higher| self.has_unread_refusals(higher))
+            && ring.append(chunks, &[record]).is_some();
+        if !is_taken {
+            ring.header().dropped.0[class].fetch_add(1, Ordering::Relaxed);
+            self.refused.push(firing.class, firing.trace);
+        }
+        is_taken
+    }
+
+    /// Whether the ring has refused triggers of the class since an agent last read it.
+    fn has_unread_refusals(&self, class: usize) -> bool {
+        let header = self.ring().header();
+        header.dropped.0[class].load(Ordering::Relaxed) != header.counted.0[class].load(Ordering::Relaxed)
+    }
+
+    /// Names the refused triggers that an agent has counted.
+    fn name_refusals(&self) {
+        for class in Class::ALL.into_iter().filter(|&class| !self.has_unread_refusals(class as usize)) {
+            self.refused.drain(class, |trace| {
+                let (rule, mut buffer) = (fired::REFUSAL_RULE.as_bytes(), [0; fired::MAX_LEN]);
+                let refusal = Firing { trace, class, unix_us: 0, rule, operation: b"", error: b"", related: &[] };
+                self.ring().append(LANES..CHUNKS, &[refusal.encode(&mut buffer)]).is_some()
+            });
+        }
     }
 
     /// The agent's crumb, or [`UNKNOWN_CRUMB`] until an agent has found a ring. A replacement ring that none has
@@ -223,6 +249,7 @@ impl Writer {
             }
             keep
         });
+        self.name_refusals();
         Ok(())
     }
 
@@ -247,6 +274,10 @@ impl Writer {
             self.append(&lane, bytes, 1);
         }
         for fired in &harvest.triggers {
+            if fired.is_refusal() {
+                self.refused.push(fired.class, fired.trace);
+                continue;
+            }
             let [rule, operation, error] =
                 [&fired.cause.rule, &fired.cause.operation, &fired.cause.error].map(|text| text.as_bytes());
             self.fire(&Firing {
@@ -336,7 +367,7 @@ impl Upkeep {
 
 /// Tries the lane's chunk, the other small ones and then the large ones, and moves the lane to the first that has room.
 #[cold]
-fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], counter: usize, count: u64) -> bool {
+fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], count: u64) -> bool {
     let (from, large) = (lane.first_choice(parts.iter().map(|part| part.len() as u64).sum()), LANES + SMALL_CHUNKS);
     // Its own chunk comes twice, since the reader may have freed it meanwhile.
     match ring.append((from..large).chain(LANES..from + 1).chain(large..CHUNKS), parts) {
@@ -344,7 +375,7 @@ fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], counter: usize,
         Some((chunk, _)) if chunk >= large => {}
         Some((chunk, position)) => lane.move_to(ring, chunk, position),
         None => {
-            ring.header().dropped.0[counter].fetch_add(count, Ordering::Relaxed);
+            ring.header().dropped.0[DROPPED_RECORDS].fetch_add(count, Ordering::Relaxed);
             return false;
         }
     }

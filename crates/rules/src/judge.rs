@@ -34,10 +34,13 @@ const REQUEST: u8 = flag::ENTRY | flag::TOP;
 #[derive(Debug)]
 pub struct Judge {
     rules: Rules,
+    version: u32,
     /// By record flags: whether such a span needs a closer look.
     wanted: [bool; 256],
     operations: Operations<Operation>,
     has_samples: bool,
+    /// How many requests found no room for their operation.
+    pub unjudged: u64,
     /// Traces for which an inner span has just fired, so that its thousand siblings do not.
     recent: Vec<Option<(TraceId, Class)>>,
     /// The labels of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
@@ -82,9 +85,11 @@ impl Default for Judge {
     fn default() -> Self {
         let mut judge = Self {
             rules: Rules::default(),
+            version: 0,
             wanted: [false; 256],
             operations: Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE),
             has_samples: false,
+            unjudged: 0,
             recent: vec![None; RECENT_TRACES],
             labels: BTreeMap::new(),
             labels_made: 0,
@@ -105,7 +110,13 @@ impl Judge {
             flags & flag::AUTOMATIC != 0
                 && (flags & REQUEST == REQUEST || rules.iter().any(|rule| rule.applies_to(flags)))
         });
+        self.version += u32::from(rules.redact != self.rules.redact);
         self.rules = rules;
+    }
+
+    /// Grows with each change in what is redacted.
+    pub fn version(&self) -> u32 {
+        self.version
     }
 
     pub fn redactor(&self) -> &Redactor {
@@ -217,7 +228,9 @@ impl Judge {
         let (service, name) = (operations::name(service.as_bytes()), operations::name(head.name));
         // Even without room: the next report is what forgets idle operations.
         self.has_samples = true;
-        self.operations.entry(service, name)?.time(duration_ns, now_ms)
+        let operation = self.operations.entry(service, name);
+        self.unjudged += u64::from(operation.is_none());
+        operation?.time(duration_ns, now_ms)
     }
 
     /// Whether any duration is still to be reported.

@@ -170,6 +170,8 @@ pub struct Piece {
     pub evicted: bool,
     /// The host knows that the store has a revision of the trace.
     pub is_stored: bool,
+    /// All its records were in an earlier stream of the same pin, and an [`Outcome::Stored`] took them.
+    pub is_repeat: bool,
 }
 
 impl Piece {
@@ -282,6 +284,9 @@ pub enum ToAgent {
     Busy(bool),
     /// The coordinator will not work with this agent, for the reason given, and closes the link.
     Rejected(Text),
+    /// Another pool has registered under the host's name since this one, and has gone. The coordinator closes the link,
+    /// and takes the agent again once it has a new epoch.
+    Superseded,
     Ping,
     /// The coordinator hears this agent. It answers a `Ping`, and also acknowledges other bytes.
     Pong,

@@ -1,7 +1,7 @@
 //! The way of a record into the pool.
 
 use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, Record, flag, kind};
-use backtrail_model::{RefusalReason, Source, TraceId};
+use backtrail_model::{RefusalReason, RefusedTriggers, Source, TraceId};
 use backtrail_otlp::{LeftOut, Rejected};
 use backtrail_ring::Fired;
 use backtrail_span::inline;
@@ -47,7 +47,16 @@ impl Agent {
             self.totals.loss_ms = Some(now.ms);
             self.visits.doubt_process(process, now.ms);
         }
-        for Fired { trace, class, unix_us, cause } in batch.triggers {
+        for fired @ Fired { trace, class, unix_us, cause } in batch.triggers {
+            if fired.is_refusal() {
+                self.list_refusal(RefusedTriggers {
+                    trace: *trace,
+                    class: *class,
+                    reason: RefusalReason::LaneFull,
+                    count: 1,
+                });
+                continue;
+            }
             let Some(shown) = self.judge.sdk_cause(*trace, cause) else { continue };
             self.fire(*trace, *class, *unix_us, shown);
             self.fire_related(*trace, &cause.related);
@@ -63,6 +72,11 @@ impl Agent {
             self.sources.disown(process, now.ms);
         }
         left_out
+    }
+
+    /// The requests that could not fire as slow, because the table of operations was full.
+    pub fn unjudged_requests(&self) -> u64 {
+        self.judge.unjudged
     }
 
     /// Takes note of spans that the OTLP ports turned away: each leaves a gap in its trace, and still fires its rules.
@@ -145,7 +159,7 @@ impl Agent {
                         bytes = templated(&mut self.templates, header, span, &mut buffer).unwrap_or(bytes);
                     }
                 }
-                (Body::End { .. }, _) => self.visits.end(&header, now_ms),
+                (Body::End { .. }, _) if self.visits.end(&header, now_ms) => self.put_off(header.trace, Some(now_ms)),
                 _ => {}
             }
             let Some(source) = source.filter(|_| bytes.len() <= longest) else {

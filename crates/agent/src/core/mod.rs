@@ -8,9 +8,11 @@ mod clock;
 mod ingest;
 mod links;
 mod offers;
+mod open_visits;
 mod pin;
 mod pins;
 mod related;
+mod renewal;
 mod report;
 mod roll_call;
 mod saved;
@@ -248,7 +250,7 @@ impl Agent {
                 self.links[link].is_busy = is_busy;
                 self.pins.touch_all();
             }
-            ToAgent::Rejected(_) => self.link_down(now, link),
+            ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong | ToAgent::Beat { .. } => {}
             ToAgent::Tier(tier) => self.receive_tier(link, tier),

@@ -1,6 +1,9 @@
 //! One pinned trace: where its records are, who is waiting for them, and why it must stay.
 
+use std::collections::BTreeSet;
+
 use backtrail_model::record::Record;
+use backtrail_model::work::step;
 use backtrail_model::{Cause, Class, Crumb, Ticket, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -12,6 +15,8 @@ use crate::pool::Pool;
 
 /// A pin lists at most this many other hosts. The coordinator finds any more in the records themselves.
 const MOST_CRUMBS: usize = 4096;
+/// This many crumbs are searched in a row, and the rest in a set.
+const SCANNED_CRUMBS: usize = 16;
 
 /// A trigger that fired here and has no outcome yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +46,8 @@ pub struct Subscription {
     pub link: u16,
     pub ticket: Ticket,
     pub asks: u32,
+    /// The version of the rules when it began. Streams under one version have the same bytes.
+    pub rules: u32,
     /// The next record to send: its part, and the piece's bytes before it in that part.
     pub part: u32,
     pub offset: u32,
@@ -101,6 +108,11 @@ pub struct Pin {
     pub carried: usize,
     pub evicted: bool,
     pub crumbs: Vec<Crumb>,
+    /// Those of `crumbs` after the first [`SCANNED_CRUMBS`].
+    later_crumbs: BTreeSet<Crumb>,
+    /// The sources that the records of the first `parts_read` parts name. See [`Pin::sources`].
+    sources: BTreeSet<u32>,
+    parts_read: u32,
     /// `crumbs` and the age may lack what the records from before the pin say. See [`Pin::read_up`].
     pub unread: bool,
     /// No later than its earliest record was written.
@@ -122,6 +134,8 @@ pub struct Pin {
     /// When one of those came, if that is known: the first since the pin was made or last stored.
     pub unstored_at_ms: Option<u64>,
     pub late_loss: LateLoss,
+    /// A version of the rules, and how many bytes at the start of a stream under them an acknowledged revision has.
+    pub stored: (u32, u64),
     /// When it was made, or last released.
     pub quiet_ms: u64,
     /// No `Late` offer is made before this time.
@@ -153,6 +167,9 @@ impl Pin {
             carried: 0,
             evicted: false,
             crumbs: Vec::new(),
+            later_crumbs: BTreeSet::new(),
+            sources: BTreeSet::new(),
+            parts_read: 0,
             unread: false,
             began_at_ms: None,
             pending: Vec::new(),
@@ -166,6 +183,7 @@ impl Pin {
             unstored: false,
             unstored_at_ms: None,
             late_loss: LateLoss::None,
+            stored: (0, 0),
             quiet_ms: now_ms,
             hold_ms: 0,
             denials: 0,
@@ -217,10 +235,22 @@ impl Pin {
     pub fn learn(&mut self, record: &Record<'_>, came_ms: u64, now: Now) {
         self.raise_age(now.age_of(record, came_ms), now.ms);
         for crumb in record.crumbs() {
-            if self.crumbs.len() < MOST_CRUMBS && !self.crumbs.contains(&crumb) {
+            let is_early = self.crumbs.iter().take(SCANNED_CRUMBS).inspect(step).any(|&known| known == crumb);
+            let has_room = self.crumbs.len() < MOST_CRUMBS;
+            if has_room && !is_early && (self.crumbs.len() < SCANNED_CRUMBS || self.later_crumbs.insert(crumb)) {
                 self.crumbs.push(crumb);
             }
         }
+    }
+
+    /// The numbers of the sources that its records name. Only the last part can grow, so the others are read once.
+    pub fn sources(&mut self, pool: &mut Pool) -> &BTreeSet<u32> {
+        for extent in self.parts[self.parts_read as usize..].iter().filter_map(|part| part.extent) {
+            let records = pool.log.read(&pool.memory, extent, self.trace).inspect(step).map(|(record, _)| record);
+            self.sources.extend(records.filter(|record| record.body.has_source()).map(|record| record.header.source));
+        }
+        self.parts_read = self.parts.len().saturating_sub(1) as u32;
+        &self.sources
     }
 
     pub fn raise_age(&mut self, age_ms: u64, now_ms: u64) {

@@ -11,9 +11,11 @@ use super::{Agent, Now};
 const CHANGED_STATUS_MS: u64 = 1_000;
 const STEADY_STATUS_MS: u64 = 10_000;
 const SKETCHES_MS: u64 = 1_000;
-/// A status names this many refused traces of each class at most, and this many pending triggers, in 2 MB together.
-/// The rest are only counted.
+/// A status names this many pending triggers at most, and three times as many refused traces, in 2 MB together. Further
+/// pending triggers are only counted, and further refusals wait for the next status.
 const MOST_LISTED: usize = 16_384;
+/// Of each class, as many refused traces wait to be named as the pool has traces, at about 500 bytes each.
+const POOL_BYTES_FOR_EACH_REFUSAL: usize = 512;
 
 #[derive(Debug, Default)]
 pub struct Reports {
@@ -75,7 +77,9 @@ impl Agent {
     }
 
     pub(super) fn list_refusal(&mut self, refused: RefusedTriggers) {
-        if self.reports.refusals_by_class[refused.class as usize] < MOST_LISTED {
+        if self.reports.refusals_by_class[refused.class as usize]
+            < MOST_LISTED.max(self.pool.memory.len() / POOL_BYTES_FOR_EACH_REFUSAL)
+        {
             self.reports.push_refusal(refused);
             self.totals.refusals_made += 1;
             self.changes.refusals.push(refused);
@@ -98,11 +102,12 @@ impl Agent {
                 count: 1 + repeats,
             })
         });
+        let held_back = self.reports.refusals.len().saturating_sub(Class::ALL.len() * MOST_LISTED);
         OpenTriggers {
             next_sequence: self.totals.next_trigger,
             pending: pending.take(MOST_LISTED).collect(),
-            refused: self.reports.refusals.iter().copied().collect(),
-            refusals_made: self.totals.refusals_made,
+            refused: self.reports.refusals.iter().take(Class::ALL.len() * MOST_LISTED).copied().collect(),
+            refusals_made: self.totals.refusals_made - held_back as u64,
         }
     }
 

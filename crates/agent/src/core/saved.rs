@@ -168,7 +168,7 @@ impl Agent {
                 kind::BEGIN => {
                     visits.begin(header, sources.named(header.source, came_ms).and_then(|held| held.process), came_ms);
                 }
-                kind::END => visits.end(header, came_ms),
+                kind::END => drop(visits.end(header, came_ms)),
                 _ => {}
             }
             !matches!(kind, kind::BEGIN | kind::SPAN | kind::TEMPLATED) || sources.reach(header.source, now.ms)
@@ -176,10 +176,11 @@ impl Agent {
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);
         }
-        // A Begin that was carried round the log can outlive its End.
+        // A Begin that was carried round the log can outlive its End, unless its own trace is pinned.
         let forgotten_ms = pool.evicted.forgotten_ms(&pool.memory);
         self.visits.disarm(now.ms, |trace, visit| {
-            Some(visit.since_ms) <= forgotten_ms || pool.evicted.contains(&pool.memory, key.hash(trace))
+            let is_forgotten = Some(visit.since_ms) <= forgotten_ms && !pins.contains_key(&key.hash(trace));
+            is_forgotten || pool.evicted.contains(&pool.memory, key.hash(trace))
         });
         for (hash, (trace, asked, pending)) in pins {
             let mut pin = self.gather(trace, hash);

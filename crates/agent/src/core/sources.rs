@@ -11,6 +11,7 @@ use std::sync::Arc;
 use backtrail_model::proto::{Fields, Value, write_field};
 use backtrail_model::{ClusterKey, Source, Text};
 use backtrail_rules::{Redactor, Rules};
+use backtrail_wire::link::UNNAMED_EXPORTERS;
 
 use super::{Agent, Feed, Map, new_map};
 use crate::pool::Unusable;
@@ -21,11 +22,9 @@ use crate::pool::log::LONGEST_OPEN_MS;
 pub const LATELY_HORIZONS: u64 = 10;
 /// A week, which covers a service that is used only on some days.
 const IDLE_EXPORTER_MS: u64 = 7 * 24 * 3_600_000;
-/// The service of a source that stands for stock SDKs whose names are lost. No declared route can clear it.
-const UNNAMED: &str = "(services whose names were lost)";
 /// A coordinator takes no more numbers than this on one link.
 const MOST_NUMBERS: usize = 1 << 16;
-/// Making room reads every pinned record, so it frees this share of the budget at once.
+/// Making room looks at every pin, so it frees this share of the budget at once.
 const SPARE_SHARE: usize = 8;
 /// For the same reason, it waits this long after it has found too much pinned.
 const RETRY_MS: u64 = 1_000;
@@ -120,7 +119,7 @@ impl Sources {
 
     /// As they may leave the host.
     pub fn services(&self) -> Vec<Text> {
-        self.services_where(|held| held.source.service != UNNAMED)
+        self.services_where(|held| held.source.service != UNNAMED_EXPORTERS)
     }
 
     /// Those of exporters, and of processes that have died.
@@ -130,7 +129,11 @@ impl Sources {
 
     fn services_where(&self, is_wanted: impl Fn(&Held) -> bool) -> Vec<Text> {
         let wanted = self.iter().filter(|(_, held)| is_wanted(held));
-        let names = BTreeSet::from_iter(wanted.map(|(_, held)| self.redactor.service(&held.source.service)));
+        // The name that stands for lost names is no service's, and coordinators look for it.
+        let names = BTreeSet::from_iter(wanted.map(|(_, held)| match &held.source.service {
+            name if name == UNNAMED_EXPORTERS => Cow::Borrowed(name),
+            name => self.redactor.service(name),
+        }));
         names.into_iter().map(Cow::into_owned).collect()
     }
 
@@ -253,7 +256,7 @@ impl Agent {
 
     /// The table may pass its budget by this one small source.
     fn note_unnamed_exporters(&mut self) {
-        let source = Source { service: UNNAMED.into(), ..Source::default() };
+        let source = Source { service: UNNAMED_EXPORTERS.into(), ..Source::default() };
         if self.find_source(None, &source).is_none() {
             self.insert_source(None, &source);
         }
@@ -320,14 +323,8 @@ impl Agent {
     /// By number: whether a pinned record names the source.
     fn pinned_sources(&mut self) -> Vec<bool> {
         let mut pinned = vec![false; self.sources.table.len()];
-        for pin in self.pins.all.values() {
-            for extent in pin.parts.iter().filter_map(|part| part.extent) {
-                for (record, _) in self.pool.log.read(&self.pool.memory, extent, pin.trace) {
-                    if record.body.has_source() {
-                        pinned[record.header.source as usize] = true;
-                    }
-                }
-            }
+        for pin in self.pins.all.values_mut() {
+            pin.sources(&mut self.pool).iter().for_each(|&number| pinned[number as usize] = true);
         }
         pinned
     }
@@ -341,7 +338,7 @@ impl Agent {
             self.totals.exporter = None;
             (self.changes.any, self.reports.info_stale) = (true, true);
         }
-        let unnamed = self.sources.unused(week_ago).find(|(_, held)| held.source.service == UNNAMED);
+        let unnamed = self.sources.unused(week_ago).find(|(_, held)| held.source.service == UNNAMED_EXPORTERS);
         unnamed.map(|(number, _)| number).into_iter().for_each(|number| self.forget_source(number));
         // While there is an exporter, the sources that no process owns are what names its services.
         if self.totals.loose_ms.is_none() && self.sources.unused(long_ago).next().is_some() {

@@ -28,7 +28,7 @@ impl Agent {
             return self.links[link].out.push(ToCoordinator::GaveUp { trace });
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
-        let fresh = Subscription { link: link as u16, ticket, ..Subscription::default() };
+        let fresh = Subscription { link: link as u16, ticket, rules: self.judge.version(), ..Subscription::default() };
         let place = pin.subscription(link).unwrap_or_else(|| {
             self.links[link].outstanding += 1;
             pin.subscriptions.push(fresh.clone());
@@ -176,6 +176,9 @@ impl Agent {
         let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + size);
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
+        // A change of rules or an eviction moves the later records' places in a stream.
+        let is_same_stream = [pin.stored.0, subscription.rules] == [self.judge.version(); 2] && !pin.evicted;
+        let is_repeat = is_same_stream && size > 0 && subscription.sent <= pin.stored.1;
         self.reports.sent_bytes += size as u64;
         link.out.push(ToCoordinator::Piece(Piece {
             ticket: subscription.ticket,
@@ -186,6 +189,7 @@ impl Agent {
             newest_at_ms,
             evicted: pin.evicted,
             is_stored,
+            is_repeat,
             ..piece
         }));
         self.follow_links(hash);

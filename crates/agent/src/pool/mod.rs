@@ -114,6 +114,15 @@ impl Pool {
         memory.store(MAGIC_AT, MAGIC);
     }
 
+    /// Gives the pool another epoch, as if it had been made now. A kill halfway leaves a pool that is not kept.
+    pub fn renew(&mut self, epoch: Epoch, now_ms: u64) {
+        (self.epoch, self.created_ms) = (epoch, now_ms);
+        self.memory.store(EPOCH_AT, epoch.0);
+        self.memory.store(CREATED_AT, now_ms);
+        let checksum = header_checksum(&self.memory);
+        self.memory.store(CHECKSUM_AT, checksum);
+    }
+
     /// Lays out the parts. Each must then be recovered before it is used.
     pub fn new(memory: Memory) -> Self {
         let size = memory.len();

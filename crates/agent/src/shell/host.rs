@@ -25,8 +25,9 @@ pub struct Host {
     pub drain: Drain,
     pub mesh: Mesh,
     tier_file: TierFile,
-    rules: Option<RulesFile>,
-    pub rules_rejected: bool,
+    pub rules: Option<RulesFile>,
+    /// A coordinator has said that the pool needs a new epoch.
+    pub is_superseded: bool,
     codec: Codec,
     sender: Sender,
     pub link_bytes: u64,
@@ -46,7 +47,7 @@ impl Host {
             mesh,
             tier_file,
             rules,
-            rules_rejected: false,
+            is_superseded: false,
             codec,
             sender,
             link_bytes: 0,
@@ -94,6 +95,7 @@ impl Host {
                     self.agent.link_down(now, place);
                     self.mesh.hang_up(id);
                 }
+                Event::Message(ToAgent::Superseded) => self.is_superseded = true,
                 Event::Message(message) => self.agent.receive(now, place, message),
             }
         }
@@ -148,7 +150,6 @@ impl Host {
         });
         self.tier_file.save(self.agent.tier());
         if let Some(rules) = self.rules.as_mut().and_then(RulesFile::reload) {
-            self.rules_rejected = rules.is_err();
             match rules.map(|rules| self.agent.set_rules(rules)) {
                 Ok(()) => tracing::info!("the rules were reloaded"),
                 Err(error) => tracing::error!("the old rules stay in force: {error:#}"),

@@ -56,6 +56,11 @@ pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_o
     let counters = [
         ("dropped_records_total", "Records lost to a full or damaged ring, or too large for the pool."),
         ("pins_given_up_total", "Pins that the agent had no room to make or keep."),
+        ("untracked_visits_total", "Visits that found the table full, so that their hang or death could fire nothing."),
+        (
+            "unjudged_requests_total",
+            "Requests whose operation found the table full, so that they could not fire as slow.",
+        ),
         ("ring_bytes_total", "Record bytes taken from rings."),
         ("piece_bytes_total", "Record bytes sent to coordinators, before compression."),
         ("link_sent_bytes_total", "Bytes sent to coordinators, before TLS."),
@@ -87,12 +92,14 @@ pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_o
             mesh.links.len() as u64,
             silent_links as u64,
             mesh.relayed() as u64,
-            host.rules_rejected.into(),
+            host.rules.as_ref().is_some_and(|rules| rules.is_rejected).into(),
         ];
         gauges.iter().zip(levels).for_each(|(gauge, level)| gauge.set(level as i64));
         let totals = [
             status.dropped_records,
             agent.pins_given_up(),
+            agent.untracked_visits(),
+            agent.unjudged_requests(),
             host.drain.bytes,
             agent.sent_bytes(),
             host.link_bytes,

@@ -59,9 +59,15 @@ fn now() -> Now {
 
 /// Runs an agent until `shutdown`, or until it is told to leave the fleet. The pool stays for the next one.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
+    // Everything that names the pool's epoch is made again for a new one.
+    while run_epoch(&config, &shutdown).await? == Stop::Superseded {}
+    Ok(())
+}
+
+async fn run_epoch(config: &Config, shutdown: &CancellationToken) -> anyhow::Result<Stop> {
     let node = Node::new(&config.node, Role::Agent)?;
     let mut power_off = signal(SignalKind::user_defined1()).context("cannot listen for SIGUSR1")?;
-    let host = open(&config, &node).await?;
+    let host = open(config, &node).await?;
     let crumb = host.agent.crumb();
     let shared = Arc::new(Mutex::new(host));
     let intake = Intake::bind(&config.otlp).await?;
@@ -72,7 +78,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     tracing::info!(name = node.name, http = %http.address, "the agent is running");
     let (exporter, exports) = mpsc::channel(2);
     let rings = std::path::absolute(config.data_dir.join(backtrail_ring::RINGS_FOLDER))?;
-    tokio::spawn(intake.serve(crumb, rings, exporter, stop_serving.clone()));
+    let intake = tokio::spawn(intake.serve(crumb, rings, exporter, stop_serving.clone()));
 
     if let Err(error) = pace::stop_preempting() {
         tracing::warn!(%error, "cannot take the batch scheduling policy, so the agent will interrupt requests");
@@ -84,14 +90,14 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let serving = turns.until(|host, now| {
         let has_link = host.mesh.links.iter().any(|link| link.is_welcome);
         node.set_ready(has_link && (host.mesh.is_whole() || now.ms >= all_links_ms));
-        false
+        host.is_superseded
     });
     let stop = tokio::select! {
         biased;
         _ = power_off.recv() => Stop::PowerOff,
         () = pin!(leave.cancelled()) => Stop::Leave,
         () = pin!(shutdown.cancelled()) => if config.leave_on_stop { Stop::Leave } else { Stop::Restart },
-        () = serving => unreachable!("it serves until it is stopped"),
+        () = serving => Stop::Superseded,
     };
     node.set_ready(false);
     turns.stop(stop).await;
@@ -105,17 +111,18 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     drop(turns);
     stop_serving.cancel();
     http.stopped().await;
-    Ok(())
+    intake.await?;
+    Ok(stop)
 }
 
 async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     let seeds = &config.coordinators;
     ensure!((1..=1024).contains(&seeds.len()), "--coordinators needs 1 to 1024 addresses");
     seeds.iter().try_for_each(|address| node.security.check_dialable(address)).context("--coordinators")?;
-    let mut rules_file = config.rules.clone().map(RulesFile::new);
-    let rules = rules_file.as_mut().and_then(RulesFile::reload).transpose()?;
     let in_data_dir = || format!("--data-dir {}", config.data_dir.display());
     let memory = pool_file::open(&config.data_dir, config.pool_size).await.with_context(in_data_dir)?;
+    let rules = config.rules.clone().map(|path| RulesFile::open(path, &config.data_dir));
+    let (rules_file, rules) = rules.transpose()?.unzip();
     let boot = std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the kernel's boot ID")?;
     let settings = Settings {
         name: node.name.as_str().into(),
@@ -139,7 +146,7 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
 }
 
 /// Why the agent stops.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Stop {
     /// It was told that the host is gone for good.
     Leave,
@@ -147,6 +154,8 @@ enum Stop {
     PowerOff,
     /// It was told nothing, so another agent may follow.
     Restart,
+    /// A second agent has used the host's name, and this one begins again under a new epoch.
+    Superseded,
 }
 
 impl Stop {
@@ -155,6 +164,7 @@ impl Stop {
     fn may_leave(self, host: &Host) -> bool {
         match self {
             Self::Leave => true,
+            Self::Superseded => false,
             Self::PowerOff => host.drain.rings() == 0 && !host.agent.may_have_stock_sdk(),
             Self::Restart => host.drain.rings() == 0 && host.agent.is_unused(),
         }
@@ -264,6 +274,10 @@ impl Turns<'_> {
 
     /// If the host is leaving, serves until its applications have exited and nothing is pinned, and then deregisters.
     async fn stop(&mut self, stop: Stop) {
+        if stop == Stop::Superseded {
+            tracing::warn!("another agent has run under this name, so the pool takes a new epoch");
+            return lock(self.shared).agent.renew(Epoch(rand::random()), now());
+        }
         let give_up_ms = now().ms + LEAVING_MS;
         self.until(|host, now| {
             host.drain.run(&mut host.agent, now);

@@ -74,3 +74,29 @@ fn triggers_refused_by_full_and_paused_coordinators_are_not_refused_once_their_t
     let ledger = up.ledger_when(|ledger| sum(ledger, "refused") + sum(ledger, "pending") == 0);
     assert_eq!((&ledger["error"]["fired"], sum(&ledger, "stored")), (&json!(TRACES), TRACES as u64), "{ledger}");
 }
+
+#[test]
+fn a_host_comes_back_with_its_failures_once_a_second_agent_under_its_name_has_gone() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "2", "--coordinators", "1", "--stores", "1"]);
+    let (first, application) = (up.named("host-0"), up.recorder("host-0"));
+    end(up.named("host-1"), Signal::KILL);
+    let mut twin = up.named("host-1").clone();
+    let words = twin["command"].as_array_mut().unwrap();
+    words.iter_mut().filter(|word| *word == "host-1").for_each(|word| *word = "host-0".into());
+    // The first agent is paused, so that the second is sure to take the name.
+    let pid = Pid::from_raw(first["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    let mut twin = Process::restart(&twin);
+    up.ledger_when(|ledger| ledger["unknown"][0]["host"] == "host-0");
+    kill_process(pid, Signal::CONT).unwrap();
+    eventually(|| get(&format!("{}/ready", text(&first["http"])), 503));
+    assert!(application.visit("quote", Inbound::root(TraceId::from(1))).trigger(Class::Error, Reason::default()));
+
+    twin.stop(Signal::KILL);
+    eventually(|| get(&format!("{}/ready", text(&first["http"])), 200));
+    let trace = json(&eventually(|| get(&up.api(&format!("traces/{:032x}", 1)), 200)));
+    assert_eq!(trace["span_count"], 1);
+    let expected = json!({"fired": 1, "merged": 0, "stored": 1, "refused": 0, "pending": 0});
+    up.ledger_when(|ledger| ledger["error"] == expected);
+}

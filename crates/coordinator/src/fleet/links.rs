@@ -24,6 +24,9 @@ const CLOSE_AFTER: Time = millis(30_000);
 const REMOVED_IF_UNHEARD_FOR: Time = millis(5_000);
 
 /// What the core wants done on a link.
+/// A pool keeps its host's name for this long without a link, so that a restart does not hand it to an earlier one.
+const NAME_KEPT: Time = millis(5_000);
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum LinkAction {
     Send(Vec<ToAgent>),
@@ -64,19 +67,25 @@ impl Links {
             true => fleet.admit(&info.name, now),
             false => Err("its cluster key differs from the coordinator's"),
         };
-        let checked = admitted.and_then(|index| match known {
+        let rejected = |reason| ToAgent::Rejected(Text::const_new(reason));
+        let checked = admitted.map_err(rejected).and_then(|index| match known {
             Some(known) if known != index || fleet[index].info.epoch != info.epoch => {
-                Err("it changed its name or epoch on one link")
+                Err(rejected("it changed its name or epoch on one link"))
             }
             _ if fleet[index].barred_epochs.contains(&info.epoch) => {
-                Err("another pool has registered under its name since; give it a name of its own, or remove its pool")
+                let is_gone = fleet[index].link.is_none() && now - fleet[index].down_since >= NAME_KEPT;
+                Err(if is_gone {
+                    ToAgent::Superseded
+                } else {
+                    rejected("another agent runs under its name; give each a name of its own")
+                })
             }
             _ => Ok(index),
         });
         let index = match checked {
             Ok(index) => index,
-            Err(reason) => {
-                self.actions.push((id, LinkAction::Send(vec![ToAgent::Rejected(Text::const_new(reason))])));
+            Err(answer) => {
+                self.actions.push((id, LinkAction::Send(vec![answer])));
                 self.close(id, fleet, now);
                 return None;
             }

@@ -422,6 +422,9 @@ impl Collection {
         self.digest.add(&contents.bytes[digest.range()]);
         for (id, group) in contents.spans[spans.range()].iter_mut().filter_map(Option::take) {
             let visit = VisitId { host: host.id, id };
+            if self.base.as_mut().is_some_and(|base| base.reaches(visit, epoch_tag, group.count)) && piece.is_repeat {
+                continue;
+            }
             if let Some(group) = Base::unstored(self.base.as_deref(), &self.whole, visit, group) {
                 self.spool.push(visit, group, shared);
             }

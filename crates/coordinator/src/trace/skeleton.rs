@@ -8,11 +8,11 @@ use backtrail_model::identity::{Identifier, SpanIdentity};
 use backtrail_model::proto::{self, Fields, Value};
 use backtrail_model::record::kind;
 use backtrail_model::{Class, Crumb, Epoch, Gap, Headline, HostId, SpanGroup, Trigger, TriggerId, plain};
-use backtrail_proof::{Facts, Lead, Search, Since, VisitId};
+use backtrail_proof::{FRESH, Facts, Lead, Search, Since, VisitId};
 use backtrail_wire::facts;
 use backtrail_wire::store::Prior;
 use backtrail_wire::uplink::mark_hash;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::Shared;
@@ -89,11 +89,20 @@ pub(crate) struct Base {
     hosts: Vec<HostId>,
     /// The spans that came through an exporter, by their visit, hash and identity.
     marks: HashSet<(VisitId, u64, Option<SpanIdentity>)>,
+    /// For each unfinished visit and its pool, how many more of its spans are stored than have arrived again.
+    spans_ahead: HashMap<(VisitId, u32), u32>,
 }
 
 impl Base {
     pub(super) fn has_host(&self, host: HostId) -> bool {
         self.hosts.binary_search(&host).is_ok()
+    }
+
+    /// Counts a group of spans that has arrived from a pool, and returns whether the base has as many of its visit. A
+    /// host that calls a piece a repeat may know of a revision that the store no longer has.
+    pub(super) fn reaches(&mut self, visit: VisitId, epoch_tag: u32, spans: u32) -> bool {
+        let Some(ahead) = self.spans_ahead.get_mut(&(visit, epoch_tag)) else { return false };
+        std::mem::replace(ahead, ahead.saturating_sub(spans)) >= spans
     }
 
     /// The spans of a group that are neither in a visit that is `whole` already, nor in the base.
@@ -172,8 +181,14 @@ impl Collection {
                 .filter(|mark| mark.span != 0)
                 .map(|mark| (mark.visit, mark.hash, mark.identity))
                 .collect(),
+            spans_ahead: HashMap::default(),
         };
         let whole = stored.whole_visits();
+        let unfinished = stored.visits.iter().filter(|visit| whole.binary_search(&visit.id).is_err());
+        base.spans_ahead.extend(unfinished.map(|visit| ((visit.id, visit.epoch_tag), visit.spans)));
+        for arrived in self.facts.visits.iter().filter(|visit| visit.layer == FRESH) {
+            base.reaches(arrived.id, arrived.epoch_tag, arrived.spans);
+        }
         self.spool.sift(|visit, group| Base::unstored(Some(&base), &whole, visit, group), shared);
         self.facts.tidy();
         self.whole = self.facts.whole_visits();

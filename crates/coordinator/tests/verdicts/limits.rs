@@ -73,3 +73,26 @@ fn a_trace_stored_in_an_older_format_keeps_its_headline_and_its_gaps_in_every_la
     let last = rig.revise(6, 8000);
     assert!(last.starts_with("4 spans") && last.contains("host-2 crashed"), "{last}");
 }
+
+#[test]
+fn a_later_revision_of_a_running_visit_keeps_only_the_spans_that_the_store_lacks() {
+    use backtrail_model::record::{Body, Header, Record};
+    // In the second case the host was told of a revision with one more span, which the store no longer has.
+    for (repeated, kept) in [(2, 2), (3, 5)] {
+        let mut rig = Rig::new(1);
+        let visit = rig.begin(0, 0, "");
+        let mut ends = vec![0];
+        for number in 1..=4 {
+            let (header, mut record) = (Header { trace: crate::rig::TRACE, visit, source: 0, flags: 0 }, Vec::new());
+            Record { header, body: Body::Span(&[0x2a, 1, number]) }.append_to(&mut record);
+            rig.append(0, &record);
+            ends.push(rig.hosts[0].records.len());
+            if number == 2 {
+                assert_eq!(rig.collect(0, 10_000), ["3 spans, host-0 running"]);
+            }
+        }
+        rig.hosts[0].repeated_bytes = ends[repeated];
+        assert_eq!(rig.revise(0, 10_000), "5 spans, host-0 running");
+        assert_eq!(rig.revisions[1].1.spans.iter().map(|group| group.count).sum::<u32>(), kept);
+    }
+}

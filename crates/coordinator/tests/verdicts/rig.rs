@@ -24,7 +24,7 @@ pub const TICK_MS: u64 = 5;
 pub struct Host {
     pub info: HostInfo,
     link: Option<(LinkId, Intake)>,
-    records: Vec<u8>,
+    pub records: Vec<u8>,
     /// The ticket, its asks, and the bytes sent.
     stream: Option<(Ticket, u32, usize)>,
     pub pool_born_ms: u64,
@@ -53,6 +53,8 @@ pub struct Host {
     /// It was told that a revision has all its records.
     pub believes_stored: bool,
     pub had_exporters_heard: usize,
+    /// It sends this many of its first bytes as a piece of their own, and calls that a repeat.
+    pub repeated_bytes: usize,
     pub rolls_heard: usize,
     /// The time from which the last of those asked.
     pub since_heard_ms: Option<u64>,
@@ -363,18 +365,24 @@ impl Rig {
     pub fn send_piece(&mut self, index: usize) {
         let host = &mut self.hosts[index];
         let (ticket, asks, sent) = host.stream.as_mut().unwrap();
-        let records = host.records[std::mem::replace(sent, host.records.len())..].to_vec();
+        let is_repeat = *sent < host.repeated_bytes;
+        let end = if is_repeat { host.repeated_bytes } else { host.records.len() };
+        let records = host.records[std::mem::replace(sent, end)..end].to_vec();
         let piece = Piece {
             ticket: *ticket,
             asks: *asks,
             records,
-            left: host.left.max(host.has_more.into()),
+            is_repeat,
+            left: host.left.max((host.has_more || is_repeat).into()),
             began_at_ms: host.oldest_ms,
             newest_at_ms: host.newest_ms,
             evicted: host.has_evicted,
             ..Piece::default()
         };
         self.send(index, ToCoordinator::Piece(piece));
+        if is_repeat {
+            self.send_piece(index);
+        }
     }
 
     fn answer(&mut self, index: usize, message: ToAgent) {

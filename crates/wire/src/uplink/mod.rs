@@ -22,7 +22,7 @@ pub const MOST_TEMPLATE_BYTES: usize = 1 << 20;
 /// All of a [`Parcel`] that has a fixed size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
-    /// These seven are as in its [`crate::link::Piece`].
+    /// These eight are as in its [`crate::link::Piece`].
     pub ticket: Ticket,
     pub asks: u32,
     pub left: u64,
@@ -30,6 +30,7 @@ pub struct Label {
     pub newest_at_ms: Option<u64>,
     pub evicted: bool,
     pub is_stored: bool,
+    pub is_repeat: bool,
     /// Its [size](crate::link::Piece::size).
     pub record_bytes: u32,
     /// Zero if it has no loose span.

@@ -208,7 +208,7 @@ impl Sender {
 
     fn finish(&mut self, piece: Piece, batch: &mut Batch<'_>) {
         let record_bytes = piece.size() as u32;
-        let Piece { ticket, asks, left, crumbs, began_at_ms, newest_at_ms, evicted, is_stored, .. } = piece;
+        let Piece { ticket, asks, left, crumbs, began_at_ms, newest_at_ms, evicted, is_stored, is_repeat, .. } = piece;
         let Self { gatherer, digests, groups, facts, digest, scratch, .. } = self;
         gatherer.crumbs.extend(crumbs);
         let longest_loose_ms = gatherer.finish(facts);
@@ -216,8 +216,18 @@ impl Sender {
             digests.finish(digest);
         }
         groups.close();
-        let label =
-            Label { ticket, asks, left, began_at_ms, newest_at_ms, evicted, is_stored, record_bytes, longest_loose_ms };
+        let label = Label {
+            ticket,
+            asks,
+            left,
+            began_at_ms,
+            newest_at_ms,
+            evicted,
+            is_stored,
+            is_repeat,
+            record_bytes,
+            longest_loose_ms,
+        };
         batch.push(&Received::Piece(Parcel { label, facts, digest, groups: &groups.closed }));
         for buffer in [facts, digest, scratch, &mut groups.closed, &mut groups.spans] {
             buffer.clear();

@@ -7,6 +7,7 @@ mod pods;
 mod redaction;
 mod related;
 mod room;
+mod scaling;
 mod streams;
 mod templates;
 mod tier;

@@ -1,5 +1,7 @@
 //! What happens when each part of the pool is full.
 
+use backtrail_model::RefusedTriggers;
+
 use super::*;
 
 fn gave_up(rig: &mut Rig) -> Vec<u64> {
@@ -167,4 +169,37 @@ fn a_carried_block_can_still_be_read_after_the_traffic_and_its_templates_have_ch
         }
     }
     (1..=24).for_each(|era| assert!(rig.pull(0, era) == (worded(era, era), false), "era {era}"));
+}
+
+/// Acknowledges each status, and returns the refusals that the store would read from them.
+fn reported_refusals(rig: &mut Rig) -> Vec<RefusedTriggers> {
+    let mut read = Vec::new();
+    for _ in 0..5 {
+        rig.wait(1_000);
+        let status = |link, message: &_| match message {
+            ToCoordinator::Status { open, .. } => Some((link, open.clone())),
+            _ => None,
+        };
+        for (link, open) in rig.take(status) {
+            let new = open.refusals_made as usize - read.len();
+            read.extend(&open.refused[open.refused.len() - new..]);
+            rig.receive(link, ToAgent::Counted { refusals: open.refusals_made });
+        }
+    }
+    read
+}
+
+#[test]
+fn more_refusals_than_one_status_names_are_all_reported_and_none_is_counted_again() {
+    const REFUSED: u64 = 60_000;
+    let mut rig = Rig::new(32 << 20);
+    let cause = Cause { rule: "lane_full".into(), ..Cause::default() };
+    let triggers: Vec<_> =
+        (1..=REFUSED).map(|trace| Fired { cause: cause.clone(), ..fired(trace, Class::Error) }).collect();
+    rig.ingest(Batch { triggers: &triggers, dropped_triggers: [0, REFUSED, 0], ..Batch::new(PROCESS) });
+    assert!(reported_refusals(&mut rig).iter().map(|refused| refused.trace).eq((1..=REFUSED).map(id)));
+    assert_eq!(
+        (rig.counts(Class::Error).fired, rig.refused(Class::Error, RefusalReason::LaneFull)),
+        (REFUSED, REFUSED)
+    );
 }

@@ -328,3 +328,20 @@ fn an_inherited_round_is_answered_with_the_latest_cursor_in_each_log() {
     cursors.into_iter().for_each(|cursor| assert_eq!(answer_to(cursor.next - 1, Some(cursor)), []));
     assert_eq!(answer_to(RollCall::INHERITED, None), cursors[1..]);
 }
+
+#[test]
+fn the_stored_start_of_a_running_visit_is_called_a_repeat_until_the_rules_change() {
+    let mut rig = Rig::new(16 << 20);
+    let spans = |numbers: std::ops::Range<u64>| numbers.map(|number| span(1, number, 40_000)).collect::<Vec<_>>();
+    rig.record(&[begin(1, 1, 0)]);
+    rig.record(&spans(0..2));
+    rig.store(1, Class::Error, None);
+    rig.record(&spans(2..3));
+    let repeats = |rig: &mut Rig, ticket| {
+        rig.receive(0, ask(1, ticket, Class::Error));
+        rig.pieces().iter().map(|piece| piece.is_repeat).collect::<Vec<_>>()
+    };
+    assert_eq!(repeats(&mut rig, 2), [true, true, false]);
+    rig.agent.set_rules(Rules::parse("redact = ['card']").unwrap());
+    assert!(!repeats(&mut rig, 3).contains(&true));
+}

@@ -153,3 +153,70 @@ fn a_begin_whose_end_found_no_room_neither_fires_nor_runs_for_ever() {
     rig.wait(HORIZON_MS + 5_000);
     assert!(rig.offers().is_empty() && !rig.agent.visits.is_running(id(1)));
 }
+
+#[test]
+fn a_death_after_dropped_records_does_not_fire_as_a_crash() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.ingest(Batch { records: &begin(1, 1, flag::AUTOMATIC), dropped_records: 3, ..Batch::new(PROCESS) });
+    rig.ingest(Batch { records: &begin(2, 1, flag::AUTOMATIC), closed: true, ..Batch::new(PROCESS) });
+    let mut causes = causes(&mut rig);
+    causes.sort();
+    let expected = [(1, "outcome_lost rates GET /"), (2, "crash rates GET /")];
+    assert_eq!(causes, expected.map(|(trace, cause)| (id(trace), Class::Error, cause.into())));
+}
+
+#[test]
+fn the_end_of_a_stored_visit_is_offered_however_long_after_it_was_given_up() {
+    for (feed, dropped_records) in [(PROCESS, 3), (Feed::Exporter { delay_ms: 1 }, 0)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        rig.ingest(Batch { records: &begin(1, 1, 0), dropped_records, ..Batch::new(feed) });
+        rig.store(1, Class::Error, None);
+        rig.wait(6 * HORIZON_MS);
+        rig.store(1, Class::Error, None);
+        rig.wait(3 * HORIZON_MS);
+        assert!(!rig.is_pinned(1));
+        rig.offers();
+        rig.ingest(Batch { records: &end(1, 1), ..Batch::new(feed) });
+        rig.wait(5_000);
+        assert_eq!(rig.offers().first().map(|(_, offer)| &offer.reason), Some(&OfferReason::Late));
+    }
+}
+
+#[test]
+fn a_pinned_visit_that_is_older_than_the_forgotten_evictions_still_runs_after_a_restart() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[begin(1, 1, flag::AUTOMATIC)]);
+    rig.store(1, Class::Slow, None);
+    rig.wait(2_000);
+    rig.fill(4 << 20);
+    assert!(rig.agent.pool.evicted.forgotten_ms(&rig.agent.pool.memory).is_some());
+    rig = rig.restart();
+    rig.offers();
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert_eq!(causes(&mut rig), [(id(1), Class::Error, "crash rates GET /".into())]);
+}
+
+#[test]
+fn visits_and_operations_that_find_their_table_full_are_counted() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&(1..=1_030).map(|trace| begin(trace, 1, flag::AUTOMATIC)).collect::<Vec<_>>());
+    assert_eq!(rig.agent.untracked_visits(), 6);
+    let timed = [&[0x39][..], &1_u64.to_le_bytes(), &[0x41], &2_u64.to_le_bytes()].concat();
+    for service in 0..2_050 {
+        let records = &record(1, 1, AUTOMATIC_ENTRY | flag::TOP, Body::Span(&timed));
+        rig.now.ms += 1;
+        let sources = &[source(&service.to_string())];
+        rig.agent.ingest(rig.now, &Batch { sources, records, ..Batch::new(Feed::Exporter { delay_ms: 1 }) });
+    }
+    assert_eq!(rig.agent.unjudged_requests(), 2);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a crash past the table of visits fires nothing")]
+fn known_issue_a_death_fires_for_every_open_visit() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&(1..=1_030).map(|trace| begin(trace, 1, flag::AUTOMATIC)).collect::<Vec<_>>());
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert!(rig.counts(Class::Error).fired >= 1_024);
+    assert_eq!(rig.counts(Class::Error).fired, 1_030, "KNOWN ISSUE: a crash past the table of visits fires nothing");
+}

@@ -1,0 +1,174 @@
+//! The triggers that fire for visits that hang, or whose process dies.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::record::{Body, Header, Record, flag};
+use backtrail_model::work::step;
+use backtrail_model::{Cause, Class, Text, TraceId};
+
+use super::Agent;
+use super::templates::{FeedTemplates, span_of};
+use super::visits::{State, Visit};
+
+/// An exporter's visit is given up after this many horizons, since its process may have died unseen.
+const EXPORTED_HORIZONS: u64 = 5;
+/// And any visit after this many, in case its ring was removed.
+const LONGEST_HORIZONS: u64 = 24 * 60;
+/// An exporter's visit that is open this long may be a Begin that was sent again after its End.
+const RESENT_MS: u64 = 5_000;
+/// A survey reads this many extents of spans alone in a row, so that a giant trace is not decompressed for it.
+const SPAN_EXTENTS: usize = 64;
+
+/// What the pool shows of an open visit.
+#[derive(Debug, Default)]
+struct Survey {
+    /// From its Begin, if that is still here.
+    service: Text,
+    operation: Text,
+    age_ms: Option<u64>,
+    has_end: bool,
+    /// A visit that has begun its response, like an event stream, is open on purpose.
+    is_responding: bool,
+}
+
+impl Agent {
+    /// The visits for whose hang or death nothing could fire, because the table was full when they began.
+    pub fn untracked_visits(&self) -> u64 {
+        self.visits.untracked
+    }
+
+    /// Ends the visits that a dead process left open.
+    pub(super) fn close_visits(&mut self, process: u64) {
+        let open = self.visits.of_process(process);
+        for (trace, visit, survey) in self.survey(&open) {
+            // It may have ended long ago, so the death is no evidence of a crash during it.
+            let is_doubted = visit.doubted_ms.is_some();
+            if visit.flags & flag::AUTOMATIC != 0 {
+                let (rule, error) = if is_doubted {
+                    ("outcome_lost", "its end was not recorded")
+                } else {
+                    ("crash", "the process died")
+                };
+                self.fire_for_visit(trace, Class::Error, (rule, error), survey);
+            }
+            let header = Header { trace, visit: visit.id, source: 0, flags: flag::CRASHED };
+            if is_doubted {
+                if self.visits.end(&header, self.now.ms) {
+                    self.put_off(trace, None);
+                }
+                self.give_up_on_end(trace);
+            } else {
+                let mut end = Vec::new();
+                Record { header, body: Body::End { records: 0 } }.append_to(&mut end);
+                self.take_records(Some(process), &[], &mut FeedTemplates::default(), &end);
+            }
+        }
+    }
+
+    /// Fires for requests that are still open at half the horizon, and gives up visits whose other half is lost.
+    pub(super) fn sweep_visits(&mut self) {
+        const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
+        let (now_ms, horizon_ms, half_ms) = (self.now.ms, self.settings.horizon_ms, self.real_horizon_ms() / 2);
+        let (mut due, mut ended, mut given_up) = (Vec::new(), Vec::new(), Vec::new());
+        let (key, pins) = (self.settings.key, &self.pins);
+        self.visits.retain(|trace, visit| {
+            let age_ms = now_ms.saturating_sub(visit.since_ms);
+            let is_exported = visit.process.is_none() && visit.state == State::Running;
+            let may_be_resent = is_exported && !visit.checked && age_ms >= half_ms.min(RESENT_MS);
+            let is_hung = visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY && age_ms >= half_ms;
+            if may_be_resent || is_hung {
+                due.push((trace, Visit { flags: if is_hung { visit.flags } else { 0 }, ..*visit }));
+            }
+            visit.checked |= may_be_resent;
+            visit.flags &= if is_hung { !flag::ENTRY } else { !0 };
+            let is_awaited = match visit {
+                Visit { state: State::GivenUp, .. } => return age_ms < LONGEST_HORIZONS * horizon_ms,
+                Visit { state: State::Ended, .. } => age_ms < horizon_ms / 2,
+                Visit { doubted_ms: Some(doubted_ms), .. } => now_ms < *doubted_ms + horizon_ms,
+                Visit { process: None, .. } => age_ms < EXPORTED_HORIZONS * horizon_ms,
+                Visit { .. } => age_ms < LONGEST_HORIZONS * horizon_ms,
+            };
+            if is_awaited || visit.state == State::Ended {
+                ended.extend((!is_awaited).then_some(trace));
+                return is_awaited;
+            }
+            given_up.push(trace);
+            visit.state = State::GivenUp;
+            pins.get(key.hash(trace)).is_some()
+        });
+        for (trace, visit, survey) in self.survey(&due) {
+            let is_exported = visit.process.is_none();
+            // An exporter may send a Begin again. If that is older than the pool, its End may have gone to the last one.
+            let predates_pool = is_exported && survey.age_ms > Some(now_ms.saturating_sub(self.pool.created_ms));
+            if is_exported && survey.has_end {
+                self.visits.forget(trace, visit.id);
+                ended.push(trace);
+            } else if visit.flags != 0
+                && !(predates_pool || survey.is_responding)
+                && self.judge.watches_open(&survey.service, survey.operation.as_bytes())
+            {
+                self.fire_for_visit(trace, Class::Slow, ("still_open", ""), survey);
+            }
+        }
+        ended.into_iter().for_each(|trace| self.pins.touch(key.hash(trace)));
+        given_up.into_iter().for_each(|trace| self.give_up_on_end(trace));
+    }
+
+    fn fire_for_visit(&mut self, trace: TraceId, class: Class, (rule, error): (&str, &str), survey: Survey) {
+        let (service, operation) = (self.judge.redactor().service(&survey.service).into_owned(), survey.operation);
+        let cause = Cause { rule: rule.into(), error: error.into(), service, operation, ..Cause::default() };
+        self.fire(trace, class, self.now.unix_us, cause);
+    }
+
+    /// No End will come to replace a stored `running` gap, so the trace is offered for a verdict without it.
+    fn give_up_on_end(&mut self, trace: TraceId) {
+        let hash = self.settings.key.hash(trace);
+        self.pins.get_mut(hash).into_iter().for_each(|pin| pin.unstored |= pin.version > 0);
+        self.pins.touch(hash);
+    }
+
+    /// Reads each trace once for all its visits, which must be in a row.
+    fn survey(&mut self, visits: &[(TraceId, Visit)]) -> Vec<(TraceId, Visit, Survey)> {
+        let mut surveyed = Vec::with_capacity(visits.len());
+        for visits in visits.chunk_by(|(a, _), (b, _)| a == b) {
+            let mut surveys = visits.iter().map(|(_, visit)| (visit.id, Survey::default())).collect();
+            self.survey_trace(visits[0].0, &mut surveys);
+            surveyed
+                .extend(visits.iter().filter_map(|&(trace, visit)| Some((trace, visit, surveys.remove(&visit.id)?))));
+        }
+        surveyed
+    }
+
+    /// It may pass over spans of a large trace.
+    fn survey_trace(&mut self, trace: TraceId, surveys: &mut BTreeMap<u64, Survey>) {
+        let (pool, now) = (&mut self.pool, self.now);
+        let mut extents: Vec<u64> = pool.log.extents(self.settings.key.hash(trace)).collect();
+        extents.reverse();
+        let mut spans_left = 0_usize;
+        extents.retain(|&extent| {
+            spans_left = if pool.log.is_structural(extent) { 1 + SPAN_EXTENTS } else { spans_left.saturating_sub(1) };
+            spans_left > 0
+        });
+        for extent in extents {
+            let came_ms = pool.log.extent_ms(extent);
+            for (record, _) in pool.log.read(&pool.memory, extent, trace).inspect(step) {
+                let Some(survey) = surveys.get_mut(&record.header.visit) else { continue };
+                match record.body {
+                    Body::Begin { operation, .. } => {
+                        survey.age_ms = survey.age_ms.or(Some(now.age_of(&record, now.ms)));
+                        if let Some(held) = self.sources.named(record.header.source, came_ms) {
+                            survey.service = held.source.service.chars().take(128).collect();
+                            survey.operation = String::from_utf8_lossy(operation).chars().take(128).collect();
+                        }
+                    }
+                    Body::End { .. } => survey.has_end = true,
+                    _ if survey.is_responding => {}
+                    body => {
+                        survey.is_responding =
+                            span_of(&self.templates, body).is_some_and(|span| backtrail_rules::begins_response(&span))
+                    }
+                }
+            }
+        }
+    }
+}

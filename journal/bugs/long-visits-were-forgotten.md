@@ -1,0 +1,17 @@
+# A long job's end or crash was never stored, and successes were stored as crashes
+
+**Found by** a tester of agents and coordinators.
+
+**How it showed.** After a plain restart of a busy agent, a flagged job's death fired nothing, and another's end was in no revision. The same happened to a job whose process had once dropped other requests'
+records. And 50 requests whose Ends a full ring had dropped were stored as `crash` when the process later exited.
+
+**Cause.** Recovery disarmed every visit older than the forgotten evictions, though a pinned trace keeps its End. A visit in doubt was forgotten after a horizon, and its trace's watch ended after one more.
+A death fired before it asked whether the visit was in doubt.
+
+**Fix.** Recovery leaves a pinned trace's visits armed. A pinned trace's visit that is given up stays in the table, and its End pins the trace again. A death fires `outcome_lost` for a visit in doubt.
+That is still an error: a process that overflows its ring and then dies may well have crashed.
+
+**Tests.** `a_pinned_visit_that_is_older_than_the_forgotten_evictions_still_runs_after_a_restart`, `the_end_of_a_stored_visit_is_offered_however_long_after_it_was_given_up`,
+`a_death_after_dropped_records_does_not_fire_as_a_crash`.
+
+**What is left.** The ring does not say which Ends it dropped, so such requests are still stored. A visit that was given up is not journalled, and a restart can forget it.

@@ -1,0 +1,16 @@
+# A host stayed out for good after a second agent had run under its name
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** After the second agent stopped, the first stayed unready, and 0 of 20 failed requests were stored.
+
+**Cause.** The roster lists a pool as lost once another registers under its name, and bars its epoch. The agent never took a new one.
+
+**Fix.** Once the name has had no link for 5 s, a coordinator answers a barred pool with `Superseded`. The agent gives the pool a new epoch and date, and begins again in the same process. It keeps its records,
+its pending triggers and the refusals that it has not reported.
+
+Letting the old epoch register again was rejected: the bar is also what keeps a late registration, or an old copy of a pool, from passing for the live one.
+
+**Test.** `a_host_comes_back_with_its_failures_once_a_second_agent_under_its_name_has_gone`.
+
+**What is left.** The first agent is out while the second runs. A trigger that was reported as pending before the second came is counted as fired under both epochs.
