@@ -387,3 +387,16 @@ fn known_issue_a_long_lived_debug_span_does_not_keep_its_visit_open() {
     assert_eq!(host.drain().whole_visits(), 1);
     assert_eq!(ended, 1, "KNOWN ISSUE: a DEBUG span holds its recorded parent open");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the event has no recorded span to go in")]
+fn known_issue_an_event_of_a_task_in_a_debug_span_directly_under_the_request_is_kept() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let mut visit = host.recorder.visit("request", Inbound::default());
+    visit.in_scope(|| debug_span!("task")).in_scope(|| info!("printed"));
+    drop(visit);
+    assert_eq!(host.drain().whole_visits(), host.spans().len());
+    let events: usize = host.spans().iter().map(|span| span.events.len()).sum();
+    assert_eq!(events, 1, "KNOWN ISSUE: the event has no recorded span to go in");
+}

@@ -7,6 +7,7 @@ const { Link } = require("../src/link.js");
 const otlp = require("../src/otlp.js");
 const { Spool } = require("../src/spool.js");
 const { spools, stampOf, startAgent } = require("./agent.js");
+const { knownIssue } = require("./known-issue.js");
 
 const SOURCE = '{"scopeSpans":[{"scope":{}}]}';
 const HEARTBEAT = "1 1 note 700\n.";
@@ -112,12 +113,6 @@ test("requests to the agent are made with tracing suppressed", async (t) => {
   await require("../src/agent.js").ask(agent.address);
   assert.ok(require("@opentelemetry/core").isTracingSuppressed(entered.mock.calls[0].arguments[0]));
 });
-
-/** Passes only if `check` throws the error that it is given. */
-function knownIssue(name, reason, check) {
-  const issue = new Error(reason);
-  test(`known_issue_${name}`, (t) => assert.rejects(check(t, issue), (error) => error === issue));
-}
 
 test("without the folder, a failure is sent without waiting for the timer", { timeout: 20_000 }, async (t) => {
   const { agent, link } = await start(t, { mounted: false });

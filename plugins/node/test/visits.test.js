@@ -5,6 +5,7 @@ const { once } = require("node:events");
 const { after, before, beforeEach, test } = require("node:test");
 const { ROOT_CONTEXT, SpanKind, context, propagation, trace } = require("@opentelemetry/api");
 const { OWN, spools, stampOf, startAgent } = require("./agent.js");
+const { knownIssue } = require("./known-issue.js");
 
 const INBOUND = "100000000000000aa1.CALLERCALLER";
 const SIGNATURE = "tCsnL6uw";
@@ -324,4 +325,15 @@ test("a cached reply's trail is not this call's", async () => {
   cache.close();
   while (!stamps().at(-1).includes("\nend ")) await new Promise(setImmediate);
   assert.equal(stamps().at(-1).split("\n")[1], "reply indirect 1 ");
+});
+
+knownIssue("a_call_through_a_bundled_copy_of_the_propagator_is_counted", "no file of its own is loaded", async (_, issue) => {
+  const path = Object.keys(require.cache).find((path) => /W3CTraceContextPropagator\.c?js$/.test(path));
+  const [bundled, headers] = [{}, {}];
+  new Function("exports", "require", require("node:fs").readFileSync(path, "utf8"))(bundled, require("node:module").createRequire(path));
+  const span = tracer.startSpan("rpc", { kind: SpanKind.CLIENT });
+  new bundled.W3CTraceContextPropagator().inject(under(span), headers, { set: (carrier, key, value) => (carrier[key] = value) });
+  span.end();
+  assert.ok(headers.traceparent);
+  if (!outlines().flat().includes("call request")) throw issue;
 });

@@ -1,5 +1,6 @@
 """Where a process's records go, and what a spool does when it is full, removed or inherited."""
 
+import errno
 import json
 import os
 import shutil
@@ -180,3 +181,15 @@ def test_known_issue_a_failure_that_a_full_outbox_drops_is_made_known_to_the_age
     outbox.send(bodies.append)
     if not bodies:
         raise KnownIssue
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the agent knows that a process lives only by its socket")
+def test_known_issue_a_process_that_closes_its_descriptors_is_not_taken_for_dead(tmp_path):
+    outlet = Spool(tmp_path)
+    (lifeline,) = tmp_path.glob("*.sock")
+    for descriptor in (outlet._listener, outlet._file.descriptor):
+        os.close(descriptor.number)
+    outlet.maintain()
+    with socket.socket(socket.AF_UNIX) as probe:
+        if probe.connect_ex(str(lifeline)) == errno.ECONNREFUSED:
+            raise KnownIssue

@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import copy
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import flask
 import grpc
 import pytest
-from conftest import INBOUND, outlines
+from conftest import INBOUND, KnownIssue, outlines
 from opentelemetry import trace
 from opentelemetry.instrumentation.asgi import OpenTelemetryMiddleware
 from opentelemetry.instrumentation.flask import FlaskInstrumentor
 from opentelemetry.instrumentation.grpc import server_interceptor
+from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
 
 HEADER = (b"content-type", b"text/plain")
 REPLY = "1OWNOWNOWNOWN000000aa"
@@ -134,3 +136,13 @@ def test_a_grpc_stream_is_marked_once_it_has_sent_a_message(sdk, monkeypatch):
             yield b"moved"
 
     assert (call_grpc(sdk, handler), marks) == ("OK", [0, 1])
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="Falcon's and Tornado's setters cannot remove a header")
+def test_known_issue_a_proxy_whose_setter_is_a_function_does_not_pass_on_its_callees_trail(sdk):
+    response = SimpleNamespace(headers={"backtrail-trail": "1CALLEECALLEE"})
+    setter = FuncSetter(lambda response, name, value: response.headers.update({name: value}))
+    with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+        get_global_response_propagator().inject(response, setter=setter)
+    if response.headers:
+        raise KnownIssue
