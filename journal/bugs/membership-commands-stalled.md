@@ -1,0 +1,27 @@
+# Membership commands stalled the store
+
+**Found by** testers of the operator's tools and of the store.
+
+| what was done | what happened | cause |
+| --- | --- | --- |
+| `remove` and then `abandon` of two dead nodes | "is not a member", and four shards stayed without a leader | A silent node left the layout while it still voted. |
+| Removed nodes rebooted | They took 15 replicas back | Nothing remembered a removal. |
+| A removed node was emptied and started | It stayed `leaving`, and was ready | Only silence ended `leaving`. |
+| `remove` beside a second dead node | It never returned | It waited for every group to be settled. |
+| The survivor of an abandon restarted | It stored nothing | Abandons were kept in memory. |
+| A node restarted beside a paused one | Writes stalled | The paused one kept its vote for 30 s. |
+| A lost node came back empty | It was ready with no replica | It had no places to wait for yet. |
+| Two `bootstrap` commands at once | Both failed | "Already in a cluster" was an error. |
+
+**Fix.** The layout keeps a bar for each removed or abandoned address, and a folder keeps the version at which it joined, which tells
+an emptied one from an old one. A leaving node stays listed until no group has it. `remove` waits only for that, and fails with
+advice when a group has no quorum. A node that is told to stop first has a silent voter demoted.
+
+At first an abandon reached the disk only through the layout. A test that restarted the survivor at once then hung, so each node now also saves it as it is told.
+
+**Tests.** `membership.rs` in the store's cluster tests.
+
+**Open.** A node that is *killed* and restarts beside a silent voter still waits for it. It cannot show that its disk is current, and the
+silent node may hold the only other copy of what it acknowledged. The test is `known_issue_a_node_that_is_killed_beside_a_silent_one_stalls_writes`.
+
+**Cost.** SIGTERM beside a silent node takes up to 4 s longer, and that node cannot help form a quorum until the stopped one is back.
