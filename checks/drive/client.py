@@ -12,7 +12,7 @@ from checks.drive.http import Endpoint
 from checks.events import CLASSES, Ledger, Pin, Read, Search, Trigger
 from checks.history import Recorder
 
-_LATEST = re.compile(rb'"latest_revision":\s*(\d+)')
+_LATEST = re.compile(rb'"latest_revision":\s*(?:null,\s*"readable_revisions":\s*)?(\d+)')
 
 
 class Client:

@@ -11,13 +11,14 @@ once, to memory. Without a leader, any replica's revisions won.
 **Fix.** `node/absence.rs` asks the coordinators, the fleet with each host's reported triggers, and the shard's filed refusals, in
 the order in which a trigger moves. `unknown` needs a no from each, and anything else is 503. A shard that was founded anew says
 `maybe_lost` for one retention. Revisions behind any replica's horizon are not served. The binary status has bytes for "cannot know",
-and `latest_revision` is null unless a quorum confirmed it. Tempo's first API has the verdict on the entry span.
+and `latest_revision` is null unless a quorum confirmed it. In Tempo's APIs each span of an incomplete trace has the verdict.
 
 **Tests.** `absences.rs` in the store's cluster tests. Its tests had been loosened to retry `unknown`, and are strict again. Reads after a lost node must now succeed at
 the first request.
 
 **Open.** What an abandon lost cannot be brought back, and searches and the ledger do not mention it. Once every replica of a shard
-has been rebuilt, what expired before reads `unknown`.
+has been rebuilt, what expired before reads `unknown`
+(`known_issue_an_expired_trace_reads_unknown_once_every_replica_has_been_rebuilt`).
 
 **Cost.** An ID that nobody knows gets 503 while a coordinator is slow, for 5 s after one falls silent, and while all are down. Such a read
 makes two more calls. The binary status now takes one round of heartbeats for each shard.

@@ -11,7 +11,10 @@ use crate::reader::Opened;
 pub(crate) struct Summary {
     trace_id: String,
     revision: usize,
-    latest_revision: usize,
+    latest_revision: Option<usize>,
+    /// Given in place of a latest revision that cannot be known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    readable_revisions: Option<usize>,
     stored_at: String,
     complete: bool,
     verdict: Verdict,
@@ -82,6 +85,7 @@ impl Summary {
             trace_id: opened.trace.to_string(),
             revision: opened.revision(),
             latest_revision: opened.latest_revision,
+            readable_revisions: opened.latest_revision.is_none().then_some(opened.readable_revisions),
             stored_at: time_us(opened.revisions[opened.revision() - 1].committed_unix_us),
             complete: outline.verdict == Verdict::Complete,
             verdict: outline.verdict,

@@ -62,7 +62,9 @@ pub(crate) struct Reader {
 /// One revision, with its seal loaded.
 pub(crate) struct Opened {
     pub trace: TraceId,
-    pub latest_revision: usize,
+    /// `None` unless a quorum has confirmed it. There are at least `readable_revisions`.
+    pub latest_revision: Option<usize>,
+    pub readable_revisions: usize,
     pub evidence: Evidence,
     pub outline: Outline,
     /// This revision is the last.
@@ -184,7 +186,8 @@ impl Reader {
 
     /// Opens revision `number`, from 1, which must be among `all`.
     pub async fn open(&self, trace: TraceId, mut all: Vec<Revision>, number: usize) -> Result<Opened, Unavailable> {
-        let latest_revision = all.len();
+        let readable_revisions = all.len();
+        let latest_revision = all.iter().all(|revision| !revision.is_unconfirmed).then_some(readable_revisions);
         all.truncate(number);
         let mut seal = self.content(trace, all[number - 1].seal).await?;
         let mut evidence = seal.evidence.take().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
@@ -195,7 +198,17 @@ impl Reader {
         let seal_bytes = held_bytes(&seal);
         let is_small = all[number - 1].seal.location.block.len <= SHARED_BLOCK_BYTES && seal_bytes <= MOST_KEPT_BYTES;
         let seal = is_small.then_some(seal);
-        Ok(Opened { trace, latest_revision, evidence, outline, revisions: all, seal, seal_bytes, reader: self.clone() })
+        Ok(Opened {
+            trace,
+            latest_revision,
+            readable_revisions,
+            evidence,
+            outline,
+            revisions: all,
+            seal,
+            seal_bytes,
+            reader: self.clone(),
+        })
     }
 
     pub async fn content(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {

@@ -28,6 +28,8 @@ pub struct Revision {
     /// In order of their index.
     pub chunks: Vec<Stored>,
     pub seal: Stored,
+    /// It comes from a replica that no quorum has confirmed, which may lack later revisions.
+    pub is_unconfirmed: bool,
 }
 
 impl Revision {

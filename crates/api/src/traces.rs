@@ -49,7 +49,7 @@ impl Api {
         let body: Body = crate::send::body(client, reservation, pieces).await?;
         let verdict = [
             ("backtrail-revision", opened.revision().to_string()),
-            ("backtrail-latest-revision", opened.latest_revision.to_string()),
+            ("backtrail-latest-revision", opened.latest_revision.map_or("unknown".into(), |it| it.to_string())),
             ("backtrail-verdict", opened.outline.verdict.name().to_owned()),
         ];
         Ok(([(header::CONTENT_TYPE, content_type)], verdict, body).into_response())

@@ -53,11 +53,20 @@ impl fmt::Display for Gap {
 #[serde(default)]
 pub struct Head {
     pub revision: u32,
-    pub latest_revision: u32,
+    pub latest_revision: Option<u32>,
+    /// Given where the latest is not known.
+    pub readable_revisions: u32,
     pub complete: bool,
     pub gaps: Vec<Gap>,
     pub state: String,
     pub reason: Option<String>,
+}
+
+impl Head {
+    /// As many as the node knew of.
+    pub fn revisions(&self) -> u32 {
+        self.latest_revision.unwrap_or(self.readable_revisions)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, serde::Serialize)]

@@ -117,6 +117,7 @@ pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Res
                     complete: seal.complete,
                     chunks,
                     seal: seal.stored,
+                    is_unconfirmed: false,
                 });
             }
             _ => return Ok(History::Expired),

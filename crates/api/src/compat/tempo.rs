@@ -9,13 +9,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Source, TraceId};
+use backtrail_pack::Verdict;
 use serde_json::json;
 
 use super::viewable::{NeverEmpty, Strict};
 use crate::Api;
 use crate::error::Failure;
 use crate::head::warnings;
-use crate::otlp::{Dialect, Json, Protobuf};
+use crate::otlp::{Dialect, Json, Protobuf, SPAN, tidy, write_attribute};
 use crate::reader::{Opened, Wanted};
 use crate::spans::{Framed, Render, Window};
 use crate::traces::JSON;
@@ -38,8 +39,37 @@ fn wants_protobuf(headers: &HeaderMap) -> bool {
     headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok()).is_some_and(|accept| accept.contains(PROTOBUF))
 }
 
-fn viewable<R>(opened: &Opened, format: R) -> NeverEmpty<Strict<R>> {
-    NeverEmpty::new(opened, Strict::new(opened, format))
+fn viewable<R>(opened: &Opened, format: R) -> NeverEmpty<Marked<Strict<R>>> {
+    NeverEmpty::new(opened, Marked { inner: Strict::new(opened, format), verdict: opened.outline.verdict })
+}
+
+/// Gives every span of a trace that is not complete its verdict, for which the first version has no field.
+struct Marked<R> {
+    inner: R,
+    verdict: Verdict,
+}
+
+impl<R: Render> Render for Marked<R> {
+    fn open(&mut self, out: &mut Vec<u8>) {
+        self.inner.open(out);
+    }
+
+    fn spans(&mut self, source: &Arc<Source>, spans: &[&[u8]], out: &mut Vec<u8>) {
+        if self.verdict == Verdict::Complete {
+            return self.inner.spans(source, spans, out);
+        }
+        let mark = |span: &&[u8]| {
+            let mut span = tidy(&SPAN, span).into_owned();
+            write_attribute(&mut span, 9, "backtrail.verdict", (1, Value::Bytes(self.verdict.name().as_bytes())));
+            span
+        };
+        let marked: Vec<_> = spans.iter().map(mark).collect();
+        self.inner.spans(source, &marked.iter().map(Vec::as_slice).collect::<Vec<_>>(), out);
+    }
+
+    fn close(&mut self, more: bool, out: &mut Vec<u8>) {
+        self.inner.close(more, out);
+    }
 }
 
 async fn first_version(api: State<Api>, Path(id): Path<String>, headers: HeaderMap) -> Result<Response, Failure> {

@@ -132,6 +132,7 @@ async fn tempo_marks_a_trace_with_gaps_as_partial() {
     let span = spans_in(&partial["trace"]["resourceSpans"])[0];
     assert_eq!((&span["spanId"], &span["kind"]), (&json!("AAAAAAAAAAI="), &json!("SPAN_KIND_SERVER")));
     assert!(node.ok("/tempo/api/v2/traces/1").await["status"].is_null());
+    assert!(node.ok("/tempo/api/traces/2").await.to_string().contains("backtrail.verdict"));
     assert_eq!(node.fetch("/tempo/api/traces/3").await.status(), 404);
     assert_eq!(node.fetch("/tempo/api/echo").await.text().await.unwrap(), "echo");
 }

@@ -112,7 +112,8 @@ impl State {
                 Part::Chunk { .. } => self.chunks.entry(entry.attempt).or_default().push(seal),
                 Part::Seal { base, .. } if base as usize == revisions => {
                     let chunks = self.chunks.remove(&entry.attempt).unwrap_or_default();
-                    let revision = Revision { committed_unix_us, complete: entry.complete, chunks, seal };
+                    let revision =
+                        Revision { committed_unix_us, complete: entry.complete, chunks, seal, is_unconfirmed: false };
                     self.revisions.entry(entry.trace).or_default().push(revision);
                     sealed.push(place);
                 }

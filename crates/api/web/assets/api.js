@@ -38,7 +38,8 @@ import { setNow } from "./now.js";
  */
 
 /**
- * @typedef {Summary & {latest_revision: number, gaps: Gap[], triggers: Trigger[], origin_unix_ns: string,
+ * @typedef {Summary & {latest_revision: number | null, readable_revisions?: number,
+ *   gaps: Gap[], triggers: Trigger[], origin_unix_ns: string,
  *   spans: Row[], sources: Source[], more_spans?: boolean, as_of: string | null, watched_until: string | null}} Outline
  */
 

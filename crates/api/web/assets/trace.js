@@ -89,11 +89,11 @@ function firstPage(main, id, revision) {
       h(
         "p",
         {},
-        revisionLink(first, first.latest_revision, `Open revision ${first.latest_revision}`),
+        revisionLink(first, knownRevisions(first), `Open revision ${knownRevisions(first)}`),
         ", which can still be read. A newer one may exist.",
       );
     const heading = h("h1", {}, first ? "The newest revision is not known" : "The trace cannot be read");
-    say([String(problem), first?.latest_revision], () =>
+    say([String(problem), first && knownRevisions(first)], () =>
       h("section", { class: "panel absent" }, heading, h("code", {}, id), ...lines, offer),
     );
   };
@@ -121,8 +121,8 @@ function heading(trace) {
   let latest = 0;
   keepFresh(async () => {
     const now = latest ? await ask(`traces/${trace.trace_id}`, { limit: "0" }).catch(() => trace) : trace;
-    if (now.latest_revision <= latest) return;
-    latest = now.latest_revision;
+    if (knownRevisions(now) <= latest) return;
+    latest = knownRevisions(now);
     fill(revisions, [
       `revision ${trace.revision} of ${latest}`,
       trace.revision > 1 && revisionLink(trace, trace.revision - 1, "earlier"),
@@ -285,4 +285,9 @@ function toolbar(tree, waterfall) {
     ...buttons,
     h("label", {}, critical, h("span", { class: "key" }), "Critical path only"),
   );
+}
+
+/** @param {{latest_revision: number | null, readable_revisions?: number}} trace */
+function knownRevisions({ latest_revision: latest, readable_revisions: readable = 1 }) {
+  return latest ?? readable;
 }

@@ -47,7 +47,7 @@ pub struct Args {
 struct Heading {
     #[serde(flatten)]
     summary: Summary,
-    latest_revision: u32,
+    latest_revision: Option<u32>,
     triggers: Vec<Trigger>,
 }
 
@@ -240,8 +240,12 @@ fn introduce(Heading { summary, latest_revision, triggers }: &Heading, gaps: usi
         let others = if others.is_empty() { String::new() } else { format!(", and {} more", others.len()) };
         lines.push(format!("Kept by {}{others}", first.describe()));
     }
-    if *latest_revision > summary.revision {
-        lines.push(format!("Revision {latest_revision} has more: add --revision latest"));
+    match latest_revision {
+        Some(latest) if *latest > summary.revision => {
+            lines.push(format!("Revision {latest} has more: add --revision latest"))
+        }
+        Some(_) => {}
+        None => lines.push("A later revision may exist: the store cannot tell now".into()),
     }
     lines.iter().map(|line| harmless(line) + "\n").collect()
 }

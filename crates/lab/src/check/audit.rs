@@ -181,7 +181,7 @@ impl Audit {
         let cases = self.cases(keys, &requests);
         let cases: Vec<_> = cases.iter().collect();
         let firsts = self.fetch(look, "1", &cases).await?;
-        let revised = cases.iter().zip(&firsts).filter(|(_, first)| first.head.latest_revision > 1);
+        let revised = cases.iter().zip(&firsts).filter(|(_, first)| first.head.revisions() > 1);
         let revised: Vec<_> = revised.map(|(&case, _)| case).collect();
         let mut latests = self.fetch(look, "latest", &revised).await?.into_iter();
         let others = (1..self.stores.len()).filter(|_| compare).map(|other| Look { store: store + other, ..look });
@@ -191,7 +191,7 @@ impl Audit {
 
         let (mut audited, mut unsettled) = (Audited::default(), Vec::new());
         for (place, ((&key, case), first)) in keys.iter().zip(cases).zip(&firsts).enumerate() {
-            let latest = (first.head.latest_revision > 1).then(|| latests.next()).flatten();
+            let latest = (first.head.revisions() > 1).then(|| latests.next()).flatten();
             let (fate, mut passing) = self.fate(key, case, first);
             let mut lasting = Vec::new();
             if fate == Fate::Stored {

@@ -201,7 +201,7 @@ impl<'a> Case<'a> {
     }
 
     fn explained(&self, revision: &Revision<'_>, mut findings: Vec<Finding>) -> Vec<Finding> {
-        let Head { revision: number, latest_revision, gaps, .. } = &revision.head;
+        let (Head { revision: number, gaps, .. }, latest_revision) = (&revision.head, revision.head.revisions());
         for Finding { detail, .. } in &mut findings {
             let (trace, fired) = (self.request.trace, self.first_trigger_ms());
             let gaps = gaps.iter().take(MAX_GAPS_SHOWN).map(Gap::to_string).collect::<Vec<_>>().join(", ");

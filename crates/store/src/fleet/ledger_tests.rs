@@ -170,3 +170,17 @@ fn a_refusal_is_overturned_however_many_have_come_since() {
     [0, 149_999].into_iter().for_each(|number| rig.commit(number, "other"));
     assert_eq!(rig.counts(), [150_000, 2, 0, 149_998, 0]);
 }
+
+/// As after a restore: the host was told that its trigger's trace is stored, and no shard has the commit any more.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a commit that the store lost stays pending")]
+fn known_issue_a_trigger_whose_commit_was_lost_with_the_store_stays_pending() {
+    let mut rig = Rig::new();
+    for _ in 0..100 {
+        rig.report(1, &[], &[]);
+        rig.counts();
+    }
+    let [fired, .., pending] = rig.counts();
+    assert_eq!(fired, 1);
+    assert_eq!(pending, 0, "KNOWN ISSUE: a commit that the store lost stays pending");
+}

@@ -95,6 +95,7 @@ impl Context {
                 break;
             }
         }
+        most.iter_mut().flatten().for_each(|revision| revision.is_unconfirmed = true);
         most
     }
 

@@ -106,3 +106,39 @@ async fn a_replica_that_was_away_does_not_bring_back_what_has_expired() {
     let reads = old.iter().flat_map(|&trace| [0, 2].map(|node| cluster.try_read(node, trace)));
     futures::future::join_all(reads).await.into_iter().for_each(|read| assert!(read.is_err(), "{read:?}"));
 }
+
+#[tokio::test]
+async fn a_node_without_a_quorum_does_not_say_which_revision_is_the_latest() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(1).await;
+    cluster.settle().await;
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    let body = cluster.answer(0, &format!("/api/v1/traces/{}", writer.stored.keys().next().unwrap())).await.1;
+    assert_eq!((&body["latest_revision"], &body["readable_revisions"]), (&serde_json::Value::Null, &1.into()));
+}
+
+/// A snapshot says how far a shard has expired, but not which traces that was.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: rebuilt replicas forget what expired")]
+async fn known_issue_an_expired_trace_reads_unknown_once_every_replica_has_been_rebuilt() {
+    let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(1)));
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    writer.store(1).await;
+    let trace = *writer.stored.keys().next().unwrap();
+    let has_trace = |log: &std::path::PathBuf| {
+        std::fs::read(log).is_ok_and(|bytes| bytes.windows(16).any(|window| window == trace.0))
+    };
+    until("it has expired", async || cluster.read(0, trace, "1").await == state("expired")).await;
+    until("it is deleted", async || !(0..3).any(|node| cluster.logs(node, 0).iter().any(has_trace))).await;
+    for node in 0..3 {
+        cluster.crash(node).await;
+        cluster.wipe(node);
+        cluster.run(node);
+        cluster.settle().await;
+    }
+    let read = cluster.read(0, trace, "1").await;
+    assert_eq!(read, state("expired"), "KNOWN ISSUE: rebuilt replicas forget what expired");
+}
