@@ -11,7 +11,9 @@ use serde_json::Value;
 
 use support::Up;
 
-/// Only a hang takes this long. The simulator holds the 10 s of the promise, on a clock that a busy machine cannot slow.
+/// The promised time from a trigger to a readable trace.
+const PROMISE: Duration = Duration::from_secs(10);
+/// For what has no deadline of its own.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
@@ -45,21 +47,25 @@ impl Cluster {
 
     /// Polls `path` on the first store node until its answer is a 200 that `holds`.
     pub async fn wait_for(&self, path: &str, holds: impl Fn(&Value) -> bool) -> Value {
-        let deadline = Instant::now() + PATIENCE;
+        self.wait_within(PATIENCE, path, holds).await
+    }
+
+    async fn wait_within(&self, limit: Duration, path: &str, holds: impl Fn(&Value) -> bool) -> Value {
+        let deadline = Instant::now() + limit;
         loop {
             let response = self.get("store-0", path).await;
             let (status, body) = (response.status(), response.json::<Value>().await.unwrap());
             if status == 200 && holds(&body) {
                 return body;
             }
-            assert!(Instant::now() < deadline, "{path} after {PATIENCE:?}: {status} {:.2000}", body.to_string());
+            assert!(Instant::now() < deadline, "{path} after {limit:?}: {status} {:.2000}", body.to_string());
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
 
     /// Revision 1 of a trace that has just been flagged.
     pub async fn stored(&self, id: &str) -> Value {
-        self.wait_for(&format!("/api/v1/traces/{id}"), |_| true).await
+        self.wait_within(PROMISE, &format!("/api/v1/traces/{id}"), |_| true).await
     }
 
     /// The latest revision, once it has so many spans.
