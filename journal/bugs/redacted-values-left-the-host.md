@@ -19,4 +19,5 @@ Leaving a hidden name out was the first plan. Then a cause has no callee to name
 `a_redacted_value_is_in_no_answer_and_no_file_of_the_store` does so on a cluster, and checks the gap and the causes.
 
 **Cost, and what is left.** Rules that hide `exception.message` now hide every status message. A call's record does not say which attribute its address came from, so hiding
-`url.full` alone makes it an alias in gaps. Span names and `tracestate` are not attributes, and no rule covers them.
+`url.full` alone makes it an alias in gaps. Span names and `tracestate` are not attributes, and no rule covers them. Hiding a name that repeats a value would
+change the span's identity, and was not tried: `known_issue_a_redacted_value_does_not_leave_in_its_spans_name`.

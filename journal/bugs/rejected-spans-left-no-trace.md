@@ -10,6 +10,9 @@ A JSON span with a number for its name got its batch a 400, and 100 failed reque
 **Fix.** A batch lists its rejected spans, each with its short fields. The agent marks the trace as evicted and runs the trigger rules on those fields. JSON that fails is parsed again, span by span.
 The first pass stays as it was, because isolating a span needs valid UTF-8 and intake keeps text that is not. The old key is read in JSON, and as field 1000 in protobuf.
 
-**Tests.** `a_rejected_span_costs_no_other_leaves_a_gap_and_still_fires`, and `every_mark_of_failure_fires_and_is_an_error_in_search_and_in_jaeger` for the old key.
+Reading for the same mistakes found two more. A span whose source had no room in the pool left a gap but fired nothing. A number for a scope's version still cost the batch, and is now kept as text.
 
-**Cost, and what is left.** A batch with a bad value is parsed up to three times, and its invalid UTF-8 is replaced. A bad value in a resource or scope still gets 400.
+**Tests.** `a_failure_fires_though_its_source_finds_no_room`, `a_number_for_a_scopes_text_is_kept_as_text`,
+`a_rejected_span_costs_no_other_leaves_a_gap_and_still_fires`, and `every_mark_of_failure_fires_and_is_an_error_in_search_and_in_jaeger` for the old key.
+
+**Cost, and what is left.** A batch with a bad value is parsed up to three times, and its invalid UTF-8 is replaced. Any other bad value in a resource or scope still gets 400.

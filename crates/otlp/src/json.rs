@@ -218,6 +218,13 @@ impl<'de> Visitor<'de> for Member<'_> {
                     out,
                 })
             }),
+            // Outside a span, a number for a scope's version would cost every span. As text it loses nothing.
+            Type::Text if self.isolates_spans => match <&RawValue>::deserialize(reader)?.get() {
+                text if text.starts_with('"') => {
+                    self::reader(text.as_bytes()).deserialize_bytes(self).map_err(D::Error::custom)
+                }
+                other => self.visit_bytes(other.as_bytes()),
+            },
             // Asked for bytes, serde_json does not insist on UTF-8.
             Type::Text | Type::Id | Type::Bytes => reader.deserialize_bytes(self),
             _ => reader.deserialize_any(self),

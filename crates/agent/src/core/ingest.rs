@@ -1,6 +1,6 @@
 //! The way of a record into the pool.
 
-use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, Record, flag, kind};
+use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, Record, flag, kind, records};
 use backtrail_model::{RefusalReason, RefusedTriggers, Source, TraceId};
 use backtrail_otlp::{LeftOut, Rejected};
 use backtrail_ring::Fired;
@@ -39,6 +39,9 @@ impl Agent {
         let mut templates = FeedTemplates { templates: batch.templates, adopted };
         let (left_out, malformed) = self.take_records(process, &numbers, &mut templates, batch.records);
         self.adopted.extend(process.filter(|_| !batch.closed).zip(Some(templates.adopted)));
+        if left_out.without_source > 0 {
+            self.judge_sourceless(batch, &numbers);
+        }
         // Nothing tells which traces these records were of.
         let dropped = batch.dropped_records.saturating_add(malformed.into());
         self.keep_translation(batch.feed, numbers);
@@ -86,9 +89,32 @@ impl Agent {
             self.changes.any = true;
             self.start_run(header.trace);
             self.note_left_out(header.trace);
-            if let Some((class, cause)) = self.judge.span(header, outline, source, now.ms) {
-                self.fire(header.trace, class, now.unix_us, cause);
+            self.judge_left_out(header, outline, source);
+        }
+    }
+
+    /// Fires the rules for the spans that were left out because their source found no room.
+    #[cold]
+    fn judge_sourceless(&mut self, batch: &Batch<'_>, numbers: &[Option<u32>]) {
+        for (Record { header, body }, _) in records(batch.records).flatten() {
+            let place = header.source as usize;
+            let Some(source) = batch.sources.get(place).filter(|_| numbers[place].is_none()) else { continue };
+            let mut decoded = Vec::new();
+            match body {
+                Body::Span(span) => self.judge_left_out(&header, span, source),
+                Body::Templated { template, values }
+                    if inline::decode(batch.templates, template, values, &mut decoded).is_ok() =>
+                {
+                    self.judge_left_out(&header, &decoded, source);
+                }
+                _ => {}
             }
+        }
+    }
+
+    fn judge_left_out(&mut self, header: &Header, span: &[u8], source: &Source) {
+        if let Some((class, cause)) = self.judge.span(header, span, source, self.now.ms) {
+            self.fire(header.trace, class, self.now.unix_us, cause);
         }
     }
 

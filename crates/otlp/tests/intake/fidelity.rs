@@ -243,3 +243,16 @@ async fn damaged_requests_are_refused_or_read_as_prost_reads_them() {
     }
     assert!(compared > 100, "{compared}");
 }
+
+#[tokio::test]
+async fn a_number_for_a_scopes_text_is_kept_as_text() {
+    let intake = Harness::start().await;
+    let span = format!(r#"{{"traceId":"{}","spanId":"{:016x}"}}"#, "ab".repeat(16), 1);
+    let body = format!(
+        r#"{{"resourceSpans":[{{"scopeSpans":[{{"scope":{{"name":"app","version":1.5}},"spans":[{span}]}}]}}]}}"#
+    );
+    let answer = intake.post(&[JSON], body).await;
+    assert_eq!((answer.status, &answer.body[..]), (200, &b"{}"[..]));
+    let scope = InstrumentationScope { name: "app".into(), version: "1.5".into(), ..InstrumentationScope::default() };
+    assert_eq!(intake.take()[0].source.scope, scope.encode_to_vec());
+}

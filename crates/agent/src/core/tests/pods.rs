@@ -112,3 +112,14 @@ fn an_exporter_whose_source_made_room_is_still_doubted() {
     }
     assert!(has_unnamed_stock_sdk(&mut rig));
 }
+
+#[test]
+fn a_failure_fires_though_its_source_finds_no_room() {
+    use backtrail_model::record::flag;
+    let mut rig = Rig::new(POOL_BYTES);
+    let sources = &[Source { resource: vec![0; 500_000], ..source("large") }];
+    let records = &record(1, 0, flag::AUTOMATIC | flag::ENTRY | flag::TOP | flag::FAILED, Body::Span(b""));
+    let left_out = rig.agent.ingest(rig.now, &Batch { sources, records, ..Batch::new(Feed::Exporter { delay_ms: 0 }) });
+    assert_eq!((left_out.without_source, rig.counts(Class::Error).fired), (1, 1));
+    assert_eq!(rig.services_of(1), (Vec::new(), true));
+}

@@ -97,3 +97,16 @@ fn a_trigger_of_the_rust_sdk_takes_its_label_from_its_span() {
     let [(_, Offer { reason: OfferReason::Fired { cause, .. }, .. })] = &rig.offers()[..] else { panic!() };
     assert_eq!(cause.error, "HTTP 502");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a span's name is not redacted")]
+fn known_issue_a_redacted_value_does_not_leave_in_its_spans_name() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.agent.set_rules(Rules::parse("redact = ['url.path']").unwrap());
+    let span = [wrap(&[5], MARKER), pair(&[9], "url.path", &wrap(&[1], MARKER))].concat();
+    rig.record(&[record(1, 1, 0, Body::Span(&span))]);
+    let (stream, _) = rig.pull(0, 1);
+    let has = |text: &[u8]| stream.windows(text.len()).any(|bytes| bytes == text);
+    assert!(has(b"[redacted]"));
+    assert!(!has(MARKER), "KNOWN ISSUE: a span's name is not redacted");
+}
