@@ -12,7 +12,11 @@ The first pass stays as it was, because isolating a span needs valid UTF-8 and i
 
 Reading for the same mistakes found two more. A span whose source had no room in the pool left a gap but fired nothing. A number for a scope's version still cost the batch, and is now kept as text.
 
-**Tests.** `a_failure_fires_though_its_source_finds_no_room`, `a_number_for_a_scopes_text_is_kept_as_text`,
+A reader of the fix found that one bad attribute dropped them all from what the rules see. A span that failed by its HTTP code then fired nothing, and its label could come from a status
+message that repeated a redacted value. Attributes are now kept one by one, and a rejected span's message gives no label.
+
+**Tests.** `a_rejected_span_shows_the_rules_its_good_attributes_and_no_status_message`,
+`a_failure_fires_though_its_source_finds_no_room`, `a_number_for_a_scopes_text_is_kept_as_text`,
 `a_rejected_span_costs_no_other_leaves_a_gap_and_still_fires`, and `every_mark_of_failure_fires_and_is_an_error_in_search_and_in_jaeger` for the old key.
 
 **Cost, and what is left.** A batch with a bad value is parsed up to three times, and its invalid UTF-8 is replaced. Any other bad value in a resource or scope still gets 400.

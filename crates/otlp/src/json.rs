@@ -68,10 +68,15 @@ fn append_isolated_span(json: &str, depth: usize, out: &mut Vec<u8>) -> Result<(
         Err(_) => out.truncate(start),
     }
     for (key, value) in serde_json::from_str::<BTreeMap<String, &RawValue>>(json).unwrap_or_default() {
-        let (Some(field), start) = (field_named(&SPAN, key.as_bytes()), out.len()) else { continue };
-        let member = Member { field, list: field.repeated, depth, isolates_spans: false, out };
-        if member.deserialize(&mut reader(value.get().as_bytes())).is_err() {
-            out.truncate(start);
+        let Some(field) = field_named(&SPAN, key.as_bytes()) else { continue };
+        // One bad attribute must not take along the status code by which the span failed.
+        let values = if field.repeated { serde_json::from_str(value.get()).unwrap_or_default() } else { vec![value] };
+        for value in values {
+            let start = out.len();
+            let member = Member { field, list: false, depth, isolates_spans: false, out };
+            if member.deserialize(&mut reader(value.get().as_bytes())).is_err() {
+                out.truncate(start);
+            }
         }
     }
     write_field(out, 2, Value::Bytes(BAD_SPAN));

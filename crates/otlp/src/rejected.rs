@@ -18,7 +18,7 @@ const ANY_ID: Value<'_> = Value::Bytes(&[1; 8]);
 pub struct Rejected {
     /// As the span's record would have had it.
     pub header: Header,
-    /// The span without its IDs, links and long fields, for the trigger rules.
+    /// The span without its IDs, links, status message and long fields, for the trigger rules.
     pub outline: Vec<u8>,
 }
 
@@ -34,7 +34,8 @@ impl Rejected {
             match (number, value) {
                 (4, Value::Bytes(parent)) if !matches!(parent.len(), 0 | 8) => write_field(&mut outline, 4, ANY_ID),
                 (13, _) => {}
-                (15, Value::Bytes(status)) if status.len() > LONGEST_FIELD => {
+                // The message may repeat a redacted value that the outline lacks, so no label may be made from it.
+                (15, Value::Bytes(status)) => {
                     let mut code = Vec::new();
                     Fields::new(status)
                         .filter(|(number, _)| *number == 3)

@@ -256,3 +256,22 @@ async fn a_number_for_a_scopes_text_is_kept_as_text() {
     let scope = InstrumentationScope { name: "app".into(), version: "1.5".into(), ..InstrumentationScope::default() };
     assert_eq!(intake.take()[0].source.scope, scope.encode_to_vec());
 }
+
+#[tokio::test]
+async fn a_rejected_span_shows_the_rules_its_good_attributes_and_no_status_message() {
+    let (intake, mut batches) = Harness::unattended().await;
+    let attributes =
+        r#"[{"key":"user","value":{"stringValue":7}},{"key":"http.status_code","value":{"intValue":503}}]"#;
+    let ids = format!(r#""traceId":"{}","spanId":"{:016x}""#, "ab".repeat(16), 1);
+    let span = format!(r#"{{{ids},"attributes":{attributes},"status":{{"message":"no user 7"}}}}"#);
+    let take = async {
+        let batch = batches.recv().await.unwrap();
+        let outline = Span::decode(&batch.rejected[0].outline[..]).unwrap();
+        batch.taken(Default::default());
+        outline
+    };
+    let body = format!(r#"{{"resourceSpans":[{{"scopeSpans":[{{"spans":[{span}]}}]}}]}}"#);
+    let (_, outline) = tokio::join!(intake.post(&[JSON], body), take);
+    assert_eq!(outline.attributes, [attribute("http.status_code", IntValue(503))]);
+    assert_eq!(outline.status.unwrap_or_default().message, "");
+}
