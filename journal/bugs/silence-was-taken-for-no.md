@@ -13,6 +13,9 @@ the order in which a trigger moves. `unknown` needs a no from each, and anything
 `maybe_lost` for one retention. Revisions behind any replica's horizon are not served. The binary status has bytes for "cannot know",
 and `latest_revision` is null unless a quorum confirmed it. In Tempo's APIs each span of an incomplete trace has the verdict.
 
+The first version dated a coordinator's silence by the times that nodes pass on to each other. Reading it again showed that one clock
+that is ahead would then keep a retired coordinator awaited for days, so each node now uses its own steady clock.
+
 **Tests.** `absences.rs` in the store's cluster tests. Its tests had been loosened to retry `unknown`, and are strict again. Reads after a lost node must now succeed at
 the first request.
 

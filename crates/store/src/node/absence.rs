@@ -12,6 +12,7 @@ use futures::future::join_all;
 use super::Context;
 use super::notes::Collected;
 use super::store::{PATIENCE, SHORT_PATIENCE};
+use crate::beat::BEAT;
 use crate::protocol::{Inner, Request};
 use crate::raft::Group;
 use crate::rpc::Message;
@@ -33,10 +34,21 @@ impl Context {
         let began = Instant::now();
         match self.try_to_explain(shard, traces, COORDINATOR_PATIENCE[0], SHORT_PATIENCE).await {
             Err(_) if began.elapsed() < PATIENCE => {
+                // A node that has just started hears from the coordinators within two beats.
+                while self.lacks_coordinator() && began.elapsed() < BEAT * 4 {
+                    tokio::time::sleep(BEAT / 8).await;
+                }
                 self.try_to_explain(shard, traces, COORDINATOR_PATIENCE[1], PATIENCE).await
             }
             answer => answer,
         }
+    }
+
+    /// Whether a coordinator cannot be asked, also one that is in touch only with other nodes.
+    fn lacks_coordinator(&self) -> bool {
+        let (own, live) = (self.notes.coordinator_count(), self.view.live());
+        let mut others = live.iter().filter(|(_, status)| status.address != self.address);
+        self.notes.lacks_coordinator() || others.any(|(_, status)| status.coordinators > own)
     }
 
     async fn try_to_explain(
@@ -46,7 +58,7 @@ impl Context {
         coordinator_patience: Duration,
         fleet_patience: Duration,
     ) -> Result<Vec<Absence>, Unavailable> {
-        let lacks_coordinator = self.notes.lacks_coordinator();
+        let lacks_coordinator = self.lacks_coordinator();
         let collected = self.notes.are_collected(traces, coordinator_patience).await;
         let pending = |collected: &Collected| match collected {
             Collected::Yes(hosts) if hosts.is_empty() => Absence::Pending,

@@ -25,7 +25,7 @@ const GONE: Duration = Duration::from_secs(2);
 const LISTED_US: u64 = 24 * 3_600_000_000;
 /// A coordinator that falls silent may have had traces that no report names yet. Their hosts report them, or offer them to
 /// another, within this time.
-const HANDED_ON_US: u64 = 5_000_000;
+const HANDED_ON: Duration = Duration::from_secs(5);
 /// A coordinator with this many queries waiting is not asked more.
 const MAX_QUERIES: usize = 65_536;
 
@@ -47,6 +47,8 @@ pub struct Notes {
     coordinators: Mutex<HashMap<u64, Coordinator>>,
     /// When each coordinator last called this node or a peer, in Unix microseconds.
     heard: Mutex<BTreeMap<Text, u64>>,
+    /// When each coordinator last called this node, by a clock that no peer's can disturb.
+    called: Mutex<HashMap<Text, Instant>>,
     /// By the first of a run of queries.
     waiting: Mutex<BTreeMap<u64, Asker>>,
 }
@@ -104,6 +106,7 @@ impl Notes {
 
     /// Keeps the later time of each coordinator, and forgets those that have long been silent.
     pub fn merge_heard(&self, news: impl IntoIterator<Item = (Text, u64)>, now_unix_us: u64) {
+        self.called.lock().retain(|_, called| called.elapsed() < HANDED_ON);
         let mut heard = self.heard.lock();
         for (name, unix_us) in news {
             let latest = heard.entry(name).or_default();
@@ -125,6 +128,7 @@ impl Notes {
 
     pub async fn await_queries(&self, client: u64, name: Text, weight: u8) -> Vec<(u64, TraceId)> {
         self.heard.lock().insert(name.clone(), crate::unix_us());
+        self.called.lock().insert(name.clone(), Instant::now());
         let wake = {
             let (mut coordinators, called) = (self.coordinators.lock(), Instant::now());
             coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
@@ -146,9 +150,8 @@ impl Notes {
 
     /// Whether a coordinator that may hold a trace cannot be asked: one has just fallen silent, or all have.
     pub fn lacks_coordinator(&self) -> bool {
-        let down = self.down_coordinators(crate::unix_us());
-        let is_recent = |(_, silence): &(Text, Duration)| *silence < Duration::from_micros(HANDED_ON_US);
-        down.iter().any(is_recent) || (!down.is_empty() && self.coordinator_count() == 0)
+        let has_just_left = self.called.lock().values().any(|called| (GONE..HANDED_ON).contains(&called.elapsed()));
+        has_just_left || (self.coordinator_count() == 0 && !self.heard.lock().is_empty())
     }
 
     /// For each trace, what the coordinators that are in touch say within `patience`.
@@ -196,4 +199,12 @@ fn a_silent_coordinator_is_listed_by_a_node_that_only_heard_of_it_until_a_day_ha
     assert_eq!(restarted.down_coordinators(9_000_000), [("c".into(), Duration::from_secs(4))]);
     restarted.merge_heard(peer.coordinators_heard(), 5_000_000 + LISTED_US);
     assert_eq!(restarted.coordinators_heard(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_whose_clock_is_ahead_does_not_keep_a_retired_coordinator_awaited() {
+    let notes = Notes::default();
+    notes.await_queries(1, "present".into(), 1).await;
+    notes.merge_heard([("retired".into(), u64::MAX)], crate::unix_us());
+    assert!(!notes.lacks_coordinator());
 }
