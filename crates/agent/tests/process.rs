@@ -279,3 +279,36 @@ fn an_agent_that_restarts_after_a_bad_edit_keeps_its_last_good_rules() {
     let stream = streams.recv().unwrap();
     assert!(stream.contains("[redacted]") && !stream.contains("secret"));
 }
+
+/// Whether an agent keeps its epoch when these files are put back as they were before it recorded a request.
+fn keeps_its_epoch_with_older(files: &[&str], this_test: &str) -> bool {
+    become_agent_if_asked();
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let run = |trace: u128| {
+        let agent = AgentProcess::start(&[this_test], folder.path(), coordinator, &["--pool-size=1MiB"]);
+        agent.wait_until_ready();
+        let (before, recorder) = (agent.metric("triggers_stored_total"), recorder(folder.path()));
+        request(&recorder, trace.into(), "n");
+        assert!(recorder.trigger(trace.into(), Class::Error, REASON));
+        eventually("the trace is stored", || agent.metric("triggers_stored_total") > before);
+        agent.request("GET", "/api/v1/crumb").unwrap()
+    };
+    let first = run(1);
+    let paths = files.iter().map(|name| folder.path().join(name));
+    let copies: Vec<_> = paths.map(|path| (std::fs::read(&path).unwrap(), path)).collect();
+    assert_eq!(run(2), first);
+    copies.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    run(3) == first
+}
+
+#[test]
+fn an_older_copy_of_the_pool_takes_a_new_epoch() {
+    assert!(!keeps_its_epoch_with_older(&["pool"], "an_older_copy_of_the_pool"));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an older copy of the folder")]
+fn known_issue_an_older_copy_of_the_whole_folder_keeps_its_epoch() {
+    let keeps_epoch = keeps_its_epoch_with_older(&["pool", "progress"], "an_older_copy_of_the_whole_folder");
+    assert!(!keeps_epoch, "KNOWN ISSUE: an older copy of the folder vouches for records that it lacks");
+}

@@ -139,3 +139,51 @@ fn a_roll_call_finds_every_host_and_only_calls_declared_direct_need_none() {
         }
     }
 }
+
+/// Whether some seed shows the violation. Any change to the messages moves failures to other seeds, so further ones are
+/// searched when none of the known ones does.
+fn some_seed_shows(scenario: fn(u64) -> Scenario, known: &[u64], is_it: impl Fn(&Violation) -> bool + Sync) -> bool {
+    let shows = |seed| run(&scenario(seed), None, None).violations.iter().any(&is_it);
+    known.iter().copied().any(shows) || (1_000..7_000).into_par_iter().any(shows)
+}
+
+fn is_untrue(violation: &Violation, gap: &str) -> bool {
+    matches!(violation.check, Check::WrongReason | Check::NeedlessGap)
+        && violation.detail.contains(&format!("{gap}` is not true"))
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a host in no gap")]
+fn known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed() {
+    let fails = some_seed_shows(Scenario::harsh, &[2544, 101008, 101031], |found| found.check == Check::HostNotNamed);
+    assert!(!fails, "KNOWN ISSUE: a host in no gap, where nothing dates the request");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a live host")]
+fn known_issue_a_slow_coordinator_calls_a_live_host_unreachable() {
+    let fails =
+        some_seed_shows(Scenario::slow, &[169, 100063, 100035, 100561], |found| is_untrue(found, "(unreachable)"));
+    assert!(!fails, "KNOWN ISSUE: a live host is blamed for the coordinator's own narrow link");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a finished visit")]
+fn known_issue_a_finished_visit_can_be_called_running() {
+    let fails = some_seed_shows(Scenario::harsh, &[103604], |found| is_untrue(found, "running"));
+    assert!(!fails, "KNOWN ISSUE: a finished visit is `running` until the next revision");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a loss from before")]
+fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
+    let fails = some_seed_shows(Scenario::harsh, &[100881], |found| is_untrue(found, "(crashed)"));
+    assert!(!fails, "KNOWN ISSUE: a loss from before the request is dated into it");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a needless wait")]
+fn known_issue_a_seal_can_wait_for_silent_hosts_twice() {
+    let fails = some_seed_shows(Scenario::harsh, &[1616, 103948, 104517], |found| found.check == Check::NeedlessWait);
+    assert!(!fails, "KNOWN ISSUE: a needless wait of over 2.5 s");
+}

@@ -39,6 +39,8 @@ pub struct Changes {
     /// Records or totals have changed.
     pub any: bool,
     pub refusals: Vec<RefusedTriggers>,
+    /// The number of the last commit.
+    committed: u64,
     encoded: Vec<u8>,
 }
 
@@ -76,6 +78,11 @@ enum Entry<'a> {
 }
 
 impl Agent {
+    /// The number of the pool's last commit. It only grows while the pool is kept.
+    pub fn transaction(&self) -> u64 {
+        self.changes.committed
+    }
+
     /// Makes everything that was passed in so far survive a kill.
     pub fn commit(&mut self) {
         let templates = self.templates.take_changed();
@@ -85,6 +92,7 @@ impl Agent {
         }
         let mut out = std::mem::take(&mut self.changes.encoded);
         let transaction = self.pool.log.end_transaction(&mut self.pool.memory);
+        self.changes.committed = transaction;
         let totals = Entry::Totals { transaction, totals: Cow::Borrowed(&self.totals) };
         self.sources.unsaved.iter().for_each(|&number| append(&self.source_entry(number), &mut out));
         self.sources.unsaved.clear();
@@ -157,6 +165,7 @@ impl Agent {
                 Entry::Refusal(refused) => self.reports.push_refusal(refused),
             }
         }
+        self.changes.committed = committed;
         self.reports.keep_newest_refusals(self.totals.refusals_made.saturating_sub(self.totals.refusals_counted));
         let pool = &mut self.pool;
         for hashes in [&mut pool.evicted, &mut pool.stored, &mut pool.called] {

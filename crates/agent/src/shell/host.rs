@@ -11,6 +11,7 @@ use backtrail_wire::uplink::Sender;
 use super::beat::Beat;
 use super::drain::Drain;
 use super::mesh::{Event, Mesh};
+use super::progress_file::ProgressFile;
 use super::rules_file::RulesFile;
 use super::tier_file::TierFile;
 use crate::{Agent, Batch, Feed, Now};
@@ -25,6 +26,7 @@ pub struct Host {
     pub drain: Drain,
     pub mesh: Mesh,
     tier_file: TierFile,
+    progress: ProgressFile,
     pub rules: Option<RulesFile>,
     /// A coordinator has said that the pool needs a new epoch.
     pub is_superseded: bool,
@@ -37,7 +39,14 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(mut agent: Agent, drain: Drain, mut mesh: Mesh, tier_file: TierFile, rules: Option<RulesFile>) -> Self {
+    pub fn new(
+        mut agent: Agent,
+        drain: Drain,
+        mut mesh: Mesh,
+        tier_file: TierFile,
+        progress: ProgressFile,
+        rules: Option<RulesFile>,
+    ) -> Self {
         agent.set_tier(tier_file.saved.clone());
         mesh.set_tier(agent.tier());
         let (codec, sender, warned) = (Codec::default(), Sender::default(), (agent.status(), 0));
@@ -46,6 +55,7 @@ impl Host {
             drain,
             mesh,
             tier_file,
+            progress,
             rules,
             is_superseded: false,
             codec,
@@ -105,6 +115,7 @@ impl Host {
             self.chores(now);
         }
         self.agent.advance(now);
+        self.progress.update(&self.agent);
         self.send(now);
         let held = self.mesh.links.iter().filter_map(|link| {
             let place = self.agent.link_to(link.id);

@@ -93,6 +93,15 @@ fn is_wanted(link: Option<&Link>, is_direct: bool, now_ms: u64) -> bool {
     })
 }
 
+/// The relay whose turn it is. One that carries the `stalled` way comes last, since its own link may not show yet that it
+/// has stopped.
+fn next_relay<'a>(mut relays: Vec<&'a Text>, stalled: Option<&Way>, turn: usize) -> Option<&'a Text> {
+    if let Some(Way::Relayed { via, .. }) = stalled.filter(|_| relays.len() > 1) {
+        relays.retain(|&relay| relay != via);
+    }
+    relays.get(turn % relays.len().max(1)).copied()
+}
+
 impl Mesh {
     pub fn new(seeds: &[String], security: &Security) -> Self {
         let (tier, members, links, events) = Default::default();
@@ -206,7 +215,7 @@ impl Mesh {
                 Way::Direct(address) if link.is_welcome && !link.is_stalled(now_ms) => Some(address),
                 _ => None,
             });
-            let Some(via) = relays.clone().nth(member.turn % relays.count().max(1)) else { return };
+            let Some(via) = next_relay(relays.collect(), link.map(|link| &link.way), member.turn) else { return };
             let way = Way::Relayed { to: member.id, via: via.clone() };
             let delay = if link.is_none() { HEAD_START } else { Duration::ZERO };
             member.attempt = Some((way.clone(), dial(&self.security, way, delay)));
@@ -259,6 +268,14 @@ mod tests {
     use backtrail_wire::link::Opening;
 
     use super::*;
+
+    #[test]
+    fn a_relay_that_has_just_stalled_is_chosen_only_if_there_is_no_other() {
+        let [paused, other] = ["paused", "other"].map(Text::from);
+        let stalled = Way::Relayed { to: HostId(1), via: paused.clone() };
+        assert!((0..2).all(|turn| next_relay(vec![&paused, &other], Some(&stalled), turn) == Some(&other)));
+        assert_eq!(next_relay(vec![&paused], Some(&stalled), 0), Some(&paused));
+    }
 
     /// A mesh with one coordinator, whose door the test works. The mesh's clock stands still.
     struct Rig {

@@ -10,6 +10,7 @@ mod link;
 mod mesh;
 mod pace;
 mod pool_file;
+mod progress_file;
 mod rules_file;
 mod spool;
 mod spools;
@@ -30,6 +31,7 @@ use drain::Drain;
 use host::Host;
 use mesh::Mesh;
 use pace::Pace;
+use progress_file::ProgressFile;
 use rules_file::RulesFile;
 use rustix::time::{ClockId, clock_gettime};
 use tier_file::TierFile;
@@ -133,7 +135,13 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
         fresh_epoch: Epoch(rand::random()),
         boot: xxhash_rust::xxh3::xxh3_64(&boot),
     };
-    let mut agent = Agent::open(settings, memory, now());
+    let progress = ProgressFile::open(&config.data_dir).with_context(in_data_dir)?;
+    let mut agent = Agent::open(settings.clone(), memory, now());
+    if progress.is_ahead_of(&agent) {
+        tracing::warn!("the pool is an older copy, so it takes a new epoch");
+        agent.renew(Epoch(rand::random()), now());
+        agent = Agent::open(settings, agent.into_memory(), now());
+    }
     match agent.replaced() {
         None => tracing::info!(pins = agent.status().pins, "took over the pool"),
         Some(Unusable::Absent) => {}
@@ -142,7 +150,8 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     rules.into_iter().for_each(|rules| agent.set_rules(rules));
     let trail_key = backtrail_model::trail::TrailKey::of(node.cluster_key);
     let drain = Drain::open(&config.data_dir, &node.name, trail_key, &mut agent, now()).with_context(in_data_dir)?;
-    Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), TierFile::open(&config.data_dir, seeds), rules_file))
+    let tier_file = TierFile::open(&config.data_dir, seeds);
+    Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), tier_file, progress, rules_file))
 }
 
 /// Why the agent stops.

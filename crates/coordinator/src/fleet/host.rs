@@ -11,7 +11,7 @@ use super::clock::RemoteClock;
 use super::inherited::Replay;
 use super::looks::Watching;
 use crate::ids::LinkId;
-use crate::time::{DELIVERY, NEVER, Time, millis};
+use crate::time::{DELIVERY, NEVER, STALL, Time, millis};
 
 const LOST_EPOCHS_KEPT: usize = 8;
 
@@ -120,6 +120,11 @@ impl Host {
             Some(link) => link.pings.front().map(|&sent| sent.max(link.heard_at)),
             None => Some(self.down_since),
         }
+    }
+
+    /// Until when the answer that it owes on an open link may only be stalled.
+    pub(crate) fn stalled_until(&self) -> Option<Time> {
+        Some(self.link.as_ref()?.pings.front()? + STALL)
     }
 
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.

@@ -21,7 +21,8 @@ use crate::admission::RENEW_HOLDS_EVERY;
 use crate::fleet::{Entrant, Host, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::time::{
-    DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, Time, WALK_LIMIT, next_beat,
+    DEADLINE, DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL, Time, WALK_LIMIT,
+    next_beat,
 };
 
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
@@ -145,6 +146,10 @@ impl Collection {
                 self.call_roll(shared);
                 return Next::Wait(look_at);
             }
+            if let Some(until) = tally.and_then(|tally| self.stall_ends(tally, common)) {
+                // A late answer wakes no trace, so it is looked for on a beat.
+                return Next::Wait(look_at.min(until).min(next_beat(now, LONGEST_ROUND_INTERVAL)));
+            }
             return self.seal(Some((verdict, tally)), shared);
         }
         // Only a first revision has a time to keep, so a later one waits for the roll call that is under way.
@@ -166,6 +171,15 @@ impl Collection {
             return Next::Wait(look_at);
         }
         self.seal(Some((verdict, tally)), shared)
+    }
+
+    /// Until when a first revision that has time waits on for hosts that a round gave up on just as they fell silent.
+    fn stall_ends(&self, tally: &RollCall, Common { fleet, now, .. }: &Common) -> Option<Time> {
+        if self.base.is_some() {
+            return None;
+        }
+        let stalled_until = tally.awaited().filter_map(|id| fleet.get(id)?.stalled_until()).max()?;
+        Some(stalled_until.min(tally.asked_at() + STALL).min(self.fired_at + DEADLINE)).filter(|until| until > now)
     }
 
     /// Whether to wait on for an answer that a round has given up on, because it may be queued behind its host's own records.
@@ -275,7 +289,15 @@ impl Collection {
         let settled = |number: Option<u64>| {
             common.rounds.get(number?).filter(|round| round.is_settled && round.asked_at >= searched_until)
         };
-        let tally = settled(self.round).or(settled(self.round_before)).and_then(|round| round.tally.as_deref());
+        let mut tally = settled(self.round).or(settled(self.round_before)).and_then(|round| round.tally.as_deref());
+        // The last roll call has no time to wait out a stall. The one before serves, if nothing has been recorded since.
+        let is_stalled = |id| common.fleet.get(id).and_then(Host::stalled_until) > Some(common.now);
+        if let Some((last, before)) = tally.zip(settled(self.round_before).and_then(|round| round.tally.as_deref()))
+            && (self.closing.is_some() && self.base.is_none() && before.asked_at() >= self.changed_at)
+            && last.awaited().any(|id| is_stalled(id) && !before.awaits(id))
+        {
+            tally = Some(before);
+        }
         let pending = self.last_round(common).filter(|round| !round.is_settled);
         let is_stale = self.base.is_none() && tally.is_some_and(|tally| tally.asked_at() < self.changed_at);
         let has_had_time = |round: &&Round| common.now >= answered_by(round.asked_at, deadline, common).max(deadline);

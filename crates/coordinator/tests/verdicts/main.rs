@@ -7,6 +7,7 @@ mod doubts;
 mod duties;
 mod flow;
 mod headlines;
+mod known_issues;
 mod limits;
 mod losses;
 mod pools;

@@ -230,3 +230,24 @@ fn a_trace_that_only_silent_hosts_had_gets_its_walk_when_they_are_back() {
         assert_eq!(rig.verdicts(), ["2 spans"], "after {away_ms} ms");
     }
 }
+
+#[test]
+fn a_host_that_nothing_names_gets_no_gap_for_a_stall_of_under_two_seconds() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(2, entry, &trail);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1800;
+    assert_eq!(rig.collect(0, 2200), ["3 spans"]);
+}
+
+#[test]
+fn a_host_that_has_sent_all_it_has_is_not_unreachable_for_a_stall_at_the_last_call() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.call(entry, 1, Via::Dialled);
+    rig.end(&[entry], 0);
+    rig.collect(0, 5650);
+    rig.hosts[1].stalled_until_ms = rig.now_ms + 1300;
+    rig.run(1400);
+    assert_eq!(rig.verdicts(), ["2 spans, host-1 running"]);
+}

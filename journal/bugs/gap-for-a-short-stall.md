@@ -1,0 +1,16 @@
+# A stall of under 2 s gave a gap
+
+**Found by** a tester of verdicts. A callee's agent stalled for 1.5 s at the trigger, and revision 1 was sealed after 1.1 s without its span. A stall of 1.3 s at the last
+call turned `running` into `unreachable`. Once every trace had a roll call, the lab showed the first on a busy machine too, for agents that had waited 1.2 s for a CPU.
+
+The same tester paused the coordinator that relayed for a host, and 117 of 720 first revisions blamed that live host.
+
+**Cause.** A round gives up on a host after 1 s, and the seal waited no longer for a host that nothing names. The last roll call has only that second. An agent
+needs up to 1.15 s to notice that its relay has stopped, and could then choose the same one again.
+
+**Fix.** A first revision that has time waits until a host on an open link has owed its answer for 2 s. If such a host holds up the last roll call, and nothing
+has been recorded since the one before, that one is used, with its earlier `as_of`. An agent leaves a stalled relay for another.
+
+**Tests.** The last two in `stalls.rs`, among the coordinator's tests, and `a_relay_that_has_just_stalled_is_chosen_only_if_there_is_no_other`.
+
+**Cost.** When a host hangs, the traces of the next second are stored up to 1 s later.
