@@ -22,4 +22,7 @@ then be lost at its first failure in a general outage.
 that asserted the loss on a 500, and the probe.
 
 **Cost.** Requests can arrive out of order. The cursor stays behind a span that keeps failing, so a restart meanwhile sends everything
-since again. On a node with no other traffic a bad span is never given up, and the lag grows until another trace comes.
+since again.
+
+This fix caused two more bugs: [a rate limit](forwarding-under-a-rate-limit.md) and [a refused giant](forwarding-stopped-at-a-refused-giant.md).
+Their fixes changed the numbers above, and brought back a probe, now with a span in it.

@@ -13,6 +13,9 @@ sender never meets has expired, and goes in `expired_revisions`.
 The first version counted some twice: the counting task closed a page that the sender had already fetched, and the sender then found
 the same traces expired. It now leaves those pages to the sender.
 
-**Test.** `revisions_that_expire_unsent_are_counted` demands that sent and expired add up exactly.
+A tester of that fix found a hole. Requests in the outbox outlived their traces' expiry, and a restart then lost them uncounted. A request
+is now dropped, and its revisions are counted, as soon as all its commits have expired.
+
+**Tests.** `revisions_that_expire_unsent_are_counted` demands that sent and expired add up exactly. `a_revision_that_expires_in_the_outbox_is_counted_at_once`.
 
 **Cost, and what is left.** A backlog's heads are read twice. What expires while no node leads the shard is not counted.

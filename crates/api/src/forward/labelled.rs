@@ -5,6 +5,7 @@ use std::sync::Arc;
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Source, TraceId, TriggerNote};
 use backtrail_pack::Verdict;
+use bytes::Bytes;
 
 use crate::head::warnings;
 use crate::otlp::{text_array, write_attribute, write_resource_spans};
@@ -14,6 +15,7 @@ use crate::spans::Render;
 const GAPS_SHOWN: usize = 10;
 const GROUP_BYTES: usize = 64 << 10;
 const MARKER_NAME: &str = "backtrail.revision";
+const PROBE_NAME: &str = "backtrail.probe";
 
 /// Writes spans with the revision's verdict among their resource's attributes.
 pub(super) struct Labelled {
@@ -23,18 +25,33 @@ pub(super) struct Labelled {
     marker: Option<Vec<u8>>,
 }
 
-/// A span of no length at the trace's start. Its ID is the same each time that the revision is sent.
-fn marker(opened: &Opened) -> Vec<u8> {
-    let (headline, mut span) = (&opened.evidence.headline, Vec::new());
-    write_field(&mut span, 2, Value::Bytes(&opened.trace.spread(opened.revision() as u64).max(1).to_be_bytes()));
+/// Writes a span of no length for the service `backtrail`.
+fn write_own_span(trace: TraceId, ids: (u64, Option<u64>), name: &str, unix_ns: u64, labels: &[u8], out: &mut Vec<u8>) {
+    let ((id, parent), mut span, mut source) = (ids, Vec::new(), Source::default());
+    write_field(&mut span, 2, Value::Bytes(&id.max(1).to_be_bytes()));
+    parent.into_iter().for_each(|parent| write_field(&mut span, 4, Value::Bytes(&parent.to_be_bytes())));
+    write_field(&mut span, 5, Value::Bytes(name.as_bytes()));
+    [7, 8].into_iter().for_each(|time| write_field(&mut span, time, Value::Fixed64(unix_ns)));
+    write_attribute(&mut source.resource, 1, "service.name", (1, Value::Bytes(b"backtrail")));
+    write_resource_spans(trace, &source, labels, &[&span], out);
+}
+
+/// A request that any working backend takes. It needs a span, since the OpenTelemetry Collector takes a request with
+/// none before it looks at a token or at its storage.
+pub(super) fn probe(now_unix_us: u64) -> Bytes {
+    let (trace, mut request) = (TraceId(rand::random()), Vec::new());
+    write_own_span(trace, (rand::random(), None), PROBE_NAME, now_unix_us * 1000, &[], &mut request);
+    request.into()
+}
+
+/// A span at the trace's start. Its ID is the same each time that the revision is sent.
+fn marker(opened: &Opened, labels: &[u8]) -> Vec<u8> {
+    let (headline, mut marker) = (&opened.evidence.headline, Vec::new());
     // Without a parent, backends would take it for the trace's root.
     let sites = headline.longest_wait.iter().map(|wait| &wait.site).chain(headline.cause.iter().map(|it| &it.site));
-    if let Some(parent) = sites.map(|site| site.span).find(|&span| span != 0) {
-        write_field(&mut span, 4, Value::Bytes(&parent.to_be_bytes()));
-    }
-    write_field(&mut span, 5, Value::Bytes(MARKER_NAME.as_bytes()));
-    [7, 8].into_iter().for_each(|time| write_field(&mut span, time, Value::Fixed64(headline.start_unix_ns)));
-    span
+    let ids = (opened.trace.spread(opened.revision() as u64), sites.map(|site| site.span).find(|&span| span != 0));
+    write_own_span(opened.trace, ids, MARKER_NAME, headline.start_unix_ns, labels, &mut marker);
+    marker
 }
 
 impl Labelled {
@@ -53,7 +70,7 @@ impl Labelled {
         ];
         let gaps = (!gaps.is_empty()).then_some(("backtrail.gaps", (5, Value::Bytes(&gaps))));
         always.into_iter().chain(gaps).for_each(|(key, value)| write_attribute(&mut attributes, 1, key, value));
-        Self { trace: opened.trace, attributes, marker: Some(marker(opened)) }
+        Self { trace: opened.trace, marker: Some(marker(opened, &attributes)), attributes }
     }
 }
 
@@ -72,9 +89,6 @@ impl Render for Labelled {
     }
 
     fn close(&mut self, _more: bool, out: &mut Vec<u8>) {
-        let Some(marker) = self.marker.take() else { return };
-        let mut source = Source::default();
-        write_attribute(&mut source.resource, 1, "service.name", (1, Value::Bytes(b"backtrail")));
-        write_resource_spans(self.trace, &source, &self.attributes, &[&marker], out);
+        out.extend(self.marker.take().into_iter().flatten());
     }
 }

@@ -120,6 +120,10 @@ impl Shard<'_> {
         timeout(HANDOVER_STEP, self.save(&mut saved)).await.ok();
     }
 
+    fn expired_through(&self) -> u64 {
+        led(self.api, self.number).map_or(0, |replica| replica.oldest_position.saturating_sub(1))
+    }
+
     async fn save(&self, saved: &mut u64) {
         let cursor = self.cursor.load(Relaxed);
         if *saved < cursor && self.api.store.set_forwarded(self.number, cursor).await.is_ok() {
@@ -132,8 +136,7 @@ impl Shard<'_> {
         loop {
             let counted_through = locked(&self.backlog).counted_through();
             sleep(SAVE_INTERVAL).await;
-            let oldest = led(self.api, self.number).map_or(0, |replica| replica.oldest_position);
-            let expired = locked(&self.backlog).expire_through(oldest.saturating_sub(1));
+            let expired = locked(&self.backlog).expire_through(self.expired_through());
             self.forwarder.progress().note_expired(expired);
             while self.cursor.load(Relaxed) < counted_through {
                 let after = locked(&self.backlog).counted_through();

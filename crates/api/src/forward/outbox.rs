@@ -3,7 +3,9 @@
 //! A failure alone does not show whether the backend or the request is at fault. A *lone failure* does: the backend has
 //! taken another request since this one last failed. Only lone failures of a single span make forwarding give it up.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use backtrail_node::Backoff;
@@ -14,12 +16,37 @@ use super::request::halves;
 
 /// New requests are read from the store only while fewer bytes than this wait.
 const MOST_WAITING_BYTES: usize = 8 << 20;
-/// Finding one bad span in a request takes about this many failures, so only a longer run of them slows sending down.
-const FAILURES_WITHOUT_PAUSE: u32 = 16;
-/// Where the answer does not blame the data, a request is halved after this many lone failures, and a span is given up
-/// after the second number. A backend that fails nine requests in ten does not reach that by chance.
-const LONE_FAILURES_TO_HALVE: u32 = 3;
-const LONE_FAILURES_TO_GIVE_UP: u32 = 200;
+/// And fewer requests that are not suspects. More would only be smaller, and a limit on their rate would let less by.
+const MOST_INNOCENTS: usize = 4;
+/// A backend that took a request this recently is working.
+const WORKING_FOR: Duration = Duration::from_secs(1);
+/// Where the answer does not blame the data, a probe follows this many failures.
+const FAILURES_TO_PROBE: u32 = 5;
+/// This many lone failures halve a request whose answers do not blame the data, or give up a span whose answers do.
+const LONE_FAILURES: u32 = 3;
+/// This many give up a span whose answers do not blame it.
+const LONE_FAILURES_WITHOUT_BLAME: u32 = 200;
+
+/// What the backend has taken from this node, for all of its shards.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Takings {
+    requests: u64,
+    /// Those that had failed before. They show that failures pass, as under a rate limit.
+    recoveries: u64,
+    last_at: Option<Instant>,
+}
+
+impl Takings {
+    pub fn add(&mut self, had_failed: bool, now: Instant) {
+        self.requests += 1;
+        self.recoveries += u64::from(had_failed);
+        self.last_at = Some(now);
+    }
+
+    fn is_working(&self, now: Instant) -> bool {
+        self.last_at.is_some_and(|last_at| now < last_at + WORKING_FOR)
+    }
+}
 
 /// The oldest commit that a request has spans of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,18 +55,62 @@ pub(super) struct Origin {
     pub committed_unix_us: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Innocent,
+    /// It is part of a request that was at fault.
+    Suspect,
+    /// It is at fault, and has one span.
+    Culprit,
+}
+
 pub(super) struct Request {
     pub body: Bytes,
     origin: Origin,
-    /// How many requests the backend had taken from this node when this one last failed.
-    taken_at_failure: Option<u64>,
+    last_position: u64,
+    standing: Standing,
+    failures: u32,
+    takings_at_failure: Takings,
+    /// The lone failures that blamed the data, and the others since the last recovery.
+    refusals: u32,
     lone_failures: u32,
     backoff: Backoff,
 }
 
 impl Request {
-    pub fn new(body: Bytes, origin: Origin) -> Self {
-        Self { body, origin, taken_at_failure: None, lone_failures: 0, backoff: new_backoff() }
+    pub fn new(body: Bytes, origin: Origin, last_position: u64) -> Self {
+        let (standing, takings_at_failure, backoff) = (Standing::Innocent, Takings::default(), new_backoff());
+        let (failures, refusals, lone_failures) = (0, 0, 0);
+        Self { body, origin, last_position, standing, failures, takings_at_failure, refusals, lone_failures, backoff }
+    }
+
+    pub fn positions(&self) -> RangeInclusive<u64> {
+        self.origin.position..=self.last_position
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failures > 0
+    }
+
+    /// Whether this failure cannot be judged unless a probe shows that the backend works.
+    pub fn needs_probe(&self, failure: &Failure, takings: &Takings, now: Instant) -> bool {
+        let patience = if failure.blames_data { 1 } else { FAILURES_TO_PROBE };
+        !takings.is_working(now) && (self.standing != Standing::Innocent || self.failures >= patience)
+    }
+
+    /// Says whether the failure was a lone one.
+    fn note(&mut self, failure: &Failure, takings: Takings) -> bool {
+        let before = std::mem::replace(&mut self.takings_at_failure, takings);
+        let is_lone = self.has_failed() && before.requests < takings.requests;
+        self.failures += 1;
+        if failure.blames_data {
+            self.refusals += u32::from(is_lone);
+        } else if before.recoveries < takings.recoveries {
+            self.lone_failures = 0;
+        } else {
+            self.lone_failures += u32::from(is_lone);
+        }
+        is_lone
     }
 }
 
@@ -47,76 +118,146 @@ pub(super) fn new_backoff() -> Backoff {
     Backoff::new(Duration::from_millis(100), Duration::from_secs(10))
 }
 
+/// When a request is due, and its place among those that are due then.
+type Turn = (Instant, u64);
+
 pub(super) struct Outbox {
-    /// Each with when it is due.
-    waiting: VecDeque<(Instant, Request)>,
+    waiting: BTreeMap<Turn, Request>,
+    /// Halves are due at this instant, the newest first, so that few of them wait at once.
+    began_at: Instant,
+    next_place: u64,
+    /// Sums over `waiting`.
+    origins: BTreeMap<Origin, usize>,
+    bytes: usize,
+    culprit_bytes: usize,
+    innocents: usize,
     /// Nothing is sent before this.
     pub paused_until: Instant,
-    /// The failures since the backend last took a request, and how many it had taken by then.
-    failures_in_a_row: u32,
-    taken_before_them: u64,
+    taken_at_pause: u64,
     backoff: Backoff,
 }
 
 impl Outbox {
     pub fn new(now: Instant) -> Self {
-        let (waiting, backoff) = (VecDeque::new(), new_backoff());
-        Self { waiting, paused_until: now, failures_in_a_row: 0, taken_before_them: 0, backoff }
+        Self {
+            waiting: BTreeMap::new(),
+            began_at: now,
+            next_place: u64::MAX,
+            origins: BTreeMap::new(),
+            bytes: 0,
+            culprit_bytes: 0,
+            innocents: 0,
+            paused_until: now,
+            taken_at_pause: 0,
+            backoff: new_backoff(),
+        }
     }
 
     pub fn has_room(&self) -> bool {
-        self.waiting.iter().map(|(_, request)| request.body.len()).sum::<usize>() < MOST_WAITING_BYTES
+        self.bytes < MOST_WAITING_BYTES && self.innocents < MOST_INNOCENTS
     }
 
     pub fn oldest(&self) -> Option<Origin> {
-        self.waiting.iter().map(|(_, request)| request.origin).min()
+        self.origins.keys().next().copied()
     }
 
     /// The requests take turns, so that one which always fails holds up no other.
     pub fn take_due(&mut self, now: Instant) -> Option<Request> {
-        let place = self.waiting.iter().position(|&(due_at, _)| due_at <= now)?;
-        self.waiting.remove(place).map(|(_, request)| request)
+        let (&turn, _) = self.waiting.first_key_value().filter(|((due_at, _), _)| *due_at <= now)?;
+        self.remove(turn)
     }
 
-    /// Keeps a request that failed, whole or in halves, or says that its one span is given up. `taken` counts the
-    /// requests that the backend has taken from this node.
+    /// Takes out the requests that have no span from after this position.
+    pub fn take_through(&mut self, position: u64) -> Vec<Request> {
+        if self.oldest().is_none_or(|oldest| position < oldest.position) {
+            return Vec::new();
+        }
+        let ended = self.waiting.iter().filter(|(_, request)| request.last_position <= position);
+        let turns: Vec<Turn> = ended.map(|(&turn, _)| turn).collect();
+        turns.into_iter().filter_map(|turn| self.remove(turn)).collect()
+    }
+
+    /// Keeps a request that failed, whole or in halves, or says that its one span is given up.
     #[must_use]
-    pub fn gives_up(&mut self, mut request: Request, failure: &Failure, taken: u64, now: Instant) -> bool {
-        let is_lone = request.taken_at_failure.replace(taken).is_some_and(|before| before < taken);
-        request.lone_failures += u32::from(is_lone);
-        if std::mem::replace(&mut self.taken_before_them, taken) < taken {
-            self.failures_in_a_row = 0;
+    pub fn gives_up(&mut self, mut request: Request, failure: &Failure, takings: Takings, now: Instant) -> bool {
+        let is_lone = request.note(failure, takings);
+        let is_at_fault = match failure.blames_data {
+            true => takings.is_working(now),
+            false => is_lone && request.lone_failures >= LONE_FAILURES,
+        };
+        if !is_at_fault {
+            self.pause(failure.retry_after, takings, now);
+        } else if request.standing == Standing::Culprit || self.culprit_bytes < MOST_WAITING_BYTES {
+            // Each half repeats its resource, so the halving waits while single spans fill the outbox.
+            if let Some(both) = halves(&request.body) {
+                for body in both.into_iter().rev() {
+                    let half = Request::new(body, request.origin, request.last_position);
+                    self.insert(self.began_at, Request { standing: Standing::Suspect, ..half });
+                }
+                return false;
+            }
+            request.standing = Standing::Culprit;
+            if request.refusals >= LONE_FAILURES || request.lone_failures >= LONE_FAILURES_WITHOUT_BLAME {
+                return true;
+            }
+        }
+        self.insert(now + request.backoff.next_delay().max(failure.retry_after), request);
+        false
+    }
+
+    fn pause(&mut self, at_least: Duration, takings: Takings, now: Instant) {
+        if std::mem::replace(&mut self.taken_at_pause, takings.requests) < takings.requests {
             self.backoff.reset();
         }
-        self.failures_in_a_row += 1;
-        if !is_lone && (!failure.blames_data || self.failures_in_a_row > FAILURES_WITHOUT_PAUSE) {
-            self.paused_until = now + self.backoff.next_delay().max(failure.retry_after);
+        self.paused_until = now + self.backoff.next_delay().max(at_least);
+    }
+
+    fn insert(&mut self, due_at: Instant, request: Request) {
+        *self.origins.entry(request.origin).or_default() += 1;
+        self.add_up(&request, |sum, part| sum + part);
+        self.next_place -= 1;
+        self.waiting.insert((due_at, self.next_place), request);
+    }
+
+    fn remove(&mut self, turn: Turn) -> Option<Request> {
+        let request = self.waiting.remove(&turn)?;
+        if let Entry::Occupied(count) = self.origins.entry(request.origin).and_modify(|count| *count -= 1)
+            && *count.get() == 0
+        {
+            count.remove();
         }
-        let is_suspect = failure.blames_data || request.lone_failures >= LONE_FAILURES_TO_HALVE;
-        if let Some(both) = is_suspect.then(|| halves(&request.body)).flatten() {
-            self.waiting.extend(both.map(|body| (now, Request::new(body, request.origin))));
-            return false;
+        self.add_up(&request, |sum, part| sum - part);
+        Some(request)
+    }
+
+    fn add_up(&mut self, request: &Request, combine: fn(usize, usize) -> usize) {
+        self.bytes = combine(self.bytes, request.body.len());
+        match request.standing {
+            Standing::Innocent => self.innocents = combine(self.innocents, 1),
+            Standing::Suspect => {}
+            Standing::Culprit => self.culprit_bytes = combine(self.culprit_bytes, request.body.len()),
         }
-        let is_hopeless = is_lone && (failure.blames_data || request.lone_failures >= LONE_FAILURES_TO_GIVE_UP);
-        if !is_hopeless {
-            self.waiting.push_back((now + request.backoff.next_delay().max(failure.retry_after), request));
-        }
-        is_hopeless
     }
 }
 
 #[test]
 fn a_span_is_given_up_only_while_the_backend_takes_others() {
-    let failures_until_given_up = |blames_data, takes_others: bool| {
+    let failures_until_given_up = |blames_data, others_had_failed: Option<bool>| {
         let (mut now, origin) = (Instant::now(), Origin { position: 1, committed_unix_us: 1 });
-        let (mut outbox, mut request) = (Outbox::new(now), Some(Request::new(Bytes::new(), origin)));
-        let failure = Failure { why: String::new(), blames_data, retry_after: Duration::ZERO };
-        (1..=1000).find(|&round| {
+        let (mut outbox, mut request) = (Outbox::new(now), Some(Request::new(Bytes::new(), origin, 1)));
+        let (failure, mut takings) =
+            (Failure { why: String::new(), blames_data, retry_after: Duration::ZERO }, Takings::default());
+        (1..=1000).find(|_| {
             now += Duration::from_secs(60);
+            others_had_failed.into_iter().for_each(|had_failed| takings.add(had_failed, now));
             let request = request.take().or_else(|| outbox.take_due(now)).unwrap();
-            outbox.gives_up(request, &failure, if takes_others { round } else { 0 }, now)
+            outbox.gives_up(request, &failure, takings, now)
         })
     };
-    assert_eq!([true, false].map(|blames_data| failures_until_given_up(blames_data, false)), [None, None]);
-    assert_eq!([true, false].map(|blames_data| failures_until_given_up(blames_data, true)), [Some(2), Some(201)]);
+    assert_eq!([true, false].map(|blames_data| failures_until_given_up(blames_data, None)), [None, None]);
+    assert_eq!(
+        [true, false].map(|blames_data| failures_until_given_up(blames_data, Some(false))),
+        [Some(4), Some(201)]
+    );
+    assert_eq!(failures_until_given_up(false, Some(true)), None, "failures that pass for others may pass for it");
 }

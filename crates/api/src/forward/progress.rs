@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::Forwarder;
+use super::outbox::Takings;
 use crate::{Api, Store};
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -19,9 +20,8 @@ pub(super) struct Progress {
     expired_revisions: u64,
     retries: u64,
     last_error: Option<String>,
-    /// The requests that the backend has taken.
     #[serde(skip)]
-    pub taken: u64,
+    pub takings: Takings,
     /// For each shard with a backlog, the time of its oldest commit that the backend has not taken.
     #[serde(skip)]
     pub waiting_since_unix_us: BTreeMap<u32, u64>,

@@ -1,5 +1,6 @@
 //! Measuring and cutting an encoded `ExportTraceServiceRequest`.
 
+use backtrail_model::TraceId;
 use backtrail_model::proto::{Fields, Value, write_field};
 use bytes::Bytes;
 
@@ -17,8 +18,17 @@ pub(super) fn each_field(message: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+fn spans(request: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes_of(request, 1).flat_map(|resource| bytes_of(resource, 2)).flat_map(|scope| bytes_of(scope, 2))
+}
+
 pub(super) fn count_spans(request: &[u8]) -> u64 {
-    bytes_of(request, 1).flat_map(|resource| bytes_of(resource, 2)).flat_map(|scope| bytes_of(scope, 2)).count() as u64
+    spans(request).count() as u64
+}
+
+/// The trace of each span.
+pub(super) fn traces_in(request: &[u8]) -> impl Iterator<Item = TraceId> {
+    spans(request).filter_map(|span| bytes_of(span, 1).next()?.try_into().ok()).map(TraceId)
 }
 
 /// Two requests that share the spans between them, or `None` if there is only one span.

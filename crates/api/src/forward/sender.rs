@@ -1,6 +1,6 @@
 //! Reads one shard's commits in order, and sends their new spans.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
@@ -8,13 +8,13 @@ use std::time::Instant;
 use backtrail_model::TraceId;
 use backtrail_pack::Entry;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::backlog::Backlog;
-use super::labelled::Labelled;
+use super::labelled::{Labelled, probe};
 use super::outbox::{Origin, Outbox, Request, new_backoff};
-use super::request::{count_spans, each_field};
+use super::request::{count_spans, each_field, traces_in};
 use super::{Forwarder, IDLE_INTERVAL, locked};
 use crate::reader::ahead;
 use crate::spans::{self, Window};
@@ -41,23 +41,28 @@ pub(super) struct Sender<'a> {
     /// Spans that have not been sent once, and the first commit among them.
     batch: Vec<u8>,
     batch_origin: Option<Origin>,
-    /// The position and the number of revisions of each commit that has been read and is after the cursor.
-    unconfirmed: VecDeque<(u64, u64)>,
+    /// The commit that is being read, and the last whose reading has begun.
+    reading: Option<Origin>,
+    last_position: u64,
+    /// By position, the trace of each revision that has been read and is after the cursor.
+    unconfirmed: BTreeMap<u64, Vec<TraceId>>,
 }
 
 impl<'a> Sender<'a> {
     pub fn new(shard: &'a Shard<'a>) -> Self {
-        let outbox = Outbox::new(Instant::now());
-        Self { shard, outbox, batch: Vec::new(), batch_origin: None, unconfirmed: VecDeque::new() }
+        let (outbox, batch, unconfirmed) = (Outbox::new(Instant::now()), Vec::new(), BTreeMap::new());
+        Self { shard, outbox, batch, batch_origin: None, reading: None, last_position: 0, unconfirmed }
     }
 
     /// Once told to stop, it ends at a commit's end, so that the next leader sends nothing twice.
     pub async fn run(mut self, stop: &CancellationToken) {
         let mut backoff = new_backoff();
         while !stop.is_cancelled() {
-            let has_more = self.step(stop).await;
-            self.flush().await;
             let has_resent = self.resend_one().await;
+            let has_more = self.step(stop).await;
+            if !matches!(has_more, Ok(true)) {
+                self.flush().await;
+            }
             match has_more {
                 Ok(false) if !has_resent => _ = stop.run_until_cancelled(sleep(IDLE_INTERVAL)).await,
                 Ok(_) => backoff.reset(),
@@ -67,6 +72,7 @@ impl<'a> Sender<'a> {
                 }
             }
         }
+        self.flush().await;
     }
 
     /// Reads some commits, and says whether more are waiting.
@@ -77,17 +83,20 @@ impl<'a> Sender<'a> {
         locked(backlog).fetch(commits.iter().map(revisions_in));
         for commit in commits.iter().take_while(|_| !stop.is_cancelled()) {
             let origin = Origin { position: commit.position, committed_unix_us: commit.committed_unix_us };
-            self.batch_origin.get_or_insert(origin);
+            (self.reading, self.last_position) = (Some(origin), origin.position);
+            self.unconfirmed.insert(origin.position, Vec::new());
             self.confirm();
             let unsent = self.batch.len();
-            let (revisions, has_sent) = self.add(commit, origin).await.inspect_err(|_| {
+            let added = self.add(commit, origin).await;
+            self.reading = None;
+            let (revisions, has_sent) = added.inspect_err(|_| {
                 // The commit is read again, so its spans must not stay in the batch.
                 self.batch.truncate(if self.batch_origin == Some(origin) { 0 } else { unsent });
+                self.unconfirmed.remove(&origin.position);
             })?;
             let sealed = commit.sealed.len() as u64;
             let expired = locked(backlog).read(commit.position, sealed) + sealed - revisions;
             forwarder.progress().note_expired(expired);
-            self.unconfirmed.push_back((commit.position, revisions));
             // Otherwise the cursor could not pass this commit until the next batch was full.
             if has_sent {
                 self.flush().await;
@@ -116,6 +125,7 @@ impl<'a> Sender<'a> {
         let (mut revisions, mut has_sent) = (0, false);
         while let Some(opened) = opened.try_next().await? {
             let Some(opened) = opened else { continue };
+            self.unconfirmed.entry(origin.position).or_default().push(opened.trace);
             let earlier = &opened.revisions[..opened.revision() - 1];
             let window =
                 Window { after_entries: earlier.iter().flat_map(Revision::entries).count(), ..Window::default() };
@@ -124,8 +134,9 @@ impl<'a> Sender<'a> {
                 for resource_spans in each_field(&piece) {
                     if self.batch.len() + resource_spans.len() > BATCH_BYTES {
                         self.flush().await;
-                        (self.batch_origin, has_sent) = (Some(origin), true);
+                        has_sent = true;
                     }
+                    self.batch_origin.get_or_insert(origin);
                     self.batch.extend_from_slice(resource_spans);
                 }
             }
@@ -137,9 +148,11 @@ impl<'a> Sender<'a> {
     /// Sends the batch once, and returns when the outbox has room for another.
     async fn flush(&mut self) {
         let body = std::mem::take(&mut self.batch);
-        if let Some(origin) = self.batch_origin.take().filter(|_| !body.is_empty()) {
-            self.send(Request::new(body.into(), origin)).await;
+        if let Some(origin) = self.batch_origin.filter(|_| !body.is_empty()) {
+            self.wait_out_pause().await;
+            self.send(Request::new(body.into(), origin, self.last_position)).await;
         }
+        self.batch_origin = None;
         self.confirm();
         while !self.outbox.has_room() {
             if !self.resend_one().await {
@@ -149,40 +162,65 @@ impl<'a> Sender<'a> {
     }
 
     async fn resend_one(&mut self) -> bool {
+        self.wait_out_pause().await;
         let Some(request) = self.outbox.take_due(Instant::now()) else { return false };
         self.send(request).await;
         self.confirm();
         true
     }
 
-    async fn send(&mut self, request: Request) {
-        if self.outbox.paused_until > Instant::now() {
-            sleep_until(self.outbox.paused_until.into()).await;
+    async fn wait_out_pause(&mut self) {
+        self.drop_expired();
+        while let Some(rest) = self.outbox.paused_until.checked_duration_since(Instant::now()) {
+            sleep(rest.min(IDLE_INTERVAL)).await;
+            self.drop_expired();
         }
-        let outcome = self.shard.forwarder.backend.send(request.body.clone()).await;
-        let mut progress = self.shard.forwarder.progress();
-        match outcome {
+    }
+
+    /// Counts the revisions that expired in the outbox. If they were kept, a restart would lose them uncounted.
+    fn drop_expired(&mut self) {
+        if self.outbox.oldest().is_none() {
+            return;
+        }
+        let mut expired = 0;
+        for request in self.outbox.take_through(self.shard.expired_through()) {
+            let unsent: HashSet<TraceId> = traces_in(&request.body).collect();
+            for (_, traces) in self.unconfirmed.range_mut(request.positions()) {
+                expired += traces.extract_if(.., |trace| unsent.contains(trace)).count() as u64;
+            }
+        }
+        self.shard.forwarder.progress().note_expired(expired);
+        self.confirm();
+    }
+
+    async fn send(&mut self, request: Request) {
+        let Shard { forwarder, api, .. } = self.shard;
+        let failure = match forwarder.backend.send(request.body.clone()).await {
             Ok(taken) => {
-                progress.taken += 1;
-                progress.note_rejected(taken.rejected_spans, taken.why);
+                let mut progress = forwarder.progress();
+                progress.takings.add(request.has_failed(), Instant::now());
+                return progress.note_rejected(taken.rejected_spans, taken.why);
             }
-            Err(failure) => {
-                let spans = count_spans(&request.body);
-                match self.outbox.gives_up(request, &failure, progress.taken, Instant::now()) {
-                    true => progress.note_rejected(spans, failure.why),
-                    false => progress.note_retry(failure.why),
-                }
-            }
+            Err(failure) => failure,
+        };
+        let needs_probe = request.needs_probe(&failure, &forwarder.progress().takings, Instant::now());
+        if needs_probe && forwarder.backend.send(probe(api.store.now_unix_us())).await.is_ok() {
+            forwarder.progress().takings.add(false, Instant::now());
+        }
+        let (mut progress, spans) = (forwarder.progress(), count_spans(&request.body));
+        match self.outbox.gives_up(request, &failure, progress.takings, Instant::now()) {
+            true => progress.note_rejected(spans, failure.why),
+            false => progress.note_retry(failure.why),
         }
     }
 
     /// Moves the cursor past the commits of which nothing is left to send.
     fn confirm(&mut self) {
-        let oldest = self.outbox.oldest().into_iter().chain(self.batch_origin).min();
+        let oldest = [self.outbox.oldest(), self.batch_origin, self.reading].into_iter().flatten().min();
         let mut progress = self.shard.forwarder.progress();
-        let is_taken = |&mut (position, _): &mut (u64, u64)| oldest.is_none_or(|oldest| position < oldest.position);
-        while let Some((position, revisions)) = self.unconfirmed.pop_front_if(is_taken) {
-            progress.revisions += revisions;
+        for (position, traces) in self.unconfirmed.extract_if(..oldest.map_or(u64::MAX, |it| it.position), |_, _| true)
+        {
+            progress.revisions += traces.len() as u64;
             self.shard.cursor.store(position, Relaxed);
         }
         match oldest {

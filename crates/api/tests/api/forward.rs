@@ -1,6 +1,7 @@
 //! Forwarding to a backend that fails in the ways that real ones do.
 
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, IntoResponse};
@@ -19,9 +20,13 @@ struct Backend {
     /// Its answer to every request with spans. Like the OpenTelemetry Collector, it takes one that has none.
     failing_with: Option<StatusCode>,
     shows_a_page: bool,
+    /// It answers 429 to a request that comes sooner than this after the last one that it took.
+    least_interval: Duration,
+    last_taken_at: Option<Instant>,
+    requests_taken: usize,
     /// The name of every span that has arrived, taken or not.
     arrived: Vec<String>,
-    /// Each span's name, with its resource's attributes.
+    /// Each span's name, with its resource's attributes. Probes are left out.
     taken: Vec<(String, Vec<KeyValue>)>,
 }
 
@@ -51,10 +56,15 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
         if backend.shows_a_page {
             return Html("<title>Sign in</title>").into_response();
         }
+        let is_too_soon = backend.last_taken_at.is_some_and(|at| at.elapsed() < backend.least_interval);
         let failure = backend.failing_with.filter(|_| !spans.is_empty()).or(poisoned);
-        failure.into_iter().for_each(|_| spans.clear());
-        backend.taken.append(&mut spans);
-        failure.unwrap_or(StatusCode::OK).into_response()
+        if let Some(status) = failure.or(is_too_soon.then_some(StatusCode::TOO_MANY_REQUESTS)) {
+            return status.into_response();
+        }
+        backend.last_taken_at = Some(Instant::now());
+        backend.requests_taken += 1;
+        backend.taken.extend(spans.into_iter().filter(|(name, _)| name != "backtrail.probe"));
+        StatusCode::OK.into_response()
     };
     let url = serve(axum::Router::new().route("/v1/traces", post(receive))).await;
     let forward_header = vec![("x-token".parse().unwrap(), "secret".parse().unwrap())];
@@ -102,7 +112,7 @@ async fn forwarding_waits_out_failures_and_resumes_after_a_restart() {
     node.store.state().is_follower = true;
     let node = node.restart(config).await;
     node.put(&[one(4, 0, "c")]);
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
     assert_eq!(node.ok("/api/v1/forwarding").await["retries"], 0, "a follower forwarded");
 
     backend.lock().unwrap().failing_with = None;
@@ -117,19 +127,49 @@ async fn a_refused_span_is_counted_and_takes_no_others_with_it() {
     let spans = |trace| vec![group("h", "s", (1..=9).map(|id| span(id, 0, name(trace, id))))];
     node.put(&(1..=40).map(|trace| seal(trace, 0, spans(trace))).collect::<Vec<_>>());
     assert_eq!(taken(&backend, 359).await, ["good"; 359]);
-    // It is given up only once the backend has taken something else between two of its failures.
-    let mut others = 41..;
-    until(async || {
-        node.put(&[one(others.next().unwrap(), 0, "good")]);
-        node.ok("/api/v1/forwarding").await["rejected_spans"] == 1
-    })
-    .await;
+    until(async || node.ok("/api/v1/forwarding").await["rejected_spans"] == 1).await;
+}
+
+fn padded(id: u64, name: &str, bytes: usize) -> Span {
+    Span { attributes: vec![text("padding", &"x".repeat(bytes))], ..span(id, 0, name) }
+}
+
+#[tokio::test]
+async fn a_refused_trace_that_is_larger_than_the_outbox_is_counted_and_stops_no_other() {
+    let (node, _, backend) = start().await;
+    node.put(&[seal(1, 0, vec![group("h", "s", (1..=120).map(|id| padded(id, "poison", 100_000)))])]);
+    node.put(&[one(1, 1, "good")]);
+    assert_eq!(taken(&backend, 1).await, ["good"]);
+    until(async || node.ok("/api/v1/forwarding").await["rejected_spans"] == 120).await;
+}
+
+#[tokio::test]
+async fn a_limit_on_the_rate_of_requests_does_not_multiply_them() {
+    const BATCHES: usize = 8;
+    let (node, _, backend) = start().await;
+    backend.lock().unwrap().least_interval = Duration::from_millis(700);
+    let spans = (1..=BATCHES as u64 * 10).map(|id| padded(id, "good", 100_000));
+    node.put(&[seal(1, 0, vec![group("h", "s", spans)])]);
+    assert_eq!(taken(&backend, BATCHES * 10).await.len(), BATCHES * 10);
+    let requests = backend.lock().unwrap().requests_taken;
+    assert!(requests <= BATCHES + 1, "{requests} requests");
+}
+
+#[tokio::test]
+async fn a_revision_that_expires_in_the_outbox_is_counted_at_once() {
+    let (node, _, backend) = start().await;
+    backend.lock().unwrap().failing_with = Some(StatusCode::SERVICE_UNAVAILABLE);
+    let position = node.put(&[one(1, 0, "a")]);
+    until(async || node.ok("/api/v1/forwarding").await["retries"] != 0).await;
+    node.store.expire_through(position);
+    until(async || node.ok("/api/v1/forwarding").await["expired_revisions"] == 1).await;
+    assert_eq!(node.ok("/api/v1/forwarding").await["revisions"], 0);
 }
 
 #[tokio::test]
 async fn a_large_trace_is_cut_into_requests_that_a_backend_takes() {
     let (node, _, backend) = start().await;
-    let large = |id| Span { attributes: vec![text("padding", &"x".repeat(2000))], ..span(id, 0, "large") };
+    let large = |id| padded(id, "large", 2000);
     // The backend refuses bodies over 2 MB.
     node.put(&[seal(1, 0, vec![group("h", "s", (1..=3000).map(large))])]);
     assert_eq!(taken(&backend, 3000).await.len(), 3000);
@@ -201,13 +241,13 @@ async fn revisions_that_expire_unsent_are_counted() {
     let (node, _, backend) = start().await;
     backend.lock().unwrap().failing_with = Some(StatusCode::SERVICE_UNAVAILABLE);
     // They are of one shard, and more than forwarding holds in memory.
-    let large = |id| Span { attributes: vec![text("padding", &"x".repeat(900_000))], ..span(id, 0, "large") };
+    let large = |id| padded(id, "large", 900_000);
     let put = |base| node.put(&[seal(1, base as u32, vec![group("h", "s", [large(base + 1)])])]);
     let last = (0..REVISIONS).map(put).max().unwrap();
     until(async || node.ok("/api/v1/forwarding").await["retries"] != 0).await;
     // The backlog is counted in its second round of a second. These timers are on the same thread, and slip with it.
     for _ in 0..4 {
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
     node.store.expire_through(last);
     backend.lock().unwrap().failing_with = None;
