@@ -15,6 +15,8 @@ that doubt for a host that joined during the request.
 **Wrong guess.** Comparing the pool with the early bound of the request's start put every host in doubt in a cluster's first seconds, whenever a stall,
 an export or an eviction had blurred the date. The late bound is used.
 
+A host that was only dialled was also called `crashed` for joining late, though it may never have had the call. It is `unanswered` and in doubt.
+
 **Cost.** A host that joins is listed in the traces of the requests that began before its agent.
 
 **Still open.** If the entry itself was in that pool and left no crumb, or every piece has been evicted, nothing dates the request well enough. The trace is

@@ -11,6 +11,9 @@ needs up to 1.15 s to notice that its relay has stopped, and could then choose t
 **Fix.** A first revision that has time waits until a host on an open link has owed its answer for 2 s. If such a host holds up the last roll call, and nothing
 has been recorded since the one before, that one is used, with its earlier `as_of`. An agent leaves a stalled relay for another.
 
+**Wrong guess.** At first any host that owed the last roll call its answer passed for stalled, so one that had stopped five seconds before was `running`.
+The hosts of a waiting trace are now pinged, and only one that was heard in the 2 s before the call counts as stalled.
+
 **Tests.** The last two in `stalls.rs`, among the coordinator's tests, and `a_relay_that_has_just_stalled_is_chosen_only_if_there_is_no_other`.
 
 **Cost.** When a host hangs, the traces of the next second are stored up to 1 s later.

@@ -175,13 +175,6 @@ fn known_issue_a_finished_visit_can_be_called_running() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a loss from before")]
-fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
-    let fails = some_seed_shows(Scenario::harsh, &[100881], |found| is_untrue(found, "(crashed)"));
-    assert!(!fails, "KNOWN ISSUE: a loss from before the request is dated into it");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a needless wait")]
 fn known_issue_a_seal_can_wait_for_silent_hosts_twice() {
     let fails = some_seed_shows(Scenario::harsh, &[1616, 103948, 104517], |found| found.check == Check::NeedlessWait);

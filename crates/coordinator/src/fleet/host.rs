@@ -127,6 +127,11 @@ impl Host {
         Some(self.link.as_ref()?.pings.front()? + STALL)
     }
 
+    /// Whether it may only be stalled, and was heard shortly before it was asked.
+    pub(crate) fn has_just_stalled(&self, asked_at: Time, now: Time) -> bool {
+        self.stalled_until() > Some(now) && self.link.as_ref().is_some_and(|link| link.heard_at > asked_at - STALL)
+    }
+
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.
     pub(crate) fn is_idle_since(&self, time: Time) -> bool {
         self.link.as_deref().is_some_and(|link| link.pings.is_empty() && link.outbox.is_empty() && link.heard_at < time)

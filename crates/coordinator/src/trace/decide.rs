@@ -104,6 +104,9 @@ impl Collection {
             self.was_pulling = true;
             return Next::Work(self.pin_in_time(shared).min(look_at).min(silent_at));
         }
+        if self.base.is_none() && self.closing.is_none() && now >= last_call - STALL {
+            self.ping_idle_hosts(shared);
+        }
         if let Some((_, until)) = self.awaited.filter(|&(_, until)| now < until && !self.is_over_limit) {
             return Next::Wait(until);
         }
@@ -171,6 +174,14 @@ impl Collection {
             return Next::Wait(look_at);
         }
         self.seal(Some((verdict, tally)), shared)
+    }
+
+    /// The last roll call can tell a host that has just stalled from one that stopped long ago only if it was heard lately.
+    fn ping_idle_hosts(&self, shared: &mut Shared) {
+        let Common { fleet, now, .. } = shared.common();
+        for stream in self.walk.iter().filter(|stream| fleet[stream.host].is_idle_since(now - SILENCE / 2)) {
+            shared.send(stream.host, ToAgent::Ping);
+        }
     }
 
     /// Until when a first revision that has time waits on for hosts that a round gave up on just as they fell silent.
@@ -291,10 +302,12 @@ impl Collection {
         };
         let mut tally = settled(self.round).or(settled(self.round_before)).and_then(|round| round.tally.as_deref());
         // The last roll call has no time to wait out a stall. The one before serves, if nothing has been recorded since.
-        let is_stalled = |id| common.fleet.get(id).and_then(Host::stalled_until) > Some(common.now);
+        let has_just_stalled =
+            |id, asked_at| common.fleet.get(id).is_some_and(|host| host.has_just_stalled(asked_at, common.now));
         if let Some((last, before)) = tally.zip(settled(self.round_before).and_then(|round| round.tally.as_deref()))
             && (self.closing.is_some() && self.base.is_none() && before.asked_at() >= self.changed_at)
-            && last.awaited().any(|id| is_stalled(id) && !before.awaits(id))
+            && last.awaited().any(|id| !before.awaits(id))
+            && last.awaited().all(|id| before.awaits(id) || has_just_stalled(id, last.asked_at()))
         {
             tally = Some(before);
         }

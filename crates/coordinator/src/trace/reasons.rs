@@ -304,7 +304,8 @@ impl<'a> Reasons<'a> {
 
     /// For a part that nothing else explains the lack of, on a host whose first known pool is younger than the request.
     fn lost_before_joining(&self, id: HostId) -> Option<Finding> {
-        self.answer(id)?.first_pool_at?;
+        // An exporter drops records while its host has no agent yet, so there they need not have reached a pool.
+        self.answer(id).filter(|_| !self.has_exporter(id))?.first_pool_at?;
         self.verdict.search.as_ref()?.doubts.binary_search(&(id, Doubt::Crashed)).ok()?;
         Some(finding(Some(id), GapReason::Crashed, "joined with a new pool since, which lacks its part", LONG_AGO))
     }
@@ -403,9 +404,7 @@ impl<'a> Reasons<'a> {
     /// A dialled host may never have had the call, so only a loss during the request is evidence against it.
     fn dialled(&self, id: HostId) -> Option<Finding> {
         let since = Since::at(self.collection.born_at);
-        self.unreachable(id)
-            .or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
-            .or_else(|| self.lost_before_joining(id))
+        self.unreachable(id).or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
     }
 
     fn missing_receiver(&self, caller: HostId, sent: &Sent, is_answered: bool, replier: Option<Crumb>) -> Finding {

@@ -24,7 +24,7 @@ fn a_doubt_becomes_a_crash_when_its_host_comes_back_empty() {
     let mut rig = Rig::new(4);
     rig.pair(Via::Proxy);
     rig.hosts[2].is_paused = true;
-    assert_eq!(rig.collect(0, 1200), ["2 spans, host-2 unverified"]);
+    assert_eq!(rig.collect(0, 2200), ["2 spans, host-2 unverified"]);
     assert_eq!(causes(&rig), [Some(Doubt::Unreachable)]);
     rig.hosts[2].is_paused = false;
     rig.lose_pool(2);

@@ -57,3 +57,14 @@ fn known_issue_late_work_that_is_lost_with_its_pool_leaves_the_trace_complete() 
     rig.run(70_000);
     assert!(rig.verdicts().len() > 1, "KNOWN ISSUE: a pool lost during the watch brings no revision with a gap");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a loss from before")]
+fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
+    let mut rig = Rig::new(4);
+    rig.lose_pool(3);
+    (rig.hosts[3].delay_ms, rig.hosts[3].pong_age_ms) = (900, 900);
+    rig.run(300);
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 2000), ["2 spans"], "KNOWN ISSUE: a loss from before the request is dated into it");
+}

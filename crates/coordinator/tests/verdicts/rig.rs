@@ -38,6 +38,8 @@ pub struct Host {
     pub is_paused: bool,
     /// It reads each message this long after it was sent.
     pub delay_ms: u64,
+    /// So much of that delay is on the way back.
+    pub pong_age_ms: u64,
     /// Its link carries nothing until then, and loses nothing.
     pub stalled_until_ms: u64,
     unread: VecDeque<(u64, ToAgent)>,
@@ -438,7 +440,8 @@ impl Rig {
             }
             ToAgent::Allow { allowance, .. } => host.allowed = allowance,
             ToAgent::Welcome | ToAgent::Ping => {
-                self.send(index, ToCoordinator::Pong { sent_at_ms: self.now_ms, unix_us: self.now_ms * 1000 })
+                let sent_at_ms = self.now_ms - host.pong_age_ms;
+                self.send(index, ToCoordinator::Pong { sent_at_ms, unix_us: sent_at_ms * 1000 })
             }
             ToAgent::HadExporters { .. } => host.had_exporters_heard += 1,
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,

@@ -166,7 +166,7 @@ fn a_coordinator_that_has_lost_weight_does_not_blame_a_host_whose_answers_queue(
         let mut rig = Rig::new(8);
         rig.tier = Tier { version: 1, members: vec![(Identity::default(), weight)] }.into();
         rig.run(500);
-        rig.hosts[3].delay_ms = 1500;
+        rig.hosts[3].delay_ms = 2300;
         rig.visit(0, 70, "");
         let verdicts = rig.collect(0, 2500);
         assert_eq!(verdicts[0].contains("host-3"), is_blamed, "{verdicts:?}");

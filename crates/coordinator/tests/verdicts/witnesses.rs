@@ -120,3 +120,17 @@ fn a_trace_is_not_called_not_found_while_another_coordinator_may_hold_what_a_hos
     rig.run(2000);
     assert!(matches!(rig.hosts[0].released[..], [Outcome::Refused { .. }]));
 }
+
+#[test]
+fn a_dialled_host_that_joined_since_is_not_said_to_have_crashed() {
+    let mut rig = Rig::new(2);
+    rig.hosts.push(Host::default());
+    rig.hosts[2].info = HostInfo { name: "new".into(), services: vec!["rates".into()], ..HostInfo::default() };
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 2, Via::Dialled);
+    rig.end(&[entry], 0);
+    rig.hosts.pop();
+    rig.run(1000);
+    join(&mut rig, "new");
+    assert_eq!(rig.collect(0, 7100), ["1 spans, new unanswered, new unverified"]);
+}

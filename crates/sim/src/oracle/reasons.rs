@@ -56,7 +56,9 @@ impl Case<'_> {
             GapReason::Unreachable => (served(&|_| true) || self.is_pointed_at(host)) && self.was_waited_for(host),
             GapReason::Running => served(&|visit| self.may_be_running(visit)),
             GapReason::Unanswered => self.unmatched_calls().any(|call| call.dialled == Some(host)),
-            GapReason::Unverified => gap.cause.is_some_and(|doubt| self.is_in_doubt(host, doubt)),
+            GapReason::Unverified => gap.cause.is_some_and(|doubt| {
+                self.is_in_doubt(host, doubt) || doubt == Doubt::Crashed && self.may_have_had_an_unknown_pool(host)
+            }),
         }
     }
 
@@ -125,9 +127,6 @@ impl Case<'_> {
     /// Whether the host really could not say "no" for this request, for this cause.
     fn is_in_doubt(&self, host: usize, doubt: Doubt) -> bool {
         let (history, Revision { as_of, sealed, sealer, .. }) = (&self.truth.hosts[host], self.revision());
-        if doubt == Doubt::Crashed && self.may_have_had_an_unknown_pool(host) {
-            return true;
-        }
         let since = self.earliest_possible_start(host);
         // A host that leaves tells the coordinators which traces it held, and owes nothing to any other. A coordinator
         // that was not listening learns only when it left.
