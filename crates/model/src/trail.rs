@@ -20,8 +20,11 @@ pub const REPLY_HEADER: &str = "backtrail-trail";
 pub const VERSION: u8 = b'1';
 pub const CRUMB_LEN: usize = 12;
 pub const UNKNOWN_CRUMB: [u8; CRUMB_LEN] = [b'A'; CRUMB_LEN];
-/// The most crumbs in either direction. It keeps the `tracestate` entry at about 128 characters.
+/// The most crumbs that are read in either direction, and that a reply carries.
 pub const MAX_CRUMBS: usize = 8;
+/// The most crumbs that a call carries after its sender's. With a signature, the `tracestate` member then has at most
+/// 121 characters. W3C Trace Context has a proxy drop members of over 128 first.
+pub const MAX_PASSED_CRUMBS: usize = 6;
 /// The first 16 bits of every span ID that the Rust SDK or a plug-in makes. A proxy that strips a trail passes on
 /// `traceparent`, so its parent ID still shows that the caller is inside the fleet.
 const SPAN_ID_MARK: u64 = 0xb7ac;

@@ -3,13 +3,15 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use backtrail_model::trail::{CRUMB_LEN, MAX_CRUMBS, Signature, TRACESTATE_KEY, UNKNOWN_CRUMB, VERSION};
+use backtrail_model::trail::{
+    CRUMB_LEN, MAX_CRUMBS, MAX_PASSED_CRUMBS, Signature, TRACESTATE_KEY, UNKNOWN_CRUMB, VERSION,
+};
 
 use crate::text::{Characters, HEX, HeaderText, number_to_hex, only};
 use crate::w3c::MAX_TRACESTATE_LEN;
 
 pub type CrumbText = [u8; CRUMB_LEN];
-/// The crumbs that follow a host's own.
+/// The crumbs that follow a host's own in its reply.
 pub type Others = ArrayVec<CrumbText, { MAX_CRUMBS - 1 }>;
 /// The last hex digits of a calling span's ID. A reply repeats them, so that one from a cache can be told.
 pub type Echo = [u8; ECHO_LEN];
@@ -26,7 +28,7 @@ const BASE64URL: Characters<5> = [(b'A', b'Z'), (b'a', b'z'), (b'0', b'9'), (b'-
 #[derive(Default)]
 pub struct Passed {
     count: usize,
-    crumbs: [CrumbText; MAX_CRUMBS - 1],
+    crumbs: [CrumbText; MAX_PASSED_CRUMBS],
 }
 
 impl Passed {

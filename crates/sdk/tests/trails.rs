@@ -72,6 +72,20 @@ fn signatures() {
 }
 
 #[test]
+fn a_signed_trail_stays_within_125_characters_however_deep_the_call() {
+    let host = Host::new("host-0");
+    let (mut traceparent, mut tracestate) = (String::new(), String::new());
+    for _ in 0..12 {
+        let visit = host.recorder.visit("op", Inbound::new(&traceparent, &tracestate));
+        assert_eq!(visit.reply_trail("").is_some(), !tracestate.is_empty());
+        let call = visit.call(Peer::default());
+        (traceparent, tracestate) = (call.traceparent().as_str().into(), call.tracestate().as_str().into());
+        // This call's number has one digit, and another's can have eight.
+        assert!(tracestate.len() + 7 <= 125, "{tracestate}");
+    }
+}
+
+#[test]
 fn a_cached_replys_trail_is_not_this_calls() {
     let mut host = Host::new("host-0");
     let visit = host.recorder.visit("op", Inbound::default());
@@ -157,7 +171,7 @@ fn mutated_headers_never_panic_and_never_make_a_bad_header() {
         let sent = call.tracestate();
         assert!(sent.as_bytes().iter().all(|byte| matches!(byte, b' '..=b'~')), "{sent}");
         let members: Vec<_> = sent.as_str().split(',').collect();
-        assert!(members.len() <= 32 && members[0].len() <= 128, "{sent}");
+        assert!(members.len() <= 32 && members[0].len() < 128, "{sent}");
         assert!(members.iter().all(|member| member.matches('=').count() == 1), "{sent}");
         assert_eq!(Trail::parse(&members[0].as_bytes()[3..]).unwrap().span, visit.span_id());
         call.replied(&mutate(&replies[round % replies.len()]["reply"]), Route::Dialled("10.0.0.7:8080"));

@@ -13,6 +13,8 @@ const UNKNOWN_CRUMB = "A".repeat(12);
 const SPAN_ID_MARK = "b7ac";
 
 const MAX_OTHER_CRUMBS = 7;
+// A call has one fewer than a reply, which leaves room for the signature.
+const MAX_PASSED_CRUMBS = 6;
 const HOST_LEN = 8;
 const MAX_MEMBERS = 32;
 const MAX_TRACESTATE_LEN = 512;
@@ -35,7 +37,7 @@ const LOOPBACK = /^(localhost|127\.[\d.]+|\[::1\]|\[::ffff:127\.[\d.]+\]):/i;
 function parseDown(value) {
   const [, text, crumbs, signature] = DOWN.exec(value) ?? [];
   if (!text) return undefined;
-  return { text, passed: crumbs.slice(12, 24) + crumbs.slice(0, 12) + crumbs.slice(24, 12 * MAX_OTHER_CRUMBS), signature };
+  return { text, passed: crumbs.slice(12, 24) + crumbs.slice(0, 12) + crumbs.slice(24, 12 * MAX_PASSED_CRUMBS), signature };
 }
 
 /**

@@ -20,6 +20,8 @@ KEY = re.compile(r"[0-9a-f]{32}")
 SPAN_ID_MARK = 0xB7AC
 
 _MAX_OTHER_CRUMBS = 7
+#: A call has one fewer than a reply, which leaves room for the signature.
+_MAX_PASSED_CRUMBS = 6
 _HOST_LEN = 8
 _ECHO_LEN = 8
 _MAX_MEMBERS = 32
@@ -55,7 +57,7 @@ def parse_down(value: str) -> Down | None:
     if match is None:
         return None
     crumbs = match[2]
-    return Down(match[1], crumbs[12:24] + crumbs[:12] + crumbs[24 : 12 * _MAX_OTHER_CRUMBS], match[3])
+    return Down(match[1], crumbs[12:24] + crumbs[:12] + crumbs[24 : 12 * _MAX_PASSED_CRUMBS], match[3])
 
 
 def signature(key: str, trace_id: int) -> str:
