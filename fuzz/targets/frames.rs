@@ -2,7 +2,7 @@
 //! panic the coordinator's readers.
 #![no_main]
 
-use backtrail_digest::Merger;
+use backtrail_digest::{Clocks, Merger};
 use backtrail_model::{Crumb, HostId};
 use backtrail_wire::facts;
 use backtrail_wire::frame::{Codec, VERSION};
@@ -13,7 +13,7 @@ fn read_piece(parcel: Parcel<'_>) {
     let _ = facts::read(parcel.facts, Crumb { host: HostId(1), epoch_tag: 1 }, 0, &mut Default::default());
     let mut merger = Merger::default();
     merger.add(parcel.digest);
-    merger.merged().finish(&[], &[]);
+    merger.merged().finish(&[], &[], &Clocks::default());
 }
 
 /// The messages in an agent's frames, other than pieces and their templates.

@@ -137,9 +137,7 @@ fn an_agent_needs_one_first_address_however_it_is_spelled_and_outlives_it() {
 #[test]
 fn a_stopped_agent_leaves_only_if_no_application_uses_it_or_its_machine_shuts_down() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    // The last trace must be complete beside the two stopped agents that stay in the roster.
-    let direct = "--coordinator-flags=--all-calls-direct";
-    let up = Up::start(dir.path(), &["--hosts", "4", "--coordinators", "1", "--stores", "1", direct]);
+    let up = Up::start(dir.path(), &["--hosts", "4", "--coordinators", "1", "--stores", "1"]);
     let [busy, lately_used, powered_off, idle] = [0, 1, 2, 3].map(|host| up.named(&format!("host-{host}")));
     let [_running, ended, ending] = [busy, lately_used, powered_off].map(|agent| {
         let recorder = recorder(agent);
@@ -152,7 +150,14 @@ fn a_stopped_agent_leaves_only_if_no_application_uses_it_or_its_machine_shuts_do
 
     kill_process(Pid::from_raw(powered_off["pid"].as_i64().unwrap() as i32).unwrap(), Signal::USR1).unwrap();
     eventually(|| get(&format!("{}/ready", text(&powered_off["http"])), 503));
-    store_through(&up, &ending, up.named("coordinator-0"));
+    let id = TraceId::from(rand::random::<u128>());
+    ending.visit("pay", Inbound::root(id)).fail("declined");
+    let last = json(&eventually(|| get(&up.api(&format!("traces/{id}")), 200)));
+    let mut gaps: Vec<_> =
+        last["gaps"].as_array().unwrap().iter().map(|gap| [&gap["host"], &gap["reason"]].map(text)).collect();
+    gaps.sort_unstable();
+    assert_eq!(gaps, [["host-0", "unverified"], ["host-1", "unverified"]], "only the stopped agents that stay");
+    assert_eq!(last["span_count"], 1);
     drop(ending);
 
     eventually(|| {

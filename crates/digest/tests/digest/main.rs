@@ -402,7 +402,7 @@ fn a_giant_has_a_small_digest_and_its_true_cause() {
     for seed in 0..3 {
         let digest = merged(&visits, seed).compacted();
         let bytes = postcard::to_stdvec(&digest).unwrap().len();
-        assert!(bytes < 8000, "seed {seed}: {bytes} bytes");
+        assert!(bytes < 6500, "seed {seed}: {bytes} bytes");
         assert_eq!(failed_quote([]).headline(&digest).cause.unwrap().error, "disk full", "seed {seed}");
     }
 }
