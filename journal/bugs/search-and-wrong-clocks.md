@@ -19,8 +19,16 @@ Reading the code showed that a clock that is behind stops paging in the same way
 stretches of time, and a page sorts segments by the stretch that it has reached. Test:
 `a_later_page_does_not_scan_newer_segments_for_the_sake_of_a_clock_that_is_behind`.
 
-## Still open: a clock that is behind
+## A clock that is behind
 
 To the store, its trace looks like one that waited out an outage, and moving those to their commit's time would put a real failure at the
-wrong hour. So a recent search misses it. A fix needs each agent's measured
-offset in the seal, which I did not try. `known_issue_a_recent_search_misses_a_trace_whose_hosts_clocks_are_all_behind` shows it.
+wrong hour. So a recent search missed it. The coordinator already measures each agent's clock, so the headline now carries the offset
+of its own host, and the note's outline is corrected by it. A later revision with the same start keeps the first offset, since the clock may
+have been set right meanwhile.
+
+Putting the triggers' times on the store's clock would have needed no new format. But the trace would then seem to last a day, and match
+every search of that day.
+
+**Cost.** Pack format 5, a byte longer for each revision. Formats 2 to 4 are read as they are.
+
+**Tests.** `a_trace_whose_hosts_clocks_are_all_behind_is_found_at_its_true_time` and `only_clocks_that_surely_differ_are_moved`.

@@ -265,7 +265,7 @@ impl Opened {
     /// The outline by which search finds and lists it.
     pub fn searched_outline(&self) -> Outline {
         let (first, last) = (&self.revisions[0], &self.revisions[self.revision() - 1]);
-        self.outline.as_stored(first.committed_unix_us, last.committed_unix_us)
+        self.outline.on_stores_clock(&self.evidence.headline).as_stored(first.committed_unix_us, last.committed_unix_us)
     }
 
     pub fn entries(&self) -> Entries {

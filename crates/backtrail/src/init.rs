@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use backtrail_node::certificates::{Authority, CA_FILE, write_private};
+use backtrail_node::certificates::{Authority, CA_FILE, NAMED_FILE, write_private};
 use backtrail_node::{Role, Token, parse};
 use toml::{Table, Value};
 
@@ -135,6 +135,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
                 settings.push(("stores", dialled(&args.stores)));
             }
             cluster.write_node(role, &name, Some(&name), &hosts, settings)?;
+        }
+    }
+    for number in 0..cluster.known(Role::Coordinator)?.len() {
+        let folder = args.dir.join(format!("{}-{number}", Role::Coordinator));
+        if folder.exists() && !agents.is_empty() {
+            write_private(&folder.join(NAMED_FILE), &(agents.join("\n") + "\n"))?;
         }
     }
     let agent = vec![("coordinators", dialled(&args.coordinators))];

@@ -11,6 +11,8 @@ pub struct Clocks {
     pub as_of_unix_ns: u64,
     /// How far each host's clock is ahead of the common one, sorted by host. A host that was not measured is left out.
     pub ahead_ns: Vec<(Text, i64)>,
+    /// How far the common clock is ahead of the store's. Zero unless it is surely wrong.
+    pub common_ahead_ns: i64,
 }
 
 impl Clocks {

@@ -30,7 +30,7 @@ impl Digest {
             _ => extent(nodes, fired_unix_ns),
         };
         // The start is given on the clock of the title's own span.
-        let ahead_ns = clocks.ahead_ns(&title.host).filter(|_| start_unix_ns != 0).unwrap_or(0);
+        let ahead_ns = clocks.ahead_ns(&title.host).filter(|_| start_unix_ns != 0);
 
         // A request that was slow did not wait for its queue tasks, however long they took.
         let is_task =
@@ -51,7 +51,8 @@ impl Digest {
         Headline {
             service: title.service.clone(),
             operation: title.name.clone(),
-            start_unix_ns: start_unix_ns.saturating_add_signed(ahead_ns),
+            start_unix_ns: start_unix_ns.saturating_add_signed(ahead_ns.unwrap_or(0)),
+            clock_ahead_ns: ahead_ns.map_or(0, |ahead_ns| ahead_ns.saturating_add(clocks.common_ahead_ns)),
             duration_ns,
             response_ns,
             longest_wait: longest.map(|node| Box::new(Wait { site: node.site(), duration_ns: node.own_ns })),

@@ -161,6 +161,8 @@ pub struct Headline {
     pub longest_wait: Option<Box<Wait>>,
     /// `None` where neither spans nor gaps show one. The trigger's cause then stands in.
     pub cause: Option<Box<RootCause>>,
+    /// How far the clock that gave `start_unix_ns` is ahead of the store's. Zero if it is right, or was not measured.
+    pub clock_ahead_ns: i64,
 }
 
 /// A span, by the names that on-call knows it by.

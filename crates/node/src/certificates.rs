@@ -20,6 +20,8 @@ use crate::Role;
 pub const CA_FILE: &str = "ca.pem";
 pub const CERT_FILE: &str = "cert.pem";
 pub const KEY_FILE: &str = "key.pem";
+/// The hosts that have certificates of their own, one a line. A shared certificate cannot take their names.
+pub const NAMED_FILE: &str = "named-agents";
 const CA_KEY_FILE: &str = "ca-key.pem";
 const SHARED: &str = "*";
 

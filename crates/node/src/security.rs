@@ -1,5 +1,6 @@
 //! Connections between nodes: plain TCP on loopback, or mutual TLS anywhere.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::Path;
@@ -129,13 +130,14 @@ impl Incoming {
                 ))
                 .inspect_err(|error| throttled!(warn, %address, %error, "refused a connection"));
             }
-            return Ok((Stream::Plain(socket), Peer { address, role: None, name: None }));
+            return Ok((Stream::Plain(socket), Peer { address, role: None, name: None, reserved: Arc::default() }));
         };
         let handshake = async {
             let stream = timeout(HANDSHAKE_TIMEOUT, tls.peers.accept(ReadAhead::new(socket))).await??;
             match stream.get_ref().1.peer_certificates().and_then(|chain| holder(chain.first()?)) {
                 Some((role, name)) if roles.contains(&role) => {
-                    Ok((Stream::Tls(Box::new(stream.into())), Peer { address, role: Some(role), name }))
+                    let peer = Peer { address, role: Some(role), name, reserved: tls.named.clone() };
+                    Ok((Stream::Tls(Box::new(stream.into())), peer))
                 }
                 _ => Err(io::Error::new(ErrorKind::PermissionDenied, "its certificate's role may not use this port")),
             }
@@ -157,6 +159,8 @@ pub struct Peer {
     pub role: Option<Role>,
     /// `None` also for a certificate that a role's nodes share.
     pub name: Option<String>,
+    /// The names that a shared certificate may not take.
+    reserved: Arc<BTreeSet<String>>,
 }
 
 impl Peer {
@@ -165,7 +169,7 @@ impl Peer {
     }
 
     pub fn may_be_named(&self, name: &str) -> bool {
-        self.name.as_deref().is_none_or(|held| held == name)
+        self.name.as_deref().map_or_else(|| !self.reserved.contains(name), |held| held == name)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Turns a TLS folder into rustls configurations.
 
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -14,7 +16,7 @@ use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, RootCertStore, Se
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Role;
-use crate::certificates::{CA_FILE, CERT_FILE, KEY_FILE, holder, server_name};
+use crate::certificates::{CA_FILE, CERT_FILE, KEY_FILE, NAMED_FILE, holder, server_name};
 
 pub(crate) struct Tls {
     pub(crate) dialer: TlsConnector,
@@ -22,6 +24,7 @@ pub(crate) struct Tls {
     pub(crate) peers: TlsAcceptor,
     /// Asks for none: HTTP clients show a token.
     pub(crate) https: TlsAcceptor,
+    pub(crate) named: Arc<BTreeSet<String>>,
 }
 
 impl Tls {
@@ -47,7 +50,8 @@ impl Tls {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        Ok(Self { dialer: Arc::new(dialer).into(), peers: Arc::new(peers).into(), https: Arc::new(https).into() })
+        let (dialer, peers, https) = (Arc::new(dialer).into(), Arc::new(peers).into(), Arc::new(https).into());
+        Ok(Self { dialer, peers, https, named: read_names(&dir.join(NAMED_FILE))?.into() })
     }
 }
 
@@ -77,6 +81,18 @@ fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>
         CertificateDer::pem_file_iter(path).and_then(Iterator::collect).with_context(|| cannot_read(path))?;
     ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
     Ok(certificates)
+}
+
+fn read_names(path: &Path) -> anyhow::Result<BTreeSet<String>> {
+    match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
+        text => Ok(text
+            .with_context(|| cannot_read(path))?
+            .trim_start_matches('\u{feff}')
+            .split_whitespace()
+            .map(String::from)
+            .collect()),
+    }
 }
 
 fn read_roots(path: &Path) -> anyhow::Result<RootCertStore> {

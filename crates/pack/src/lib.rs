@@ -18,6 +18,7 @@ mod compress;
 mod directory;
 mod format_2;
 mod format_3;
+mod format_4;
 mod hex;
 mod listing;
 mod note;

@@ -9,9 +9,10 @@ use backtrail_model::{Source, SpanGroup, plain};
 use bytes::Bytes;
 use foldhash::HashMap;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use crate::term::{self, Term};
-use crate::{Content, Evidence, Item, format_3};
+use crate::{Content, Evidence, Item, format_3, format_4};
 
 #[derive(Deserialize)]
 pub struct Listing<E = Evidence> {
@@ -24,12 +25,16 @@ type Groups = Vec<(u32, u32, u32)>;
 impl Listing {
     /// Reads the listing at the start of `bytes`, and returns it with what follows.
     pub fn take(version: u8, bytes: &[u8]) -> Option<(Self, &[u8])> {
-        if version > format_3::VERSION {
-            return postcard::take_from_bytes(bytes).ok();
+        match version {
+            ..=format_3::VERSION => Self::take_former::<format_3::Evidence>(bytes),
+            format_4::VERSION => Self::take_former::<format_4::Evidence>(bytes),
+            _ => postcard::take_from_bytes(bytes).ok(),
         }
-        let (Listing { sources, entries }, rest) =
-            postcard::take_from_bytes::<Listing<format_3::Evidence>>(bytes).ok()?;
-        let entries = entries.into_iter().map(|(evidence, groups)| (evidence.map(Evidence::from), groups)).collect();
+    }
+
+    fn take_former<E: DeserializeOwned + Into<Evidence>>(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (Listing { sources, entries }, rest) = postcard::take_from_bytes::<Listing<E>>(bytes).ok()?;
+        let entries = entries.into_iter().map(|(evidence, groups)| (evidence.map(E::into), groups)).collect();
         Some((Self { sources, entries }, rest))
     }
 

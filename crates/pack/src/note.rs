@@ -74,6 +74,11 @@ impl Outline {
         }
     }
 
+    /// Corrects the start for its host's clock. A note's outline has been corrected.
+    pub fn on_stores_clock(self, headline: &Headline) -> Self {
+        Self { start_unix_ns: self.start_unix_ns.saturating_sub_signed(headline.clock_ahead_ns), ..self }
+    }
+
     /// The outline by which search finds a revision, given when its trace's first revision and it were committed.
     ///
     /// Nothing is stored before it happens, so a later time comes from a wrong clock, and the store's time replaces it.
@@ -116,7 +121,7 @@ impl Outline {
     }
 
     fn of_seal(seal: &Seal) -> Self {
-        Self::of(seal.class, &seal.headline, &seal.triggers, &seal.gaps)
+        Self::of(seal.class, &seal.headline, &seal.triggers, &seal.gaps).on_stores_clock(&seal.headline)
     }
 }
 

@@ -12,8 +12,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Outline;
 
-/// Values nested deeper in arrays and maps are stored and shown, but not searched.
-const MAX_DEPTH: u8 = 8;
+/// Values nested deeper in arrays and maps are neither shown nor searched. Maps this deep stay within the usual limits of
+/// 100 levels in protobuf and 128 in JSON.
+pub const MAX_VALUE_DEPTH: u32 = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Term<'a> {
@@ -213,7 +214,7 @@ pub(crate) fn short_bytes(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 /// An array has the terms of its elements, and a map those of its members under `key.member`.
-fn of_value(key: &[u8], value: &[u8], depth: u8, each: &mut impl FnMut(Term<'_>)) {
+fn of_value(key: &[u8], value: &[u8], depth: u32, each: &mut impl FnMut(Term<'_>)) {
     let members = |list| {
         Fields::new(list).filter_map(|field| if let (1, Value::Bytes(member)) = field { Some(member) } else { None })
     };
@@ -222,10 +223,10 @@ fn of_value(key: &[u8], value: &[u8], depth: u8, each: &mut impl FnMut(Term<'_>)
         Some((2, Value::Varint(flag))) => each(Term::Attribute(key, if flag == 0 { b"false" } else { b"true" })),
         Some((3, Value::Varint(number))) => each(Term::Integer(key, number as i64)),
         Some((4, Value::Fixed64(bits))) => each(Term::double(key, f64::from_bits(bits))),
-        Some((5, Value::Bytes(array))) if depth < MAX_DEPTH => {
+        Some((5, Value::Bytes(array))) if depth < MAX_VALUE_DEPTH => {
             members(array).for_each(|element| of_value(key, element, depth + 1, each));
         }
-        Some((6, Value::Bytes(map))) if depth < MAX_DEPTH => {
+        Some((6, Value::Bytes(map))) if depth < MAX_VALUE_DEPTH => {
             for (member, value) in members(map).map(split_pair) {
                 // The cap keeps a long key over many members from costing their product.
                 if key.len() <= 1024 {

@@ -7,12 +7,10 @@
 use std::borrow::Cow;
 
 use backtrail_model::proto::{Fields, Value, write_field};
+use backtrail_pack::term::MAX_VALUE_DEPTH;
 
 use super::protobuf::write_attribute;
 use super::schema::{Schema, Type};
-
-/// Maps this deep stay within the usual limits of 100 levels in protobuf and 128 in JSON.
-const MAX_VALUE_DEPTH: u32 = 24;
 
 /// A span, resource or scope, made tidy. If any of it cannot be kept, its original bytes become an attribute.
 #[inline]

@@ -45,10 +45,17 @@ async fn a_trace_from_the_future_is_found_and_counted_when_it_was_stored() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a clock that is behind")]
-async fn known_issue_a_recent_search_misses_a_trace_whose_hosts_clocks_are_all_behind() {
+async fn a_trace_whose_hosts_clocks_are_all_behind_is_found_at_its_true_time() {
     let node = Node::start().await;
-    put_at(&node, 20, dated(1, START_NS - DAY_NS));
-    assert_eq!(all_pages(&node, "").await, [1]);
-    assert_eq!(all_pages(&node, "start=15m").await, [1], "KNOWN ISSUE: a clock that is behind");
+    let mut behind = dated(2, START_NS + 15 * SECOND_NS - DAY_NS);
+    behind.headline.clock_ahead_ns = -(DAY_NS as i64);
+    put_at(&node, 20, dated(1, START_NS + 14 * SECOND_NS));
+    put_at(&node, 20, behind);
+    put_at(&node, 20, dated(3, START_NS + 16 * SECOND_NS));
+    // Its clock is right, and it waited out an outage.
+    put_at(&node, 20, dated(4, START_NS - DAY_NS));
+    assert_eq!(all_pages(&node, "start=15m&limit=1").await, [3, 2, 1]);
+    assert_eq!(all_pages(&node, "end=15m").await, [4]);
+    let behind = node.ok("/api/v1/traces/2").await;
+    assert_eq!(["start", "time"].map(|key| &behind[key].as_str().unwrap()[8..19]), ["14T08:00:15", "15T08:00:15"]);
 }

@@ -73,18 +73,17 @@ async fn a_crowd_of_searches_is_bounded_and_reads_go_on() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: deep values are not searched")]
-async fn known_issue_a_value_nested_over_eight_deep_is_not_found() {
+async fn a_value_is_found_at_any_depth_that_is_shown() {
     let node = Node::start().await;
     let nested = |depth: u64| {
         let wrap = |value, _| Value::ArrayValue(ArrayValue { values: vec![AnyValue { value: Some(value) }] });
         let attributes = vec![pair("deep", (0..depth).fold(Value::StringValue("v".into()), wrap))];
         seal(depth, 0, vec![group("h", "s", [Span { attributes, ..span(1, 0, "step") }])])
     };
-    node.put(&[nested(8), nested(9)]);
-    let found = all_pages(&node, "attribute=deep=v").await;
-    assert!(found.contains(&8));
-    assert!(found.contains(&9), "KNOWN ISSUE: deep values are not searched");
+    node.put(&[nested(8), nested(9), nested(23)]);
+    let mut found = all_pages(&node, "attribute=deep=v").await;
+    found.sort_unstable();
+    assert_eq!(found, [8, 9, 23]);
 }
 
 #[tokio::test]

@@ -3,6 +3,8 @@
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::support::*;
 
 const NOBODY: u32 = 65534;
@@ -58,4 +60,35 @@ fn a_store_node_outside_any_cluster_does_not_say_that_every_shard_has_a_leader()
     let _store = Process::start(store.arg("--data-dir").arg(dir.path()));
     let metrics = eventually(|| get(&format!("http://{http}/metrics"), 200));
     assert!(metrics.contains("backtrail_store_nodes_down") && !metrics.contains("backtrail_store_leaderless_groups"));
+}
+
+#[test]
+fn the_shared_certificate_cannot_take_the_name_of_a_host_that_has_its_own() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let host = unused_host();
+    let command = |line: &str| {
+        let mut command = backtrail(&line.split(' ').collect::<Vec<_>>());
+        command.current_dir(&dir).env("BACKTRAIL_LOG", "error");
+        command
+    };
+    output(&mut command(&format!("init --dir . --stores {host}:15430 --coordinators {host}:15420 --agents till")))
+        .unwrap();
+    let _store = Process::start(&mut command("store --config store-0/store.toml --data-dir data"));
+    let _coordinator = Process::start(&mut command("coordinator --config coordinator-0/coordinator.toml"));
+    eventually(|| output(&mut command("stores bootstrap --config store-0/store.toml")));
+    let joins = |folder: &str, port: u16, tries: usize| {
+        let ports = format!("--http {host}:{port} --otlp-grpc 127.0.0.1:0 --otlp-http 127.0.0.1:0");
+        let line =
+            format!("agent --config {folder}/agent.toml --name till --data-dir pool-{port} --pool-size 16MiB {ports}");
+        let mut agent = Process::start(&mut command(&line));
+        let is_ready = |_| {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            get(&format!("http://{host}:{port}/ready"), 200).is_ok()
+        };
+        let has_joined = (0..tries).any(is_ready);
+        agent.stop(Signal::KILL);
+        has_joined
+    };
+    assert!(joins("agents/till", 15410, 600), "the host with its own certificate did not join");
+    assert!(!joins("agent", 15411, 300), "the shared certificate took the name");
 }

@@ -5,7 +5,10 @@ use backtrail_model::{HostId, Text};
 
 use super::shared::Common;
 use crate::fleet::SAME_WALL_TIME;
-use crate::time::Time;
+use crate::time::{Time, millis};
+
+/// The store's clock is known only as well as a round trip to it, so a smaller difference may be no host's fault.
+const SURELY_WRONG: Time = millis(5000);
 
 /// A host's name, how far its clock is ahead of the store's in microseconds, and the error of that.
 type Reading<'a> = (&'a Text, i64, Time);
@@ -37,7 +40,10 @@ fn align(readings: &[Reading<'_>], as_of_unix_us: u64) -> Clocks {
         (name.clone(), same_us.unwrap_or(ahead_us).saturating_sub(nearest.1).saturating_mul(1000))
     };
     let ahead_ns = readings.iter().map(offset).collect();
-    Clocks { as_of_unix_ns: as_of_unix_us.saturating_add_signed(nearest.1).saturating_mul(1000), ahead_ns }
+    let is_wrong = nearest.1.saturating_abs() > SURELY_WRONG.saturating_add(nearest.2);
+    let common_ahead_ns = if is_wrong { nearest.1.saturating_mul(1000) } else { 0 };
+    let as_of_unix_ns = as_of_unix_us.saturating_add_signed(nearest.1).saturating_mul(1000);
+    Clocks { as_of_unix_ns, ahead_ns, common_ahead_ns }
 }
 
 #[test]
@@ -45,7 +51,9 @@ fn only_clocks_that_surely_differ_are_moved() {
     let names = ["a", "b", "c", "d"].map(Text::const_new);
     let measured = [(7_000_000, 1000), (7_300_000, 400_000), (12_000_000, 1000), (12_002_000, 1000)];
     let readings: Vec<_> = names.iter().zip(measured).map(|(name, (ahead, error))| (name, ahead, error)).collect();
-    let Clocks { as_of_unix_ns, ahead_ns } = align(&readings, 1_000_000);
+    let Clocks { as_of_unix_ns, ahead_ns, common_ahead_ns } = align(&readings, 1_000_000);
+    assert_eq!(common_ahead_ns, 7_000_000_000);
+    assert_eq!(align(&[(&names[0], -7_000_000, 3_000_000)], 1_000_000).common_ahead_ns, 0);
     let offsets_ns: Vec<i64> = ahead_ns.iter().map(|(_, ns)| *ns).collect();
     assert_eq!((as_of_unix_ns, offsets_ns), (8_000_000_000, vec![0, 0, 5_000_000_000, 5_000_000_000]));
 }

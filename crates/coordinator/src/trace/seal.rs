@@ -197,6 +197,10 @@ impl Collection {
         let digest = self.digest.merged();
         let clocks = super::clocks::measure(&digest.hosts(), self.born_at, as_of_unix_us, common, now);
         let (mut headline, digest) = (digest.finish(&gaps, &self.triggers.notes, &clocks), digest.compacted());
+        // The host's clock may have been set right since.
+        if let Some(base) = self.base.as_ref().filter(|base| base.headline.start_unix_ns == headline.start_unix_ns) {
+            headline.clock_ahead_ns = base.headline.clock_ahead_ns;
+        }
         if let Some(cause) = headline.cause.as_mut().filter(|cause| cause.basis == Basis::Missing) {
             common.fleet.name_callee(&mut cause.site);
         }

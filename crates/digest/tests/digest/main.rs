@@ -44,7 +44,7 @@ impl Case {
     fn measured(self, ahead_ms: &[(&str, i64)]) -> Self {
         let mut ahead_ns: Vec<_> = ahead_ms.iter().map(|&(host, ms)| (host.into(), ms * MS as i64)).collect();
         ahead_ns.sort();
-        Self { clocks: Clocks { as_of_unix_ns: START_NS + 20_000 * MS, ahead_ns }, ..self }
+        Self { clocks: Clocks { as_of_unix_ns: START_NS + 20_000 * MS, ahead_ns, common_ahead_ns: 0 }, ..self }
     }
 
     fn headline(&self, digest: &Digest) -> Headline {
