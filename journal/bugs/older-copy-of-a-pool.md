@@ -8,9 +8,13 @@ revision 1 was `complete` without it.
 **Fix.** After each turn the agent writes the epoch and the number of its last commit to a file beside the pool. A pool that is behind that file takes a new epoch, so
 coordinators count the old one as lost.
 
-**Test.** `an_older_copy_of_the_pool_takes_a_new_epoch`.
+That missed a copy of the whole folder, which takes the file back too, and a pool with no such file. The file now also holds its own inode and its time of change (`ctime`), which
+no copy can set. A pool keeps its epoch only if the original file vouches for it.
 
-**Cost.** One write of 16 bytes in each turn that commits. Triggers that were pending in the copy fire again.
+**Tests.** `an_older_copy_of_the_pool_takes_a_new_epoch`, `an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch`, `an_older_copy_that_is_moved_in_takes_a_new_epoch` and
+`an_older_pool_without_its_progress_takes_a_new_epoch`.
 
-**Still open.** A copy of the whole folder from the same boot, or a virtual machine's snapshot, takes that file back too. Only a coordinator or the store could notice.
-See `known_issue_an_older_copy_of_the_whole_folder_keeps_its_epoch`.
+**Cost.** One write of 32 bytes and one `fstat` in each turn that commits. Triggers that were pending in the copy fire again. A folder that is copied, or whose owner is changed, while no agent
+runs takes a new epoch though it lacks nothing.
+
+**Still open.** A snapshot of a running machine takes back the kernel's state too. Only a coordinator or the store could notice. See `known_issue_a_restored_snapshot_of_the_machine_takes_a_new_epoch`.

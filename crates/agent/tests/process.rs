@@ -5,6 +5,7 @@ mod support;
 use std::collections::HashMap;
 use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
@@ -280,8 +281,9 @@ fn an_agent_that_restarts_after_a_bad_edit_keeps_its_last_good_rules() {
     assert!(stream.contains("[redacted]") && !stream.contains("secret"));
 }
 
-/// Whether an agent keeps its epoch when these files are put back as they were before it recorded a request.
-fn keeps_its_epoch_with_older(files: &[&str], this_test: &str) -> bool {
+/// Whether an agent keeps its epoch when these files are copied before it records a request, and each copy is then put
+/// back by `restore(copy, file)`.
+fn keeps_its_epoch_with_older(files: &[&str], restore: fn(&Path, &Path), this_test: &str) -> bool {
     become_agent_if_asked();
     let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
     let run = |trace: u128| {
@@ -294,21 +296,60 @@ fn keeps_its_epoch_with_older(files: &[&str], this_test: &str) -> bool {
         agent.request("GET", "/api/v1/crumb").unwrap()
     };
     let first = run(1);
-    let paths = files.iter().map(|name| folder.path().join(name));
-    let copies: Vec<_> = paths.map(|path| (std::fs::read(&path).unwrap(), path)).collect();
+    let pairs: Vec<_> =
+        files.iter().map(|name| folder.path().join(name)).map(|it| (it.with_extension("old"), it)).collect();
+    pairs.iter().for_each(|(copy, file)| overwrite(file, copy));
     assert_eq!(run(2), first);
-    copies.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    pairs.iter().for_each(|(copy, file)| restore(copy, file));
     run(3) == first
+}
+
+fn overwrite(from: &Path, to: &Path) {
+    std::fs::copy(from, to).unwrap();
 }
 
 #[test]
 fn an_older_copy_of_the_pool_takes_a_new_epoch() {
-    assert!(!keeps_its_epoch_with_older(&["pool"], "an_older_copy_of_the_pool"));
+    assert!(!keeps_its_epoch_with_older(&["pool"], overwrite, "an_older_copy_of_the_pool"));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: an older copy of the folder")]
-fn known_issue_an_older_copy_of_the_whole_folder_keeps_its_epoch() {
-    let keeps_epoch = keeps_its_epoch_with_older(&["pool", "progress"], "an_older_copy_of_the_whole_folder");
-    assert!(!keeps_epoch, "KNOWN ISSUE: an older copy of the folder vouches for records that it lacks");
+fn an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch() {
+    assert!(!keeps_its_epoch_with_older(&["pool", "progress"], overwrite, "an_older_copy_that_overwrites"));
+}
+
+#[test]
+fn an_older_copy_that_is_moved_in_takes_a_new_epoch() {
+    let rename = |from: &Path, to: &Path| std::fs::rename(from, to).unwrap();
+    assert!(!keeps_its_epoch_with_older(&["pool", "progress"], rename, "an_older_copy_that_is_moved_in"));
+}
+
+#[test]
+fn an_older_pool_without_its_progress_takes_a_new_epoch() {
+    let pool_alone = |from: &Path, to: &Path| {
+        overwrite(from, to);
+        std::fs::remove_file(to.with_file_name("progress")).unwrap();
+    };
+    assert!(!keeps_its_epoch_with_older(&["pool"], pool_alone, "an_older_pool_without"));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a snapshot of the machine")]
+fn known_issue_a_restored_snapshot_of_the_machine_takes_a_new_epoch() {
+    // In a snapshot, the time in `progress` still agrees with the kernel's.
+    let with_its_time = |from: &Path, to: &Path| {
+        let mut bytes = std::fs::read(from).unwrap();
+        if !to.ends_with("progress") {
+            return overwrite(from, to);
+        }
+        eventually("the times agree", || {
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap();
+            bytes[24..].copy_from_slice(&(now.as_micros() as u64).to_le_bytes());
+            std::fs::write(to, &bytes).unwrap();
+            std::time::UNIX_EPOCH.elapsed().unwrap() - now < Duration::from_millis(5)
+        });
+    };
+    let keeps_epoch =
+        keeps_its_epoch_with_older(&["pool", "progress"], with_its_time, "known_issue_a_restored_snapshot");
+    assert!(!keeps_epoch, "KNOWN ISSUE: a snapshot of the machine vouches for records that it lacks");
 }

@@ -2,7 +2,7 @@
 
 use std::task::Context;
 
-use backtrail_model::{Class, HostId, HostStatus, RefusalReason};
+use backtrail_model::{Class, Epoch, HostId, HostStatus, RefusalReason};
 use backtrail_node::throttled;
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::ToAgent;
@@ -85,6 +85,12 @@ impl Host {
         self.agent.note_rejected(now, &export.source, &export.rejected);
         self.agent.commit();
         export.taken(left_out);
+    }
+
+    /// Gives the pool a new epoch, for the agent that is opened next.
+    pub fn renew(&mut self, now: Now) {
+        self.agent.renew(Epoch(rand::random()), now);
+        self.progress.update(&self.agent);
     }
 
     /// Returns the time of the next turn.

@@ -135,13 +135,14 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
         fresh_epoch: Epoch(rand::random()),
         boot: xxhash_rust::xxh3::xxh3_64(&boot),
     };
-    let progress = ProgressFile::open(&config.data_dir).with_context(in_data_dir)?;
+    let mut progress = ProgressFile::open(&config.data_dir).with_context(in_data_dir)?;
     let mut agent = Agent::open(settings.clone(), memory, now());
-    if progress.is_ahead_of(&agent) {
-        tracing::warn!("the pool is an older copy, so it takes a new epoch");
+    if agent.replaced().is_none() && !progress.vouches_for(&agent) {
+        tracing::warn!("the pool may be an older copy, so it takes a new epoch");
         agent.renew(Epoch(rand::random()), now());
         agent = Agent::open(settings, agent.into_memory(), now());
     }
+    progress.update(&agent);
     match agent.replaced() {
         None => tracing::info!(pins = agent.status().pins, "took over the pool"),
         Some(Unusable::Absent) => {}
@@ -285,7 +286,7 @@ impl Turns<'_> {
     async fn stop(&mut self, stop: Stop) {
         if stop == Stop::Superseded {
             tracing::warn!("another agent has run under this name, so the pool takes a new epoch");
-            return lock(self.shared).agent.renew(Epoch(rand::random()), now());
+            return lock(self.shared).renew(now());
         }
         let give_up_ms = now().ms + LEAVING_MS;
         self.until(|host, now| {

@@ -1,8 +1,12 @@
 //! How far the pool has got, kept outside it. An older copy of the pool has the same epoch, and nothing else shows that it
 //! lacks records for which its host has vouched.
+//!
+//! This file may be copied with the pool. So it also holds its own inode and time of change, which no copy can keep: one
+//! that is moved in has another inode, and one that is written over it has a later time.
 
-use std::fs::File;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use backtrail_node::throttled;
@@ -10,34 +14,58 @@ use rustix::fs::OFlags;
 
 use crate::Agent;
 
-/// The file holds the pool's epoch, and then the number of a transaction that it has committed.
+/// The kernel dates a change by a clock that is up to one tick, or 10 ms, behind.
+const TIME_SLACK_US: u64 = 20_000;
+
+/// The file holds four words: the pool's epoch, the number of a transaction that it has committed, and then its own inode
+/// and time of change in microseconds.
 pub struct ProgressFile {
     file: File,
-    written: [u64; 2],
+    inode: u64,
+    /// The epoch and the transaction, unless the file is new or a copy.
+    written: Option<[u64; 2]>,
 }
 
 impl ProgressFile {
-    pub fn open(data_dir: &Path) -> std::io::Result<Self> {
+    pub fn open(data_dir: &Path) -> io::Result<Self> {
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
-        let (file, mut words) = (options.open(data_dir.join("progress"))?, [[0; 8]; 2]);
-        file.set_len(size_of_val(&words) as u64)?;
-        file.read_exact_at(words.as_flattened_mut(), 0)?;
-        Ok(Self { file, written: words.map(u64::from_le_bytes) })
+        let (file, mut words) = (options.open(data_dir.join("progress"))?, [[0; 8]; 4]);
+        let is_whole = file.read_at(words.as_flattened_mut(), 0)? == size_of_val(&words);
+        let ([epoch, transaction, inode, unix_us], found) = (words.map(u64::from_le_bytes), file.metadata()?);
+        let is_original = is_whole && inode == found.ino() && changed_us(&found).abs_diff(unix_us) <= TIME_SLACK_US;
+        Ok(Self { file, inode: found.ino(), written: is_original.then_some([epoch, transaction]) })
     }
 
-    /// Whether the agent's pool had once got further than it has now.
-    pub fn is_ahead_of(&self, agent: &Agent) -> bool {
-        let [epoch, transaction] = self.written;
-        epoch == agent.epoch().0 && transaction > agent.transaction()
+    /// Whether the agent's pool is known to have got no further than it has now.
+    pub fn vouches_for(&self, agent: &Agent) -> bool {
+        self.written.is_some_and(|[epoch, transaction]| epoch == agent.epoch().0 && transaction <= agent.transaction())
     }
 
     pub fn update(&mut self, agent: &Agent) {
-        let words = [agent.epoch().0, agent.transaction()];
-        if std::mem::replace(&mut self.written, words) != words
-            && let Err(error) = self.file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), 0)
+        let progress = [agent.epoch().0, agent.transaction()];
+        if self.written.replace(progress) != Some(progress)
+            && let Err(error) = self.write(progress)
         {
-            throttled!(warn, %error, "cannot note the pool's progress, so an older copy of the pool would go unnoticed");
+            throttled!(warn, %error, "cannot note the pool's progress");
         }
     }
+
+    /// A write that a pause or a step of the clock has misdated is made again.
+    fn write(&self, [epoch, transaction]: [u64; 2]) -> io::Result<()> {
+        let mut unix_us = super::now().unix_us;
+        for _ in 0..3 {
+            self.file
+                .write_all_at([epoch, transaction, self.inode, unix_us].map(u64::to_le_bytes).as_flattened(), 0)?;
+            let guess_us = std::mem::replace(&mut unix_us, changed_us(&self.file.metadata()?));
+            if guess_us.abs_diff(unix_us) <= TIME_SLACK_US {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn changed_us(file: &Metadata) -> u64 {
+    (file.ctime() * 1_000_000 + file.ctime_nsec() / 1_000) as u64
 }
