@@ -8,5 +8,9 @@
 
 **Fix, in part.** `untracked_visits_total` and `unjudged_requests_total` count them. Test: `visits_and_operations_that_find_their_table_full_are_counted`.
 
-**Still open.** The death of such a visit's process fires nothing: `known_issue_a_death_fires_for_every_open_visit`. The pool has the Begins, but finding them means reading all of it on the
-agent's one thread. That was not tried.
+The table also notes when each process first had a visit turned away. If that process dies, the agent reads the blocks since then, and each Begin with no End fires `crash` and gets its mark.
+Test: `a_death_fires_for_every_open_visit`.
+
+**Cost.** Such a death reads up to the whole pool on the agent's one thread. No other death reads more than before.
+
+**Still open.** A visit past the table that hangs fires nothing: `known_issue_every_request_that_hangs_fires`. It would take a reading of the pool at every sweep, on a host that is already overloaded.

@@ -1,6 +1,6 @@
 //! The triggers that fire for visits that hang, or whose process dies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_model::record::{Body, Header, Record, flag};
 use backtrail_model::work::step;
@@ -32,15 +32,19 @@ struct Survey {
 }
 
 impl Agent {
-    /// The visits for whose hang or death nothing could fire, because the table was full when they began.
+    /// The visits for whose hang nothing could fire, because the table was full when they began.
     pub fn untracked_visits(&self) -> u64 {
         self.visits.untracked
     }
 
     /// Ends the visits that a dead process left open.
     pub(super) fn close_visits(&mut self, process: u64) {
-        let open = self.visits.of_process(process);
-        for (trace, visit, survey) in self.survey(&open) {
+        let tracked = self.visits.of_process(process);
+        let mut open = self.untracked_of(process, &tracked);
+        open.extend(self.survey(&tracked));
+        // A visit that is in both is taken as the pool shows it.
+        let mut seen = BTreeSet::new();
+        for (trace, visit, survey) in open.into_iter().filter(|(trace, visit, _)| seen.insert((*trace, visit.id))) {
             // It may have ended long ago, so the death is no evidence of a crash during it.
             let is_doubted = visit.doubted_ms.is_some();
             if visit.flags & flag::AUTOMATIC != 0 {
@@ -63,6 +67,31 @@ impl Agent {
                 self.take_records(Some(process), &[], &mut FeedTemplates::default(), &end);
             }
         }
+    }
+
+    /// Finds in the pool the open visits of a process that began while the table was full.
+    fn untracked_of(&mut self, process: u64, tracked: &[(TraceId, Visit)]) -> Vec<(TraceId, Visit, Survey)> {
+        let Some(since_ms) = self.visits.untracked_since_ms.remove(&process) else { return Vec::new() };
+        let (pool, mut open) = (&mut self.pool, BTreeMap::new());
+        pool.log.scan(&pool.memory, since_ms, |Record { header, body }, came_ms| match body {
+            Body::Begin { .. }
+                if self.sources.named(header.source, came_ms).is_some_and(|it| it.process == Some(process)) =>
+            {
+                let doubted_ms = self.totals.loss_ms.filter(|&loss_ms| loss_ms >= came_ms);
+                let visit = Visit { doubted_ms, ..Visit::running(&header, Some(process), came_ms) };
+                open.insert((header.trace, header.visit), visit);
+            }
+            Body::End { .. } => drop(open.remove(&(header.trace, header.visit))),
+            _ => {}
+        });
+        for (trace, visit) in tracked.iter().filter(|(_, visit)| visit.flags & flag::AUTOMATIC != 0) {
+            open.remove(&(*trace, visit.id));
+        }
+        // A Begin that was carried round the log can outlive its End.
+        open.retain(|&(trace, _), _| !pool.evicted.contains(&pool.memory, self.settings.key.hash(trace)));
+        let mut surveyed = self.survey(&Vec::from_iter(open.into_iter().map(|((trace, _), visit)| (trace, visit))));
+        surveyed.retain(|(.., survey)| !survey.has_end);
+        surveyed
     }
 
     /// Fires for requests that are still open at half the horizon, and gives up visits whose other half is lost.

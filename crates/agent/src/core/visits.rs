@@ -36,6 +36,13 @@ pub struct Visit {
     pub checked: bool,
 }
 
+impl Visit {
+    pub fn running(header: &Header, process: Option<u64>, since_ms: u64) -> Self {
+        let (id, flags) = (header.visit, header.flags);
+        Self { id, process, since_ms, doubted_ms: None, flags, state: State::Running, checked: false }
+    }
+}
+
 /// The visits of one trace. Nearly every trace has one, which needs no allocation.
 #[derive(Debug, Default)]
 struct OfTrace {
@@ -78,25 +85,33 @@ impl OfTrace {
 pub struct Visits {
     by_trace: Map<TraceId, OfTrace>,
     len: usize,
-    /// Further visits are recorded as usual, but nothing fires for them and they do not count as running.
+    /// Further visits are recorded as usual, but no hang fires for them and they do not count as running.
     limit: usize,
     /// How many visits have begun past the limit.
     pub untracked: u64,
+    /// For each live process that has had such a visit, when its first began.
+    pub untracked_since_ms: Map<u64, u64>,
     /// When an End last found no room. Its Begin may be still to come.
     end_dropped_ms: Option<u64>,
 }
 
 impl Visits {
     pub fn new(key: ClusterKey, limit: usize) -> Self {
-        Self { by_trace: new_map(key), len: 0, limit, untracked: 0, end_dropped_ms: None }
+        Self {
+            by_trace: new_map(key),
+            len: 0,
+            limit,
+            untracked: 0,
+            untracked_since_ms: new_map(key),
+            end_dropped_ms: None,
+        }
     }
 
     pub fn begin(&mut self, header: &Header, process: Option<u64>, now_ms: u64) {
         let doubted_ms = self.end_dropped_ms.filter(|dropped_ms| now_ms < dropped_ms + OVERTAKEN_MS).and(Some(now_ms));
         // It may have ended already, so nothing fires for it.
-        let (id, flags) = (header.visit, if doubted_ms.is_some() { 0 } else { header.flags });
-        let visit = Visit { id, process, since_ms: now_ms, doubted_ms, flags, state: State::Running, checked: false };
-        self.pair(header.trace, visit);
+        let flags = if doubted_ms.is_some() { 0 } else { header.flags };
+        self.pair(header.trace, Visit { doubted_ms, flags, ..Visit::running(header, process, now_ms) });
     }
 
     /// Returns whether the visit had been given up.
@@ -122,13 +137,24 @@ impl Visits {
         if self.len < self.limit {
             entry.or_default().insert(half);
             self.len += 1;
-            self.untracked += u64::from(half.doubted_ms.is_some());
+            if half.doubted_ms.is_some() {
+                self.note_untracked(half);
+            }
         } else if is_end {
             self.end_dropped_ms = self.end_dropped_ms.max(Some(half.since_ms));
         } else {
-            self.untracked += 1;
+            self.note_untracked(half);
         }
         None
+    }
+
+    #[cold]
+    fn note_untracked(&mut self, visit: Visit) {
+        self.untracked += 1;
+        if let Some(process) = visit.process {
+            let since_ms = self.untracked_since_ms.entry(process).or_insert(visit.since_ms);
+            *since_ms = visit.since_ms.min(*since_ms);
+        }
     }
 
     #[inline]

@@ -212,11 +212,36 @@ fn visits_and_operations_that_find_their_table_full_are_counted() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a crash past the table of visits fires nothing")]
-fn known_issue_a_death_fires_for_every_open_visit() {
+fn a_death_fires_for_every_open_visit() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(4 * MIN_POOL_BYTES);
+        let crowd: Vec<u8> = (1_000..2_024).flat_map(|trace| begin(trace, 1, flag::AUTOMATIC)).collect();
+        let other = Feed::Process(77);
+        rig.ingest(Batch { records: &crowd, ..Batch::new(other) });
+        rig.record(&[begin(1, 1, flag::AUTOMATIC), begin(2, 1, flag::AUTOMATIC), begin(3, 1, 0), end(2, 1)]);
+        rig.record(&[end(4, 1), begin(4, 1, flag::AUTOMATIC)]);
+        rig.ingest(Batch { records: &[begin(5, 1, flag::AUTOMATIC), end(1_000, 1)].concat(), ..Batch::new(other) });
+        // The table has room for this one, but has just turned an End away.
+        rig.record(&[begin(6, 1, flag::AUTOMATIC)]);
+        if restarts {
+            rig = rig.restart();
+        }
+        rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+        let mut causes = causes(&mut rig);
+        causes.sort();
+        assert_eq!(causes, [1, 6].map(|trace| (id(trace), Class::Error, "crash rates GET /".into())));
+        rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+        rig.ingest(Batch { closed: true, ..Batch::new(other) });
+        assert_eq!(rig.counts(Class::Error).fired, 2 + 1_024);
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a hang past the table of visits fires nothing")]
+fn known_issue_every_request_that_hangs_fires() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.record(&(1..=1_030).map(|trace| begin(trace, 1, flag::AUTOMATIC)).collect::<Vec<_>>());
-    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    assert!(rig.counts(Class::Error).fired >= 1_024);
-    assert_eq!(rig.counts(Class::Error).fired, 1_030, "KNOWN ISSUE: a crash past the table of visits fires nothing");
+    rig.record(&(1..=1_030).map(|trace| begin(trace, 1, AUTOMATIC_ENTRY)).collect::<Vec<_>>());
+    rig.wait(HORIZON_MS);
+    assert!(rig.counts(Class::Slow).fired >= 1_024);
+    assert_eq!(rig.counts(Class::Slow).fired, 1_030, "KNOWN ISSUE: a hang past the table of visits fires nothing");
 }

@@ -125,6 +125,17 @@ impl Log {
         records(bytes).flatten()
     }
 
+    /// Passes on every record of the blocks that took any at or after `since_ms`, each with its block's first time.
+    pub fn scan(&mut self, memory: &Memory, since_ms: u64, mut each: impl FnMut(Record<'_>, u64)) {
+        for place in 0..self.blocks.len() {
+            let Block { head, place: found, .. } = self.blocks[place];
+            if found != Place::Gone && head.last_ms >= since_ms {
+                let bytes = self.raw(memory, self.first_block.wrapping_add(place as u32), 0..head.valid_len as usize);
+                records(bytes).flatten().for_each(|(record, _)| each(record, head.first_ms));
+            }
+        }
+    }
+
     /// A range of a block's valid bytes.
     pub(super) fn raw<'a>(&'a mut self, memory: &'a Memory, number: u32, wanted: Range<usize>) -> &'a [u8] {
         let &Block { head, place, .. } = self.block(number);
