@@ -7,7 +7,9 @@
 **Cause.** A ring keeps room for triggers, and a spool did not.
 
 **Fix.** Failed entries have 4 MiB more. Past that the header counts them, in the upper half of its count of drops, and the agent enters
-them as refused. Without the folder the room is there too, but nothing counts what does not fit. That is still open.
+them as refused. Without the folder the room is there too, and a note with the stamp `dropped N` tells the agent of what did not fit.
 
 **Tests.** `a full spool keeps room for failures…` in both plug-ins, `failures_that_a_full_spool_dropped_are_refused_triggers` in the agent,
-and `test_known_issue_a_failure_that_a_full_outbox_drops_is_made_known_to_the_agent`.
+`failures that a full outbox drops…` in both plug-ins, and `failures_that_a_plug_in_says_it_has_dropped_are_counted_once`.
+
+**Cost.** A note whose answer is lost just as the agent restarts is counted twice.

@@ -12,9 +12,11 @@ views of its headers, and Python off none.
 
 **Fix.** Node adds the line in the response's `_storeHeader`, through which every head is written. That method is private, but wrapping
 `writeHead` would have meant copying Node's rules for each form of argument. Python gives the ASGI instrumentation a copy of each message,
-and removes any trail before it sets its own. Frameworks whose setter is a function, such as Falcon and Tornado, offer no way to remove one.
+and removes any trail before it sets its own. Falcon's response has a method of its own for that. Tornado's is offered before its handler runs, and
+plain WSGI's and aiohttp's never, so the plug-in wraps the call that sends their headers. Taking the trail off in each HTTP client was
+considered, but aiohttp's headers are read-only there.
 
 **Tests.** `headers given to writeHead as … gain only the trail` and `http records a call…` in `plugins/node/test/visits.test.js`, and the
-first tests of `plugins/python/tests/test_servers.py`.
+first tests and the proxies' tests of `plugins/python/tests/test_servers.py`.
 
 **Cost.** Both plug-ins now depend on private names. Python warns and goes on if an instrumentation lacks one.

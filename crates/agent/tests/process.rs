@@ -281,6 +281,22 @@ fn an_agent_that_restarts_after_a_bad_edit_keeps_its_last_good_rules() {
     assert!(stream.contains("[redacted]") && !stream.contains("secret"));
 }
 
+#[test]
+fn failures_that_a_plug_in_says_it_has_dropped_are_counted_once() {
+    become_agent_if_asked();
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let agent =
+        AgentProcess::start(&["failures_that_a_plug_in_says"], folder.path(), coordinator, &["--pool-size=1MiB"]);
+    agent.wait_until_ready();
+    for trace in [1, 1, 2] {
+        let stamp = serde_json::json!({"key": "backtrail.visit", "value": {"stringValue": "dropped 3"}});
+        let note =
+            serde_json::json!({"traceId": format!("{trace:032x}"), "spanId": "f".repeat(16), "attributes": [stamp]});
+        agent.export(&serde_json::json!({"resourceSpans": [{"scopeSpans": [{"spans": [note]}]}]}));
+    }
+    assert_eq!(agent.metric("triggers_refused_total"), 6.0);
+}
+
 /// Whether an agent keeps its epoch when these files are copied before it records a request, and each copy is then put
 /// back by `restore(copy, file)`.
 fn keeps_its_epoch_with_older(files: &[&str], restore: fn(&Path, &Path), this_test: &str) -> bool {

@@ -45,6 +45,7 @@ pub struct Outlet {
 struct Filled {
     accepted: u64,
     rejected: Vec<Rejected>,
+    dropped_failures: u64,
     export_delay_ms: u32,
 }
 
@@ -147,14 +148,21 @@ impl Outlet {
                 while spans.peek().is_some() {
                     // Nothing may wait between noting a span as seen and sending it: the client could hang up there.
                     let permit = self.batches.reserve().await.map_err(|_| Failure::Unavailable)?;
-                    let Filled { accepted, rejected, export_delay_ms } =
+                    let Filled { accepted, rejected, dropped_failures, export_delay_ms } =
                         self.fill(&mut spans, is_too_large, &mut buffer, tally)?;
-                    if accepted == 0 && rejected.is_empty() {
+                    if accepted == 0 && rejected.is_empty() && dropped_failures == 0 {
                         continue;
                     }
                     // A batch of nothing but resends is sent too, so that its answer follows that of the originals.
                     let (taken, answer) = oneshot::channel();
-                    permit.send(Batch { source: source.clone(), records: buffer, rejected, export_delay_ms, taken });
+                    permit.send(Batch {
+                        source: source.clone(),
+                        records: buffer,
+                        rejected,
+                        dropped_failures,
+                        export_delay_ms,
+                        taken,
+                    });
                     let left_out;
                     (buffer, left_out) = answer.await.map_err(|_| Failure::Unavailable)?;
                     buffer.clear();
@@ -176,7 +184,8 @@ impl Outlet {
         tally: &mut Tally,
     ) -> Result<Filled, Failure> {
         let (mut accepted, mut delay_ms, mut input) = (0, 0, 0);
-        let (mut counted, mut rejected) = (false, Vec::new());
+        let (mut counted, mut rejected, mut dropped_failures) = (false, Vec::new(), 0);
+        let resends = || self.resends.lock().unwrap_or_else(PoisonError::into_inner);
         for span in spans {
             match if is_source_too_large {
                 Appended::Nothing(Rejection::SourceTooLarge)
@@ -188,7 +197,8 @@ impl Outlet {
                     (accepted, delay_ms) = (accepted + 1, delay_ms.max(export_delay_ms));
                     counted = true;
                 }
-                Appended::Copy => {}
+                Appended::Dropped { failures } if resends().is_new(span) => dropped_failures += u64::from(failures),
+                Appended::Copy | Appended::Dropped { .. } => {}
                 Appended::Nothing(rejection) => {
                     tally.reject(rejection, 1);
                     rejected.extend(Rejected::of(span));
@@ -200,8 +210,9 @@ impl Outlet {
             }
         }
         if counted {
-            self.resends.lock().unwrap_or_else(PoisonError::into_inner).remove_from(out);
+            resends().remove_from(out);
         }
-        Ok(Filled { accepted, rejected, export_delay_ms: if accepted == 0 { self.stock_delay_ms } else { delay_ms } })
+        let export_delay_ms = if accepted == 0 && !rejected.is_empty() { self.stock_delay_ms } else { delay_ms };
+        Ok(Filled { accepted, rejected, dropped_failures, export_delay_ms })
     }
 }

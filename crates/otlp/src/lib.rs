@@ -64,6 +64,8 @@ pub struct Batch {
     pub records: Vec<u8>,
     /// The spans of the same input that were turned away.
     pub rejected: Vec<Rejected>,
+    /// The failed requests that a plug-in says it had no room for.
+    pub dropped_failures: u64,
     /// How long the SDK that sent them may hold a span, with a margin for sending it.
     pub export_delay_ms: u32,
     taken: oneshot::Sender<(Vec<u8>, LeftOut)>,

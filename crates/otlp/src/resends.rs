@@ -20,7 +20,7 @@ impl Resends {
     pub fn remove_from(&mut self, records: &mut Vec<u8>) {
         let (mut read, mut kept) = (0, 0);
         while let Ok((record, len)) = Record::parse(&records[read..]) {
-            if record.header.visit == LOOSE_VISIT || self.is_new(xxh3_64(&records[read..read + len])) {
+            if record.header.visit == LOOSE_VISIT || self.is_new(&records[read..read + len]) {
                 if kept != read {
                     records.copy_within(read..read + len, kept);
                 }
@@ -31,7 +31,8 @@ impl Resends {
         records.truncate(kept);
     }
 
-    fn is_new(&mut self, hash: u64) -> bool {
+    pub fn is_new(&mut self, bytes: &[u8]) -> bool {
+        let hash = xxh3_64(bytes);
         if self.newer.len() == GENERATION {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();

@@ -49,6 +49,10 @@ pub enum Appended {
     },
     /// The export of a span that its plug-in has delivered itself. It is not kept.
     Copy,
+    /// A note that its plug-in has dropped so many failed requests. It is not kept.
+    Dropped {
+        failures: u32,
+    },
     Nothing(Rejection),
 }
 
@@ -257,6 +261,10 @@ fn finish(facts: &Facts, start: usize, out: &mut Vec<u8>) -> Appended {
     if facts.stamp == Some(stamp::COPY) {
         out.truncate(start);
         return Appended::Copy;
+    }
+    if let Some(failures) = facts.stamp.and_then(stamp::dropped_failures) {
+        out.truncate(start);
+        return Appended::Dropped { failures };
     }
     let stamp = facts.stamp.and_then(|text| stamp::append_records(text, trace, out));
     // Without a plug-in an inner service cannot be told from the entry, so each counts as one.

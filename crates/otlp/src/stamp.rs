@@ -21,6 +21,8 @@ pub const KEY: &[u8] = b"backtrail.visit";
 pub const COPY: &[u8] = b"copy";
 /// The whole stamp of a span that takes a request, from a plug-in that cannot count its visit.
 pub const LOOSE_ENTRY: &[u8] = b"entry";
+/// The start of the whole stamp of a note that counts the failed requests for which a plug-in had no room.
+const DROPPED: &[u8] = b"dropped ";
 const MAX_LINE_LEN: usize = 64 << 10;
 const MAX_EXPORT_DELAY_MS: u32 = 60_000;
 
@@ -32,6 +34,10 @@ pub struct Stamp {
     pub export_delay_ms: u32,
     /// The length of the first record appended, if it is a Begin; otherwise zero.
     pub begin_len: usize,
+}
+
+pub fn dropped_failures(text: &[u8]) -> Option<u32> {
+    decimal(text.strip_prefix(DROPPED)?)
 }
 
 /// Appends the stamp's records. A malformed stamp appends none, which leaves its visit short.

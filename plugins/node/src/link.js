@@ -1,6 +1,7 @@
 "use strict";
 // The way to the agent: a spool if this process can reach the agent's folder, and otherwise OTLP from a timer.
 
+const { randomBytes } = require("node:crypto");
 const { readFileSync, statSync } = require("node:fs");
 const { resolve } = require("node:path");
 const { diag } = require("@opentelemetry/api");
@@ -16,13 +17,15 @@ const KEY_FILE = "trail.key";
 // The agent lists its host as one that may hold unreported visits for as long as it gets this note.
 const HEARTBEAT_TRACE = "f".repeat(32);
 
-/** An outlet whose lines wait for the link's timer. A line that finds it full leaves its visit short. */
+/** An outlet whose lines wait for the link's timer. A line that finds it full leaves its visit short, and a failure is counted. */
 class Outbox {
   /** How long a line may wait in this process, with time to send it. */
   delayMs = 700;
   /** @type {[string, string][]} */
   #lines = [];
   #characters = 0;
+  /** The failures that were dropped since the last note about them, and the source of the latest. */
+  #dropped = { failures: 0, source: "" };
   #hurry;
 
   /** @param {() => void} hurry Has the lines sent without waiting for the timer. */
@@ -36,10 +39,28 @@ class Outbox {
    * @param {boolean} [isFailure]
    */
   write(source, span, isFailure) {
-    if (this.#characters + span.length > MAX_UNSENT_CHARACTERS + (isFailure ? FAILURES_BYTES : 0)) return;
+    if (this.#characters + span.length > MAX_UNSENT_CHARACTERS + (isFailure ? FAILURES_BYTES : 0)) {
+      if (isFailure) this.#dropped = { failures: this.#dropped.failures + 1, source };
+      return;
+    }
+    this.#queue(source, span);
+    if (isFailure) this.#hurry();
+  }
+
+  /**
+   * @param {string} source
+   * @param {string} span
+   */
+  #queue(source, span) {
     this.#characters += span.length;
     this.#lines.push([source, span]);
-    if (isFailure) this.#hurry();
+  }
+
+  /** Queues a note of the dropped failures. The agent knows one that is sent again by its random trace ID. */
+  noteDrops() {
+    const { failures, source } = this.#dropped;
+    this.#dropped = { failures: 0, source: "" };
+    if (failures > 0) this.#queue(source, otlp.stamped(otlp.note(randomBytes(16).toString("hex")), `dropped ${failures}`));
   }
 
   /**
@@ -159,6 +180,7 @@ class Link {
         }
         this.#warn(this.#spool ? "" : `Backtrail cannot see this process die, because it cannot write to ${folder}`);
       }
+      this.#outbox.noteDrops();
       await this.#outbox.send(`http://${this.#address}/v1/traces`);
     } catch (error) {
       this.#introductionExpires = 0;

@@ -120,6 +120,13 @@ test("without the folder, a failure is sent without waiting for the timer", { ti
   while (!(await agent.received()).map(stampOf).includes("failure")) t.signal.throwIfAborted();
 });
 
+test("failures that a full outbox drops are told to the agent once", async (t) => {
+  const { agent, link } = await start(t, { mounted: false });
+  for (const isFailure of [true, false, true]) link.outlet().write(SOURCE, "x".repeat(21 << 20), isFailure);
+  for (let round = 0; round < 2; round++) await link.flush();
+  assert.deepEqual((await agent.received()).map(stampOf).filter((stamp) => stamp.startsWith("dropped")), ["dropped 2"]);
+});
+
 knownIssue("a_failure_just_before_a_kill_reaches_the_agent_without_the_folder", "Node cannot connect at once", async (t, issue) => {
   const { agent } = await start(t, { mounted: false });
   const program = `

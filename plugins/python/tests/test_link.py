@@ -1,6 +1,6 @@
 """Where a process's records go, and what a spool does when it is full, removed or inherited."""
 
-import errno
+import fcntl
 import json
 import os
 import shutil
@@ -11,7 +11,6 @@ import time
 from contextlib import closing
 
 import pytest
-from conftest import KnownIssue
 
 from backtrail_opentelemetry import otlp, spool
 from backtrail_opentelemetry.link import Link
@@ -174,22 +173,48 @@ def test_without_the_folder_a_failure_leaves_at_once_and_is_not_sent_again(agent
     assert stamps(agent).count("failure") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="OTLP has no way to tell the agent of a dropped trigger")
-def test_known_issue_a_failure_that_a_full_outbox_drops_is_made_known_to_the_agent():
+def test_failures_that_a_full_outbox_drops_are_told_to_the_agent_in_one_note_however_often_that_is_sent():
     outbox, bodies = Outbox(), []
-    outbox.write(SOURCE, "x" * (21 << 20), is_failure=True)
-    outbox.send(bodies.append)
-    if not bodies:
-        raise KnownIssue
+
+    def fail(body):
+        bodies.append(body)
+        raise OSError
+
+    for is_failure in (True, False, True):
+        outbox.write(SOURCE, "x" * (21 << 20), is_failure)
+    with pytest.raises(OSError):
+        outbox.send(fail)
+    for _ in range(2):
+        outbox.send(bodies.append)
+    assert len(bodies) == 2 and bodies[0] == bodies[1] and bodies[0].count(b'"dropped 2"') == 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the agent knows that a process lives only by its socket")
-def test_known_issue_a_process_that_closes_its_descriptors_is_not_taken_for_dead(tmp_path):
+def test_a_process_that_closes_its_descriptors_holds_its_spool_locked_and_goes_on_in_it(tmp_path):
     outlet = Spool(tmp_path)
-    (lifeline,) = tmp_path.glob("*.sock")
+    outlet.write(SOURCE, "before")
+    (path,), (lifeline,) = tmp_path.glob("*.spool"), tmp_path.glob("*.sock")
     for descriptor in (outlet._listener, outlet._file.descriptor):
         os.close(descriptor.number)
+    with path.open() as file, pytest.raises(BlockingIOError):
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    outlet.write(SOURCE, "after")
     outlet.maintain()
+    assert [each.read_bytes()[1 << 20 :] for each in tmp_path.glob("*.spool")] == [b"0 before\n0 after\n"]
     with socket.socket(socket.AF_UNIX) as probe:
-        if probe.connect_ex(str(lifeline)) == errno.ECONNREFUSED:
-            raise KnownIssue
+        probe.connect(str(lifeline))
+
+
+def test_a_forked_child_does_not_keep_its_dead_parents_spool_locked(tmp_path):
+    program = f"""
+import os, pathlib, sys
+from backtrail_opentelemetry.spool import Spool
+outlet = Spool(pathlib.Path({str(tmp_path)!r}))
+if not os.fork():
+    outlet.disown()
+    print(flush=True)
+    sys.stdin.read()
+"""
+    with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+        assert parent.stdout.readline() and parent.wait() == 0
+        with next(tmp_path.glob("*.spool")).open() as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)

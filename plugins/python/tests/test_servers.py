@@ -4,17 +4,23 @@ import asyncio
 import contextlib
 import copy
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
+from unittest.mock import Mock
 
+import aiohttp.web
+import falcon
 import flask
 import grpc
 import pytest
-from conftest import INBOUND, KnownIssue, outlines
-from opentelemetry import trace
+import tornado.web
+from aiohttp.test_utils import make_mocked_request
+from conftest import INBOUND, outlines
+from opentelemetry import propagate, trace
+from opentelemetry.instrumentation import wsgi
 from opentelemetry.instrumentation.asgi import OpenTelemetryMiddleware
 from opentelemetry.instrumentation.flask import FlaskInstrumentor
 from opentelemetry.instrumentation.grpc import server_interceptor
 from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
+from werkzeug.test import Client
 
 HEADER = (b"content-type", b"text/plain")
 REPLY = "1OWNOWNOWNOWN000000aa"
@@ -72,6 +78,14 @@ def test_a_request_that_finds_an_earlier_one_current_has_its_own_trace(sdk, head
     assert outlines(sdk)[-1][0] == ("top" if headers else "entry")
 
 
+def test_requests_with_no_headers_under_a_main_span_each_have_their_own_trace(sdk):
+    app = traced(sdk, answering(lambda: {"type": "http.response.start", "status": 200}))
+    with sdk.tracer.start_as_current_span("main"):
+        for _ in range(2):
+            ask(app, {})
+    assert len({span["traceId"] for span in sdk.spooled()}) == 3
+
+
 def test_one_request_through_two_instrumented_layers_is_one_visit(sdk):
     ask(traced(sdk, traced(sdk, answering(lambda: {"type": "http.response.start", "status": 200}))), INBOUND)
     assert [lines for lines in outlines(sdk) if lines[0] == "note"] == [["note", "begin inner"]]
@@ -124,6 +138,23 @@ def test_a_grpc_handler_that_raises_has_failed_and_one_that_blames_its_client_ha
     assert (call_grpc(sdk, handler), sdk.spooled()[-1]["status"]["code"]) == expected
 
 
+@pytest.mark.parametrize(("error", "status"), [(Exception("the database is down"), 2), (grpc.RpcError(), 0)])
+def test_a_grpc_handler_has_failed_by_a_plain_exception_but_not_by_its_clients_leaving(sdk, error, status):
+    def handler(*_):
+        yield b"moved"
+        raise error
+
+    assert (call_grpc(sdk, handler), sdk.spooled()[-1]["status"]["code"]) == ("UNKNOWN", status)
+
+
+@pytest.mark.parametrize(("code", "status"), [("INTERNAL", 2), ("NOT_FOUND", 0)])
+def test_a_grpc_abort_with_a_status_is_judged_by_its_code(sdk, code, status):
+    def handler(_, context):
+        yield context.abort_with_status(Mock(code=grpc.StatusCode[code], details="", trailing_metadata=()))
+
+    assert (call_grpc(sdk, handler), sdk.spooled()[-1]["status"]["code"]) == (code, status)
+
+
 def test_a_grpc_stream_is_marked_once_it_has_sent_a_message(sdk, monkeypatch):
     monkeypatch.setattr("backtrail_opentelemetry.streams._STREAM_AGE_NS", 0)
     marks = []
@@ -138,11 +169,42 @@ def test_a_grpc_stream_is_marked_once_it_has_sent_a_message(sdk, monkeypatch):
     assert (call_grpc(sdk, handler), marks) == ("OK", [0, 1])
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="Falcon's and Tornado's setters cannot remove a header")
-def test_known_issue_a_proxy_whose_setter_is_a_function_does_not_pass_on_its_callees_trail(sdk):
-    response = SimpleNamespace(headers={"backtrail-trail": "1CALLEECALLEE"})
-    setter = FuncSetter(lambda response, name, value: response.headers.update({name: value}))
-    with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
-        get_global_response_propagator().inject(response, setter=setter)
-    if response.headers:
-        raise KnownIssue
+@pytest.mark.parametrize(("headers", "trails"), [(INBOUND, [REPLY]), ({}, [])])
+def test_a_falcon_proxy_does_not_pass_on_its_callees_trail(sdk, headers, trails):
+    response = falcon.Response()
+    response.set_header("Backtrail-Trail", "1CALLEECALLEE")
+    with sdk.tracer.start_as_current_span("GET", propagate.extract(headers), trace.SpanKind.SERVER):
+        get_global_response_propagator().inject(response, setter=FuncSetter(falcon.Response.append_header))
+    assert list(response.headers.values()) == trails
+
+
+@pytest.mark.parametrize(("headers", "trails"), [(INBOUND, [REPLY]), ({}, [])])
+def test_a_tornado_proxy_does_not_pass_on_its_callees_trail(sdk, headers, trails):
+    request = Mock(method="GET", headers={})
+    handler = tornado.web.RequestHandler(tornado.web.Application(), request)
+    handler._transforms = []
+    with sdk.tracer.start_as_current_span("GET", propagate.extract(headers), trace.SpanKind.SERVER):
+        # The instrumentation does this before the handler runs.
+        get_global_response_propagator().inject(handler, setter=FuncSetter(tornado.web.RequestHandler.add_header))
+        handler.add_header("Backtrail-Trail", "1CALLEECALLEE")
+        handler.flush()
+    assert request.connection.write_headers.call_args.args[1].get_list("backtrail-trail") == trails
+
+
+def test_a_plain_wsgi_proxy_does_not_pass_on_its_callees_trail(sdk):
+    def app(_, start_response):
+        start_response("200 OK", [("Backtrail-Trail", "1CALLEECALLEE"), ("Vary", "*")])
+        return [b"ok"]
+
+    response = Client(wsgi.OpenTelemetryMiddleware(app, tracer_provider=sdk.provider)).get("/", buffered=True)
+    assert list(response.headers) == [("Vary", "*")]
+
+
+def test_an_aiohttp_proxy_does_not_pass_on_its_callees_trail(sdk):
+    response = aiohttp.web.Response(headers={"Backtrail-Trail": "1CALLEECALLEE"})
+
+    async def answer():
+        await response.prepare(make_mocked_request("GET", "/"))
+
+    asyncio.run(answer())
+    assert response.prepared and "backtrail-trail" not in response.headers

@@ -78,7 +78,8 @@ impl Host {
     }
 
     pub fn take_export(&mut self, now: Now, export: backtrail_otlp::Batch) {
-        let batch = Batch::new(Feed::Exporter { delay_ms: export.export_delay_ms });
+        let mut batch = Batch::new(Feed::Exporter { delay_ms: export.export_delay_ms });
+        batch.dropped_triggers[Class::Error as usize] = export.dropped_failures;
         let left_out = self
             .agent
             .ingest(now, &Batch { sources: std::slice::from_ref(&export.source), records: &export.records, ..batch });

@@ -11,10 +11,11 @@
 //!
 //! Integers are little-endian. The file only grows, and a line counts once its newline is there, so a writer needs
 //! only one `write` for it and may be killed at any instant. The reader frees memory by punching a hole over what it has
-//! read. Node has no `flock`, so a writer shows that it lives by listening on a Unix socket beside the file.
+//! read. Node has no `flock`, so a writer shows that it lives by listening on a Unix socket beside the file. One that
+//! may have its descriptors closed also holds an exclusive `flock` on the file.
 //! A writer replaces a file that is removed or ruined by one with the same name and the same sources.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -203,7 +204,7 @@ impl Lifeline {
         Self { path: spool.with_extension(SOCKET_EXTENSION), connection: None }
     }
 
-    /// Only a missing socket or a refusal proves a death. A writer that is frozen or never accepts is alive.
+    /// Only a missing socket or a refusal proves a death, and only if the spool is not locked. A writer that is frozen or never accepts is alive.
     pub fn is_cut(&mut self) -> bool {
         let is_open = |mut stream: &UnixStream| stream.read(&mut [0]).is_err_and(|e| e.kind() == ErrorKind::WouldBlock);
         if self.connection.as_ref().is_some_and(is_open) {
@@ -212,7 +213,13 @@ impl Lifeline {
         let connected = self.connect();
         let is_cut = matches!(connected, Err(Errno::CONNREFUSED | Errno::NOENT));
         self.connection = connected.ok();
-        is_cut
+        is_cut && !self.is_spool_locked()
+    }
+
+    fn is_spool_locked(&self) -> bool {
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let spool = rustix::fs::open(self.path.with_extension(EXTENSION), flags, Mode::empty());
+        spool.is_ok_and(|spool| matches!(File::from(spool).try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
     /// Goes through a descriptor, because a socket's address has only 108 bytes, and so that no link is followed.

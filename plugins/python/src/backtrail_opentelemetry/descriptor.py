@@ -8,13 +8,13 @@ class Descriptor:
 
     def __init__(self, number: int) -> None:
         self.number = number
-        self._file = _file_of(number)
+        self.file = _file_of(number)
 
     def is_ours(self) -> bool:
-        return self._file is not None and _file_of(self.number) == self._file
+        return self.file is not None and _file_of(self.number) == self.file
 
     def close(self) -> None:
-        is_ours, self._file = self.is_ours(), None
+        is_ours, self.file = self.is_ours(), None
         if is_ours:
             os.close(self.number)
 

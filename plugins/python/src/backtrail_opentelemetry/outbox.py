@@ -29,7 +29,10 @@ class Refusal(http.client.HTTPException):
 
 
 class Outbox:
-    """An outlet whose lines wait for the link's thread. A line that finds it full leaves its visit short."""
+    """An outlet whose lines wait for the link's thread. A line that finds it full leaves its visit short.
+
+    The agent is told how many of those were failed requests.
+    """
 
     #: How long a line may wait in this process, with time to send it.
     delay_ms = 700
@@ -40,6 +43,8 @@ class Outbox:
         self._lines: deque[_Line] = deque()
         self._hurried: deque[tuple[_Line, Descriptor]] = deque()
         self._bytes = 0
+        #: The failures that were dropped since the last note about them, and the source of the latest.
+        self._dropped = 0, ""
         self._lock = threading.RLock()
 
     def write(self, source: str, span: str, is_failure: bool = False) -> None:
@@ -47,8 +52,22 @@ class Outbox:
             return
         with self._lock:
             if self._bytes + len(span) <= _MAX_UNSENT_BYTES + is_failure * FAILURES_BYTES:
-                self._bytes += len(span)
-                self._lines.append((source, span))
+                self._queue((source, span))
+            elif is_failure:
+                self._dropped = self._dropped[0] + 1, source
+
+    def _queue(self, line: _Line) -> None:
+        with self._lock:
+            self._bytes += len(line[1])
+            self._lines.append(line)
+
+    def _note_drops(self) -> None:
+        """The agent knows a note that is sent again by its random trace ID."""
+        with self._lock:
+            (failures, source), self._dropped = self._dropped, (0, "")
+        if failures:
+            note = otlp.note(int.from_bytes(os.urandom(16), "big"))
+            self._queue((source, otlp.stamped(note, f"dropped {failures}")))
 
     def _hurry(self, line: _Line) -> bool:
         """Hands a line to the kernel, where it outlives this process, if that takes no waiting.
@@ -74,9 +93,8 @@ class Outbox:
             line, connection = self._hurried.popleft()
             is_answering = _was_taken(connection, _ANSWER_WAIT_MS if is_answering else 0)
             if not is_answering:
-                with self._lock:
-                    self._bytes += len(line[1])
-                    self._lines.append(line)
+                self._queue(line)
+        self._note_drops()
         if lines := list(self._lines.copy()):
             self._send_oldest(lines, post)
 

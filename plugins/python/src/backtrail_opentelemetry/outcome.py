@@ -11,6 +11,8 @@ from opentelemetry.trace import StatusCode
 from . import otlp
 
 HTTP_STATUS_KEYS = ("http.response.status_code", "http.status_code")
+#: The attribute of a gRPC abort's exception that names the code which its handler chose, where the span lacks that.
+ABORT_CODE = "_backtrail_abort_code"
 
 _GRPC_STATUS_KEYS = ("rpc.grpc.status_code", "rpc.response.status_code")
 # The gRPC codes, by number and by name, that a client also makes up when it has had no answer.
@@ -42,9 +44,11 @@ def interruption(span: ReadableSpan) -> BaseException | None:
     if code is None:
         # An `Exception` would have set the status, so this one is being handled. A worker's abort is no `Exception`.
         return None if isinstance(error, Exception) else error
-    # gRPC raises these for a handler that has chosen its own code, and for a client that has left.
-    is_meant = type(error).__name__ in ("Exception", "AbortError") or isinstance(error, asyncio.CancelledError)
-    return error if code in _GRPC_OK and not is_meant else None
+    if (chosen := getattr(error, ABORT_CODE, None)) is not None:
+        return error if chosen in _GRPC_SERVER_FAULTS else None
+    # A failed call of the handler's own raises a subclass of `RpcError`.
+    has_client_left = type(error).__name__ == "RpcError" or isinstance(error, asyncio.CancelledError)
+    return error if code in _GRPC_OK and not has_client_left else None
 
 
 def is_answered(span: ReadableSpan) -> bool:

@@ -1,107 +1,36 @@
-"""The hooks into the stock instrumentation of servers: a request's parent, its response's trail, and its body."""
+"""The hooks into the stock instrumentation of servers: a request's parent, and how its response ends."""
 
+import contextlib
 import functools
 import importlib
-import logging
 import sys
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from types import ModuleType
 from typing import Any
 
-import wrapt
 from opentelemetry import context as contexts
 from opentelemetry import propagate
 from opentelemetry.context import Context
-from opentelemetry.instrumentation import propagators as responses
 from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
 from opentelemetry.trace import Span, Tracer, get_current_span
 
-from . import trail
-from .guard import guarded
+from . import outcome, replies
+from .patches import STOCK, on_import
 from .processor import Processor, place_of
 from .streams import Streams
 
 _START_SPAN = "_start_internal_or_server_span"
-_REPLY_HEADER_NAMES = (trail.REPLY_HEADER, trail.REPLY_HEADER.encode())
 
-_Send = Callable[[Mapping[str, Any]], Awaitable[None]]
 _Wsgi = Callable[[dict[str, Any], object], Iterable[bytes]]
-
-_log = logging.getLogger("backtrail")
 
 
 def install(processor: Processor) -> None:
-    previous = responses.get_global_response_propagator()  # type: ignore[no-untyped-call]
-    responses.set_global_response_propagator(_ReplyPropagator(previous, processor))  # type: ignore[no-untyped-call]
+    replies.install(processor)
     _read_every_requests_headers()
-    _on_import("asgi", _copy_asgi_messages)
-    _on_import("flask", functools.partial(_watch_flask_bodies, processor))
-    _on_import("grpc", functools.partial(_watch_grpc_streams, processor.streams))
-
-
-def _on_import(name: str, patch: Callable[[ModuleType], None]) -> None:
-    def try_patch(instrumentation: ModuleType) -> None:
-        try:
-            patch(instrumentation)
-        except (AttributeError, ImportError, KeyError) as error:
-            _log.warning("Backtrail does not know this version of %s: %r", instrumentation.__name__, error)
-
-    wrapt.register_post_import_hook(try_patch, f"opentelemetry.instrumentation.{name}")
-
-
-class _ReplyPropagator(responses.ResponsePropagator):
-    def __init__(self, inner: responses.ResponsePropagator | None, processor: Processor) -> None:
-        self._inner = inner
-        self.count_loss = processor.count_loss
-
-    def inject(self, carrier: Any, context: Context | None = None, setter: Any = responses.default_setter) -> None:
-        if self._inner is not None:
-            self._inner.inject(carrier, context, setter)
-        self._set_trail(carrier, context, setter)
-
-    @guarded
-    def _set_trail(self, carrier: Any, context: Context | None, setter: Any) -> None:
-        # A handler that passes on another service's headers, or uses a response again, must not pass on a trail.
-        if isinstance(carrier, list):
-            carrier[:] = _without_trail(carrier)
-        elif setter is responses.default_setter and trail.REPLY_HEADER in carrier:
-            del carrier[trail.REPLY_HEADER]
-        place = place_of(get_current_span(context).get_span_context())
-        # Only a caller inside the fleet gets a trail. It names no address, since WSGI and ASGI instrumentation knows
-        # only the Host header, which proxies pass on.
-        if place and (visit := place.visit) and visit.begin.is_signed and not _is_asgi_body(carrier):
-            header = trail.reply(visit.process.link.crumb, visit.served, echo=trail.echo(visit.begin.down))
-            setter.set(carrier, trail.REPLY_HEADER, header)
-
-
-def _is_asgi_body(carrier: object) -> bool:
-    """ASGI's instrumentation offers every message. `_copy_asgi_messages` gives headers to those that can have them."""
-    return isinstance(carrier, dict) and "type" in carrier and "headers" not in carrier
-
-
-def _without_trail(headers: Iterable[Iterable[Any]]) -> list[Any]:
-    return [(name, value) for name, value in headers if name.lower() not in _REPLY_HEADER_NAMES]
-
-
-def _copy_asgi_messages(asgi: ModuleType) -> None:
-    """A message and its headers are the application's, which may send them again. The trail goes on a copy."""
-    stock_wrap = asgi.OpenTelemetryMiddleware._get_otel_send
-
-    def wrap(*args: Any, **kwargs: Any) -> _Send:
-        stock_send: _Send = stock_wrap(*args, **kwargs)
-
-        @functools.wraps(stock_send)
-        async def send(message: Mapping[str, Any]) -> None:
-            if message.get("type") in ("http.response.start", "websocket.accept", "websocket.http.response.start"):
-                message = {**message, "headers": _without_trail(message.get("headers") or ())}
-            elif "headers" in message:
-                message = {**message, "headers": list(message["headers"])}
-            await stock_send(message)
-
-        return send
-
-    asgi.OpenTelemetryMiddleware._get_otel_send = wrap
+    on_import(f"{STOCK}.flask", functools.partial(_watch_flask_bodies, processor))
+    on_import(f"{STOCK}.grpc", functools.partial(_watch_grpc_streams, processor.streams))
+    on_import(f"{STOCK}.grpc", _watch_grpc_aborts)
 
 
 def _read_every_requests_headers() -> None:
@@ -126,7 +55,7 @@ def _read_every_requests_headers() -> None:
         return span, token or stock_token
 
     for name, module in list(sys.modules.items()):
-        if name.startswith("opentelemetry.instrumentation.") and getattr(module, _START_SPAN, None) is stock_start:
+        if name.startswith(f"{STOCK}.") and getattr(module, _START_SPAN, None) is stock_start:
             setattr(module, _START_SPAN, start)
 
 
@@ -135,11 +64,10 @@ def _is_new_request(carrier: Any, getter: Getter[Any]) -> bool:
     current = get_current_span().get_span_context()
     if (place := place_of(current)) is None:
         return False
-    if place.request and not place.request.is_open:
+    if place.request is None or not place.request.is_open:
         return True
     caller = get_current_span(propagate.extract(carrier, Context(), getter)).get_span_context()
-    is_other_call = place.request is not None and place.request.parent_id != caller.span_id
-    return caller.is_valid and (caller.trace_id != current.trace_id or is_other_call)
+    return caller.is_valid and (caller.trace_id, caller.span_id) != (current.trace_id, place.request.parent_id)
 
 
 def _watch_flask_bodies(processor: Processor, flask: ModuleType) -> None:
@@ -197,3 +125,28 @@ def _watch_grpc_streams(streams: Streams, grpc: ModuleType) -> None:
         return stock_aio(self, watched, *args)
 
     plain._intercept_server_stream, aio._intercept_aio_server_stream = intercept_plain, intercept_aio
+
+
+def _watch_grpc_aborts(grpc: ModuleType) -> None:
+    """The stock instrumentation puts the code of `abort` on the span, but not that of `abort_with_status`."""
+    plain = importlib.import_module(f"{grpc.__name__}._server")._OpenTelemetryServicerContext
+    aio = importlib.import_module(f"{grpc.__name__}._aio_server")._OpenTelemetryAioServicerContext
+    stock_plain = plain.abort_with_status
+
+    @contextlib.contextmanager
+    def naming_its_code(status: Any) -> Iterator[None]:
+        try:
+            yield
+        except Exception as abort:
+            setattr(abort, outcome.ABORT_CODE, getattr(getattr(status, "code", None), "name", None))
+            raise
+
+    def abort_plain(self: object, status: object) -> None:
+        with naming_its_code(status):
+            stock_plain(self, status)
+
+    async def abort_aio(self: Any, status: object) -> None:
+        with naming_its_code(status):
+            await self.__wrapped__.abort_with_status(status)
+
+    plain.abort_with_status, aio.abort_with_status = abort_plain, abort_aio

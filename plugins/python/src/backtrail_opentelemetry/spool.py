@@ -5,6 +5,8 @@
 
 import contextlib
 import ctypes
+import fcntl
+import mmap
 import os
 import socket
 import stat
@@ -29,6 +31,28 @@ _write, _seek = ctypes.PyDLL(None).write, ctypes.PyDLL(None).lseek
 _write.argtypes, _write.restype = (ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t), ctypes.c_ssize_t
 _seek.argtypes, _seek.restype = (ctypes.c_int, ctypes.c_long, ctypes.c_int), ctypes.c_long
 
+_libc = ctypes.PyDLL(None)
+_libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long)
+_libc.mmap.restype = ctypes.c_void_p
+
+
+class _Lock:
+    """A `flock` that lasts as long as this process, whichever descriptors it closes.
+
+    A mapping keeps the file open, and no forked child gets it. Python's own `mmap` would keep a descriptor too.
+    """
+
+    def __init__(self, fd: int) -> None:
+        fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        self._page = ctypes.c_void_p(_libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, fd, 0)), ctypes.c_size_t(1)
+        self._pid = os.getpid()
+        _libc.madvise(*self._page, mmap.MADV_DONTFORK)
+
+    def release(self) -> None:
+        if self._pid == os.getpid():
+            _libc.munmap(*self._page)
+            self._pid = 0
+
 
 class _File:
     """One spool file. Its methods need a descriptor that is still this file's: see `is_held`."""
@@ -46,6 +70,8 @@ class _File:
             self._fd = os.open(unfinished, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
             self.descriptor = Descriptor(self._fd)
             on_error.callback(self.descriptor.close)
+            self._flock = _Lock(self._fd)
+            on_error.callback(self._flock.release)
             os.ftruncate(self._fd, _LINES_AT)
             os.write(self._fd, _MAGIC.ljust(_SOURCES_AT, b"\0") + table)
             os.lseek(self._fd, _LINES_AT, os.SEEK_SET)
@@ -57,6 +83,21 @@ class _File:
     def is_held(self) -> bool:
         """Whether the descriptor is still this file's. Its offset says so, and `fstat` would give up the GIL."""
         return bool(_seek(self._fd, 0, os.SEEK_CUR) == self._end) or self.descriptor.is_ours()
+
+    def reopen(self, path: Path) -> bool:
+        """Takes a new descriptor, if the file is still at `path`."""
+        with contextlib.suppress(OSError):
+            descriptor = Descriptor(os.open(path, os.O_RDWR | os.O_NOFOLLOW))
+            if descriptor.file == self.descriptor.file:
+                os.lseek(descriptor.number, self._end, os.SEEK_SET)
+                self._fd, self.descriptor = descriptor.number, descriptor
+                return True
+            descriptor.close()
+        return False
+
+    def close(self) -> None:
+        self._flock.release()
+        self.descriptor.close()
 
     def append(self, source: str, span: str, is_failure: bool) -> None:
         number = self.sources.get(source)
@@ -110,8 +151,8 @@ class _File:
 class Spool:
     """An outlet that has each line in shared memory by the time `write` returns.
 
-    The agent knows a process by its spool's name, and that it lives by the socket that listens beside the file. So a
-    file that replaces another has the same name, and the open visits go on in it.
+    The agent knows a process by its spool's name, and that it lives by the socket that listens beside the file, or
+    by the file's lock. So a file that replaces another has the same name, and the open visits go on in it.
     """
 
     #: How long a line may wait in this process.
@@ -135,8 +176,9 @@ class Spool:
             raise
 
     def _held_file(self) -> _File:
-        """A process whose descriptors were closed has died as far as the agent knows, and so takes a new name."""
-        if not self._file.is_held():
+        """A process that has lost both its descriptor and its file cannot tell what was read, and takes a new name."""
+        if not (self._file.is_held() or self._file.reopen(self._path)):
+            self._file.close()
             self._listener.close()
             self._open()
         return self._file
@@ -163,7 +205,7 @@ class Spool:
             with self._lock:
                 self._file = _make_file(self._path, dict(old.sources))
                 old.hand_over(self._file)
-            old.descriptor.close()
+            old.close()
 
     def disown(self) -> None:
         """Closes a forked child's copies of the descriptors, which would make its parent seem to live on."""

@@ -210,3 +210,16 @@ fn in_a_shared_folder_the_group_can_read_the_key_and_no_applications_file() {
     assert_eq!([KEY_FILE, SPOOL].map(groups_permissions), [4, 0]);
     assert_eq!(backtrail_ring::trail_key(folder.path()), Some(KEY));
 }
+
+#[test]
+fn a_process_that_has_closed_its_socket_lives_while_its_spool_is_locked() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    plugin.file.lock().unwrap();
+    plugin.write(&begin(1));
+    let Plugin { file, _socket: socket, .. } = plugin;
+    drop(socket);
+    assert_eq!(host.drain(), (0, 0));
+    drop(file);
+    assert_eq!(host.drain(), (1, 0));
+}

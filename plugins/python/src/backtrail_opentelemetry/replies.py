@@ -1,0 +1,128 @@
+"""The trail on a server's response: this visit's is added for a caller inside the fleet, and any other is taken off."""
+
+import functools
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from types import ModuleType
+from typing import Any
+
+from opentelemetry.context import Context
+from opentelemetry.instrumentation import propagators as responses
+from opentelemetry.trace import get_current_span
+
+from . import trail
+from .guard import guarded
+from .patches import STOCK, on_import
+from .processor import Processor, place_of
+
+_REPLY_HEADER_NAMES = (trail.REPLY_HEADER, trail.REPLY_HEADER.encode())
+
+_Send = Callable[[Mapping[str, Any]], Awaitable[None]]
+
+
+def install(processor: Processor) -> None:
+    previous = responses.get_global_response_propagator()  # type: ignore[no-untyped-call]
+    propagator = _ReplyPropagator(previous, processor)
+    responses.set_global_response_propagator(propagator)  # type: ignore[no-untyped-call]
+    on_import(f"{STOCK}.asgi", _copy_asgi_messages)
+    on_import(f"{STOCK}.wsgi", _filter_wsgi_headers)
+    on_import("tornado.web", functools.partial(_set_tornado_trails_last, propagator))
+    on_import("aiohttp.web_response", _filter_aiohttp_headers)
+
+
+class _ReplyPropagator(responses.ResponsePropagator):
+    def __init__(self, inner: responses.ResponsePropagator | None, processor: Processor) -> None:
+        self._inner = inner
+        self.count_loss = processor.count_loss
+
+    def inject(self, carrier: Any, context: Context | None = None, setter: Any = responses.default_setter) -> None:
+        if self._inner is not None:
+            self._inner.inject(carrier, context, setter)
+        self.set_trail(carrier, context, setter)
+
+    @guarded
+    def set_trail(self, carrier: Any, context: Context | None, setter: Any) -> None:
+        # A handler that passes on another service's headers, or uses a response again, must not pass on a trail.
+        if isinstance(carrier, list):
+            carrier[:] = _without_trail(carrier)
+        elif setter is responses.default_setter and trail.REPLY_HEADER in carrier:
+            del carrier[trail.REPLY_HEADER]
+        elif hasattr(carrier, "delete_header"):
+            # Falcon's response.
+            carrier.delete_header(trail.REPLY_HEADER)
+        place = place_of(get_current_span(context).get_span_context())
+        # Only a caller inside the fleet gets a trail. It names no address, since WSGI and ASGI instrumentation knows
+        # only the Host header, which proxies pass on.
+        if place and (visit := place.visit) and visit.begin.is_signed and not _is_asgi_body(carrier):
+            header = trail.reply(visit.process.link.crumb, visit.served, echo=trail.echo(visit.begin.down))
+            setter.set(carrier, trail.REPLY_HEADER, header)
+
+
+def _is_asgi_body(carrier: object) -> bool:
+    """ASGI's instrumentation offers every message. `_copy_asgi_messages` gives headers to those that can have them."""
+    return isinstance(carrier, dict) and "type" in carrier and "headers" not in carrier
+
+
+def _without_trail(headers: Iterable[Iterable[Any]]) -> list[Any]:
+    return [(name, value) for name, value in headers if name.lower() not in _REPLY_HEADER_NAMES]
+
+
+def _copy_asgi_messages(asgi: ModuleType) -> None:
+    """A message and its headers are the application's, which may send them again. The trail goes on a copy."""
+    stock_wrap = asgi.OpenTelemetryMiddleware._get_otel_send
+
+    def wrap(*args: Any, **kwargs: Any) -> _Send:
+        stock_send: _Send = stock_wrap(*args, **kwargs)
+
+        @functools.wraps(stock_send)
+        async def send(message: Mapping[str, Any]) -> None:
+            if message.get("type") in ("http.response.start", "websocket.accept", "websocket.http.response.start"):
+                message = {**message, "headers": _without_trail(message.get("headers") or ())}
+            elif "headers" in message:
+                message = {**message, "headers": list(message["headers"])}
+            await stock_send(message)
+
+        return send
+
+    asgi.OpenTelemetryMiddleware._get_otel_send = wrap
+
+
+def _filter_wsgi_headers(wsgi: ModuleType) -> None:
+    """The plain WSGI instrumentation offers no response to a propagator."""
+    stock_wrap = wsgi.OpenTelemetryMiddleware._create_start_response
+
+    def wrap(*args: Any, **kwargs: Any) -> Callable[..., object]:
+        stock_start = stock_wrap(*args, **kwargs)
+
+        @functools.wraps(stock_start)
+        def start(status: str, response_headers: Iterable[Any], *args: Any, **kwargs: Any) -> object:
+            return stock_start(status, _without_trail(response_headers), *args, **kwargs)
+
+        return start
+
+    wsgi.OpenTelemetryMiddleware._create_start_response = staticmethod(wrap)
+
+
+def _set_tornado_trails_last(propagator: _ReplyPropagator, web: ModuleType) -> None:
+    """Tornado's instrumentation offers a response before its handler has run."""
+    stock_flush = web.RequestHandler.flush
+    setter = responses.FuncSetter(web.RequestHandler.set_header)  # type: ignore[no-untyped-call]
+
+    @functools.wraps(stock_flush)
+    def flush(handler: Any, *args: Any, **kwargs: Any) -> object:
+        handler.clear_header(trail.REPLY_HEADER)
+        propagator.set_trail(handler, None, setter)
+        return stock_flush(handler, *args, **kwargs)
+
+    web.RequestHandler.flush = flush
+
+
+def _filter_aiohttp_headers(web_response: ModuleType) -> None:
+    """Its instrumentation offers no response to a propagator."""
+    stock_prepare = web_response.StreamResponse.prepare
+
+    @functools.wraps(stock_prepare)
+    async def prepare(response: Any, *args: Any, **kwargs: Any) -> object:
+        response.headers.popall(trail.REPLY_HEADER, None)
+        return await stock_prepare(response, *args, **kwargs)
+
+    web_response.StreamResponse.prepare = prepare
