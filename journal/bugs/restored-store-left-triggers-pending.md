@@ -1,12 +1,21 @@
-# A restored store leaves triggers pending (open)
+# A restored store left triggers pending
 
-**Found by** a tester of the operator's tools. After the whole store was restored from a backup, the 60 triggers stored since stayed
-`pending` in the ledger, while their hosts had none pending.
+**Found by** testers of the operator's tools, in two ways.
 
-**Cause.** What a host calls stored is pending until the store counts the commit, and that commit is gone.
+- After the whole store was restored from a backup, the 60 triggers stored since stayed `pending`, while their hosts had none pending.
+- With five nodes copied in turn under load, 95 of 240 triggers that fired *after* the restore stayed `pending`, though their traces could be read.
 
-**Not fixed.** Such triggers should count as lost, with a reason of their own. The reasons are a fixed array in pools, on the wire and in the
-fleet's log, so a new one changes all three formats. It also needs a committed write-off, made once every shard has been read
-past the host's report. That design was not built, for lack of time. When the host's pool ends, these triggers count as `merged`.
+**Cause.** What a host calls stored is pending until the store counts the commit. In the first case that commit was gone. In the second, the fleet's copy was
+later than a shard's, so the ledger's position was past the end of that log, and it skipped the commits that used those positions again.
 
-**Test.** `known_issue_a_trigger_whose_commit_was_lost_with_the_store_stays_pending`.
+**Fix.** A leader that a quorum confirms, and whose log ends before the ledger's position, answers from the start of its own term.
+Every 5 s, if some host claims more commits than were counted, the fleet's leader has every shard confirm its end. What is still uncounted then is
+committed as stored, on the host's word. That raises a count to a value, so committing it twice does no harm.
+
+A refusal reason of its own was the first plan. It would have changed three formats, and been untrue: those triggers were not refused, and
+a trace that expires or is lost after it was counted stays `stored` too.
+
+**Tests.** `a_trigger_whose_commit_was_lost_with_the_store_does_not_stay_pending`,
+`commits_are_counted_although_the_ledger_was_restored_from_a_later_time_than_their_shard` and `a_claim_stands_only_for_a_commit_that_no_shard_has`.
+
+**Cost.** Under load, one round of heartbeats for each shard every 5 s. If a host's pool ends before the check, its lost commits count as `merged`.

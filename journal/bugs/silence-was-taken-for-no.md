@@ -14,14 +14,12 @@ the order in which a trigger moves. `unknown` needs a no from each, and anything
 and `latest_revision` is null unless a quorum confirmed it. In Tempo's APIs each span of an incomplete trace has the verdict.
 
 The first version dated a coordinator's silence by the times that nodes pass on to each other. Reading it again showed that one clock
-that is ahead would then keep a retired coordinator awaited for days, so each node now uses its own steady clock.
+that is ahead would then keep a retired coordinator awaited for days, so each node now uses its own steady clock. The length of the silence that the API shows goes by the agreed time.
 
 **Tests.** `absences.rs` in the store's cluster tests. Its tests had been loosened to retry `unknown`, and are strict again. Reads after a lost node must now succeed at
 the first request.
 
-**Open.** What an abandon lost cannot be brought back, and searches and the ledger do not mention it. Once every replica of a shard
-has been rebuilt, what expired before reads `unknown`
-(`known_issue_an_expired_trace_reads_unknown_once_every_replica_has_been_rebuilt`).
+**Open.** What an abandon lost cannot be brought back, and searches and the ledger do not mention it.
 
 **Cost.** An ID that nobody knows gets 503 while a coordinator is slow, for 5 s after one falls silent, and while all are down. Such a read
 makes two more calls. The binary status now takes one round of heartbeats for each shard.

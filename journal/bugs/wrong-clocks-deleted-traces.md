@@ -9,8 +9,8 @@
 only a lower bound of the time.
 
 **Fix.** Each node records the jumps of the agreed time against the boot clock (`past.rs`), and saves them. Nothing expires unless its
-date is earlier than every date agreed within the last retention of real time. That covers jumps in both directions. A node that was off takes the
-record of one that stayed up, so one node's outage delays nothing. The same file carries the last confirmed time across a restart, and which
+date is earlier than every date agreed within the last retention of real time. That covers jumps in both directions. The nodes
+[merge their records](returning-node-undid-the-clock-guard.md), so one node's outage delays nothing. The same file carries the last confirmed time across a restart, and which
 clocks were wrong across a reboot.
 
 Letting a bounded clock creep after the wall clock was considered first. It never catches up after a true outage, or else it deletes early after all.

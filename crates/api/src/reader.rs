@@ -171,6 +171,10 @@ impl Reader {
         if matches!(wanted, Wanted::Number(number) if number > all.len()) {
             all = self.store.current_revisions(trace.shard(self.store.shards()), &[trace]).await?.remove(0);
         }
+        let wants_later = !matches!(wanted, Wanted::Number(number) if number <= all.len());
+        if wants_later && all.iter().any(|revision| revision.is_unconfirmed) {
+            return Err(Unavailable(format!("a lost log entry may have held its revision {}", all.len() + 1)).into());
+        }
         match wanted {
             Wanted::Number(number) if !(1..=all.len()).contains(&number) => {
                 let why = format!("its latest revision is {}", all.len());

@@ -28,7 +28,7 @@ pub struct Revision {
     /// In order of their index.
     pub chunks: Vec<Stored>,
     pub seal: Stored,
-    /// It comes from a replica that no quorum has confirmed, which may lack later revisions.
+    /// There may be later revisions: no quorum has confirmed its replica, or a later log entry was lost.
     pub is_unconfirmed: bool,
 }
 

@@ -4,7 +4,8 @@
 //! random one. It gets it in two steps, each a change of the layout:
 //!
 //! 1. The fleet's leader draws a `name`. Folders of the same `origin` that have no name yet still belong.
-//! 2. Once every member has the name on its disk, the ID is *closed*: only folders with that name belong.
+//! 2. Once every member that has a place has the name on its disk, the ID is *closed*: only folders with that name belong.
+//!    The layout lists the other members, which take the name when they return.
 
 use std::fmt;
 
@@ -31,6 +32,10 @@ impl ClusterId {
 
     pub fn is_named(self) -> bool {
         self.name.is_some()
+    }
+
+    pub fn is_closed(self) -> bool {
+        self.is_closed
     }
 
     pub fn has_origin_of(self, other: Self) -> bool {

@@ -25,7 +25,7 @@ use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
 
 use self::books::{API, Books};
-pub use self::books::{Answer, MemoryShard, Question, Questions, Tally};
+pub use self::books::{Answer, Claims, MemoryShard, Question, Questions, Tally};
 pub use self::dispatcher::Dispatcher;
 pub use self::format_3::FormerSync;
 use self::refused::Origin;

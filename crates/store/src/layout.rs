@@ -1,7 +1,7 @@
 //! Which store nodes there are, and which of them should hold each group.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,8 @@ pub struct Layout {
     pub bars: BTreeMap<String, Bar>,
     /// What the nodes last agreed on, if any was ever given one.
     pub retention: Option<Duration>,
+    /// The members that were away when the cluster's ID was closed. Their folders may still take its name.
+    pub unnamed: BTreeSet<String>,
 }
 
 /// A layout as versions before 0.5.0 wrote it.
@@ -62,7 +64,7 @@ pub struct FormerLayout {
 impl From<FormerLayout> for Layout {
     fn from(FormerLayout { version, members, places }: FormerLayout) -> Self {
         let cluster = ClusterId::migrated(places.len().saturating_sub(1) as u32);
-        Self { cluster, version, members, places, bars: BTreeMap::new(), retention: None }
+        Self { cluster, version, members, places, bars: BTreeMap::new(), retention: None, unnamed: BTreeSet::new() }
     }
 }
 
@@ -71,7 +73,15 @@ impl Layout {
         let members: BTreeMap<_, _> = addresses.iter().map(|address| (address.clone(), Standing::Active)).collect();
         let cluster = ClusterId::founded(&members.keys().collect::<Vec<_>>(), shards);
         let places = vec![Vec::new(); shards as usize + 1];
-        let mut layout = Self { cluster, version: 1, members, places, bars: BTreeMap::new(), retention: None };
+        let mut layout = Self {
+            cluster,
+            version: 1,
+            members,
+            places,
+            bars: BTreeMap::new(),
+            retention: None,
+            unnamed: BTreeSet::new(),
+        };
         layout.place(&Space::empty(addresses, shards as usize + 1));
         layout
     }
@@ -111,6 +121,12 @@ impl Layout {
     pub fn shuts_out(&self, address: &str, joined: u64) -> bool {
         let is_leaving = self.members.get(address) == Some(&Standing::Leaving) && !self.is_abandoned(address);
         self.is_barred(address, joined) && !is_leaving
+    }
+
+    /// Whether the node at this address, whose folder has that ID, may take this layout.
+    pub fn admits(&self, address: Option<&String>, cluster: ClusterId) -> bool {
+        let is_late = !cluster.is_named() && address.is_some_and(|address| self.unnamed.contains(address));
+        self.cluster.matches(cluster) || (is_late && self.cluster.has_origin_of(cluster))
     }
 
     /// Makes a node that answers an active member, unless it is leaving or its folder is barred.

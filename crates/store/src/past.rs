@@ -4,23 +4,32 @@
 //! is earlier than every date that was agreed within the last retention, as measured by a steady clock. For example, if
 //! the clocks jump four days ahead at noon, an entry from 11:00 still expires 71 hours later.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::micros;
 
-/// A smaller difference from the steady clock is no jump.
+/// A smaller difference from the steady clock is no jump, and a shorter time between two observations is no absence.
 const JUMP_US: u64 = 1_000_000;
+/// Another node's times are off by as long as its status took to arrive.
+const SLACK_US: i64 = 2_000_000;
 const MOST_STRETCHES: usize = 32;
 
-/// The stretches between jumps, oldest first. The first also stands for all time before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Past(Vec<Stretch>);
+pub struct Past {
+    /// Those between jumps, oldest first. The first also stands for all time before it.
+    stretches: Vec<Stretch>,
+    /// The steady time of the last observation. It has missed any later jump.
+    until_us: i64,
+    /// The machine has been off since then, for a time that counts as none.
+    is_rebooted: bool,
+}
 
 /// From the steady time `began_us`, the agreed time was the steady time plus `offset_us`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Stretch {
+pub struct Stretch {
     began_us: i64,
     offset_us: i64,
 }
@@ -30,52 +39,108 @@ fn window_start(steady_us: i64, retention: Duration) -> i64 {
 }
 
 impl Past {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn stretches(&self) -> &[Stretch] {
+        &self.stretches
+    }
+
+    /// Whether it may have missed a jump before this steady time.
+    pub fn is_behind(&self, steady_us: i64) -> bool {
+        self.stretches.is_empty() || self.is_rebooted || steady_us - self.until_us > JUMP_US as i64
     }
 
     /// The same past by a steady clock that is this far ahead.
     pub fn shifted(&self, by_us: i64) -> Self {
         let shift = |one: &Stretch| Stretch { began_us: one.began_us + by_us, offset_us: one.offset_us - by_us };
-        Self(self.0.iter().map(shift).collect())
+        Self { stretches: self.stretches.iter().map(shift).collect(), until_us: self.until_us + by_us, ..*self }
+    }
+
+    /// As [`Self::shifted`], for the steady clock of a later boot.
+    pub fn rebooted(&self, by_us: i64) -> Self {
+        Self { is_rebooted: true, ..self.shifted(by_us) }
     }
 
     /// Notes the agreed time.
     pub fn observe(&mut self, steady_us: i64, unix_us: u64, retention: Duration) {
-        let offset_us = unix_us as i64 - steady_us;
-        if self.0.last().is_some_and(|last| last.offset_us.abs_diff(offset_us) <= JUMP_US) {
+        (self.until_us, self.is_rebooted) = (self.until_us.max(steady_us), false);
+        self.extend(Stretch { began_us: steady_us, offset_us: unix_us as i64 - steady_us }, retention);
+    }
+
+    fn extend(&mut self, mut next: Stretch, retention: Duration) {
+        let all = &mut self.stretches;
+        if let Some(last) = all.last() {
+            if last.offset_us.abs_diff(next.offset_us) <= JUMP_US {
+                return;
+            }
+            next.began_us = next.began_us.max(last.began_us);
+        }
+        all.push(next);
+        if all.len() <= MOST_STRETCHES {
             return;
         }
-        self.0.push(Stretch { began_us: steady_us, offset_us });
-        if self.0.len() <= MOST_STRETCHES {
-            return;
-        }
-        if self.0[1].began_us <= window_start(steady_us, retention) {
-            self.0.remove(0);
+        if all[1].began_us <= window_start(next.began_us, retention) {
+            all.remove(0);
             return;
         }
         // The two closed neighbours that differ least become one, with the earlier dates. That can only delay expiry.
-        let difference = |&later: &usize| self.0[later].offset_us.abs_diff(self.0[later - 1].offset_us);
+        let difference = |&later: &usize| all[later].offset_us.abs_diff(all[later - 1].offset_us);
         let later = (1..MOST_STRETCHES).min_by_key(difference).expect("there are many stretches");
-        let Stretch { offset_us, .. } = self.0.remove(later);
-        self.0[later - 1].offset_us = self.0[later - 1].offset_us.min(offset_us);
+        let Stretch { offset_us, .. } = all.remove(later);
+        all[later - 1].offset_us = all[later - 1].offset_us.min(offset_us);
     }
 
     /// The earliest date that was agreed within the `retention` before this steady time.
     pub fn earliest_within(&self, steady_us: i64, retention: Duration) -> Option<u64> {
-        let start_us = window_start(steady_us, retention);
-        let first = self.0.iter().rposition(|stretch| stretch.began_us <= start_us).unwrap_or(0);
-        let later = self.0.iter().skip(first + 1).map(|stretch| stretch.began_us + stretch.offset_us);
-        Some(later.fold(start_us.saturating_add(self.0.get(first)?.offset_us), i64::min).max(0) as u64)
+        Some(self.earliest_since(window_start(steady_us, retention))?.max(0) as u64)
     }
 
-    /// Takes another node's past if more has expired by it. Each counts only time that has really passed, and one that
-    /// counts less has missed some.
-    pub fn take_if_further(&mut self, other: Self, steady_us: i64, retention: Duration) {
-        let own_us = self.earliest_within(steady_us, retention).map(|own_us| own_us + JUMP_US);
-        if other.earliest_within(steady_us, retention) > own_us {
-            *self = other;
+    fn earliest_since(&self, start_us: i64) -> Option<i64> {
+        let later = self.stretches.iter().skip(1).filter(|stretch| stretch.began_us > start_us);
+        let at_start = start_us.saturating_add(self.offset_at(start_us)?);
+        Some(later.map(|stretch| stretch.began_us + stretch.offset_us).fold(at_start, i64::min))
+    }
+
+    fn offset_at(&self, steady_us: i64) -> Option<i64> {
+        let current = self.stretches.iter().rfind(|stretch| stretch.began_us <= steady_us);
+        Some(current.or(self.stretches.first())?.offset_us)
+    }
+
+    /// Adds what another node has seen, so that no date is forgotten which either of them saw agreed.
+    ///
+    /// A rebooted node's past is needlessly young. It gives way to that of a node which is observing, since that node has
+    /// learned from a quorum.
+    pub fn learn(&mut self, other: &Self, steady_us: i64, retention: Duration) {
+        let is_observing = |past: &Self| !past.is_behind(steady_us - SLACK_US);
+        if other.stretches.is_empty() || (other.is_rebooted && is_observing(self)) {
+            return;
         }
+        if self.stretches.is_empty() || (self.is_rebooted && is_observing(other)) {
+            return self.clone_from(other);
+        }
+        let (start_us, own_until_us) = (window_start(steady_us, retention), self.until_us);
+        let turns = self.stretches.iter().chain(&other.stretches).map(|stretch| stretch.began_us);
+        let turns: BTreeSet<i64> = turns.chain([own_until_us, other.until_us]).collect();
+        let is_news = |&at_us: &i64| {
+            let at_us = at_us.max(start_us);
+            let theirs = other.earliest_since(at_us).map(|date_us| date_us.saturating_add(SLACK_US));
+            at_us < other.until_us && theirs < self.earliest_since(at_us.saturating_sub(SLACK_US))
+        };
+        let has_news = turns.iter().chain([&start_us]).any(is_news);
+        if !has_news && !self.is_behind(other.until_us) {
+            return;
+        }
+        let until_us = own_until_us.max(other.until_us);
+        let mut merged = Self { stretches: Vec::new(), until_us, is_rebooted: self.is_rebooted };
+        // Both first stretches stand for all earlier time, so the merged one begins before either has ended.
+        for began_us in turns.first().map(|first_us| first_us - 1).into_iter().chain(turns.iter().copied()) {
+            let seen = |past: &Self| {
+                past.offset_at(began_us).filter(|_| began_us < past.until_us || past.until_us == until_us)
+            };
+            let theirs = seen(other).filter(|_| has_news || began_us >= own_until_us);
+            if let Some(offset_us) = seen(self).into_iter().chain(theirs).min() {
+                merged.extend(Stretch { began_us, offset_us }, retention);
+            }
+        }
+        *self = merged;
     }
 }
 
@@ -105,19 +170,58 @@ mod tests {
                 let earliest_young_us = *dates.iter().rev().take(RETENTION_S + 1).min().unwrap();
                 assert!(expired_before_us <= earliest_young_us, "seed {seed} at {second}");
                 assert!(second <= 350 || expired_before_us == earliest_young_us, "seed {seed} at {second}");
-                assert!(past.0.len() <= MOST_STRETCHES);
+                assert!(past.stretches.len() <= MOST_STRETCHES);
             }
         }
     }
 
+    const EPOCH_S: i64 = 1_800_000_000;
+
+    fn observe(past: &mut Past, seconds: std::ops::Range<i64>, error_s: i64) {
+        seconds.for_each(|at| past.observe(at * SECOND, ((EPOCH_S + at + error_s) * SECOND) as u64, RETENTION));
+    }
+
+    /// Each learns from the other, in seconds since `EPOCH_S`: the dates before which they then let entries expire.
+    fn exchange([mut one, mut other]: [Past; 2], at: i64) -> [i64; 2] {
+        // Statuses take time, which must not add up.
+        for _ in 0..100 {
+            let theirs = [&other, &one].map(|past| past.shifted(SECOND / 10));
+            one.learn(&theirs[0], at * SECOND, RETENTION);
+            other.learn(&theirs[1], at * SECOND, RETENTION);
+        }
+        let date_us = |past: Past| past.earliest_within(at * SECOND, RETENTION).unwrap() as i64;
+        [one, other].map(|past| (date_us(past) + SECOND / 2) / SECOND - EPOCH_S)
+    }
+
     #[test]
     fn a_node_that_was_off_takes_the_past_of_one_that_stayed_up() {
-        let (mut stayed, mut returned) = (Past::default(), Past::default());
-        stayed.observe(0, 1000 * SECOND as u64, RETENTION);
-        returned.observe(0, 950 * SECOND as u64, RETENTION);
-        returned.observe(1, 1000 * SECOND as u64, RETENTION);
-        stayed.take_if_further(returned.clone(), SECOND, RETENTION);
-        returned.take_if_further(stayed.clone(), SECOND, RETENTION);
-        assert_eq!([stayed, returned].map(|it| it.earliest_within(SECOND, RETENTION)), [Some(901 * SECOND as u64); 2]);
+        let mut stayed = Past::default();
+        observe(&mut stayed, 0..10, 0);
+        let returned = stayed.rebooted(50 * SECOND);
+        observe(&mut stayed, 10..60, 0);
+        assert_eq!(exchange([stayed, returned], 60), [-40; 2]);
+    }
+
+    #[test]
+    fn a_jump_back_that_one_node_saw_is_kept_by_both_whichever_is_observing() {
+        for (is_rebooted, has_resumed) in [(false, false), (false, true), (true, false)] {
+            let mut saw = Past::default();
+            observe(&mut saw, 0..10, 0);
+            let mut missed = saw.clone();
+            observe(&mut saw, 10..20, -5000);
+            observe(&mut saw, 20..30, 0);
+            observe(&mut missed, if has_resumed { 55..60 } else { 0..0 }, 0);
+            let saw = if is_rebooted { saw.rebooted(0) } else { saw };
+            assert_eq!(exchange([saw, missed], 60), [-4990; 2]);
+        }
+    }
+
+    #[test]
+    fn a_node_that_missed_a_jump_ahead_does_not_hold_up_expiry() {
+        let mut stayed = Past::default();
+        observe(&mut stayed, 0..10, -5000);
+        let returned = stayed.clone();
+        observe(&mut stayed, 10..200, 0);
+        assert_eq!(exchange([stayed, returned], 200), [100; 2]);
     }
 }

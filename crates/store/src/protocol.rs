@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use backtrail_api::Unavailable;
 use backtrail_model::{Class, HostId, Refusal, Text, Threshold, TraceId};
 use backtrail_pack::Extent;
 use backtrail_wire::store::{AwaitedHosts, Sync, Vitals};
@@ -35,7 +36,7 @@ pub enum Request {
     WriteBody(Group),
     /// As `Write`, with only the head of a pack that is kept elsewhere.
     WriteHead(Group, Body),
-    /// For each of a shard's traces, a `Result<Option<Prior>, Unavailable>`.
+    /// For each of a shard's traces, a `Result<Option<Prior>, Unread>`.
     Priors(Group, Vec<TraceId>),
     /// `Synced`.
     Sync(Box<Sync>, Vitals),
@@ -114,6 +115,21 @@ pub enum Inner {
     RemoveHost(HostId),
     /// Whether the group has this entry, from a replica whose log has reached that generation.
     Holds(Group, LogId, Generation),
+    /// An `expired::Page`.
+    Expired {
+        shard: Group,
+        through: u64,
+        from: Option<TraceId>,
+    },
+}
+
+/// Why a trace's prior was not read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unread {
+    /// Asking again may help.
+    Unavailable(Unavailable),
+    /// It is damaged on every replica.
+    Lost,
 }
 
 impl From<Inner> for Request {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Filed, FormerSync, Tally};
+use crate::fleet::{Claims, Filed, FormerSync, Tally};
 use crate::layout::{FormerLayout, Layout};
 use crate::placement::Body;
 use crate::shard::Horizon;
@@ -94,6 +94,8 @@ pub enum Note {
     Layout(Layout),
     /// The group was founded anew at this entry's date, and may have lost entries from before it.
     Refounded,
+    /// The commits of these claims were lost before they were counted.
+    Grant(Claims),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -55,6 +55,8 @@ pub enum StoreReply {
         ticket: Ticket,
         prior: Option<Box<Prior>>,
     },
+    /// In place of `Prior`: a revision is damaged on every replica, so none can be built on it.
+    PriorLost(Ticket),
     Sync(Box<Synced>),
     /// In any order, and some may come twice.
     Watched(Vec<Watched>),

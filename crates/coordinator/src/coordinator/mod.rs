@@ -146,7 +146,7 @@ impl Coordinator {
                 return self.inherited.take(&watched, settings.cluster_key, *store_clock, fleet, *now);
             }
             StoreReply::Chunk { attempt, .. } | StoreReply::Seal { attempt, .. } => part_of_ticket(attempt.ticket),
-            StoreReply::Prior { ticket, .. } => part_of_ticket(ticket),
+            StoreReply::Prior { ticket, .. } | StoreReply::PriorLost(ticket) => part_of_ticket(ticket),
             StoreReply::IsPending { trace, .. } => part_of_trace(trace),
         };
         self.parts[part].input.replies.push(reply);

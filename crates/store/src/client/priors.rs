@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use backtrail_api::Unavailable;
 use backtrail_model::{Ticket, TraceId};
 use backtrail_node::throttled;
 use backtrail_wire::store::{Prior, StoreReply};
@@ -13,7 +12,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
 use super::Shared;
-use crate::protocol::Request;
+use crate::protocol::{Request, Unread};
 use crate::raft::Group;
 
 /// A lone request leaves at once. Those that follow it wait up to this long, as a storm's seals do, or until they fill a batch.
@@ -36,12 +35,13 @@ impl Shared {
 
     async fn read_priors(self: Arc<Self>, shard: Group, batch: Vec<(TraceId, Ticket)>, retries: Queue) {
         let request = Request::Priors(shard, batch.iter().map(|&(trace, _)| trace).collect());
-        let answers: Vec<Result<Option<Box<Prior>>, Unavailable>> = self.insist(shard, request, None).await;
+        let answers: Vec<Result<Option<Box<Prior>>, Unread>> = self.insist(shard, request, None).await;
         let (mut replies, mut failed) = (Vec::new(), Vec::new());
         for ((trace, ticket), answer) in batch.into_iter().zip(answers) {
             match answer {
                 Ok(prior) => replies.push(StoreReply::Prior { ticket, prior }),
-                Err(error) => {
+                Err(Unread::Lost) => replies.push(StoreReply::PriorLost(ticket)),
+                Err(Unread::Unavailable(error)) => {
                     throttled!(warn, %trace, %error, "a stored trace was not read back; still trying");
                     failed.push((trace, ticket));
                 }

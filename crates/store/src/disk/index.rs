@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
 use lsm_tree::config::PinningPolicy;
-use lsm_tree::{AbstractTree, AnyTree, Cache, SeqNo, SequenceNumberCounter, Slice};
+use lsm_tree::{AbstractTree, AnyTree, Cache, Guard, SeqNo, SequenceNumberCounter, Slice};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -36,7 +36,11 @@ pub struct Progress {
     pub last: Option<LogId>,
     /// The position of the newest pack that was lost before it was indexed, or zero.
     pub lost: u64,
+    /// It may lack the expired traces up to this position, unless it is zero.
+    pub skipped_to: u64,
 }
+
+type FirstRevisions = Vec<(TraceId, Placed)>;
 
 /// The keys that one save writes.
 pub struct Saving {
@@ -113,7 +117,7 @@ impl Index {
         let tree = config.open().map_err(damage)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         // Older versions wrote fewer fields. Zeros after their value are the defaults, and are otherwise unread.
-        let padded = |value: Slice| Slice::from([&value[..], &[0; 4]].concat());
+        let padded = |value: Slice| Slice::from([&value[..], &[0; 5]].concat());
         let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((
             Self { dir: dir.into(), tree, sequence, forget, placed: Unsaved::new(), refusals: Unsaved::new() },
@@ -134,6 +138,29 @@ impl Index {
         let saved = || decode(self.tree.get(trace.0, SeqNo::MAX));
         let found = self.refusals.get(&trace).map_or_else(saved, |unsaved| Ok(Some(unsaved)))?;
         Ok(found.filter(|(position, _)| *position > horizon.position).map(|(_, filed)| filed))
+    }
+
+    /// The first revisions among so many saved keys from this trace on, and the trace at which to go on. The page from the
+    /// start has every unsaved one too.
+    pub fn first_revisions(&self, from: Option<TraceId>, keys: usize) -> io::Result<(FirstRevisions, Option<TraceId>)> {
+        let mut found = Vec::new();
+        if from.is_none() {
+            let Generations { newest, saving } = &*self.placed.0.read();
+            for (key, placed) in newest.iter().chain(saving.iter()) {
+                found.extend(if let Key::Revision(trace, 1) = key { Some((*trace, *placed)) } else { None });
+            }
+        }
+        for (item, count) in self.tree.range(from.unwrap_or_default().0.., SeqNo::MAX, None).zip(0..) {
+            let (key, value) = item.into_inner().map_err(damage)?;
+            let Some(trace) = key.first_chunk().copied().map(TraceId) else { continue };
+            if count >= keys && Some(trace) != from {
+                return Ok((found, Some(trace)));
+            }
+            if key == encode_key(Key::Revision(trace, 1)) {
+                found.extend(decode(Ok(Some(value)))?.map(|placed| (trace, placed)));
+            }
+        }
+        Ok((found, None))
     }
 
     pub fn unsaved_keys(&self) -> usize {
@@ -306,6 +333,24 @@ mod tests {
             let (index, _) = open(&dir.path().join("index")).unwrap();
             for (key, placed) in model {
                 assert_eq!(index.get(key).unwrap(), Some(placed).filter(|placed| placed.unix_us >= 5));
+            }
+        }
+    }
+
+    #[test]
+    fn pages_give_every_first_revision_whether_saved_or_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut model = fill(&dir.path().join("index"), 3, Horizon::default());
+        let (index, _) = open(&dir.path().join("index")).unwrap();
+        index.insert([1, 2].map(|number| (Key::Revision(1000.into(), number), placed(7))));
+        model.insert(Key::Revision(1000.into(), 1), placed(7));
+        let (mut from, mut found) = (None, MemoryCatalog::new());
+        loop {
+            let page;
+            (page, from) = index.first_revisions(from, 10).unwrap();
+            found.extend(page.into_iter().map(|(trace, placed)| (Key::Revision(trace, 1), placed)));
+            if from.is_none() {
+                break assert_eq!(found, model);
             }
         }
     }

@@ -78,6 +78,19 @@ pub fn load_or_forget<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>>
     }
 }
 
+/// Empties a file that is on a bad sector, so that it counts as damaged. A disk that cannot read a new file either says
+/// nothing about this one.
+pub fn give_up_if_unreadable(path: &Path) -> io::Result<()> {
+    if !std::fs::read(path).is_err_and(|error| super::is_device_error(&error)) {
+        return Ok(());
+    }
+    let probe = path.with_extension("probe");
+    let readable = save(&probe, &()).and_then(|()| load::<()>(&probe));
+    super::remove(&probe).and(readable)?;
+    // The disk may have begun to work just now.
+    if std::fs::read(path).is_ok() { Ok(()) } else { replace(path, &[]) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -68,6 +68,14 @@ impl Account {
         }
     }
 
+    pub fn falls_short_of(&self, claimed: &[u64; Class::ALL.len()]) -> bool {
+        self.stored.iter().zip(claimed).any(|(stored, claimed)| stored < claimed)
+    }
+
+    pub fn grant(&mut self, claimed: [u64; Class::ALL.len()]) {
+        self.stored.iter_mut().zip(claimed).for_each(|(stored, claimed)| *stored = claimed.max(*stored));
+    }
+
     pub fn overturn(&mut self, class: Class, reason: RefusalReason, count: u64) {
         self.overturned[class as usize][reason as usize] += count;
     }

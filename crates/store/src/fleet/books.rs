@@ -7,6 +7,8 @@
 //!   same entry, so no commit is counted twice or left out, whichever node leads.
 //! - A refused trigger whose trace is stored is overturned. Either may come first, so each refusal goes to its trace's
 //!   shard, which either has the trace or keeps the refusal for its commit.
+//! - A commit can be lost before it is counted, as in a restore. Once every shard has been read to its end, the origins'
+//!   earlier [`Claims`] stand for such commits.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -55,9 +57,21 @@ pub struct Question {
     pub after: u64,
     /// For the shard to [sift], each with its number.
     pub refused: Vec<(u64, Row)>,
+    /// The shard must have a quorum confirm that it has every commit.
+    pub is_audit: bool,
 }
 
-/// It must come from a replica that has applied [`Question::after`].
+/// By class, the traces that origins were told they had stored, where that is more than was counted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Claims(BTreeMap<Origin, [u64; Class::ALL.len()]>);
+
+impl Claims {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// It must come from a replica that has applied [`Question::after`], or from a leader whose shard has lost that entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
     /// `commits` are the first revisions after the question's position, up to this one.
@@ -67,6 +81,8 @@ pub struct Answer {
     pub overturned: Refusals,
     /// The question's refusals whose trace was stored already. `None` if the shard could not file the others.
     pub sifted: Option<Refusals>,
+    /// The shard had no later commit.
+    pub is_whole: bool,
 }
 
 /// One question for each shard.
@@ -87,6 +103,13 @@ pub struct Tally {
     stored: BTreeMap<Origin, Vec<(u64, Class)>>,
     /// The refused triggers that turned out to have a stored trace.
     overturned: Refusals,
+}
+
+impl Tally {
+    /// Whether the books stand where this tally leaves them.
+    pub fn is_applied_to(&self, fleet: &Fleet) -> bool {
+        self.to == fleet.books.progress
+    }
 }
 
 impl Questions {
@@ -197,7 +220,7 @@ impl Fleet {
     pub fn questions(&self, shards: u32) -> Questions {
         let (asked_at, queue) = (self.books.progress.clone(), &self.books.refused);
         let cursors: Vec<Cursor> = (0..shards).map(|shard| asked_at.get(&shard).copied().unwrap_or_default()).collect();
-        let mut by_shard: Vec<_> = cursors.iter().map(|at| Question { after: at.position, refused: vec![] }).collect();
+        let mut by_shard: Vec<_> = cursors.iter().map(|at| Question { after: at.position, ..<_>::default() }).collect();
         let (mut ends, share) = (vec![queue.next_number(); by_shard.len()], MOST_HANDED.div_ceil(by_shard.len()));
         for (number, row) in queue.since(0) {
             let shard = row.trace.shard(shards) as usize;
@@ -208,6 +231,25 @@ impl Fleet {
             }
         }
         Questions { by_shard, asked_at, ends }
+    }
+
+    pub fn claims(&self) -> Claims {
+        let claims =
+            self.hosts.iter().map(|(&id, host)| ((id, host.info.epoch), host.status.ledger.map(|it| it.stored)));
+        self.uncounted(Claims(claims.collect()))
+    }
+
+    /// Those of the claims that the counted commits do not bear out.
+    pub fn uncounted(&self, Claims(mut claims): Claims) -> Claims {
+        claims.retain(|origin, claimed| self.books.accounts.get(origin).is_some_and(|it| it.falls_short_of(claimed)));
+        Claims(claims)
+    }
+
+    /// The claims must be from before an audit that every shard answered whole, and whose tally has been applied.
+    pub fn grant(&mut self, claims: Claims) {
+        for (origin, claimed) in claims.0 {
+            self.books.accounts.entry(origin).and_modify(|account| account.grant(claimed));
+        }
     }
 
     pub fn tally(&mut self, tally: Tally) {
@@ -249,6 +291,6 @@ impl MemoryShard {
         let (commits, mut overturned) = (self.commits[question.after as usize..].to_vec(), Refusals::default());
         let filed = commits.iter().filter_map(|(trace, _)| self.filed.get(trace));
         filed.for_each(|filed| overturned.merge(filed.refusals.clone()));
-        Answer { through: self.commits.len() as u64, commits, overturned, sifted: Some(sifted) }
+        Answer { through: self.commits.len() as u64, commits, overturned, sifted: Some(sifted), is_whole: true }
     }
 }

@@ -173,14 +173,17 @@ fn a_refusal_is_overturned_however_many_have_come_since() {
 
 /// As after a restore: the host was told that its trigger's trace is stored, and no shard has the commit any more.
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a commit that the store lost stays pending")]
-fn known_issue_a_trigger_whose_commit_was_lost_with_the_store_stays_pending() {
+fn a_claim_stands_only_for_a_commit_that_no_shard_has() {
     let mut rig = Rig::new();
-    for _ in 0..100 {
-        rig.report(1, &[], &[]);
-        rig.counts();
+    rig.report(2, &[], &[]);
+    rig.commit(0, "host");
+    let claims = rig.fleet.claims();
+    assert_eq!(rig.counts(), [2, 0, 1, 0, 1]);
+    for _ in 0..2 {
+        rig.fleet.grant(claims.clone());
+        assert_eq!(rig.counts(), [2, 0, 2, 0, 0]);
     }
-    let [fired, .., pending] = rig.counts();
-    assert_eq!(fired, 1);
-    assert_eq!(pending, 0, "KNOWN ISSUE: a commit that the store lost stays pending");
+    rig.commit(2, "host");
+    rig.report(3, &[], &[]);
+    assert_eq!((rig.counts(), rig.fleet.claims().is_empty()), ([3, 0, 3, 0, 0], true));
 }

@@ -40,7 +40,7 @@ pub enum Finding {
     /// Testify to `membership` until the log has passed it, also after a restart. A replica that catches up passes through the group's
     /// old memberships, and one of those may have no other voter to hear from.
     Join { vote: Option<Vote>, floor: Option<LogId>, membership: Membership },
-    /// Abandoned nodes took the quorum with them, and this replica has the best log that is left: it founds the group
+    /// Abandoned or emptied nodes took the quorum with them, and this replica has the best log that is left: it founds the group
     /// anew in this term, the first of a new era.
     Refound { term: u64 },
 }
@@ -61,20 +61,30 @@ pub fn judge(
     };
     let memberships = heard.values().map(|one| &one.membership).filter(|membership| !is_given_up(*membership.log_id()));
     let newest = memberships.max_by_key(|membership| *membership.log_id());
-    let Some(membership) = newest.filter(|membership| membership.log_id().is_some()) else {
+    // With every disk empty, they may only be unmounted. It takes an operator's abandon to give them up.
+    let has_log = heard.values().any(|one| one.last.is_some());
+    let Some(membership) = newest.filter(|it| (has_log && it.log_id().is_some()) || !abandoned.is_empty()) else {
         return Finding::Waiting(Vec::new());
     };
     let is_left = |id: &u64| heard.contains_key(id) || !abandoned.contains(id);
     let has_quorum = |voters: &BTreeSet<u64>| 2 * voters.iter().filter(|id| is_left(id)).count() > voters.len();
-    let is_viable = membership.get_joint_config().iter().all(has_quorum);
+    // Such voters may have been the only ones to hold a committed entry.
+    let is_lost = |id: &&u64| heard.get(id).map_or(abandoned.contains(id), |one| one.last.is_none());
+    let has_lost_quorum = |voters: &BTreeSet<u64>| 2 * voters.iter().filter(is_lost).count() > voters.len();
+    let configs = membership.get_joint_config();
+    let is_viable = !configs.is_empty() && configs.iter().all(|voters| has_quorum(voters) && !has_lost_quorum(voters));
     let is_awaited = |id: &u64| !is_viable || membership.voter_ids().any(|voter| voter == *id);
     let unheard = membership.nodes().filter(|(id, _)| is_awaited(id) && is_left(id) && !heard.contains_key(id));
     let mut unheard: Vec<_> = unheard.map(|(_, node)| node.addr.clone()).collect();
-    if membership.voter_ids().eq([me]) {
+    // A membership that no voter's log vouches for may be out of date.
+    let is_vouched_for = membership.voter_ids().any(|id| heard.get(&id).is_some_and(|one| one.last.is_some()));
+    if membership.voter_ids().eq([me]) || !is_vouched_for {
         let others = known.iter().filter(|(id, _)| is_left(id) && !heard.contains_key(id));
         unheard.extend(others.map(|(_, address)| address.clone()));
     }
     if !unheard.is_empty() {
+        unheard.sort();
+        unheard.dedup();
         return Finding::Waiting(unheard);
     }
     let votes = heard.values().filter_map(|one| one.vote);

@@ -64,7 +64,7 @@ impl Context {
                 plain(())
             }
             Request::AwaitQueries { client, name, weight } => {
-                plain(self.notes.await_queries(client, name, weight).await)
+                plain(self.notes.await_queries(client, name, weight, self.now_us()).await)
             }
             Request::Answers(answers) => {
                 self.notes.take_answers(answers);
@@ -144,6 +144,7 @@ impl Context {
             Inner::Bootstrap { .. } => Err(unavailable("cannot relay that")),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
             Inner::Abandon(address) => plain(Box::pin(self.abandon(address)).await?),
+            Inner::Expired { shard, through, from } => plain(self.replica(shard)?.expired_page(through, from).await?),
             Inner::Holds(group, id, generation) => plain(self.replica(group)?.holds(id, generation)?),
         }
     }

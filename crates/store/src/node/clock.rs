@@ -65,6 +65,12 @@ pub struct TimeMemory {
     confirmed_offset_us: Option<i64>,
     /// The nodes whose clocks were wrong when they were last compared with a confirmed time.
     wrong_clocks: BTreeSet<String>,
+    /// The last look at the other nodes' pasts, by both of this process's clocks.
+    #[serde(skip)]
+    looked: Option<(Instant, i64)>,
+    /// When the machine was last found to have slept. The age of a status from before then is unknown.
+    #[serde(skip)]
+    woke: Option<Instant>,
 }
 
 impl TimeMemory {
@@ -76,7 +82,7 @@ impl TimeMemory {
         if !boot_id.is_empty() && saved.boot_id == boot_id && saved.saved_us <= now_us {
             return saved;
         }
-        Self { boot_id, past: saved.past.shifted(now_us - saved.saved_us), confirmed_offset_us: None, ..saved }
+        Self { boot_id, past: saved.past.rebooted(now_us - saved.saved_us), confirmed_offset_us: None, ..saved }
     }
 }
 
@@ -131,7 +137,7 @@ impl Context {
     /// jumped, it lets nothing expire until its retention has really passed.
     pub fn act_on(&self, poll: &Poll) -> Agreement {
         let Poll { agreement, steady_us, .. } = *poll;
-        if self.time.lock().past.is_empty() {
+        if self.time.lock().past.is_behind(steady_us) {
             self.learn_past(agreement.retention);
         }
         let past = &mut self.time.lock().past;
@@ -145,13 +151,19 @@ impl Context {
         self.time.lock().past.shifted(-self.wall_clock.steady_us())
     }
 
-    /// Takes the past of a node that has seen more time pass, as one that stayed up while this one was off.
     fn learn_past(&self, retention: Duration) {
-        for peer in self.view.peers() {
-            let (seen, now_us) = (peer.seen(), self.wall_clock.steady_us());
-            let Some(status) = seen.fresh().filter(|status| status.address != self.address) else { continue };
-            let theirs = status.past.shifted(now_us - micros(seen.answered.elapsed()) as i64);
-            self.time.lock().past.take_if_further(theirs, now_us, retention);
+        let seen: Vec<Seen> = self.view.peers().iter().map(|peer| peer.seen()).collect();
+        let memory = &mut *self.time.lock();
+        let (now, now_us) = (Instant::now(), self.wall_clock.steady_us());
+        let slept_us = |(then, then_us): (Instant, i64)| now_us - then_us - micros(now - then) as i64;
+        if memory.looked.replace((now, now_us)).is_some_and(|looked| slept_us(looked) > 1_000_000) {
+            memory.woke = Some(now + BEAT);
+        }
+        for Seen { status, asked, answered, .. } in seen {
+            let is_usable = Some(asked) > memory.woke && now - answered < READING_LIFE;
+            if let Some(status) = status.filter(|status| is_usable && status.address != self.address) {
+                memory.past.learn(&status.past.shifted(now_us - micros(now - answered) as i64), now_us, retention);
+            }
         }
     }
 
@@ -161,7 +173,7 @@ impl Context {
             beat::next(BEAT * 2).await;
             self.learn_past(self.poll_clocks().agreement.retention);
             let memory = TimeMemory { saved_us: self.wall_clock.steady_us(), ..self.time.lock().clone() };
-            let lasting = (memory.past.clone(), memory.wrong_clocks.clone());
+            let lasting = (memory.past.stretches().to_vec(), memory.wrong_clocks.clone());
             if lasting != saved || saved_at.elapsed() > SAVE_INTERVAL {
                 let (path, lock) = (self.data_dir.join(TIME_FILE), self.lock.clone());
                 match blocking(move || small::save(&path, &memory).map(|()| drop(lock))).await {

@@ -186,14 +186,14 @@ impl Context {
 
     pub fn status(&self, known_version: u64) -> Status {
         let declared = self.members.declared.lock().clone().into_iter().collect();
-        let layout = self.view.layout();
+        let (layout, joined) = (self.view.layout(), *self.members.joined.lock());
         let groups = 0..layout.as_ref().map_or(0, |layout| layout.places.len() as Group);
         Status {
             name: self.name.clone(),
             address: self.address.clone(),
             process: self.process,
             cluster: layout.as_ref().map(|layout| layout.cluster),
-            joined: self.members.joined.get().copied(),
+            joined,
             saved_version: self.members.saved_version.load(Relaxed),
             uptime_ms: self.started.elapsed().as_millis() as u64,
             unix_us: self.wall_clock.unix_us(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
@@ -29,7 +29,9 @@ const PARTING_PATIENCE: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub struct Members {
     /// This folder's [`Owner::joined`], once it has one.
-    pub joined: std::sync::OnceLock<u64>,
+    pub joined: Mutex<Option<u64>>,
+    /// The folder was empty when this process began, and the node has not been ready since.
+    pub is_new: AtomicBool,
     /// The version of the layout that is on this node's disk.
     pub saved_version: AtomicU64,
     /// The nodes that an operator has declared gone and that the layout does not show so yet, each with the version
@@ -114,12 +116,22 @@ impl Context {
         if at_own_address.status.or(at_own_address.foreign).is_some_and(|status| status.process != self.process) {
             return Some(format!("another store node answers at {}: give each its own --advertise", self.address));
         }
-        let is_shut_out = self.view.layout()?.shuts_out(&self.address, *self.members.joined.get()?);
+        let layout = self.view.layout()?;
+        let is_shut_out = layout.shuts_out(&self.address, self.joined(&layout));
         is_shut_out.then(|| {
             format!(
                 "an operator has removed or abandoned this node, and {dir} is from before that: empty it to join again"
             )
         })
+    }
+
+    /// This folder's [`Owner::joined`]. An abandon can commit after its node was emptied and started, and does not bar a
+    /// folder that is so new.
+    fn joined(&self, layout: &Layout) -> u64 {
+        let is_new = self.members.is_new.load(Relaxed) && layout.is_abandoned(&self.address);
+        let mut joined = self.members.joined.lock();
+        joined.take_if(|joined| is_new && layout.shuts_out(&self.address, *joined));
+        *joined.get_or_insert(layout.version)
     }
 
     /// Has the node stop, because one of its replicas holds entries that its group went on without.
@@ -140,7 +152,7 @@ impl Context {
     pub(super) async fn save_layout(&self) -> Result<(), Unavailable> {
         let mut saved = self.members.saved.lock().await;
         let (layout, declared) = (self.layout()?, self.members.declared.lock().clone());
-        let joined = *self.members.joined.get_or_init(|| layout.version);
+        let joined = self.joined(&layout);
         let is_saved = layout.version == self.members.saved_version.load(Relaxed) && declared == *saved;
         if is_saved || layout.shuts_out(&self.address, joined) {
             return Ok(());
@@ -209,7 +221,7 @@ impl Context {
         if next.members.get(&self.address) == Some(&Standing::Lost) {
             return Err(unavailable("this node does not reach its own address"));
         }
-        next.cluster = layout.cluster.advanced(self.is_name_on_every_disk(&layout));
+        self.advance_naming(&layout, &mut next);
         next.retention = self.retention_to_record(&layout);
         next.place(&self.space(&layout));
         let is_new_generation = Generation::of(next.version) != Generation::of(layout.version);
@@ -220,10 +232,14 @@ impl Context {
         Ok(())
     }
 
-    fn is_name_on_every_disk(&self, layout: &Layout) -> bool {
+    fn advance_naming(&self, layout: &Layout, next: &mut Layout) {
         let has_saved =
             |node: &String| self.view.peer(node).fresh().is_some_and(|it| it.saved_version == layout.version);
-        layout.active().chain(layout.places.iter().flatten()).all(has_saved)
+        next.cluster = layout.cluster.advanced(layout.active().chain(layout.places.iter().flatten()).all(has_saved));
+        if next.cluster.is_closed() && !layout.cluster.is_closed() {
+            next.unnamed = layout.members.keys().cloned().collect();
+        }
+        next.unnamed.retain(|node| next.members.contains_key(node) && !has_saved(node));
     }
 
     /// The inner error is a refusal, which asking again would not change.

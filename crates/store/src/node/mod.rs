@@ -58,8 +58,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let threads = readers::Readers::start(config.worker_threads())?;
     let readers = threads.handle();
     let context = Context::new(&config, &node, address, lock, readers);
+    context.members.is_new.store(saved.is_none(), std::sync::atomic::Ordering::Relaxed);
     if let Some(saved) = saved {
-        context.members.joined.get_or_init(|| saved.joined);
+        *context.members.joined.lock() = Some(saved.joined);
         *context.members.declared.lock() = saved.declared;
         context.view.offer(&saved.layout);
     }

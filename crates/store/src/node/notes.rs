@@ -45,7 +45,7 @@ pub struct Notes {
     refusals: Mutex<[Refusals; 2]>,
     pub thresholds: Mutex<Vec<Threshold>>,
     coordinators: Mutex<HashMap<u64, Coordinator>>,
-    /// When each coordinator last called this node or a peer, in Unix microseconds.
+    /// When each coordinator last called this node or a peer, by the agreed time.
     heard: Mutex<BTreeMap<Text, u64>>,
     /// When each coordinator last called this node, by a clock that no peer's can disturb.
     called: Mutex<HashMap<Text, Instant>>,
@@ -126,8 +126,8 @@ impl Notes {
         self.coordinators.lock().values().filter(|coordinator| coordinator.called.elapsed() < GONE).count()
     }
 
-    pub async fn await_queries(&self, client: u64, name: Text, weight: u8) -> Vec<(u64, TraceId)> {
-        self.heard.lock().insert(name.clone(), crate::unix_us());
+    pub async fn await_queries(&self, client: u64, name: Text, weight: u8, now_unix_us: u64) -> Vec<(u64, TraceId)> {
+        self.heard.lock().insert(name.clone(), now_unix_us);
         self.called.lock().insert(name.clone(), Instant::now());
         let wake = {
             let (mut coordinators, called) = (self.coordinators.lock(), Instant::now());
@@ -204,7 +204,7 @@ fn a_silent_coordinator_is_listed_by_a_node_that_only_heard_of_it_until_a_day_ha
 #[tokio::test(start_paused = true)]
 async fn a_peer_whose_clock_is_ahead_does_not_keep_a_retired_coordinator_awaited() {
     let notes = Notes::default();
-    notes.await_queries(1, "present".into(), 1).await;
+    notes.await_queries(1, "present".into(), 1, crate::unix_us()).await;
     notes.merge_heard([("retired".into(), u64::MAX)], crate::unix_us());
     assert!(!notes.lacks_coordinator());
 }

@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 
 use super::Context;
+use crate::protocol::Unread;
 use crate::raft::Group;
 use crate::shard::History;
 use crate::{blocking, unavailable};
@@ -16,7 +17,7 @@ use crate::{blocking, unavailable};
 const AMPLE_BYTES: usize = 16 << 20;
 
 /// By a block's position and extent, the evidence in each of its slots.
-type Blocks = HashMap<(u64, Extent), Result<Vec<Option<Evidence>>, Unavailable>>;
+type Blocks = HashMap<(u64, Extent), Result<Vec<Option<Evidence>>, Unread>>;
 
 impl Context {
     /// The traces share one barrier, and each block is read once. A trace that cannot be read fails alone.
@@ -24,21 +25,24 @@ impl Context {
         &self,
         shard: Group,
         traces: Vec<TraceId>,
-    ) -> Result<Vec<Result<Option<Prior>, Unavailable>>, Unavailable> {
+    ) -> Result<Vec<Result<Option<Prior>, Unread>>, Unavailable> {
         let replica = self.replica(shard)?;
         replica.barrier().await?;
         let histories: Vec<_> = replica.histories(traces).await?.into_iter().map(History::revisions).collect();
         let seals = histories.iter().flat_map(|revisions| chain(revisions));
         let places: HashSet<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();
-        let read = async |place: (u64, Extent)| (place, self.read(shard, place.0, place.1).await);
+        let read = async |place: (u64, Extent)| match self.read(shard, place.0, place.1).await {
+            Err(_) if replica.has_lost(place.0, place.1).await => (place, Err(Unread::Lost)),
+            block => (place, block.map_err(Unread::Unavailable)),
+        };
         let (blocks, now_us) = (join_all(places.into_iter().map(read)).await, self.now_us());
         let answer = move || {
-            let decode = |block: Result<bytes::Bytes, Unavailable>| Block::evidence(&block?).map_err(unavailable);
+            let decode = |block: Result<bytes::Bytes, Unread>| Block::evidence(&block?).map_err(|_| Unread::Lost);
             let blocks: Blocks = blocks.into_iter().map(|(place, block)| (place, decode(block))).collect();
             let mut bytes = 0;
             let answer = |revisions: &Vec<Revision>| {
                 if bytes > AMPLE_BYTES {
-                    return Err(unavailable("the answer is full"));
+                    return Err(Unread::Unavailable(unavailable("the answer is full")));
                 }
                 let prior = prior(revisions, &blocks, now_us)?;
                 bytes += prior.iter().flat_map(|prior| &prior.skeletons).map(|skeleton| skeleton.len()).sum::<usize>();
@@ -56,11 +60,11 @@ fn chain(revisions: &[Revision]) -> impl Iterator<Item = Stored> {
     numbers.into_iter().flatten().map(|number| revisions[number as usize - 1].seal)
 }
 
-fn prior(revisions: &[Revision], blocks: &Blocks, now_us: u64) -> Result<Option<Prior>, Unavailable> {
+fn prior(revisions: &[Revision], blocks: &Blocks, now_us: u64) -> Result<Option<Prior>, Unread> {
     let Some(latest) = revisions.last() else { return Ok(None) };
     let evidence = |Stored { position, location }| {
         let slots = blocks[&(position, location.block)].as_ref().map_err(Clone::clone)?;
-        slots.get(location.slot as usize).cloned().flatten().ok_or_else(|| unavailable("a revision has no seal"))
+        slots.get(location.slot as usize).cloned().flatten().ok_or(Unread::Lost)
     };
     let mut chain = chain(revisions).map(evidence).collect::<Result<Vec<_>, _>>()?;
     let skeletons = chain.iter_mut().map(|evidence| std::mem::take(&mut evidence.skeleton).into()).collect();

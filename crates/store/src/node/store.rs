@@ -22,16 +22,14 @@ use crate::protocol::{Inner, Request};
 use crate::raft::Group;
 use crate::rpc::Message;
 use crate::shard::History;
+use crate::unavailable;
 use crate::view::Peer;
-use crate::{blocking, unavailable};
 
 /// Long enough for an election, and another if a second fault spoils it.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
 /// How long a replica is waited for when there is another way to answer.
 pub(super) const SHORT_PATIENCE: Duration = Duration::from_millis(400);
 const SECOND_GLANCE_PATIENCE: Duration = Duration::from_secs(1);
-/// So few lookups cost less than handing them to another thread, and hold up only readers if they need the disk.
-const SHORT_GLANCE: usize = 64;
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Context {
@@ -125,22 +123,23 @@ impl Context {
 
     /// Any replica may give revisions that it has, but only a leader with a quorum may say that there are none.
     pub(super) async fn glance_here(&self, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
-        let shards = self.shards();
-        let held: Vec<_> = (0..shards).map(|shard| self.replica(shard).ok()).collect();
-        let mut is_asked = vec![false; held.len()];
-        traces.iter().for_each(|trace| is_asked[trace.shard(shards) as usize] = true);
-        let is_current = async |(replica, is_asked): (&Option<Arc<crate::replica::Replica>>, bool)| {
-            let Some(replica) = replica.as_ref().filter(|_| is_asked) else { return false };
-            timeout(SHORT_PATIENCE / 2, replica.barrier()).await.is_ok_and(|barrier| barrier.is_ok())
-        };
-        let are_current = join_all(held.iter().zip(is_asked).map(is_current)).await;
-        let glance = move |trace: TraceId| {
-            let shard = trace.shard(shards) as usize;
-            held[shard].as_ref()?.glance(trace).filter(|glance| glance.revisions > 0 || are_current[shard])
-        };
-        let is_short = traces.len() <= SHORT_GLANCE;
-        let glances = move || traces.into_iter().map(glance).collect();
-        if is_short { glances() } else { blocking(glances).await }
+        let (shards, mut glances) = (self.shards(), vec![None; traces.len()]);
+        let mut by_shard = HashMap::<Group, Vec<usize>>::default();
+        traces
+            .iter()
+            .enumerate()
+            .for_each(|(place, trace)| by_shard.entry(trace.shard(shards)).or_default().push(place));
+        let traces = &traces;
+        let looking = by_shard.iter().map(|(&shard, places)| async move {
+            let Ok(replica) = self.replica(shard) else { return Vec::new() };
+            let is_current = timeout(SHORT_PATIENCE / 2, replica.barrier()).await.is_ok_and(|barrier| barrier.is_ok());
+            let found = replica.glances(places.iter().map(|&place| traces[place]).collect()).await;
+            found.into_iter().map(|glance| glance.filter(|glance| glance.revisions > 0 || is_current)).collect()
+        });
+        for (places, found) in by_shard.values().zip(join_all(looking).await) {
+            places.iter().zip(found).for_each(|(&place, glance)| glances[place] = glance);
+        }
+        glances
     }
 
     /// Fills in the missing glances from one node for each shard, with one call to each node.
@@ -339,7 +338,7 @@ impl Store for Context {
         });
         let coordinators =
             self.notes.coordinators().into_iter().map(|(name, weight)| json!({ "name": name, "weight": weight }));
-        let down = self.notes.down_coordinators(crate::unix_us()).into_iter();
+        let down = self.notes.down_coordinators(poll.agreement.unix_us).into_iter();
         let down = down.map(|(name, silence)| json!({ "name": name, "silent_ms": silence.as_millis() as u64 }));
         json!({
             "id": layout.cluster.to_string(),

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use backtrail_api::{Commit, Unavailable};
 use backtrail_pack::{Directory, Part};
+use bytes::Bytes;
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use tokio::time::{sleep, timeout};
 
 use super::Context;
-use crate::fleet::{Answer, Question};
+use crate::fleet::{Answer, Claims, Question};
 use crate::protocol::Inner;
 use crate::raft::{Group, Note};
 use crate::replica::Replica;
@@ -19,41 +20,73 @@ use crate::unavailable;
 const PERIOD: Duration = Duration::from_millis(250);
 /// A shard that takes longer is asked again in the next round, and holds up no other.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// In one round of so many, the shards are checked for commits that were lost before they were counted.
+const ROUNDS_AN_AUDIT: u64 = 20;
 /// The packs that one answer covers, which is several seconds of a storm.
 const MOST_PACKS: usize = 512;
 
 impl Context {
     /// Keeps the ledger level with the shards, whenever this node leads the fleet's group.
     pub(super) async fn keep_tally(&self) {
-        loop {
+        for round in 0_u64.. {
             sleep(PERIOD).await;
-            self.tally().await.ok();
+            self.tally(round.is_multiple_of(ROUNDS_AN_AUDIT)).await.ok();
         }
     }
 
-    async fn tally(&self) -> Result<(), Unavailable> {
-        let replica = self.fleet_replica()?;
-        replica.leadership()?;
-        let questions = replica.fleet.lock().fleet.questions(self.layout()?.shards());
+    async fn tally(&self, may_audit: bool) -> Result<(), Unavailable> {
+        let (replica, shards) = (self.fleet_replica()?, self.layout()?.shards());
+        let leader = replica.leadership()?;
+        let (questions, claims) = {
+            let fleet = &replica.fleet.lock().fleet;
+            (fleet.questions(shards), if may_audit { fleet.claims() } else { Claims::default() })
+        };
+        let is_audit = !claims.is_empty();
         let ask = async |(shard, question): (Group, &Question)| {
-            let request = Inner::Tally(shard, question.clone()).into();
-            self.view.call_leader(shard, &request, None, PATIENCE).await.ok()
+            let request = Inner::Tally(shard, Question { is_audit, ..question.clone() }).into();
+            self.view.call_leader::<Answer>(shard, &request, None, PATIENCE).await.ok()
         };
         let answers = join_all((0..).zip(&questions.by_shard).map(ask)).await;
-        let Some(tally) = questions.draw_up(answers) else { return Ok(()) };
-        timeout(PATIENCE, replica.propose(&Note::Tally(Box::new(tally)))).await.map_err(unavailable)?
+        let is_whole = answers.iter().all(|answer| answer.as_ref().is_some_and(|answer| answer.is_whole));
+        let commit = async |note: &Note| {
+            let committing = replica.propose_as(leader, replica.command(note, Bytes::new())?);
+            timeout(PATIENCE, committing).await.map_err(unavailable)?.map(drop)
+        };
+        if let Some(tally) = questions.draw_up(answers) {
+            commit(&Note::Tally(Box::new(tally.clone()))).await?;
+            // One that was given up in an earlier round may have committed first.
+            if !tally.is_applied_to(&replica.fleet.lock().fleet) {
+                return Ok(());
+            }
+        }
+        let lost = replica.fleet.lock().fleet.uncounted(claims);
+        if is_whole && !lost.is_empty() {
+            tracing::warn!("hosts were told of commits that the shards no longer have; the ledger takes their word");
+            commit(&Note::Grant(lost)).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn answer_tally(&self, shard: Group, question: Question) -> Result<Answer, Unavailable> {
         let replica = self.replica(shard)?;
-        replica.leadership()?;
-        if replica.applied().index() < Some(question.after) {
-            return Err(unavailable(format!("shard {shard} on {} is behind", self.name)));
+        let leader = replica.leadership()?;
+        let is_behind = || replica.applied().index() < Some(question.after);
+        if question.is_audit || is_behind() {
+            replica.barrier().await?;
         }
-        let after = if question.after == 0 { last_of_older_format(&replica).await? } else { question.after };
+        let after = match question.after {
+            0 => last_of_older_format(&replica).await?,
+            // The shard has lost entries that were counted, and uses their positions again. None of this term was counted.
+            _ if is_behind() => {
+                let first = replica.log.leaders().into_iter().find(|id| id.leader_id == leader);
+                first.ok_or_else(|| unavailable(format!("shard {shard} on {} is behind", self.name)))?.index - 1
+            }
+            after => after,
+        };
         let sifted = replica.file_refusals(question.refused).await.ok();
-        let mut answer = Answer { through: after, sifted, ..Answer::default() };
-        for commit in replica.commits(after, MOST_PACKS).await? {
+        let commits = replica.commits(after, MOST_PACKS).await?;
+        let mut answer = Answer { through: after, sifted, is_whole: commits.len() < MOST_PACKS, ..Answer::default() };
+        for commit in commits {
             let Directory { entries, stored_by, .. } = directory(&commit)?;
             let first_revision = |&place: &u32| {
                 let entry =

@@ -40,6 +40,7 @@ pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken)
             context.hear_of_coordinators(),
             async {
                 context.catch_up().await;
+                context.members.is_new.store(false, Relaxed);
                 tracing::info!("the store node is ready");
                 loop {
                     let layout = context.view.wait_for_layout().await;
@@ -63,7 +64,10 @@ impl Context {
                 let is_level = |replica: Arc<crate::replica::Replica>| {
                     let membership = replica.log.membership_at(replica.applied().index().unwrap_or(0));
                     let votes = membership.get_joint_config().iter().all(|voters| voters.contains(&self.id));
-                    replica.status().is_running && votes && replica.applied().index() >= *goal
+                    replica.status().is_running
+                        && votes
+                        && !replica.lacks_expired()
+                        && replica.applied().index() >= *goal
                 };
                 let is_placed = layout.places[group as usize].contains(&self.address);
                 goal.is_some() && (!is_placed || self.replica(group).is_ok_and(is_level))
@@ -140,7 +144,7 @@ impl Context {
     async fn hear_of_coordinators(&self) {
         loop {
             let news = self.view.live().into_iter().flat_map(|(_, status)| status.coordinators_heard.clone());
-            self.notes.merge_heard(news, crate::unix_us());
+            self.notes.merge_heard(news, self.now_us());
             sleep(BEAT).await;
         }
     }

@@ -1,15 +1,19 @@
 //! Reading a part of a committed pack, in this shard's log or in the one that keeps the pack's body.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use backtrail_api::Unavailable;
 use backtrail_pack::{Extent, is_intact};
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
+use tokio::time::timeout;
 
 use super::Replica;
 use crate::placement::Body;
-use crate::raft::{Command, Note};
+use crate::raft::{Command, Entry, Note};
+
+const LOST_PATIENCE: Duration = Duration::from_secs(3);
 
 enum Found {
     Here(Bytes),
@@ -48,13 +52,22 @@ impl Replica {
             return Ok(Found::Here(part));
         }
         let entries = self.entries(position..position + 1).await.unwrap_or_default();
-        let found = entries.first().and_then(Command::of).and_then(|command| {
-            match (extent.of(&command.pack), postcard::from_bytes(&command.note)) {
-                (Ok(part), _) => is_intact(part).then(|| Found::Here(Bytes::copy_from_slice(part))),
-                (Err(_), Ok(Note::WrittenHead(_, body))) => Some(Found::Elsewhere(body)),
-                (Err(_), _) => None,
-            }
-        });
+        let found = entries.first().and_then(|entry| find_in(entry, extent));
         found.ok_or_else(|| self.problem(format!("has no intact copy of the pack at position {position}")))
+    }
+
+    /// Whether the part is damaged on every replica. Only then is an entry given without it.
+    pub async fn has_lost(self: &Arc<Self>, position: u64, extent: Extent) -> bool {
+        let entries = timeout(LOST_PATIENCE, self.entries(position..position + 1)).await;
+        entries.ok().and_then(Result::ok).is_some_and(|all| all.first().is_some_and(|it| find_in(it, extent).is_none()))
+    }
+}
+
+fn find_in(entry: &Entry, extent: Extent) -> Option<Found> {
+    let command = Command::of(entry)?;
+    match (extent.of(&command.pack), postcard::from_bytes(&command.note)) {
+        (Ok(part), _) => is_intact(part).then(|| Found::Here(Bytes::copy_from_slice(part))),
+        (Err(_), Ok(Note::WrittenHead(_, body))) => Some(Found::Elsewhere(body)),
+        (Err(_), _) => None,
     }
 }

@@ -29,7 +29,7 @@ use crate::{blocking, disk};
 
 /// The index is saved when it holds this many keys in memory, when a restart would read this much of the log, or when it
 /// has had changes for this long.
-const SAVE_KEYS: usize = 24_000;
+pub(super) const SAVE_KEYS: usize = 24_000;
 const SAVE_LOG_BYTES: u64 = 48 << 20;
 const SAVE_TIME: Duration = Duration::from_secs(30);
 /// After a save has failed, the next waits this long.
@@ -136,6 +136,7 @@ impl Replica {
             end = self.tend(raft, opened) => end,
             end = steering => end,
             end = self.expire() => end,
+            end = self.keep_expired() => end,
         }
     }
 
@@ -277,9 +278,10 @@ impl Replica {
         let Some(index) = &self.index else { return Ok(()) };
         let applying = self.applying.lock();
         self.unsaved_bytes.store(0, Relaxed);
-        let (saving, last) = (index.begin_save(), self.applied());
+        let (last, skipped_to) = (self.applied(), self.skipped_to.load(Relaxed));
+        let saving = index.begin_save();
         let (forwarded, lost) = (self.forwarded.load(Relaxed), self.lost.load(Relaxed));
-        let progress = Progress { next: last.next_index(), forwarded, horizon: self.horizon(), last, lost };
+        let progress = Progress { next: last.next_index(), forwarded, horizon: self.horizon(), last, lost, skipped_to };
         drop(applying);
         // An entry is applied once a quorum has it, which may be before this disk does.
         if self.log.durable_next() < progress.next {

@@ -34,21 +34,31 @@ impl Replica {
         })
     }
 
-    /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it.
+    /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it. So may a
+    /// later revision of any trace from before it.
     fn history(&self, index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<History> {
-        let history = shard::history(index, trace, horizon)?;
-        let is_found = matches!(&history, History::Revisions(revisions) if !revisions.is_empty());
-        if is_found || self.lost.load(Relaxed) <= horizon.position {
+        let (mut history, lost) = (shard::history(index, trace, horizon)?, self.lost.load(Relaxed));
+        if let History::Revisions(revisions) = &mut history
+            && let Some(latest) = revisions.last_mut()
+        {
+            latest.is_unconfirmed = latest.seal.position < lost;
+            return Ok(history);
+        }
+        if lost <= horizon.position {
             return Ok(history);
         }
         let has_expired = index.get(Key::Revision(trace, 1))?.is_some_and(|it| it.stored.position <= horizon.position);
         Ok(if has_expired { history } else { History::MaybeLost })
     }
 
-    /// By what this replica has applied. It may wait for the disk.
-    pub fn glance(&self, trace: TraceId) -> Option<Glance> {
-        let history = self.read_index(|index, horizon| self.history(index, trace, horizon)).ok()?;
-        (history != History::MaybeLost).then(|| Glance::of(&history.revisions()))
+    /// By what this replica has applied. It gives none if its disk hangs.
+    pub async fn glances(self: &Arc<Self>, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
+        let glance = |replica: &Replica, trace| {
+            let history = replica.read_index(|index, horizon| replica.history(index, trace, horizon)).ok()?;
+            (history != History::MaybeLost).then(|| Glance::of(&history.revisions()))
+        };
+        let look_up = move |replica: &Replica| traces.into_iter().map(|trace| glance(replica, trace)).collect();
+        self.read_disk(look_up).await.unwrap_or_default()
     }
 
     /// By what this replica has applied, which may not be all that is committed. Every read of a trace begins here.

@@ -1,6 +1,7 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
 mod catch_up;
+mod expired;
 mod expiry;
 mod extent;
 mod heads;
@@ -58,6 +59,8 @@ pub struct Replica {
     unsaved_bytes: AtomicU64,
     /// The position of the newest pack that was lost before it was indexed, or zero.
     lost: AtomicU64,
+    /// The index may lack the expired traces up to this position, unless it is zero.
+    skipped_to: AtomicU64,
     /// Held while an entry is applied, so that the index is saved between two entries.
     applying: Mutex<()>,
     applied: watch::Sender<Option<LogId>>,
@@ -187,6 +190,7 @@ impl Replica {
             Note::RemoveHost(host) => self.fleet.lock().fleet.remove_host(host, command.unix_us / 1000),
             Note::FormerSync(sync) => self.fleet.lock().fleet.former_sync(*sync, command.unix_us / 1000),
             Note::Tally(tally) => self.fleet.lock().fleet.tally(*tally),
+            Note::Grant(claims) => self.fleet.lock().fleet.grant(claims),
             Note::FormerTrigger { trace, sequence } => {
                 self.fleet.lock().fleet.trigger(trace, &[], sequence, command.unix_us)
             }

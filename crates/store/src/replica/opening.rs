@@ -32,6 +32,10 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
             replica => return replica,
         };
         let has_others = context.view.layout().is_some_and(|layout| layout.members.len() > 1);
+        if disk::is_device_error(&error) && began.elapsed() > GIVE_UP_AFTER {
+            let files = ["vote", "parting", "base"].map(|name| context.group_dir(group).join(name));
+            blocking(move || files.iter().try_for_each(|file| disk::small::give_up_if_unreadable(file))).await.ok();
+        }
         let (dir, address) = (context.group_dir(group), context.address.clone());
         if !has_others && blocking(move || Log::replace_damaged_base(&dir, &address)).await.unwrap_or(false) {
             tracing::error!(group, "a base was damaged; if it was the fleet's, the roster and the ledger begin again");
@@ -66,6 +70,7 @@ impl Replica {
         let (index, progress) = is_shard.then(|| open_index(&context, group, &log)).transpose()?.unzip();
         let (progress, base): (Progress, _) = (progress.unwrap_or_default(), log.base());
         let indexed = progress.next.min(log.committed().next_index()).checked_sub(1).and_then(|last| log.log_id(last));
+        let skipped_to = base.last.index().filter(|&last| is_shard && last >= progress.next).unwrap_or(0);
         let replica = Self {
             group,
             log,
@@ -76,6 +81,7 @@ impl Replica {
             expiring: <_>::default(),
             unsaved_bytes: <_>::default(),
             lost: progress.lost.into(),
+            skipped_to: skipped_to.max(progress.skipped_to).into(),
             applying: <_>::default(),
             applied: <_>::default(),
             applied_membership: <_>::default(),

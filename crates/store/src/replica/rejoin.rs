@@ -81,6 +81,9 @@ impl Replica {
                         let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`, \
                                       or take it out of --peers if it never joined";
                         throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
+                    } else if context.places(self.group).contains(&context.address) && !self.has_any_log() {
+                        let advice = "mount its disks, or if they are lost, stop one of its nodes and `abandon` it";
+                        throttled!(warn, group = self.group, "no node has a log of this group: {advice}");
                     }
                     sleep(BEAT).await;
                 }
@@ -91,6 +94,14 @@ impl Replica {
     fn awaits_hearsay(&self, membership: &Membership) -> bool {
         let has_run = self.log.last().index() > Some(0);
         has_run && membership.voter_ids().eq([self.context.id]) && self.context.started.elapsed() < HEARSAY_PATIENCE
+    }
+
+    fn has_any_log(&self) -> bool {
+        self.context
+            .view
+            .live()
+            .iter()
+            .any(|(_, it)| it.replica(self.group).is_none_or(|it| it.testimony.last.is_some()))
     }
 
     /// The live node whose log ends latest, and that log's generation.
@@ -165,7 +176,7 @@ impl Replica {
     /// Writes the only two entries that an era's first term ever has: the new membership, and the date.
     async fn refound(&self, term: u64) -> io::Result<()> {
         let (context, next) = (&self.context, self.log.last().next_index());
-        tracing::warn!(group = self.group, "the quorum was abandoned; the group goes on from this replica");
+        tracing::warn!(group = self.group, "the quorum was abandoned or emptied; the group goes on from this replica");
         *self.joined.generation.lock() = Generation::of(term);
         self.log.save_vote(Vote::new(term, context.id)).await?;
         let founding = founding_entry(log_id(term, context.id, next), std::slice::from_ref(&context.address));

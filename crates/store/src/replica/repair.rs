@@ -29,6 +29,8 @@ const COPY_PATIENCE: Duration = Duration::from_secs(3);
 const BAD_SECTOR_PATIENCE: Duration = Duration::from_secs(10);
 /// A reader waits this long for this node's disk before it turns to another replica.
 const DISK_PATIENCE: Duration = Duration::from_secs(3);
+/// With no other replica it waits this long, and then fails.
+const LONE_DISK_PATIENCE: Duration = Duration::from_secs(20);
 /// While so many reads have outlasted that, no more are begun, since each holds a thread.
 const MOST_HUNG_READS: usize = 4;
 
@@ -83,8 +85,10 @@ impl Replica {
         if let Ok(read) = timeout(DISK_PATIENCE, &mut reading).await {
             return Ok(read);
         }
-        if self.log.membership_at(u64::MAX).nodes().count() == 1 {
-            return Ok(reading.await);
+        if self.log.membership_at(u64::MAX).nodes().count() == 1
+            && let Ok(read) = timeout(LONE_DISK_PATIENCE - DISK_PATIENCE, &mut reading).await
+        {
+            return Ok(read);
         }
         let hung = self.damage.hung_reads.clone();
         tokio::spawn(async move { drop((reading.await, hung)) });

@@ -139,6 +139,9 @@ impl RaftStateMachine<Types> for Storage {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, state: Bytes) -> io::Result<()> {
         let (replica, base) = (self.0.clone(), base(meta, state.clone()));
         blocking(move || replica.log.save_base(base)).await?;
+        if self.0.index.is_some() {
+            self.0.skipped_to.fetch_max(meta.last_log_id.index().unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
+        }
         self.0.restore(meta.last_log_id, &state)
     }
 

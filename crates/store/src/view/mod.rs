@@ -168,7 +168,7 @@ impl View {
     /// Takes the layout if it is the first, or the newest so far of this cluster.
     pub fn offer(&self, layout: &Layout) {
         self.take_layout(layout, |known| {
-            known.is_none_or(|known| known.version < layout.version && known.cluster.matches(layout.cluster))
+            known.is_none_or(|known| known.version < layout.version && layout.admits(self.own.as_ref(), known.cluster))
         });
     }
 

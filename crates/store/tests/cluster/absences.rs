@@ -81,6 +81,46 @@ async fn what_an_abandon_may_have_lost_is_not_called_unknown() {
 }
 
 #[tokio::test]
+async fn what_two_emptied_nodes_may_have_lost_is_not_called_unknown() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    // It keeps its vote, so the other two commit without it.
+    cluster.cut(0, true);
+    writer.store(10).await;
+    for node in 0..3 {
+        cluster.crash(node).await;
+    }
+    cluster.cut(0, false);
+    (1..3).for_each(|node| cluster.wipe(node));
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    for (&trace, name) in &writer.stored {
+        let read = cluster.read(0, trace, "1").await;
+        assert!(read == state("maybe_lost") || read == Ok(vec![name.clone()]), "{read:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_clock_that_is_ahead_does_not_hide_for_how_long_a_coordinator_has_been_silent() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    cluster.stores[1].config.wall_clock.set_error(4 * 86_400);
+    let writer = cluster.writer();
+    for node in 0..3 {
+        until("it is called", async || cluster.get(node, "/api/v1/cluster").await.1["coordinators"][0].is_object())
+            .await;
+    }
+    drop(writer);
+    for node in 0..3 {
+        let silent_ms =
+            async || cluster.get(node, "/api/v1/cluster").await.1["down_coordinators"][0]["silent_ms"].clone();
+        until("it is down", async || silent_ms().await.as_u64().is_some_and(|ms| (3000..3_600_000).contains(&ms)))
+            .await;
+    }
+    let _another = cluster.writer();
+    assert_eq!(cluster.read(0, 1.into(), "1").await, state("unknown"));
+}
+
+#[tokio::test]
 async fn a_replica_that_was_away_does_not_bring_back_what_has_expired() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
@@ -121,8 +161,7 @@ async fn a_node_without_a_quorum_does_not_say_which_revision_is_the_latest() {
 
 /// A snapshot says how far a shard has expired, but not which traces that was.
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: rebuilt replicas forget what expired")]
-async fn known_issue_an_expired_trace_reads_unknown_once_every_replica_has_been_rebuilt() {
+async fn an_expired_trace_reads_expired_once_every_replica_has_been_rebuilt() {
     let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(1)));
     cluster.found(1).await;
     let mut writer = cluster.writer();
@@ -139,6 +178,5 @@ async fn known_issue_an_expired_trace_reads_unknown_once_every_replica_has_been_
         cluster.run(node);
         cluster.settle().await;
     }
-    let read = cluster.read(0, trace, "1").await;
-    assert_eq!(read, state("expired"), "KNOWN ISSUE: rebuilt replicas forget what expired");
+    assert_eq!(cluster.read(0, trace, "1").await, state("expired"));
 }

@@ -89,3 +89,25 @@ async fn a_clock_that_is_behind_does_not_date_traces_after_an_outage() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_node_that_missed_a_jump_back_does_not_have_the_traces_of_that_time_expire() {
+    for is_reboot in [false, true] {
+        let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(600))).await;
+        let mut writer = cluster.writer();
+        until("the time is saved", async || cluster.data(2).join("time").exists()).await;
+        cluster.stop(2).await;
+        if is_reboot {
+            reboot(&cluster, 2);
+        }
+        set_errors(&cluster, -FOUR_DAYS);
+        sleep(LONG_ENOUGH).await;
+        writer.store(10).await;
+        set_errors(&cluster, 0);
+        sleep(LONG_ENOUGH).await;
+        cluster.run(2);
+        cluster.settle().await;
+        sleep(LONG_ENOUGH).await;
+        cluster.check(&cluster.up(), &writer.stored).await;
+    }
+}

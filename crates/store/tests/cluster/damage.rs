@@ -5,8 +5,8 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use backtrail_model::{Seal, TraceId};
-use backtrail_wire::store::SealResult;
+use backtrail_model::{Seal, Ticket, TraceId};
+use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, PATIENCE, files, until};
@@ -215,10 +215,9 @@ async fn a_lone_node_survives_the_loss_of_both_copies_in_each_of_a_replicas_smal
     cluster.check(&[0], &writer.stored).await;
 }
 
-/// Nothing knows whose revisions a lost pack held, and the traces that the index has are answered from what it has.
+/// Nothing knows whose revisions a lost pack held.
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a lost revision goes unmentioned")]
-async fn known_issue_a_trace_whose_latest_revision_was_lost_does_not_give_an_earlier_one_as_latest() {
+async fn a_trace_whose_latest_revision_was_lost_does_not_give_an_earlier_one_as_latest() {
     let (mut cluster, mut writer) = six_packs(1).await;
     let trace = third(&mut writer.stored);
     let marker: [u8; 16] = rand::random();
@@ -234,6 +233,61 @@ async fn known_issue_a_trace_whose_latest_revision_was_lost_does_not_give_an_ear
     cluster.run(0);
     cluster.settle().await;
     cluster.check(&[0], &writer.stored).await;
-    let (status, body) = cluster.get(0, &format!("/api/v1/traces/{trace}?revision=latest")).await;
-    assert!(status == 503 || body["latest_revision"] == 2, "KNOWN ISSUE: a lost revision goes unmentioned");
+    for revision in ["latest", "2"] {
+        assert_eq!(cluster.get(0, &format!("/api/v1/traces/{trace}?revision={revision}")).await.0, 503);
+    }
+    let first = cluster.answer(0, &format!("/api/v1/traces/{trace}")).await;
+    assert_eq!((first.0, first.1["latest_revision"].is_null()), (200, true));
+    assert!(cluster.read(0, TraceId(marker), "latest").await.is_ok(), "it was stored after the lost pack");
+}
+
+#[tokio::test]
+async fn a_lone_node_starts_although_its_small_files_are_on_bad_sectors() {
+    let (mut cluster, mut writer) = six_packs(1).await;
+    cluster.stop(0).await;
+    for name in ["group-0/vote", "group-0/base", "group-1/vote", "group-1/base"] {
+        let file = cluster.data(0).join(name);
+        std::fs::remove_file(&file).ok();
+        // Reading its first byte gives EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+    }
+    cluster.run(0);
+    cluster.settle().await;
+    writer.store(3).await;
+    cluster.check(&[0], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_coordinator_is_told_that_a_trace_which_is_damaged_everywhere_cannot_be_revised() {
+    let (mut cluster, mut writer) = six_packs(1).await;
+    let trace = third(&mut writer.stored);
+    cluster.stop(0).await;
+    let (log, offset) = record_with(&cluster, 0, 0, &trace.0).unwrap();
+    zero(&log, offset + PAGE as u64, 512);
+    cluster.run(0);
+    let reply = writer.ask(StoreRequest::Prior { trace, ticket: Ticket(7) }).await;
+    assert!(matches!(reply, StoreReply::PriorLost(Ticket(7))), "{reply:?}");
+}
+
+#[tokio::test]
+async fn a_node_whose_index_hangs_gives_the_status_from_the_other_replicas() {
+    let (mut cluster, writer) = six_packs(3).await;
+    let node = cluster.leader().await;
+    cluster.stop(node).await;
+    cluster.run(node);
+    cluster.settle().await;
+    until("it leads again", async || cluster.leader().await == node).await;
+    let pipe = cluster.dir.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let tables = files(&cluster.data(node).join("group-0/index/tables"));
+    for table in &tables {
+        std::fs::remove_file(table).unwrap();
+        std::fs::hard_link(&pipe, table).unwrap();
+    }
+    let traces: Vec<_> = writer.stored.keys().copied().collect();
+    let status = tokio::time::timeout(PATIENCE, cluster.status(node, &traces)).await;
+    tables.iter().for_each(|table| std::fs::remove_file(table).unwrap());
+    let _writer = std::fs::File::options().read(true).write(true).open(pipe).unwrap();
+    drop(cluster);
+    assert_eq!(status.unwrap(), [1, 1].repeat(traces.len()));
 }

@@ -38,7 +38,7 @@ async fn await_dissent(cluster: &Cluster, wrong: usize, subjects: &[&str]) {
 
 /// Every trace is whole on the disk of `node`, which is left as the only node, and is dated between `began` and now.
 async fn check_alone(cluster: &mut Cluster, node: usize, writer: &Writer, began: SystemTime) {
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
     cluster.settle().await;
     for other in cluster.up().into_iter().filter(|other| *other != node) {
         cluster.crash(other).await;
@@ -116,7 +116,7 @@ async fn one_short_retention_is_outvoted_and_a_second_makes_a_majority() {
     await_dissent(&cluster, 0, &["retention"]).await;
     until("the node leads again", async || cluster.metric(0, "led_groups").await > 0).await;
     sleep(LONG_ENOUGH).await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 
     shorten(&mut cluster, 1).await;
     await_dissent(&cluster, 2, &["retention"]).await;
@@ -148,5 +148,5 @@ async fn an_expiry_outlives_restarts_and_never_reaches_later_traces() {
         assert_eq!(cluster.read(0, trace, "1").await, Err((404, "expired".into())));
     }
     writer.store(10).await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }

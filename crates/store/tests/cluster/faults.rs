@@ -69,7 +69,7 @@ async fn packs_go_round_stuck_connections_and_every_follower_gets_them() {
         })
         .await;
     }
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }
 
 /// The case that plain Raft gets wrong: of the two replicas that acknowledged, one is down and one has forgotten.
@@ -257,7 +257,7 @@ async fn history(seed: u64) {
         }
         cluster.settle().await;
     }
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }
 
 /// `BACKTRAIL_SEEDS=10..50` runs other seeds.

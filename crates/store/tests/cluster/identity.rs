@@ -167,4 +167,30 @@ async fn nodes_that_are_given_no_retention_keep_the_clusters() {
         cluster.settle().await;
         assert_eq!(kept(&cluster, 0).await, MONTH, "one node was given {given:?}");
     }
+
+    // A majority shortens it, also for the node that has no setting.
+    stop_all(&mut cluster).await;
+    (0..2).for_each(|node| cluster.stores[node].config.retention = Some(MONTH / 2));
+    (0..3).for_each(|node| cluster.run(node));
+    let told = async || cluster.get(2, "/api/v1/cluster").await.1["stores"].take();
+    let has_shorter = |store: &serde_json::Value| store["retention_seconds"] == (MONTH / 2).as_secs();
+    until("all agree", async || told().await.as_array().is_some_and(|stores| stores.iter().all(has_shorter))).await;
+}
+
+/// A founder's folder has no name until it hears of one, like a folder of 0.4.0.
+#[tokio::test]
+async fn a_member_that_is_away_while_the_cluster_is_named_joins_on_its_own_folder() {
+    let mut cluster = Cluster::plan(4, |config| config.rebuild_after = Duration::from_secs(1));
+    for node in 0..4 {
+        backtrail_store::bootstrap(&cluster.data(node), &cluster.address(node), &cluster.addresses(), SHARDS).unwrap();
+    }
+    let late = (0..4).find(|&node| !cluster.data(node).join(format!("group-{SHARDS}")).exists()).unwrap();
+    (0..4).filter(|&node| node != late).for_each(|node| cluster.run(node));
+    until("it serves its API", async || cluster.get(cluster.up()[0], "/api/v1/cluster").await.0 == 200).await;
+    until("its places are taken", async || cluster.describe(late).await["replicas"] == 0).await;
+    // The others plan the layout eight times in this time.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.run(late);
+    cluster.settle().await;
+    cluster.writer().store(20).await;
 }

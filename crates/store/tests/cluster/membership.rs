@@ -273,5 +273,46 @@ async fn a_lost_nodes_replicas_are_rebuilt_on_the_others_without_an_operator() {
     until("nothing is missing", async || cluster.metric(0, "missing_replicas").await == 0).await;
     cluster.crash(1).await;
     cluster.crash(2).await;
-    cluster.check(&[0], &writer.stored).await;
+    cluster.check_at_once(&[0], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_emptied_before_its_abandon_committed_joins() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.crash(2).await;
+    cluster.wipe(2);
+    cluster.cut(2, true);
+    cluster.run(2);
+    until("it has the layout", async || cluster.data(2).join("cluster").exists()).await;
+    cluster.abandon(2).await;
+    let knows =
+        async || cluster.get(2, "/api/v1/cluster").await.1["stores"].to_string().contains(r#""abandoned":true"#);
+    until("it has heard of the abandon", knows).await;
+    cluster.cut(2, false);
+    cluster.settle().await;
+    assert_eq!(cluster.voters().await, [3; SHARDS as usize + 1]);
+}
+
+#[tokio::test]
+async fn a_shard_that_has_lost_all_its_disks_goes_on_after_an_abandon_and_not_before() {
+    let mut cluster = Cluster::start(5, |_| {}).await;
+    let (mut writer, places) = (cluster.writer(), cluster.places().await);
+    writer.store(20).await;
+    let lost = writer.stored.keys().copied().find(|trace| trace.shard(SHARDS) == 0).unwrap();
+    let holders: Vec<_> = (0..5).filter(|&node| places[0].contains(&cluster.address(node).into())).collect();
+    for &node in &holders {
+        cluster.crash(node).await;
+        cluster.wipe(node);
+    }
+    holders.iter().for_each(|&node| cluster.run(node));
+    until("it serves its API", async || cluster.get(holders[0], "/api/v1/cluster").await.0 == 200).await;
+    // The disks may only be unmounted.
+    assert_eq!(cluster.try_read(holders[0], lost).await.unwrap_err().0, 503);
+
+    cluster.crash(holders[2]).await;
+    cluster.abandon(holders[2]).await;
+    writer.stored.clear();
+    writer.store(20).await;
+    cluster.check(&[holders[0]], &writer.stored).await;
+    assert_eq!(cluster.read(holders[0], lost, "1").await, Err((404, "maybe_lost".into())));
 }

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use backtrail_model::Seal;
-use backtrail_wire::store::SealResult;
+use backtrail_model::{Class, Epoch, HostId, OpenTriggers, Seal, StoredBy, TriggerId};
+use backtrail_wire::store::{SealResult, StoreRequest};
 
-use crate::harness::{Cluster, copy};
-use crate::writer::Writer;
+use crate::harness::{Cluster, copy, until};
+use crate::writer::{Writer, host_sync};
 
 fn backup(cluster: &Cluster, node: usize) -> PathBuf {
     cluster.dir.path().join(format!("backup-{node}"))
@@ -130,4 +130,70 @@ async fn a_node_that_was_added_after_the_backup_takes_nothing_from_the_restored_
     assert!(cluster.refusal(added).await.contains("the cluster went on without"));
     writer.store(20).await;
     cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_backup_from_before_the_cluster_grew_is_restored_with_the_later_nodes_empty() {
+    for (before, after) in [(1, 3), (3, 5)] {
+        let mut cluster = Cluster::start(before, |_| {}).await;
+        let mut writer = cluster.writer();
+        writer.store(10).await;
+        let stored = writer.stored.clone();
+        for node in 0..before {
+            cluster.stop(node).await;
+            copy(&cluster.data(node), &backup(&cluster, node));
+        }
+        (before..after).for_each(|_| _ = cluster.add());
+        let peers = cluster.addresses();
+        cluster.stores.iter_mut().for_each(|store| store.config.peers = peers.clone());
+        (0..after).for_each(|node| cluster.run(node));
+        cluster.settle().await;
+        writer.store(10).await;
+        drop(writer);
+        for node in 0..after {
+            cluster.crash(node).await;
+            cluster.wipe(node);
+        }
+        (0..before).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
+        (0..after).for_each(|node| cluster.run(node));
+        cluster.settle().await;
+        cluster.check(&cluster.up(), &stored).await;
+    }
+}
+
+#[tokio::test]
+async fn commits_are_counted_although_the_ledger_was_restored_from_a_later_time_than_their_shard() {
+    async fn store_and_count(cluster: &Cluster, writer: &mut Writer, count: u64, total: u64) {
+        for _ in 0..count {
+            let seal = writer.seal();
+            let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: seal.attempt.ticket.0 };
+            writer.commit(Seal { stored_by: Some(StoredBy { id, class: Class::Error }), ..seal }).await;
+        }
+        until("they are counted", async || cluster.get(0, "/api/v1/ledger").await.1["error"]["stored"] == total).await;
+    }
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let (mut writer, shard) = (cluster.writer(), cluster.data(0).join("group-0"));
+    cluster.stop(0).await;
+    copy(&shard, &backup(&cluster, 0));
+    cluster.run(0);
+    store_and_count(&cluster, &mut writer, 20, 20).await;
+    cluster.stop(0).await;
+    copy(&backup(&cluster, 0), &shard);
+    cluster.run(0);
+    store_and_count(&cluster, &mut writer, 5, 25).await;
+}
+
+#[tokio::test]
+async fn a_trigger_whose_commit_was_lost_with_the_store_does_not_stay_pending() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let mut sync = host_sync("host", 1, OpenTriggers { next_sequence: 3, ..Default::default() });
+    let counts = &mut sync.statuses[0].status.ledger[Class::Error as usize];
+    (counts.fired, counts.stored) = (3, 3);
+    cluster.writer().ask(StoreRequest::Sync(sync.into())).await;
+    until("they count as stored", async || {
+        let counts = cluster.get(0, "/api/v1/ledger").await.1["error"].take();
+        ["fired", "stored", "pending"].map(|name| counts[name].as_u64()) == [3, 3, 0].map(Some)
+    })
+    .await;
 }

@@ -170,12 +170,14 @@ async fn every_node_gives_the_status_of_stored_and_absent_traces_with_a_node_dow
         assert_eq!(writer.commit(seal).await, SealResult::Committed);
     }
     cluster.settle().await;
-    for crashed in [2, 1] {
-        for node in cluster.up() {
-            cluster.check_status(node, &ids, &expected).await;
-        }
-        cluster.crash(crashed).await;
+    for node in 0..3 {
+        assert_eq!(cluster.status(node, &ids).await, expected);
     }
+    cluster.crash(2).await;
+    for node in 0..2 {
+        cluster.check_status(node, &ids, &expected).await;
+    }
+    cluster.crash(1).await;
     // Without a quorum no trace is called absent.
     until("the last node has stopped leading", async || cluster.metric(0, "led_groups").await == 0).await;
     expected.chunks_mut(4).for_each(|pairs| pairs[3] = CANNOT_KNOW[1]);

@@ -46,7 +46,7 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     cluster.stores[0].faults.is_far.store(false, Relaxed);
     until("it leads again", &leads).await;
     writer.store(3).await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }
 
 /// Writes rival seals until dozens have won whose spans are in the shard that node 0 is not in, and says how many.
@@ -85,7 +85,7 @@ async fn packs_that_avoid_a_slow_node_are_found_and_read_after_restarts_and_a_lo
     std::fs::remove_dir_all(cluster.data(1)).unwrap();
     (0..4).for_each(|node| cluster.run(node));
     cluster.settle().await;
-    cluster.check(&cluster.up(), &writer.stored).await;
+    cluster.check_at_once(&cluster.up(), &writer.stored).await;
     let (mut found, mut page) = (Vec::new(), Some(String::new()));
     while let Some(query) = page {
         let answer = cluster.answer(1, &format!("/api/v1/traces?limit=1000{query}")).await.1;

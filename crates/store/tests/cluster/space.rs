@@ -40,7 +40,7 @@ async fn one_full_node_of_three_refuses_nothing_and_catches_up_when_it_has_room(
     until("the full node is left behind", async || cluster.metric(0, "missing_replicas").await >= 3).await;
     until("it leads nothing", async || cluster.describe(2).await["leads"] == 0).await;
     assert!(cluster.metric(2, "disk_used_bytes").await < 3 << 19, "it went on taking packs");
-    cluster.check(&[2], &writer.stored).await;
+    cluster.check_at_once(&[2], &writer.stored).await;
 
     restart_with_disk(&mut cluster, 2, None).await;
     cluster.settle().await;
@@ -55,7 +55,7 @@ const DISK: u64 = 8 << 20;
 ///
 /// On a busy machine a node may lag meanwhile. Its packs then go to other shards, and the cluster is made anew.
 async fn evenly_filled() -> (Cluster, Writer) {
-    loop {
+    for _ in 0..10 {
         let mut cluster = Cluster::plan(4, |config| config.max_disk = Some(DISK));
         cluster.found(4).await;
         let mut writer = cluster.writer();
@@ -65,6 +65,7 @@ async fn evenly_filled() -> (Cluster, Writer) {
             return (cluster, writer);
         }
     }
+    panic!("each of ten clusters took a node for slow");
 }
 
 #[tokio::test]

@@ -63,6 +63,13 @@ pub fn spans(name: &str, random_bytes: usize) -> Vec<SpanGroup> {
     vec![SpanGroup { source, count: 1, bytes: field(2, &span).into(), compact: None }]
 }
 
+/// A sync that registers a host's pool, and reports its open triggers.
+pub fn host_sync(host: &str, epoch: u64, open: OpenTriggers) -> Sync {
+    let info = HostInfo { name: host.into(), epoch: Epoch(epoch), ..Default::default() };
+    let report = HostReport { host: HostId::of(host), epoch: info.epoch, status: <_>::default(), open, unix_ms: 0 };
+    Sync { roster_version: u64::MAX, registered: vec![info], statuses: vec![report], ..Default::default() }
+}
+
 pub struct Writer {
     node: Node,
     pub client: StoreClient,
@@ -120,12 +127,7 @@ impl Writer {
 
     /// Registers a host's pool, and reports its open triggers.
     pub async fn report(&mut self, host: &str, epoch: u64, open: OpenTriggers) {
-        let (info, status) =
-            (HostInfo { name: host.into(), epoch: Epoch(epoch), ..Default::default() }, <_>::default());
-        let report = HostReport { host: HostId::of(host), epoch: info.epoch, status, open, unix_ms: 0 };
-        let sync =
-            Sync { roster_version: u64::MAX, registered: vec![info], statuses: vec![report], ..Default::default() };
-        self.ask(StoreRequest::Sync(sync.into())).await;
+        self.ask(StoreRequest::Sync(host_sync(host, epoch, open).into())).await;
     }
 
     /// Sends two rival seals for each of `count` new traces.
