@@ -30,6 +30,10 @@ groups:
           + increase(backtrail_store_forward_expired_revisions_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} could not forward some spans."}
+      - alert: BacktrailForwardingBehind
+        expr: backtrail_store_forward_lag_seconds > 900
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has traces that its backend has not taken for 15 minutes."}
       - alert: BacktrailPartialTraces
         expr: >-
           sum(rate(backtrail_coordinator_revisions_total{verdict="partial"}[10m]))

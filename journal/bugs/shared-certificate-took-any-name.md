@@ -12,4 +12,4 @@ own would have needed no file, but leaves each name open until its host first jo
 
 **Test.** `the_shared_certificate_cannot_take_the_name_of_a_host_that_has_its_own`.
 
-**Cost, and what is left.** Adding such a host now needs a restart of the coordinators. Any agent can still supply spans for any trace ID, which is what an agent is for.
+**Cost, and what is left.** Adding such a host now means copying a file to the coordinators. The first version read it only at start, which the tester's script, that restarts nothing, showed to be too little. Any agent can still supply spans for any trace ID, which is what an agent is for.

@@ -14,7 +14,7 @@ pub fn size(text: &str) -> Result<u64, String> {
 /// No clock or count of nanoseconds overflows by this, and it outlasts anything that is timed.
 const LONGEST_DURATION: Duration = Duration::from_secs(200 * 365 * 24 * 3600);
 
-/// A duration, such as `250ms`, `1.5s` or `7d`. A longer one than [`LONGEST_DURATION`] is cut to that.
+/// A duration, such as `250ms`, `1.5s` or `7d`. A longer one than [`LONGEST_DURATION`] is cut to that, unless it overflows.
 pub fn duration(text: &str) -> Result<Duration, String> {
     // `humantime` panics on some sums that overflow, so it gets one number and unit at a time.
     let mut has_unit = false;
@@ -25,7 +25,7 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     let starts = text.char_indices().filter(starts_part).map(|(place, _)| place);
     let cuts: Vec<usize> = [0].into_iter().chain(starts).chain([text.len()]).collect();
     let mut parts = cuts.array_windows().map(|&[from, to]| humantime::parse_duration(text[from..to].trim()));
-    let sum = parts.try_fold(Duration::ZERO, |sum, part| Some(sum.saturating_add(part.ok()?)));
+    let sum = parts.try_fold(Duration::ZERO, |sum, part| sum.checked_add(part.ok()?));
     Ok(sum.ok_or("give a duration with its unit, such as 250ms, 30s or 7d")?.min(LONGEST_DURATION))
 }
 
@@ -97,7 +97,8 @@ mod tests {
             [Ok(Duration::from_secs(5400)), Ok(Duration::from_secs(5400))]
         );
         assert!(duration("").is_err() && duration("1h 30").is_err());
-        let longest = duration("18446744073709551615s 1000ms").unwrap();
+        assert!(duration("18446744073709551615s 1000ms").is_err());
+        let longest = duration("18446744073709551615s").unwrap();
         assert!(std::time::Instant::now().checked_add(longest).is_some() && u64::try_from(longest.as_nanos()).is_ok());
     }
 

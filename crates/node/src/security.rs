@@ -1,9 +1,8 @@
 //! Connections between nodes: plain TCP on loopback, or mutual TLS anywhere.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::certificates::{holder, server_name};
 use crate::read_ahead::ReadAhead;
-use crate::tls::Tls;
+use crate::tls::{Tls, is_listed};
 use crate::{Role, Stream, local_user, throttled};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -130,13 +129,13 @@ impl Incoming {
                 ))
                 .inspect_err(|error| throttled!(warn, %address, %error, "refused a connection"));
             }
-            return Ok((Stream::Plain(socket), Peer { address, role: None, name: None, reserved: Arc::default() }));
+            return Ok((Stream::Plain(socket), Peer { address, role: None, name: None, named_file: None }));
         };
         let handshake = async {
             let stream = timeout(HANDSHAKE_TIMEOUT, tls.peers.accept(ReadAhead::new(socket))).await??;
             match stream.get_ref().1.peer_certificates().and_then(|chain| holder(chain.first()?)) {
                 Some((role, name)) if roles.contains(&role) => {
-                    let peer = Peer { address, role: Some(role), name, reserved: tls.named.clone() };
+                    let peer = Peer { address, role: Some(role), name, named_file: Some(tls.named_file.clone()) };
                     Ok((Stream::Tls(Box::new(stream.into())), peer))
                 }
                 _ => Err(io::Error::new(ErrorKind::PermissionDenied, "its certificate's role may not use this port")),
@@ -159,8 +158,8 @@ pub struct Peer {
     pub role: Option<Role>,
     /// `None` also for a certificate that a role's nodes share.
     pub name: Option<String>,
-    /// The names that a shared certificate may not take.
-    reserved: Arc<BTreeSet<String>>,
+    /// Lists the names that a shared certificate may not take. It is read each time, so that a new one needs no restart.
+    named_file: Option<PathBuf>,
 }
 
 impl Peer {
@@ -169,7 +168,13 @@ impl Peer {
     }
 
     pub fn may_be_named(&self, name: &str) -> bool {
-        self.name.as_deref().map_or_else(|| !self.reserved.contains(name), |held| held == name)
+        match (&self.name, &self.named_file) {
+            (Some(held), _) => held == name,
+            (None, Some(file)) => {
+                is_listed(name, file).inspect_err(|error| throttled!(warn, "{error:#}")).is_ok_and(|is| !is)
+            }
+            (None, None) => true,
+        }
     }
 }
 

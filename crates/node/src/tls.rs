@@ -1,8 +1,7 @@
 //! Turns a TLS folder into rustls configurations.
 
-use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -24,7 +23,7 @@ pub(crate) struct Tls {
     pub(crate) peers: TlsAcceptor,
     /// Asks for none: HTTP clients show a token.
     pub(crate) https: TlsAcceptor,
-    pub(crate) named: Arc<BTreeSet<String>>,
+    pub(crate) named_file: PathBuf,
 }
 
 impl Tls {
@@ -51,7 +50,7 @@ impl Tls {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         let (dialer, peers, https) = (Arc::new(dialer).into(), Arc::new(peers).into(), Arc::new(https).into());
-        Ok(Self { dialer, peers, https, named: read_names(&dir.join(NAMED_FILE))?.into() })
+        Ok(Self { dialer, peers, https, named_file: dir.join(NAMED_FILE) })
     }
 }
 
@@ -83,16 +82,12 @@ fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>
     Ok(certificates)
 }
 
-fn read_names(path: &Path) -> anyhow::Result<BTreeSet<String>> {
-    match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
-        text => Ok(text
-            .with_context(|| cannot_read(path))?
-            .trim_start_matches('\u{feff}')
-            .split_whitespace()
-            .map(String::from)
-            .collect()),
-    }
+pub(crate) fn is_listed(name: &str, file: &Path) -> anyhow::Result<bool> {
+    let text = match std::fs::read_to_string(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        text => text.with_context(|| cannot_read(file))?,
+    };
+    Ok(text.trim_start_matches('\u{feff}').split_whitespace().any(|listed| listed == name))
 }
 
 fn read_roots(path: &Path) -> anyhow::Result<RootCertStore> {

@@ -22,24 +22,25 @@ const MOST_INNOCENTS: usize = 4;
 const WORKING_FOR: Duration = Duration::from_secs(1);
 /// Where the answer does not blame the data, a probe follows this many failures.
 const FAILURES_TO_PROBE: u32 = 5;
-/// This many lone failures halve a request whose answers do not blame the data, or give up a span whose answers do.
-const LONE_FAILURES: u32 = 3;
-/// This many give up a span whose answers do not blame it.
-const LONE_FAILURES_WITHOUT_BLAME: u32 = 200;
+/// This many lone failures give up a span whose answers blame the data.
+const REFUSALS: u32 = 3;
+/// Where they do not, each step needs this many lone failures, and so small a chance that these were bad luck.
+const TO_HALVE: (u32, f64) = (3, 1e-3);
+const TO_GIVE_UP: (u32, f64) = (200, 1e-12);
 
 /// What the backend has taken from this node, for all of its shards.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Takings {
     requests: u64,
-    /// Those that had failed before. They show that failures pass, as under a rate limit.
-    recoveries: u64,
+    /// How often those had failed before. Such failures pass, as those of a rate limit do.
+    passing_failures: u64,
     last_at: Option<Instant>,
 }
 
 impl Takings {
-    pub fn add(&mut self, had_failed: bool, now: Instant) {
+    pub fn add(&mut self, failures: u32, now: Instant) {
         self.requests += 1;
-        self.recoveries += u64::from(had_failed);
+        self.passing_failures += u64::from(failures);
         self.last_at = Some(now);
     }
 
@@ -69,9 +70,10 @@ pub(super) struct Request {
     origin: Origin,
     last_position: u64,
     standing: Standing,
-    failures: u32,
-    takings_at_failure: Takings,
-    /// The lone failures that blamed the data, and the others since the last recovery.
+    pub failures: u32,
+    /// At its first failure and at its last.
+    takings: [Takings; 2],
+    /// The lone failures that blamed the data, and the others.
     refusals: u32,
     lone_failures: u32,
     backoff: Backoff,
@@ -79,17 +81,13 @@ pub(super) struct Request {
 
 impl Request {
     pub fn new(body: Bytes, origin: Origin, last_position: u64) -> Self {
-        let (standing, takings_at_failure, backoff) = (Standing::Innocent, Takings::default(), new_backoff());
+        let (standing, takings, backoff) = (Standing::Innocent, [Takings::default(); 2], new_backoff());
         let (failures, refusals, lone_failures) = (0, 0, 0);
-        Self { body, origin, last_position, standing, failures, takings_at_failure, refusals, lone_failures, backoff }
+        Self { body, origin, last_position, standing, failures, takings, refusals, lone_failures, backoff }
     }
 
     pub fn positions(&self) -> RangeInclusive<u64> {
         self.origin.position..=self.last_position
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.failures > 0
     }
 
     /// Whether this failure cannot be judged unless a probe shows that the backend works.
@@ -100,17 +98,19 @@ impl Request {
 
     /// Says whether the failure was a lone one.
     fn note(&mut self, failure: &Failure, takings: Takings) -> bool {
-        let before = std::mem::replace(&mut self.takings_at_failure, takings);
-        let is_lone = self.has_failed() && before.requests < takings.requests;
-        self.failures += 1;
-        if failure.blames_data {
-            self.refusals += u32::from(is_lone);
-        } else if before.recoveries < takings.recoveries {
-            self.lone_failures = 0;
-        } else {
-            self.lone_failures += u32::from(is_lone);
-        }
+        let [first, last] = if self.failures == 0 { [takings; 2] } else { self.takings };
+        let is_lone = last.requests < takings.requests;
+        (self.takings, self.failures) = ([first, takings], self.failures + 1);
+        *if failure.blames_data { &mut self.refusals } else { &mut self.lone_failures } += u32::from(is_lone);
         is_lone
+    }
+
+    /// Whether it has failed too often for the rate at which good requests have failed meanwhile.
+    fn is_beyond(&self, (least_failures, most_chance): (u32, f64)) -> bool {
+        let [first, last] = self.takings;
+        let (taken, failed) = (last.requests - first.requests, last.passing_failures - first.passing_failures);
+        let rate = failed as f64 / (taken + failed) as f64;
+        self.lone_failures >= least_failures && rate.powf(self.lone_failures.into()) < most_chance
     }
 }
 
@@ -183,7 +183,7 @@ impl Outbox {
         let is_lone = request.note(failure, takings);
         let is_at_fault = match failure.blames_data {
             true => takings.is_working(now),
-            false => is_lone && request.lone_failures >= LONE_FAILURES,
+            false => is_lone && request.is_beyond(TO_HALVE),
         };
         if !is_at_fault {
             self.pause(failure.retry_after, takings, now);
@@ -197,7 +197,7 @@ impl Outbox {
                 return false;
             }
             request.standing = Standing::Culprit;
-            if request.refusals >= LONE_FAILURES || request.lone_failures >= LONE_FAILURES_WITHOUT_BLAME {
+            if request.refusals >= REFUSALS || request.is_beyond(TO_GIVE_UP) {
                 return true;
             }
         }
@@ -242,22 +242,19 @@ impl Outbox {
 
 #[test]
 fn a_span_is_given_up_only_while_the_backend_takes_others() {
-    let failures_until_given_up = |blames_data, others_had_failed: Option<bool>| {
+    let failures_until_given_up = |blames_data, others_failures: Option<u32>| {
         let (mut now, origin) = (Instant::now(), Origin { position: 1, committed_unix_us: 1 });
         let (mut outbox, mut request) = (Outbox::new(now), Some(Request::new(Bytes::new(), origin, 1)));
         let (failure, mut takings) =
             (Failure { why: String::new(), blames_data, retry_after: Duration::ZERO }, Takings::default());
         (1..=1000).find(|_| {
             now += Duration::from_secs(60);
-            others_had_failed.into_iter().for_each(|had_failed| takings.add(had_failed, now));
+            others_failures.into_iter().for_each(|failures| takings.add(failures, now));
             let request = request.take().or_else(|| outbox.take_due(now)).unwrap();
             outbox.gives_up(request, &failure, takings, now)
         })
     };
     assert_eq!([true, false].map(|blames_data| failures_until_given_up(blames_data, None)), [None, None]);
-    assert_eq!(
-        [true, false].map(|blames_data| failures_until_given_up(blames_data, Some(false))),
-        [Some(4), Some(201)]
-    );
-    assert_eq!(failures_until_given_up(false, Some(true)), None, "failures that pass for others may pass for it");
+    assert_eq!([true, false].map(|blames_data| failures_until_given_up(blames_data, Some(0))), [Some(4), Some(201)]);
+    assert_eq!(failures_until_given_up(false, Some(50)), None, "failures that pass for others may pass for it");
 }

@@ -198,14 +198,14 @@ impl<'a> Sender<'a> {
         let failure = match forwarder.backend.send(request.body.clone()).await {
             Ok(taken) => {
                 let mut progress = forwarder.progress();
-                progress.takings.add(request.has_failed(), Instant::now());
+                progress.takings.add(request.failures, Instant::now());
                 return progress.note_rejected(taken.rejected_spans, taken.why);
             }
             Err(failure) => failure,
         };
         let needs_probe = request.needs_probe(&failure, &forwarder.progress().takings, Instant::now());
         if needs_probe && forwarder.backend.send(probe(api.store.now_unix_us())).await.is_ok() {
-            forwarder.progress().takings.add(false, Instant::now());
+            forwarder.progress().takings.add(0, Instant::now());
         }
         let (mut progress, spans) = (forwarder.progress(), count_spans(&request.body));
         match self.outbox.gives_up(request, &failure, progress.takings, Instant::now()) {

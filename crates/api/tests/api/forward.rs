@@ -24,6 +24,8 @@ struct Backend {
     least_interval: Duration,
     last_taken_at: Option<Instant>,
     requests_taken: usize,
+    /// It answers 503 the first time to a request with a span whose name begins so.
+    stumbles_over: Option<&'static str>,
     /// The name of every span that has arrived, taken or not.
     arrived: Vec<String>,
     /// Each span's name, with its resource's attributes. Probes are left out.
@@ -49,6 +51,9 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
         // A span named after a status gets that answer the first time.
         let is_new = |name: &String| !backend.arrived.contains(name);
         let named = spans.iter().find_map(|(name, _)| name.parse().ok().filter(|_| is_new(name)));
+        let stumbles =
+            |(name, _): &(String, _)| is_new(name) && backend.stumbles_over.is_some_and(|it| name.starts_with(it));
+        let named = named.or(spans.iter().any(stumbles).then_some(StatusCode::SERVICE_UNAVAILABLE));
         let has = |wanted| spans.iter().any(|(name, _)| name == wanted);
         let poisons = [("poison", StatusCode::UNPROCESSABLE_ENTITY), ("huge", StatusCode::TOO_MANY_REQUESTS)];
         let poisoned = poisons.into_iter().find(|&(name, _)| has(name)).map(|(_, status)| status).or(named);
@@ -214,6 +219,25 @@ async fn a_span_that_never_passes_holds_up_no_other() {
     until(async || node.ok("/api/v1/forwarding").await["retries"] != 0).await;
     node.put(&(2..=41).map(|trace| one(trace, 0, "good")).collect::<Vec<_>>());
     assert_eq!(taken(&backend, 40).await, ["good"; 40]);
+}
+
+#[tokio::test]
+async fn a_span_that_never_passes_is_found_among_passing_failures() {
+    let (node, _, backend) = start().await;
+    backend.lock().unwrap().stumbles_over = Some("unlucky");
+    node.put(&[seal(1, 0, vec![group("h", "s", [span(1, 0, "huge"), span(2, 1, "beside it")])])]);
+    // Between any two failures of that request, one that had failed is taken.
+    let mut traces = 2..;
+    until(async || {
+        for name in ["unlucky", "lucky"] {
+            let trace = traces.next().unwrap();
+            let name = format!("{name} {trace}");
+            node.put(&[one(trace, 0, &name)]);
+            until(async || backend.lock().unwrap().taken.iter().any(|(taken, _)| *taken == name)).await;
+        }
+        backend.lock().unwrap().taken.iter().any(|(name, _)| name == "beside it")
+    })
+    .await;
 }
 
 #[tokio::test]
