@@ -11,6 +11,9 @@
 own ring and thread; the handler itself does neither, since the child may be about to `exec`. The first version gave both children one ring
 name, because that came from another copied generator. The new test caught it.
 
-**Tests.** `a_forked_child_has_its_own_ids_and_its_death_is_seen` in `crates/sdk/tests/fork.rs`.
+A second tester showed that a child which records nothing kept its parent's lock, so the parent's death fired nothing. The lock now has an open file of its own, which only
+a mapping marked `MADV_DONTFORK` keeps. A trigger also makes the child leave, since the ring now ends with the parent.
+
+**Tests.** `a_child_that_records_nothing_does_not_hide_its_parents_end_and_can_still_fire` and `a_forked_child_has_its_own_ids_and_its_death_is_seen` in `crates/sdk/tests/fork.rs`.
 
 **Cost.** Each child that records has a ring, and its first visit makes system calls.

@@ -8,6 +8,7 @@ mod dead;
 mod fired;
 mod lane;
 mod layout;
+mod life;
 mod mapping;
 mod reader;
 mod refused;

@@ -17,6 +17,7 @@ use rand::rngs::OsRng;
 use crate::fired::{self, Firing};
 use crate::lane::Lane;
 use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, Table};
+use crate::life::LifeLock;
 use crate::mapping::{Mapping, lock_for_reading};
 use crate::reader::{Harvest, Reader, RingId};
 use crate::refused::Refused;
@@ -44,15 +45,21 @@ struct Upkeep {
     source_count: u32,
     templates: Vec<u8>,
     /// The current ring's file; `None` once the writer is closed.
-    file: Option<(File, PathBuf)>,
+    file: Option<RingFile>,
     retired: Vec<Retired>,
     /// Every ring that there has been. A replaced one gives back its memory but keeps its addresses, since a thread
     /// may be paused for any time between loading `current` and using it.
     mappings: Vec<Arc<Mapping>>,
 }
 
-struct Retired {
+struct RingFile {
     file: File,
+    path: PathBuf,
+    _life: LifeLock,
+}
+
+struct Retired {
+    ring: RingFile,
     mapping: Arc<Mapping>,
     since: Instant,
 }
@@ -222,7 +229,7 @@ impl Writer {
     /// second, off the request thread. After an error the old ring stays in use.
     pub fn maintain(&self, now: Instant) -> io::Result<()> {
         let mut upkeep = self.upkeep();
-        let Some((file, path)) = &upkeep.file else { return Ok(()) };
+        let Some(RingFile { file, path, .. }) = &upkeep.file else { return Ok(()) };
         let whole = |file: &fs::Metadata| file.len() == upkeep.geometry.file_len() as u64;
         let ruined = !self.ring().is_intact() || !file.metadata().is_ok_and(|file| whole(&file));
         if let Some(host) = self.crumb().first_chunk().filter(|_| !ruined) {
@@ -230,17 +237,17 @@ impl Writer {
         }
         if ruined || !path.try_exists()? {
             let old = upkeep.mappings.last().cloned().expect("an open writer has a ring");
-            let (file, _) = upkeep.replace_ring(&self.current)?;
+            let ring = upkeep.replace_ring(&self.current)?;
             if ruined {
                 old.blank();
                 self.ring().header().dropped.0[DROPPED_RECORDS].fetch_add(1, Ordering::Relaxed);
             } else {
-                upkeep.retired.push(Retired { file, mapping: old, since: now });
+                upkeep.retired.push(Retired { ring, mapping: old, since: now });
             }
         }
         upkeep.retired.retain(|retired| {
             // While an agent still has the old ring open, it reads the rest itself.
-            if lock_for_reading(&retired.file) {
+            if lock_for_reading(&retired.ring.file) {
                 self.take_over(&retired.mapping);
             }
             let keep = now.saturating_duration_since(retired.since) < RETIRED_FOR;
@@ -253,7 +260,7 @@ impl Writer {
         Ok(())
     }
 
-    /// In a forked child, makes a ring of its own. The old ones, and their locks, are left to the parent.
+    /// In a forked child, makes a ring of its own. The old ones are left to the parent.
     pub fn leave_to_parent(&self) -> io::Result<()> {
         let mut upkeep = self.upkeep();
         if upkeep.file.is_some() {
@@ -322,7 +329,7 @@ impl Upkeep {
     }
 
     /// Returns the old file.
-    fn replace_ring(&mut self, current: &AtomicPtr<Mapping>) -> io::Result<(File, PathBuf)> {
+    fn replace_ring(&mut self, current: &AtomicPtr<Mapping>) -> io::Result<RingFile> {
         let old = self.file.take().expect("an open writer has a file");
         match self.make_ring() {
             Ok(ring) => current.store(ring, Ordering::Release),
@@ -346,20 +353,20 @@ impl Upkeep {
             if fs::metadata(&self.folder)?.mode() & libc::S_ISGID != 0 {
                 file.set_permissions(fs::Permissions::from_mode(0o660))?;
             }
-            file.lock()?;
+            let life = LifeLock::take(&unfinished)?;
             let mapping = Mapping::create(&file, self.geometry)?;
             mapping.write_table(Table::Sources, &self.sources, 0);
             mapping.write_table(Table::Templates, &self.templates, 0);
             mapping.header().magic.store(MAGIC, Ordering::Release);
             fs::rename(&unfinished, &path)?;
-            Ok((file, Arc::new(mapping)))
+            Ok((file, life, Arc::new(mapping)))
         };
-        let (file, mapping) = make().map_err(|error: io::Error| {
+        let (file, life, mapping) = make().map_err(|error: io::Error| {
             let _ = fs::remove_file(&unfinished);
             io::Error::new(error.kind(), format!("cannot make a ring in {}: {error}", self.folder.display()))
         })?;
         let ring = Arc::as_ptr(&mapping).cast_mut();
-        self.file = Some((file, path));
+        self.file = Some(RingFile { file, path, _life: life });
         self.mappings.push(mapping);
         Ok(ring)
     }

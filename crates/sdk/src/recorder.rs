@@ -141,6 +141,8 @@ impl Shared {
     }
 
     fn fire_now(&self, firing: Firing<'_>) -> bool {
+        // The parent's ring ends with the parent.
+        crate::upkeep::leave_parent();
         let unix_us = self.clock.watch().unix_ns() / 1000;
         !firing.trace.is_zero() && self.writer.fire(&Firing { unix_us, ..firing })
     }

@@ -43,7 +43,7 @@ pub fn look_after(shared: &Arc<Shared>) -> io::Result<()> {
 }
 
 /// Gives a forked child its own rings and thread, so that the agent sees it die. Each thread calls this before its
-/// first visit. The child's handler must not, since the child may be about to `exec`.
+/// first visit, and before a trigger. The child's handler must not, since the child may be about to `exec`.
 pub fn leave_parent() {
     if !IS_FORKED.load(Ordering::Acquire) {
         return;

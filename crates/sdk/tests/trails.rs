@@ -151,7 +151,15 @@ fn a_trail_from_outside_is_ignored() {
 
 #[test]
 fn mutated_headers_never_panic_and_never_make_a_bad_header() {
-    let ((mut host, replies), down) = (vectors("direct"), vectors("down").1);
+    let ((mut host, replies), mut down) = (vectors("direct"), vectors("down").1);
+    // Each vector comes with the fleet's signature too, so that visits are inner ones and have reply trails.
+    for mut vector in down.clone().into_iter().filter(|vector| vector["trail"].is_string()) {
+        let signature = common::KEY.sign(text(&vector["trace_id"]).parse().unwrap());
+        let (trail, signature) = (text(&vector["trail"]), str::from_utf8(&signature).unwrap());
+        vector["tracestate"] = text(&vector["tracestate"]).replacen(trail, &format!("{trail}{signature}"), 1).into();
+        down.push(vector);
+    }
+    let mut reply_trails = 0;
     let mut random = SmallRng::seed_from_u64(1);
     let mut mutate = |value: &Value| {
         let mut bytes = text(value).repeat(*[1, 1, 1, 1, 1, 40].choose(&mut random).unwrap()).into_bytes();
@@ -175,9 +183,12 @@ fn mutated_headers_never_panic_and_never_make_a_bad_header() {
         assert!(members.iter().all(|member| member.matches('=').count() == 1), "{sent}");
         assert_eq!(Trail::parse(&members[0].as_bytes()[3..]).unwrap().span, visit.span_id());
         call.replied(&mutate(&replies[round % replies.len()]["reply"]), Route::Dialled("10.0.0.7:8080"));
+        assert!(sent.as_bytes().len() <= 512 && members[0].as_bytes().ends_with(&common::KEY.sign(visit.trace_id())));
+        reply_trails += usize::from(visit.reply_trail("").is_some());
         assert!(visit.reply_trail("").is_none_or(|trail| Crumbs::of_reply(trail.as_bytes()).nearest().is_some()));
         drop(visit);
         assert_eq!((host.drain().whole_visits(), host.spans().len()), (1, 1));
         host.forget();
     }
+    assert!(reply_trails > 1_000, "{reply_trails}");
 }
