@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import aiohttp.web
+import django.conf
 import falcon
 import flask
 import grpc
@@ -14,9 +15,12 @@ import pytest
 import tornado.web
 from aiohttp.test_utils import make_mocked_request
 from conftest import INBOUND, outlines
+from django.http import StreamingHttpResponse
+from django.test import RequestFactory
 from opentelemetry import propagate, trace
 from opentelemetry.instrumentation import wsgi
 from opentelemetry.instrumentation.asgi import OpenTelemetryMiddleware
+from opentelemetry.instrumentation.django import DjangoInstrumentor, _DjangoMiddleware
 from opentelemetry.instrumentation.flask import FlaskInstrumentor
 from opentelemetry.instrumentation.grpc import server_interceptor
 from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
@@ -104,13 +108,53 @@ def test_a_flask_proxy_does_not_pass_on_its_callees_trail(sdk, headers, trails):
     assert client.get("/", headers=headers).headers.getlist("backtrail-trail") == trails
 
 
-def test_a_flask_body_that_raises_fails_its_request(sdk):
-    def rows():
-        yield "row"
-        raise KeyError
+def rows():
+    yield b"row"
+    raise KeyError
 
+
+async def async_rows():
+    for row in rows():
+        yield row
+
+
+def read_from_flask(sdk):
+    flask_client(sdk, rows).get("/").get_data()
+
+
+def read_from_falcon(sdk):
+    def handle(request, response):
+        # As its instrumentation does, which ends the span when the response starts.
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER) as span:
+            request.env["opentelemetry-falcon.span_key"], response.stream = span, rows()
+
+    app = falcon.App()
+    app.add_sink(handle)
+    Client(app).get("/").get_data()
+
+
+def django_response(sdk, body):
+    if not django.conf.settings.configured:
+        django.conf.settings.configure(ALLOWED_HOSTS=["*"], MIDDLEWARE=[], ROOT_URLCONF=())
+        DjangoInstrumentor().instrument(tracer_provider=sdk.provider)
+    return _DjangoMiddleware(lambda _: StreamingHttpResponse(body))(RequestFactory().get("/"))
+
+
+def read_from_django(sdk):
+    list(django_response(sdk, rows()))
+
+
+def read_from_async_django(sdk):
+    async def read():
+        return [row async for row in django_response(sdk, async_rows())]
+
+    asyncio.run(read())
+
+
+@pytest.mark.parametrize("read", [read_from_flask, read_from_falcon, read_from_django, read_from_async_django])
+def test_a_body_that_raises_fails_its_request(sdk, read):
     with pytest.raises(KeyError):
-        flask_client(sdk, rows).get("/").get_data()
+        read(sdk)
     assert (outlines(sdk)[-1][0], sdk.spooled()[-1]["status"]["code"]) == ("entry", 2)
     assert [span.status.is_unset for span in sdk.exporter.get_finished_spans()] == [True]
 

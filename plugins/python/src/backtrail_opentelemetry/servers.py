@@ -15,20 +15,18 @@ from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
 from opentelemetry.trace import Span, Tracer, get_current_span
 
-from . import outcome, replies
+from . import bodies, outcome, replies
 from .patches import STOCK, on_import
 from .processor import Processor, place_of
 from .streams import Streams
 
 _START_SPAN = "_start_internal_or_server_span"
 
-_Wsgi = Callable[[dict[str, Any], object], Iterable[bytes]]
-
 
 def install(processor: Processor) -> None:
     replies.install(processor)
+    bodies.install(processor)
     _read_every_requests_headers()
-    on_import(f"{STOCK}.flask", functools.partial(_watch_flask_bodies, processor))
     on_import(f"{STOCK}.grpc", functools.partial(_watch_grpc_streams, processor.streams))
     on_import(f"{STOCK}.grpc", _watch_grpc_aborts)
 
@@ -68,36 +66,6 @@ def _is_new_request(carrier: Any, getter: Getter[Any]) -> bool:
         return True
     caller = get_current_span(propagate.extract(carrier, Context(), getter)).get_span_context()
     return caller.is_valid and (caller.trace_id, caller.span_id) != (current.trace_id, place.request.parent_id)
-
-
-def _watch_flask_bodies(processor: Processor, flask: ModuleType) -> None:
-    """Flask's span ends before the response's body is made, so the stock instrumentation misses a failure there."""
-    stock_wrap, closing_iterator = flask._rewrapped_app, sys.modules["werkzeug.wsgi"].ClosingIterator
-
-    def watch(chunks: Iterable[bytes], span: Span) -> Iterator[bytes]:
-        try:
-            # Not `yield from`, which would close the body a second time.
-            for chunk in chunks:  # noqa: UP028
-                yield chunk
-        except GeneratorExit:
-            raise
-        except BaseException as error:
-            processor.fail_late(span, error)
-            raise
-
-    def wrap(*args: Any, **kwargs: Any) -> _Wsgi:
-        stock_app: _Wsgi = stock_wrap(*args, **kwargs)
-
-        def app(environ: dict[str, Any], start_response: object) -> Iterable[bytes]:
-            body, span = stock_app(environ, start_response), environ.get(flask._ENVIRON_SPAN_KEY)
-            # A server has quicker ways to send other types, such as its file wrapper.
-            if span is not None and isinstance(body, closing_iterator):
-                body = closing_iterator(watch(body, span), body.close)
-            return body
-
-        return app
-
-    flask._rewrapped_app = wrap  # type: ignore[attr-defined]
 
 
 def _watch_grpc_streams(streams: Streams, grpc: ModuleType) -> None:

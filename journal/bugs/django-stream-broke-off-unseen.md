@@ -1,0 +1,11 @@
+# A Django response that broke off fired nothing
+
+**Found by** a tester of the clients.
+
+**How it showed.** A `StreamingHttpResponse` raised after its first row. None of six such requests was stored or counted.
+
+**Cause.** The instrumentation ends the span before the body is made, and the plug-in watched only Flask's bodies. Falcon and Pyramid end theirs as early.
+
+**Fix.** The plug-in watches Django's streams, plain and asynchronous, and the generators that Falcon and Pyramid return. Files are left alone, so that servers can still send them quickly.
+
+**Test.** `test_a_body_that_raises_fails_its_request`.

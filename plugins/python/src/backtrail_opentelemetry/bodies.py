@@ -1,0 +1,106 @@
+"""Responses that break off. These frameworks' spans end before a body is made, and so miss a failure there."""
+
+import asyncio
+import contextlib
+import functools
+import sys
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
+from types import GeneratorType, ModuleType
+from typing import Any
+
+from opentelemetry.trace import Span
+
+from .patches import STOCK, on_import
+from .processor import Processor
+
+_Wsgi = Callable[..., Iterable[bytes]]
+
+
+def install(processor: Processor) -> None:
+    watcher = _Watcher(processor)
+    on_import(f"{STOCK}.flask", watcher.patch_flask)
+    on_import(f"{STOCK}.django.middleware.otel_middleware", watcher.patch_django)
+    on_import("falcon.app", lambda module: watcher.patch_app(module.App, "opentelemetry-falcon.span_key"))
+    on_import("pyramid.router", lambda module: watcher.patch_app(module.Router, "opentelemetry-pyramid.span_key"))
+
+
+class _Body:
+    """A WSGI server closes a body even if it has read none of it."""
+
+    def __init__(self, chunks: Iterator[bytes], close: Callable[[], object]) -> None:
+        self._chunks, self.close = chunks, close
+
+    def __iter__(self) -> Iterator[bytes]:
+        return self
+
+    def __next__(self) -> bytes:
+        return next(self._chunks)
+
+
+class _Watcher:
+    def __init__(self, processor: Processor) -> None:
+        self._processor = processor
+
+    @contextlib.contextmanager
+    def _failing(self, span: Span) -> Iterator[None]:
+        try:
+            yield
+        except (GeneratorExit, asyncio.CancelledError):
+            # The client has left.
+            raise
+        except BaseException as error:
+            self._processor.fail_late(span, error)
+            raise
+
+    def _watch(self, chunks: Iterable[bytes], span: Span) -> Iterator[bytes]:
+        with self._failing(span):
+            # Not `yield from`, which would close the body a second time.
+            for chunk in chunks:  # noqa: UP028
+                yield chunk
+
+    async def _watch_async(self, chunks: AsyncIterable[bytes], span: Span) -> AsyncIterator[bytes]:
+        with self._failing(span):
+            async for chunk in chunks:
+                yield chunk
+
+    def _watch_wsgi(self, body: Any, kind: type, span: Span | None) -> Any:
+        """Watches a body of this kind. A server has quicker ways to send others, such as its file wrapper."""
+        return _Body(self._watch(body, span), body.close) if span and issubclass(type(body), kind) else body
+
+    def patch_flask(self, flask: Any) -> None:
+        stock_wrap, closing_iterator = flask._rewrapped_app, sys.modules["werkzeug.wsgi"].ClosingIterator
+
+        def wrap(*args: Any, **kwargs: Any) -> _Wsgi:
+            stock_app: _Wsgi = stock_wrap(*args, **kwargs)
+
+            def app(environ: dict[str, Any], start_response: object) -> Any:
+                body = stock_app(environ, start_response)
+                return self._watch_wsgi(body, closing_iterator, environ.get(flask._ENVIRON_SPAN_KEY))
+
+            return app
+
+        flask._rewrapped_app = wrap
+
+    def patch_app(self, kind: Any, span_key: str) -> None:
+        """For a WSGI application whose instrumentation leaves its span in the request's environment."""
+        stock_call = kind.__call__
+
+        @functools.wraps(stock_call)
+        def call(app: object, environ: dict[str, Any], start_response: object) -> Any:
+            body = stock_call(app, environ, start_response)
+            return self._watch_wsgi(body, GeneratorType, environ.get(span_key))
+
+        kind.__call__ = call
+
+    def patch_django(self, module: ModuleType) -> None:
+        kind = module._DjangoMiddleware
+        stock_process, span_key = kind.process_response, kind._environ_span_key
+
+        def process_response(middleware: object, request: Any, response: Any) -> Any:
+            span = request.META.get(span_key)
+            if span and getattr(response, "streaming", False) and getattr(response, "file_to_stream", None) is None:
+                watch = self._watch_async if getattr(response, "is_async", False) else self._watch
+                response.streaming_content = watch(response.streaming_content, span)
+            return stock_process(middleware, request, response)
+
+        kind.process_response = process_response
