@@ -11,7 +11,9 @@ coordinators count the old one as lost.
 That missed a copy of the whole folder, which takes the file back too, and a pool with no such file. The file now also holds its own inode and its time of change (`ctime`), which
 no copy can set. A pool keeps its epoch only if the original file vouches for it.
 
-**Tests.** `an_older_copy_of_the_pool_takes_a_new_epoch`, `an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch`, `an_older_copy_that_is_moved_in_takes_a_new_epoch` and
+A tester of the core then found that visits which were open in the copy fired `still_open` and `crash`, though they had ended well. The pool now notes when it was found to be a copy, and no earlier visit fires.
+
+**Tests.** `visits_that_are_open_in_an_older_copy_fire_nothing`, `an_older_copy_of_the_pool_takes_a_new_epoch`, `an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch`, `an_older_copy_that_is_moved_in_takes_a_new_epoch` and
 `an_older_pool_without_its_progress_takes_a_new_epoch`.
 
 **Cost.** One write of 32 bytes and one `fstat` in each turn that commits. Triggers that were pending in the copy fire again. A folder that is copied, or whose owner is changed, while no agent

@@ -3,7 +3,8 @@
 mod support;
 
 use std::collections::HashMap;
-use std::net::TcpListener;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,6 +13,8 @@ use std::time::Duration;
 
 use backtrail_model::record::{Body, records};
 use backtrail_sdk::{Class, Inbound, Reason, Recorder, TraceId};
+use backtrail_wire::frame::Codec;
+use backtrail_wire::link::ToAgent;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
@@ -295,6 +298,58 @@ fn failures_that_a_plug_in_says_it_has_dropped_are_counted_once() {
         agent.export(&serde_json::json!({"resourceSpans": [{"scopeSpans": [{"spans": [note]}]}]}));
     }
     assert_eq!(agent.metric("triggers_refused_total"), 6.0);
+}
+
+#[test]
+fn a_superseded_agent_goes_on_though_a_request_to_it_is_half_sent() {
+    become_agent_if_asked();
+    let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let coordinator = listener.local_addr().unwrap();
+    let mut agent =
+        AgentProcess::start(&["a_superseded_agent_goes_on"], folder.path(), coordinator, &["--pool-size=1MiB"]);
+    let (mut link, mut codec, mut frame) = (listener.accept().unwrap().0, Codec::default(), Vec::new());
+    let mut half_sent = TcpStream::connect(agent.http).unwrap();
+    half_sent.write_all(b"GET /rea").unwrap();
+    let first = agent.request("GET", "/api/v1/crumb").unwrap();
+    support::greet(&mut link, &mut codec).unwrap();
+    codec.encode(&[ToAgent::Superseded], false, &mut frame);
+    link.write_all(&frame).unwrap();
+    eventually("it has a new epoch", || {
+        assert_eq!(agent.child.try_wait().unwrap(), None);
+        agent.request("GET", "/api/v1/crumb").is_some_and(|crumb| crumb != first)
+    });
+}
+
+#[test]
+fn visits_that_are_open_in_an_older_copy_fire_nothing() {
+    become_agent_if_asked();
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let start = || {
+        let agent = AgentProcess::start(
+            &["visits_that_are_open_in_an_older"],
+            folder.path(),
+            coordinator,
+            &["--pool-size=1MiB"],
+        );
+        agent.wait_until_ready();
+        agent
+    };
+    let (pool, copy) = (folder.path().join("pool"), folder.path().join("copy"));
+    let recorder = Recorder::builder("rates").data_dir(folder.path()).build().unwrap();
+    let visit = recorder.visit("quote", Inbound::default());
+    // An agent has drained its rings by the time that it is ready.
+    drop(start());
+    overwrite(&pool, &copy);
+    drop(visit);
+    drop(start());
+    overwrite(&copy, &pool);
+    drop(start());
+    let agent = start();
+    let open = recorder.visit("quote", Inbound::default());
+    drop(recorder);
+    eventually("the process has ended", || agent.metric("rings") == 0.0);
+    assert_eq!(agent.metric("triggers_fired_total"), 1.0);
+    drop(open);
 }
 
 /// Whether an agent keeps its epoch when these files are copied before it records a request, and each copy is then put

@@ -26,6 +26,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Context;
+use backtrail_model::trail::TrailKey;
 use backtrail_model::{Crumb, Source};
 use backtrail_node::parse;
 pub use rejected::Rejected;
@@ -132,10 +133,17 @@ impl Intake {
         self.counters.clone()
     }
 
-    /// Serves until `shutdown`. Plug-ins are told to put `crumb` in their trails, and their spools in `rings`.
-    pub async fn serve(self, crumb: Crumb, rings: PathBuf, batches: mpsc::Sender<Batch>, shutdown: CancellationToken) {
+    /// Serves until `shutdown`. Plug-ins are told to put `crumb` in their trails, sign those with `key`, and put their spools in `rings`.
+    pub async fn serve(
+        self,
+        crumb: Crumb,
+        key: TrailKey,
+        rings: PathBuf,
+        batches: mpsc::Sender<Batch>,
+        shutdown: CancellationToken,
+    ) {
         let server =
-            server::Server::new(crumb, rings, export::Outlet::new(batches, self.stock_delay_ms), self.counters);
+            server::Server::new(crumb, key, rings, export::Outlet::new(batches, self.stock_delay_ms), self.counters);
         tokio::join!(server.accept(self.grpc, &shutdown), server.accept(self.http, &shutdown));
     }
 }

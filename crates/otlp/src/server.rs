@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use backtrail_model::Crumb;
-use backtrail_model::trail::KEY_FILE;
+use backtrail_model::trail::TrailKey;
 use backtrail_node::throttled;
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_ENCODING, ORIGIN};
@@ -44,6 +44,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 pub struct Server {
     crumb: Crumb,
+    key: TrailKey,
     rings: PathBuf,
     outlet: Outlet,
     budget: Budget,
@@ -51,8 +52,8 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(crumb: Crumb, rings: PathBuf, outlet: Outlet, counters: Arc<Counters>) -> Arc<Self> {
-        Arc::new(Self { crumb, rings, outlet, budget: Budget::new(), counters })
+    pub fn new(crumb: Crumb, key: TrailKey, rings: PathBuf, outlet: Outlet, counters: Arc<Counters>) -> Arc<Self> {
+        Arc::new(Self { crumb, key, rings, outlet, budget: Budget::new(), counters })
     }
 
     pub async fn accept(self: &Arc<Self>, listener: TcpListener, shutdown: &CancellationToken) {
@@ -103,7 +104,7 @@ impl Server {
         let id = self.rings.metadata().ok().map(|folder| format!("{}:{}", folder.dev(), folder.ino()));
         let (crumb, path) = (self.crumb.to_text(), self.rings.to_string_lossy());
         let crumb = String::from_utf8_lossy(&crumb);
-        let key = std::fs::read_to_string(self.rings.join(KEY_FILE)).unwrap_or_default();
+        let key = self.key.to_string();
         Encoding::json(&serde_json::json!({"crumb": crumb, "rings": path, "rings_id": id, "trail_key": key}))
     }
 

@@ -89,6 +89,7 @@ impl Agent {
         }
         // A Begin that was carried round the log can outlive its End.
         open.retain(|&(trace, _), _| !pool.evicted.contains(&pool.memory, self.settings.key.hash(trace)));
+        open.retain(|_, visit| visit.since_ms >= self.totals.rewound_ms);
         let mut surveyed = self.survey(&Vec::from_iter(open.into_iter().map(|((trace, _), visit)| (trace, visit))));
         surveyed.retain(|(.., survey)| !survey.has_end);
         surveyed

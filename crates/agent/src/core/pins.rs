@@ -177,10 +177,10 @@ impl Pins {
     }
 
     pub fn mark_evicted(&mut self, hash: u64) {
-        if let Some(pin) = self.get_mut(hash) {
-            pin.evicted = true;
-            self.touch(hash);
+        if self.get_mut(hash).is_some_and(|pin| !std::mem::replace(&mut pin.evicted, true)) {
+            self.changed(hash);
         }
+        self.touch(hash);
     }
 
     pub fn set_timer(&mut self, hash: u64, due_ms: Option<u64>) {

@@ -8,6 +8,12 @@ use backtrail_model::{Epoch, Ledger};
 use super::{Agent, Now};
 
 impl Agent {
+    /// As [`Agent::renew`], for a pool that may be an older copy. Its open visits may have ended since, and fire nothing.
+    pub fn renew_copy(&mut self, epoch: Epoch, now: Now) {
+        self.totals.rewound_ms = now.ms;
+        self.renew(epoch, now);
+    }
+
     /// Commits the new epoch. Only an agent that is opened afterwards may use the pool.
     pub fn renew(&mut self, epoch: Epoch, now: Now) {
         // The store keeps the old epoch's counts, so the new one begins with what has no reported outcome.

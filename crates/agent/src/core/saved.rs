@@ -27,6 +27,8 @@ pub struct Totals {
     pub dropped_records: u64,
     /// The last moment at which a record may have been lost on its way into the pool.
     pub loss_ms: Option<u64>,
+    /// When the pool was last found to be an older copy. It may lack the End of any visit from before.
+    pub rewound_ms: u64,
     /// The longest export delay of late, and when it was last seen.
     pub exporter: Option<(u32, u64)>,
     /// When an exporter last sent anything.
@@ -64,6 +66,8 @@ enum Entry<'a> {
         trace: TraceId,
         asked: Option<Trigger>,
         pending: Cow<'a, [Pending]>,
+        /// A pin can outlast the pool's memory of its eviction.
+        evicted: bool,
     },
     PinGone {
         hash: u64,
@@ -155,8 +159,8 @@ impl Agent {
                     self.sources.restore(number, Some((process, source.into_owned(), since_ms)), now.ms)?;
                 }
                 Entry::SourceGone { number } => self.sources.restore(number, None, now.ms)?,
-                Entry::Pin { trace, asked, pending } => {
-                    pins.insert(key.hash(trace), (trace, asked, pending.into_owned()));
+                Entry::Pin { trace, asked, pending, evicted } => {
+                    pins.insert(key.hash(trace), (trace, asked, pending.into_owned(), evicted));
                 }
                 Entry::PinGone { hash } => drop(pins.remove(&hash)),
                 Entry::Template { number, bytes } => {
@@ -188,12 +192,14 @@ impl Agent {
         // A Begin that was carried round the log can outlive its End, unless its own trace is pinned.
         let forgotten_ms = pool.evicted.forgotten_ms(&pool.memory);
         self.visits.disarm(now.ms, |trace, visit| {
-            let is_forgotten = Some(visit.since_ms) <= forgotten_ms && !pins.contains_key(&key.hash(trace));
-            is_forgotten || pool.evicted.contains(&pool.memory, key.hash(trace))
+            let was_evicted = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
+            was_evicted
+                || pool.evicted.contains(&pool.memory, key.hash(trace))
+                || visit.since_ms < self.totals.rewound_ms
         });
-        for (hash, (trace, asked, pending)) in pins {
+        for (hash, (trace, asked, pending, evicted)) in pins {
             let mut pin = self.gather(trace, hash);
-            (pin.asked, pin.pending) = (asked, pending);
+            (pin.asked, pin.pending, pin.evicted) = (asked, pending, pin.evicted || evicted);
             pin.raise_class(Class::Slow);
             if !self.pins.restore(hash, pin) {
                 return Err(Unusable::Corrupt);
@@ -213,5 +219,5 @@ impl Agent {
 fn pin_entry(pin: &Pin) -> Entry<'_> {
     // While a trigger is pending, a restarted agent offers that and is asked again.
     let asked = pin.asked.filter(|_| pin.pending.is_empty());
-    Entry::Pin { trace: pin.trace, asked, pending: Cow::Borrowed(&pin.pending) }
+    Entry::Pin { trace: pin.trace, asked, pending: Cow::Borrowed(&pin.pending), evicted: pin.evicted }
 }

@@ -1,7 +1,7 @@
-//! The agent's HTTP routes and metrics.
+//! The agent's HTTP routes and metrics. A connection can outlive its server, so neither may keep the host and its pool's lock.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, Weak};
 
 use axum::extract::Path;
 use axum::http::StatusCode;
@@ -12,12 +12,17 @@ use backtrail_node::Metrics;
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
+use super::host::Host;
 use super::{Shared, lock};
 
-pub fn routes(shared: Shared, leave: CancellationToken) -> Router {
-    let crumb = String::from_utf8_lossy(&lock(&shared).agent.crumb().to_text()).into_owned();
+pub fn routes(shared: &Shared, leave: CancellationToken) -> Router {
+    let crumb = String::from_utf8_lossy(&lock(shared).agent.crumb().to_text()).into_owned();
+    let host = Arc::downgrade(shared);
     let pin = async move |Path(id): Path<String>| match id.parse::<TraceId>() {
         Ok(trace) => {
+            let Some(shared) = host.upgrade() else {
+                return (StatusCode::SERVICE_UNAVAILABLE, Json(json!({"error": "the agent is stopping"})));
+            };
             let pinned = lock(&shared).agent.is_pinned(trace);
             let status = if pinned { StatusCode::OK } else { StatusCode::NOT_FOUND };
             (status, Json(json!({"trace_id": trace.to_string(), "pinned": pinned})))
@@ -34,7 +39,7 @@ pub fn routes(shared: Shared, leave: CancellationToken) -> Router {
         .route("/api/v1/leave", post(leave))
 }
 
-pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_otlp::Counters>) {
+pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<backtrail_otlp::Counters>) {
     let by_class = |name, help| metrics.counter_vec(name, help, &["class"]);
     let fired = by_class("triggers_fired_total", "Triggers that fired on this host, over the life of its pool.");
     let stored = by_class("triggers_stored_total", "Triggers that stored their trace.");
@@ -56,7 +61,7 @@ pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_o
     let counters = [
         ("dropped_records_total", "Records lost to a full or damaged ring, or too large for the pool."),
         ("pins_given_up_total", "Pins that the agent had no room to make or keep."),
-        ("untracked_visits_total", "Visits that found the table full, so that their hang or death could fire nothing."),
+        ("untracked_visits_total", "Visits that found the table full, so that their hang could fire nothing."),
         (
             "unjudged_requests_total",
             "Requests whose operation found the table full, so that they could not fire as slow.",
@@ -71,6 +76,7 @@ pub fn register_metrics(metrics: &Metrics, shared: Shared, otlp: Arc<backtrail_o
     ]
     .map(|(name, help)| metrics.counter(name, help));
     metrics.on_scrape(move || {
+        let Some(shared) = host.upgrade() else { return };
         let mut host = lock(&shared);
         let silent_links = host.silent_links();
         let (agent, mesh, status) = (&host.agent, &host.mesh, host.agent.status());

@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 use alarm::Alarm;
 use anyhow::{Context, ensure};
 use backtrail_model::Epoch;
+use backtrail_model::trail::TrailKey;
 use backtrail_node::{Node, Role};
 use backtrail_otlp::Intake;
 use drain::Drain;
@@ -75,12 +76,13 @@ async fn run_epoch(config: &Config, shutdown: &CancellationToken) -> anyhow::Res
     let intake = Intake::bind(&config.otlp).await?;
     let (leave, stop_serving) = (CancellationToken::new(), CancellationToken::new());
     let _stop_on_error = stop_serving.clone().drop_guard();
-    http::register_metrics(&node.metrics, shared.clone(), intake.counters());
-    let http = node.serve_http(http::routes(shared.clone(), leave.clone()), stop_serving.clone())?;
+    http::register_metrics(&node.metrics, Arc::downgrade(&shared), intake.counters());
+    let http = node.serve_http(http::routes(&shared, leave.clone()), stop_serving.clone())?;
     tracing::info!(name = node.name, http = %http.address, "the agent is running");
     let (exporter, exports) = mpsc::channel(2);
     let rings = std::path::absolute(config.data_dir.join(backtrail_ring::RINGS_FOLDER))?;
-    let intake = tokio::spawn(intake.serve(crumb, rings, exporter, stop_serving.clone()));
+    let intake =
+        tokio::spawn(intake.serve(crumb, TrailKey::of(node.cluster_key), rings, exporter, stop_serving.clone()));
 
     if let Err(error) = pace::stop_preempting() {
         tracing::warn!(%error, "cannot take the batch scheduling policy, so the agent will interrupt requests");
@@ -139,7 +141,7 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     let mut agent = Agent::open(settings.clone(), memory, now());
     if agent.replaced().is_none() && !progress.vouches_for(&agent) {
         tracing::warn!("the pool may be an older copy, so it takes a new epoch");
-        agent.renew(Epoch(rand::random()), now());
+        agent.renew_copy(Epoch(rand::random()), now());
         agent = Agent::open(settings, agent.into_memory(), now());
     }
     progress.update(&agent);
@@ -149,7 +151,7 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
         Some(reason) => tracing::warn!(%reason, "started a new pool"),
     }
     rules.into_iter().for_each(|rules| agent.set_rules(rules));
-    let trail_key = backtrail_model::trail::TrailKey::of(node.cluster_key);
+    let trail_key = TrailKey::of(node.cluster_key);
     let drain = Drain::open(&config.data_dir, &node.name, trail_key, &mut agent, now()).with_context(in_data_dir)?;
     let tier_file = TierFile::open(&config.data_dir, seeds);
     Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), tier_file, progress, rules_file))

@@ -45,7 +45,7 @@ pub fn become_agent_if_asked() {
 
 pub struct AgentProcess {
     pub child: Child,
-    http: SocketAddr,
+    pub http: SocketAddr,
     otlp: SocketAddr,
 }
 
@@ -135,15 +135,19 @@ pub fn coordinator(flush: Duration, called: u64, seen: impl FnMut(Seen<'_>) + Se
     address
 }
 
+pub fn greet(socket: &mut TcpStream, codec: &mut Codec) -> std::io::Result<()> {
+    let mut greeting = Vec::new();
+    socket.read_exact(&mut [0; HEADER_LEN + 1])?;
+    codec.encode(&[Identity::default()], false, &mut greeting);
+    socket.write_all(&greeting)
+}
+
 fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnMut(Seen<'_>)) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
     let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
     let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>, u64)>::new();
     let mut templates = Vec::<Template>::new();
-    let mut greeting = Vec::new();
-    socket.read_exact(&mut [0; HEADER_LEN + 1])?;
-    codec.encode(&[Identity::default()], false, &mut greeting);
-    socket.write_all(&greeting)?;
+    greet(&mut socket, &mut codec)?;
     let (mut tickets, mut replies) = (0, vec![ToAgent::Welcome]);
     let (started, mut round) = (Instant::now(), 0);
     loop {

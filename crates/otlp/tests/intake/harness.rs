@@ -59,7 +59,13 @@ impl Harness {
         let (http, grpc) = (intake.http_address().unwrap(), intake.grpc_address().unwrap());
         let harness = Self { http, grpc, counters: intake.counters(), taken: Arc::default() };
         let (sender, batches) = mpsc::channel(1);
-        tokio::spawn(intake.serve(crumb(), "/no/rings".into(), sender, CancellationToken::new()));
+        tokio::spawn(intake.serve(
+            crumb(),
+            backtrail_model::trail::TrailKey([7; 16]),
+            "/no/rings".into(),
+            sender,
+            CancellationToken::new(),
+        ));
         (harness, batches)
     }
 

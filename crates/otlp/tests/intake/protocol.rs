@@ -141,7 +141,7 @@ async fn each_mistake_gets_its_status_and_a_reason() {
         let answer = intake.send(method, path, headers, Empty::new().boxed()).await;
         assert_eq!(answer.status, status, "{method} {path} {headers:?}");
         let crumb = format!(
-            r#"{{"crumb":"{}","rings":"/no/rings","rings_id":null,"trail_key":""}}"#,
+            r#"{{"crumb":"{}","rings":"/no/rings","rings_id":null,"trail_key":"07070707070707070707070707070707"}}"#,
             str::from_utf8(&crumb().to_text()).unwrap()
         );
         assert!(if status == 200 { answer.body == crumb } else { answer.body.len() > 20 });

@@ -197,6 +197,27 @@ fn a_pinned_visit_that_is_older_than_the_forgotten_evictions_still_runs_after_a_
 }
 
 #[test]
+fn a_pin_remembers_its_eviction_over_a_restart_and_its_lone_begin_does_not_run() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.ask(0, 2, Class::Error);
+    rig.record(&[begin(1, 1, AUTOMATIC_ENTRY), span(2, 0, 1_800)]);
+    rig.fill(8_000);
+    rig.record(&[end(1, 1)]);
+    while !rig.agent.pool.evicted.contains(&rig.agent.pool.memory, rig.agent.settings.key.hash(id(1))) {
+        rig.fill(4_000);
+    }
+    rig.fire(1, Class::Slow);
+    rig.wait(2_000);
+    rig.fill(4 << 20);
+    rig = rig.restart();
+    rig.ask(1, 1, Class::Slow);
+    let piece = rig.pieces().into_iter().find(|piece| piece.ticket == Ticket(1)).unwrap();
+    assert_eq!((piece.records, piece.evicted), (begin(1, 1, AUTOMATIC_ENTRY), true));
+    rig.wait(HORIZON_MS + 5_000);
+    assert!(!rig.agent.visits.is_running(id(1)));
+}
+
+#[test]
 fn visits_and_operations_that_find_their_table_full_are_counted() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.record(&(1..=1_030).map(|trace| begin(trace, 1, flag::AUTOMATIC)).collect::<Vec<_>>());

@@ -15,10 +15,11 @@ pub fn prepare(folder: &Path, key: TrailKey) -> io::Result<()> {
     let path = folder.join(KEY_FILE);
     // Whoever may write in the folder may read the key.
     let mode = 0o600 | (found.mode() & 0o022) << 1;
+    let owner = if effective_user() == 0 { found.uid() } else { effective_user() };
     // Another user may have put anything at that path, such as a pipe.
     let is_ours = fs::symlink_metadata(&path).is_ok_and(|file| {
         let has_group = !is_shared || file.gid() == found.gid();
-        file.is_file() && file.uid() == effective_user() && file.mode() & 0o777 == mode && has_group
+        file.is_file() && [owner, effective_user()].contains(&file.uid()) && file.mode() & 0o777 == mode && has_group
     });
     if !is_ours || backtrail_ring::trail_key(folder) != Some(key) {
         let unfinished = path.with_extension("key-draft");
@@ -28,6 +29,8 @@ pub fn prepare(folder: &Path, key: TrailKey) -> io::Result<()> {
         // The list that it has inherited would shut out the group. It has none before the first `keep_private`.
         let _ = rustix::fs::fremovexattr(&file, "system.posix_acl_access");
         file.set_permissions(Permissions::from_mode(mode))?;
+        // A root agent that may not give files away still leaves the key for the group.
+        let _ = std::os::unix::fs::fchown(&file, Some(owner), None);
         fs::rename(unfinished, path)?;
     }
     if is_shared { keep_private(folder) } else { Ok(()) }

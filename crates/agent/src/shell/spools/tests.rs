@@ -223,3 +223,15 @@ fn a_process_that_has_closed_its_socket_lives_while_its_spool_is_locked() {
     drop(file);
     assert_eq!(host.drain(), (1, 0));
 }
+
+#[test]
+fn the_folders_owner_can_read_the_key() {
+    let folder = tempfile::tempdir().unwrap();
+    // Only root can give the folder away, or read the rings in one that is another user's.
+    let _ = std::os::unix::fs::chown(folder.path(), Some(65_534), None);
+    let mut host = Host::start(folder.path());
+    let key = || fs::metadata(folder.path().join(KEY_FILE)).map(|file| (file.uid(), file.ino())).unwrap();
+    let (first, _kept) = (key(), File::open(folder.path().join(KEY_FILE)));
+    host.drain();
+    assert_eq!((first.0, key()), (folder.path().metadata().unwrap().uid(), first));
+}
