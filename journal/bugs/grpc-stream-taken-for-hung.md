@@ -1,4 +1,4 @@
-# A healthy Python gRPC stream fired `still_open`
+# A healthy gRPC stream fired `still_open`
 
 **Found by** a tester of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Streams were known only by an HTTP status.
 
-**Fix.** The plug-in wraps a streaming handler, and notes its first message. Node's gRPC has not been run, and has no such mark.
+**Fix.** The plug-in wraps a streaming handler, and notes its first message. Node's plug-in notes a stream's first `write`.
 
 **Tests.** `test_a_grpc_stream_is_marked_once_it_has_sent_a_message` in `plugins/python/tests/test_servers.py`.

@@ -42,13 +42,13 @@ function withSpans(source, spans) {
  * The span, left open at the end of its attributes for `stamped` to close. The SDK checks little of what it is given,
  * so an attribute, event or link that cannot be written is left out, and counted in the span as dropped.
  * @param {ReadableSpan} span
- * @param {{error?: string, isCancelled?: boolean}} [interruption] How its request ended, if the span does not say.
+ * @param {{error?: string, message?: string, isCancelled?: boolean}} [interruption] How its request ended, if the span does not say.
  * @param {number} [maxLength] Of any one text. Events and links are then dropped.
  * @returns {string}
  */
 function unstamped(span, interruption = {}, maxLength = Infinity) {
   const [{ parentSpanContext: parent }, { error, isCancelled }, isWhole] = [span, interruption, maxLength === Infinity];
-  const status = error ? { code: STATUS_ERROR, message: "the server broke off its response" } : span.status;
+  const status = error ? { code: STATUS_ERROR, message: interruption.message ?? "the server broke off its response" } : span.status;
   const added = error ? { "error.type": error } : isCancelled && { "backtrail.cancelled": true };
   const [own, lostAttributes] = attributes(added ? { ...span.attributes, ...added } : span.attributes, maxLength);
   const [events, lostEvents] = isWhole ? each(span.events, event) : ["", span.events.length];

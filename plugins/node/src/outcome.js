@@ -1,7 +1,7 @@
 "use strict";
 // How a request or a call ended, where its span's status does not say.
 
-const { SpanStatusCode } = require("@opentelemetry/api");
+const { SpanKind, SpanStatusCode } = require("@opentelemetry/api");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 
@@ -53,4 +53,15 @@ function interruption({ socket, response }) {
   return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff") };
 }
 
-module.exports = { hasFailed, interruption, isAnswered };
+/**
+ * The stock instrumentation gives a gRPC server's span a code, unless its handler's error has none. The client then gets UNKNOWN.
+ * @param {ReadableSpan} span
+ * @returns {{error?: string, message?: string, isCancelled?: boolean}}
+ */
+function grpcFailure({ kind, instrumentationScope: scope, attributes }) {
+  const isStock = kind === SpanKind.SERVER && scope.name === "@opentelemetry/instrumentation-grpc";
+  if (!isStock || GRPC_STATUS_KEYS.some((key) => key in attributes)) return {};
+  return { error: String(attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };
+}
+
+module.exports = { grpcFailure, hasFailed, interruption, isAnswered };

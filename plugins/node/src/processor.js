@@ -110,7 +110,8 @@ class Processor {
     try {
       if (awaits && outcome.isAnswered(span)) this.reply(awaits, "", false);
       const hasFailed = outcome.hasFailed(span);
-      const interruption = exchange && !hasFailed && span.status.code !== SpanStatusCode.OK ? outcome.interruption(exchange) : {};
+      const isUndecided = !hasFailed && span.status.code !== SpanStatusCode.OK;
+      const interruption = isUndecided ? (exchange ? outcome.interruption(exchange) : outcome.grpcFailure(span)) : {};
       const isEntry = place.role === "entry";
       record = {
         role: isEntry && interruption.isCancelled ? "cancelled" : place.role,
@@ -135,6 +136,14 @@ class Processor {
   }
 
   /**
+   * @param {import("@opentelemetry/api").Span} span
+   * @returns {boolean}
+   */
+  isEntry(span) {
+    return this.#places.get(span.spanContext())?.role === "entry";
+  }
+
+  /**
    * Records a call from the context's span, and returns its `tracestate`.
    * @param {Context} context
    * @returns {string | undefined}
@@ -144,7 +153,7 @@ class Processor {
     const place = own && this.#places.get(own);
     if (!place) return undefined;
     const [{ span }, { spanId }] = [place, own];
-    const [dialled, inbound] = [dialledBy(span.attributes), own.traceState?.serialize?.() ?? ""];
+    const [dialled, inbound] = [dialledBy(span), own.traceState?.serialize?.() ?? ""];
     const visit = this.#enter(place, span.name);
     if (!visit) return undefined;
     const number = visit.call(spanId, span.kind === SpanKind.PRODUCER, dialled);
@@ -211,10 +220,12 @@ function trailOf(parent, context) {
 }
 
 /**
- * @param {import("@opentelemetry/api").Attributes} attributes
+ * @param {Span} span
  * @returns {string}
  */
-function dialledBy(attributes) {
+function dialledBy({ kind, attributes }) {
+  // The address on such a span is where its own work came in.
+  if (kind === SpanKind.SERVER || kind === SpanKind.CONSUMER) return "";
   const url = URL_START.exec(String(attributes["url.full"] ?? attributes["http.url"] ?? ""));
   const host = url ? url[2] : (attributes["server.address"] ?? attributes["net.peer.name"] ?? "");
   const port = url ? (url[3] ?? (url[1] === "https" ? 443 : 80)) : (attributes["server.port"] ?? attributes["net.peer.port"]);

@@ -1,8 +1,8 @@
 "use strict";
 // Patches the W3C propagator's class, because applications also use instances of their own.
 
-const Module = require("node:module");
 const { createContextKey, diag, trace } = require("@opentelemetry/api");
+const { onLoad } = require("./modules.js");
 
 /** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
 /** @typedef {import("@opentelemetry/api").Context} Context */
@@ -26,18 +26,7 @@ class Propagators {
    */
   constructor(call) {
     this.#call = call;
-    /** @type {(module: NodeJS.Module | undefined) => void} */
-    const patchExport = (module) => {
-      const prototype = module && CLASS_FILE.test(module.filename) && module.exports.W3CTraceContextPropagator?.prototype;
-      if (prototype) this.#patchClass(prototype);
-    };
-    Object.values(require.cache ?? {}).forEach(patchExport);
-    const modules = /** @type {{load(this: NodeJS.Module, filename: string): void}} */ (/** @type {unknown} */ (Module.prototype));
-    const stockLoad = modules.load;
-    modules.load = function (filename) {
-      stockLoad.call(this, filename);
-      patchExport(this);
-    };
+    onLoad(CLASS_FILE, ({ W3CTraceContextPropagator: found }) => found?.prototype && this.#patchClass(found.prototype));
   }
 
   /**

@@ -3,6 +3,7 @@
 
 const { SamplingDecision, diag, propagation, trace } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
+const { watchGrpcHandlers } = require("./grpc.js");
 const { guarded } = require("./guard.js");
 const { answerTrail, watchReplies, watchRequests } = require("./http.js");
 const { Link } = require("./link.js");
@@ -114,6 +115,7 @@ function install(provider, seesCalls) {
     },
   });
   const countLoss = () => link.countLoss();
+  watchGrpcHandlers(guarded((span, respond) => void (processor.isEntry(span) && streams.watch(span, respond())), countLoss));
   const [onStart, stamp, onEnd] = [processor.onStart.bind(processor), processor.stamp.bind(processor), processor.onEnd.bind(processor)];
   // The stamp comes before every exporter, and the record after whatever the application's processors change.
   active._spanProcessors.unshift({ onStart() {}, onEnd: guarded(stamp, countLoss), async forceFlush() {}, async shutdown() {} });

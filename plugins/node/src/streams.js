@@ -4,16 +4,18 @@
 
 const { ROOT_CONTEXT, trace } = require("@opentelemetry/api");
 
+/** @typedef {{headersSent: boolean, statusCode: number, once(event: "close", listener: () => void): unknown}} Response */
+
 // Younger requests are left alone, so that an ordinary response gets no extra span.
 const STREAM_AGE_MS = 1000;
 
 class Streams {
-  /** @type {Map<import("@opentelemetry/api").Span, {response: import("node:http").ServerResponse, sinceMs: number}>} */
+  /** @type {Map<import("@opentelemetry/api").Span, {response: Response, sinceMs: number}>} */
   #unmarked = new Map();
 
   /**
    * @param {import("@opentelemetry/api").Span} span The span of an entry request.
-   * @param {import("node:http").ServerResponse} response
+   * @param {Response} response
    */
   watch(span, response) {
     this.#unmarked.set(span, { response, sinceMs: performance.now() });

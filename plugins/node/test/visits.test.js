@@ -46,13 +46,14 @@ before(async () => {
   const { OTLPTraceExporter } = require("@opentelemetry/exporter-trace-otlp-http");
   const { HttpInstrumentation } = require("@opentelemetry/instrumentation-http");
   const { UndiciInstrumentation } = require("@opentelemetry/instrumentation-undici");
+  const { GrpcInstrumentation } = require("@opentelemetry/instrumentation-grpc");
   exporter = new InMemorySpanExporter();
   sdk = new NodeSDK({
     autoDetectResources: false,
     spanProcessors: [new SimpleSpanProcessor(exporter), new SimpleSpanProcessor(new OTLPTraceExporter())],
     // It drops what a caller has not sampled.
     sampler: new samplers.ParentBasedSampler({ root: new samplers.AlwaysOnSampler() }),
-    instrumentations: [new HttpInstrumentation(), new UndiciInstrumentation()],
+    instrumentations: [new HttpInstrumentation(), new UndiciInstrumentation(), new GrpcInstrumentation()],
   });
   sdk.start();
   http = require("node:http");
@@ -325,6 +326,57 @@ test("a cached reply's trail is not this call's", async () => {
   cache.close();
   while (!stamps().at(-1).includes("\nend ")) await new Promise(setImmediate);
   assert.equal(stamps().at(-1).split("\n")[1], "reply indirect 1 ");
+});
+
+test("a call from a server's or consumer's span does not name that span's own address", () => {
+  for (const kind of [SpanKind.SERVER, SpanKind.CONSUMER]) {
+    const span = tracer.startSpan("GET", { kind, attributes: { "server.address": "rates", "server.port": 80 } });
+    propagation.inject(under(span), {});
+    span.end();
+  }
+  assert.ok(outlines().flat().includes("call request") && !stamps().join().includes("rates:80"));
+});
+
+/** The code with which a gRPC handler answers a caller that is not traced. */
+async function callGrpc(handler, responseStream) {
+  const [grpc, same] = [require("@grpc/grpc-js"), (bytes) => bytes];
+  const own = new grpc.Server();
+  own.addService({ one: { path: "/S/one", responseStream, requestDeserialize: same, responseSerialize: same } }, { one: handler });
+  const port = await require("node:util").promisify(own.bindAsync.bind(own))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
+  const session = require("node:http2").connect(`http://127.0.0.1:${port}`);
+  const request = session.request({ ":method": "POST", ":path": "/S/one", "content-type": "application/grpc", te: "trailers" });
+  const code = await new Promise((resolve) => {
+    const note = (headers) => "grpc-status" in headers && resolve(Number(headers["grpc-status"]));
+    request.on("response", note).on("trailers", note).resume().end(Buffer.alloc(5));
+  });
+  session.destroy();
+  own.forceShutdown();
+  return code;
+}
+
+const lastStatus = () => JSON.parse(spools(agent.rings)[0].bytes.toString().trimEnd().split("\n").at(-1).replace(/^\d+ /, "")).status?.code;
+const throwing = () => assert.fail("the database is down");
+
+for (const [name, handler, isStream, expected] of [
+  ["gives an error with no code", (_, answer) => answer(new Error("the database is down")), false, [2, 2]],
+  ["throws", throwing, false, [2, 2]],
+  ["throws in a stream", throwing, true, [2, 2]],
+  ["answers", (_, answer) => answer(null, Buffer.alloc(0)), false, [0, 0]],
+]) {
+  test(`a gRPC handler that ${name} is recorded as its client saw it`, async () => {
+    assert.deepEqual([await callGrpc(handler, isStream), lastStatus()], expected);
+    assert.deepEqual(outlines().at(-1), ["entry", "end 1"]);
+  });
+}
+
+test("a gRPC stream is marked once it has sent a message", async () => {
+  const isMarked = () => exporter.getFinishedSpans().some((span) => span.name === "http send");
+  const handler = async (call) => {
+    call.write(Buffer.alloc(0));
+    for (let waits = 0; waits < 600 && !isMarked(); waits++) await require("node:timers/promises").setTimeout(50);
+    call.end();
+  };
+  assert.deepEqual([await callGrpc(handler, true), isMarked()], [0, true]);
 });
 
 knownIssue("a_call_through_a_bundled_copy_of_the_propagator_is_counted", "no file of its own is loaded", async (_, issue) => {

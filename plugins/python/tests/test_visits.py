@@ -273,6 +273,13 @@ def test_greenlets_that_pass_the_lock_share_one_process(sdk, monkeypatch):
     assert len(set(sdk.rings.glob("*.spool")) - spools) == 1
 
 
+@pytest.mark.parametrize("kind", [SpanKind.SERVER, SpanKind.CONSUMER])
+def test_a_call_from_a_span_that_takes_work_does_not_name_that_spans_own_address(sdk, kind):
+    with sdk.tracer.start_as_current_span("GET", kind=kind, attributes={"server.address": "rates", "server.port": 80}):
+        propagate.inject({})
+    assert outlines(sdk)[1] == ["note", "call request"] and "rates:80" not in stamps(sdk)[1]
+
+
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a span that is never ended cannot be told from running work")
 def test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open(sdk):
     leaked = []

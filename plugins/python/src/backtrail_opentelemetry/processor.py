@@ -6,7 +6,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from opentelemetry import propagate
@@ -223,7 +223,7 @@ class Processor(SpanProcessor):
         if (place := place_of(own)) is None or place.visit is None:
             return None
         span = current if isinstance(current, Span) else None
-        kind, dialled = (span.kind, _dialled(otlp.attributes_of(span))) if span else (None, "")
+        kind, dialled = (span.kind, _dialled(span)) if span else (None, "")
         if (visit := self._enter(place.visit, span, None)) is None:
             return None
         number = visit.call(own.span_id, kind is SpanKind.PRODUCER, dialled)
@@ -280,7 +280,11 @@ def _trail_of(parent: SpanContext | None, context: Context | None) -> trail.Down
     return trail.parse_down(state.get(trail.TRACESTATE_KEY) or "") or _NO_TRAIL
 
 
-def _dialled(attributes: Mapping[str, object]) -> str:
+def _dialled(span: Span) -> str:
+    # The address on such a span is where its own work came in.
+    if span.kind is SpanKind.CONSUMER or _takes_request(span):
+        return ""
+    attributes = otlp.attributes_of(span)
     url = _URL.match(str(attributes.get("url.full") or attributes.get("http.url") or ""))
     if url:
         address = f"{url[2]}:{url[3] or (443 if url[1] == 'https' else 80)}"
