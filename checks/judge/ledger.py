@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from checks.events import CLASSES, Ledger, Trigger
 from checks.judge.facts import Facts, Finding
-from checks.judge.outcomes import may_be_lost, may_find_nothing
+from checks.judge.outcomes import AWAIT_SECONDS, may_be_lost, may_find_nothing
 
 STALE_SECONDS = 5.0
 
@@ -75,6 +75,7 @@ def _final_faults_of(facts: Facts, ledger: Ledger, cls: str, triggers: list[Trig
             "pin_space": len(own) if setup.overloads or setup.evicts else 0,
             "origin_lost": sum(may_be_lost(facts, trigger) for trigger in own),
             "not_found": sum(may_find_nothing(facts, facts.cases[trigger.trace], [trigger]) for trigger in own),
+            "unreachable": sum(bool(facts.timeline.of("host", one.sent + AWAIT_SECONDS, math.inf)) for one in own),
         }
         if of_class == cls and count > most.get(reason, 0):
             yield "untrue refusal in the ledger", f"{count} as {reason} on {host}"

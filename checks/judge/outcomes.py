@@ -10,6 +10,8 @@ from checks.judge.facts import Case, Facts, Finding
 
 # A refusal's ID is on its way to the store for this long, and dies with the node that holds it.
 REPORT_SECONDS = 5.0
+# A trigger whose trace only a silent host can have waits at least this long.
+AWAIT_SECONDS = 55.0
 # Standard errors between two shares.
 CLEARLY = 3
 
@@ -81,6 +83,8 @@ def _is_true(facts: Facts, case: Case, read: Read) -> bool:
             return any(facts.timeline.wiped(trigger.host, trigger.sent, read.received) for trigger in fired)
         case "not_found":
             return may_find_nothing(facts, case, fired, read.received)
+        case "unreachable":
+            return any(facts.timeline.of("host", trigger.sent + AWAIT_SECONDS, read.received) for trigger in fired)
     return False
 
 

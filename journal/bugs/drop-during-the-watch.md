@@ -13,4 +13,3 @@ is then `unverified` with the cause `evicted`. Such a revision starts no further
 and the simulator showed it. Queueing each behind the collection then ran them one after another for minutes. They are now merged into one.
 
 **Cost.** One drop makes a revision of each of the last minute's traces, at no more than 2,000 a second for each coordinator, while nothing else waits.
-A pool that is lost during the watch makes no such revision, and nor does a drop after the sealing coordinator has died.

@@ -19,5 +19,6 @@ A host that was only dialled was also called `crashed` for joining late, though 
 
 **Cost.** A host that joins is listed in the traces of the requests that began before its agent.
 
-**Still open.** If the entry itself was in that pool and left no crumb, or every piece has been evicted, nothing dates the request well enough. The trace is
-then partial, but the host may be in no gap. See `known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed`.
+**Later.** If the entry itself was in that pool and left no crumb, nothing dated the request, and the host was in no gap: 15 of 8,000 harsh seeds. Such a trace now
+doubts each first pool of the minute before its oldest record. The hosts that began the cluster together are left out, or every host would be listed in its first minute.
+The test is `a_host_that_has_just_joined_is_in_doubt_for_a_request_whose_entry_is_missing`. [What is still open](verdicts-still-open.md) has the rest.

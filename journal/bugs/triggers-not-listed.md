@@ -7,13 +7,15 @@ counts every one of these triggers.
 one. It now tells them apart by ID. A stored note has no ID, and stands for one trigger that matches it. The test is
 `triggers_of_one_instant_are_each_listed_once`, in `crates/coordinator/tests/verdicts/headlines.rs`.
 
+**Fixed later.** A trigger for a stored trace that brought no span and no higher class made no revision, and an agent that knew this did not offer it. Each trigger
+that is not listed now makes a revision, also one that comes while a seal is in flight. A revision lists 32, so this cannot use up a trace's revisions. It costs a
+read of the store and a small seal for each late trigger. The tests are the two that follow the first in `headlines.rs`.
+
 **Still open,** each with a test that is expected to fail:
 
 | what is left out | test |
 | --- | --- |
-| A trigger for a stored trace that brings no span and no higher class. It makes no revision, and an agent that knows this does not offer it. | `known_issue_a_trigger_that_brings_no_span_and_no_higher_class_is_listed` |
 | Triggers past a revision's 32nd. | `known_issue_a_revision_lists_all_of_forty_triggers` |
 | Triggers past the eighth that is pending on one host. | `known_issue_every_trigger_of_a_trace_is_offered_to_be_listed` |
 
-No fix for these was tried. A revision for each trigger would use up a trace's revisions, so they need a count that agents
-send and that is stored beside the revisions.
+Higher limits would only move these. They need a count that agents send and that a seal stores, which changes the pack's format, and was not tried.

@@ -2,15 +2,15 @@
 
 Each has a test whose name begins with `known_issue_`, in `crates/coordinator/tests/verdicts/known_issues.rs` or `crates/sim/tests/seeds.rs`.
 
-**The first request through a new stock SDK is `complete` without it.** Found by a review of loosened tests, and shown by a tester of the clients. Until its first export nothing
-on its host knows of the SDK, and its reply has no trail, like that of a database or an outside API. The only sound answer is a doubt on every call with such a reply, which would
-leave hardly any trace `complete`. That was not tried. The span comes in revision 2.
+**A request that enters at a new stock SDK is `complete` without it.** Found by reading, while fixing the same for a callee. Its span looks like a parent from outside. The same wait
+would cure it, but behind a load balancer that traces, every trace has such a parent and would take 5.8 s. That was not tried. The span comes in revision 2.
 
-**A trace whose only host is silent for a minute is refused as `not_found`.** Found by the history check. The reason is untrue, and until then the trigger misses its 10 s.
-A true reason needs a new column in the ledger, which the store keeps. There was no time for that change of format.
+**An old caller behind a hop that replaces the parent ID is not missed.** Shown by a review, on processes. The caller's host lost its pool over 60 s before the callee began, or had forgotten the visit
+over 10 s before. The records are then exactly those of a request from outside, so no verdict can tell the two apart. Doubting both would leave no trace with an outside parent
+`complete` once any host has evicted anything.
 
-**Late work that is lost with its pool during the watch leaves the last revision `complete`.** Found by reading, while fixing the same for a full ring. That fix would serve, but every
-reboot would then give a doubt to each trace of the last minute. It was not tried.
+**A pool that was lost before its host joined can leave that host unnamed.** Found by the simulator. The trace is partial, but nothing dates it, and the host joined with the
+cluster or over a minute before the oldest record. Nothing on such a host or off it knows of the earlier pool. Only listing every host would name it.
 
 **A slow coordinator calls a live host `unreachable`.** Found by the simulator. The answer waits on the coordinator's own narrow link, and it cannot tell whose link that is. A review tried
 waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap's text says only that the host did not answer in time, and a later revision clears it.

@@ -16,7 +16,8 @@ use crate::{Api, Fleet, FleetHost, Stretch};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLES: usize = 720;
-const SILENT_AFTER_MS: u64 = 10_000;
+/// An idle agent reports every 10 s, and its report takes a while to be committed.
+const SILENT_AFTER_MS: u64 = 15_000;
 
 /// What this node has seen of the fleet's ledger.
 #[derive(Default)]

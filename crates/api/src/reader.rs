@@ -32,6 +32,7 @@ pub(crate) const LARGE_LOADS: usize = 16;
 const ENTRIES_AHEAD: usize = 3;
 /// The usual size of a large trace's entries.
 const CHUNK_BYTES: usize = 1 << 20;
+const USUAL_SPAN_BYTES: usize = 1 << 10;
 pub(crate) const NOTES_AT_ONCE: usize = 32;
 /// Stands in for a filter that cannot be read. It matches every term, so the trace is examined and not overlooked.
 pub(crate) const MATCH_ALL: Bytes = Bytes::from_static(&[0xff; FILTER_BLOCK]);
@@ -281,12 +282,19 @@ impl Opened {
     /// About the memory of the entries that are loaded at once and of their output, which is twice an entry's size.
     pub fn working_bytes(&self) -> u64 {
         let chunks = Revision::entries_before_last(&self.revisions).take(ENTRIES_AHEAD).count();
-        3 * (self.seal_bytes + chunks * CHUNK_BYTES) as u64
+        3 * (self.seal_bytes + chunks * self.usual_entry_bytes()) as u64
     }
 
     /// The largest entry that [`Self::working_bytes`] allows for. A chunk passes its usual size by up to a span.
     pub fn largest_entry_bytes(&self) -> usize {
-        self.seal_bytes.max(2 * CHUNK_BYTES)
+        self.seal_bytes.max(2 * self.usual_entry_bytes())
+    }
+
+    /// The earlier revisions of a small trace are small too, so that many of its readers fit in the budget.
+    fn usual_entry_bytes(&self) -> usize {
+        let has_chunks = self.revisions.iter().any(|revision| !revision.chunks.is_empty());
+        let by_spans = (self.outline.spans as usize).saturating_mul(USUAL_SPAN_BYTES);
+        if has_chunks { CHUNK_BYTES } else { by_spans.clamp(CHUNK_BYTES / 32, CHUNK_BYTES) }
     }
 
     /// Every entry's content in order, a few being loaded ahead.

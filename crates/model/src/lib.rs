@@ -1,5 +1,6 @@
 //! The vocabulary that every part of Backtrail shares. Nothing here does I/O or reads a clock.
 
+mod by_reason;
 pub mod conceal;
 pub mod cursor;
 pub mod fetch;
@@ -16,6 +17,7 @@ pub mod trail;
 mod trigger;
 pub mod work;
 
+pub use by_reason::ByReason;
 pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};

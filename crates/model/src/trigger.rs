@@ -121,10 +121,12 @@ pub enum RefusalReason {
     NotFound,
     /// The trace is past a stated limit.
     TooLarge,
+    /// No host that answered holds the trace, and some host stayed silent.
+    Unreachable,
 }
 
 impl RefusalReason {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Overload,
         Self::PinSpace,
         Self::LaneFull,
@@ -132,10 +134,12 @@ impl RefusalReason {
         Self::OriginLost,
         Self::NotFound,
         Self::TooLarge,
+        Self::Unreachable,
     ];
 
     pub fn name(self) -> &'static str {
-        ["overload", "pin_space", "lane_full", "store_full", "origin_lost", "not_found", "too_large"][self as usize]
+        ["overload", "pin_space", "lane_full", "store_full", "origin_lost", "not_found", "too_large", "unreachable"]
+            [self as usize]
     }
 }
 
@@ -192,6 +196,7 @@ pub struct Counts {
     pub merged: u64,
     pub stored: u64,
     /// Indexed by `RefusalReason as usize`.
+    #[serde(with = "crate::by_reason")]
     pub refused: [u64; RefusalReason::ALL.len()],
 }
 

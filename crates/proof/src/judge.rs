@@ -4,7 +4,7 @@ use backtrail_model::trail::is_marked;
 use backtrail_model::{Crumb, Doubt, Epoch, HostId};
 
 use crate::Moment;
-use crate::facts::{Facts, Sent};
+use crate::facts::{FRESH, Facts, Sent};
 use crate::lead::Lead;
 use crate::obligation::Obligation;
 use crate::roll_call::{RollCall, Since};
@@ -23,6 +23,8 @@ pub struct Case<'a> {
     /// When the request is known to have begun by. It is compared only with the making of a pool, which takes far longer
     /// than the error of either date.
     pub began_by: Moment,
+    /// Takes that moment's place where nothing dates the request, if it is earlier.
+    pub newcomers_since: Moment,
     /// How long before that record a loss counts where the request has no root here. The shorter look at what hosts have
     /// forgotten serves only where a parent from outside is all that is missing. If a part inside the fleet is missing
     /// too, nothing dates the request, and the search goes back for ever.
@@ -45,6 +47,9 @@ pub struct Verdict {
     pub search: Option<Search>,
     /// The losses that can explain what a named host lacks. The search may reach further back.
     pub since: Option<Since>,
+    /// A call that no revision has yet got a reply with no trail, and has no receiver here. That may be an outside API, or
+    /// a stock SDK that its host will not know of until its first export.
+    pub may_have_stock_callee: bool,
 }
 
 impl Case<'_> {
@@ -97,8 +102,7 @@ impl Case<'_> {
                 && answer.is_some_and(|it| it.epoch_tag != crumb.epoch_tag && it.first_pool_at >= Some(since.lost))
         };
         let named = callers.clone().chain(absent.clone()).filter(is_of_unknown_pool).map(|crumb| crumb.host);
-        let younger = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(self.began_by));
-        let new_hosts: Vec<HostId> = named.chain(younger).collect();
+        let mut new_hosts: Vec<HostId> = named.collect();
         open.extend(shape.edges.iter().filter_map(missing_receiver));
         // A request that began here can have had a live pool's crumb only from that pool's own host.
         let is_live = |crumb: &Crumb| {
@@ -131,6 +135,8 @@ impl Case<'_> {
         let is_undated = may_lack_entry || self.facts.loose().any(|mark| mark.parent_span == 0);
         let lists_all = is_undated && self.roll.is_none_or(|roll| roll.losses() <= MOST_LISTED);
         open.extend((is_undated && !lists_all).then_some(Obligation::NoMoreFromThePast));
+        let began_by = if is_undated { self.began_by.min(self.newcomers_since) } else { self.began_by };
+        new_hosts.extend(self.roll.into_iter().flat_map(|roll| roll.first_pools_since(began_by)));
         let mut search = self.search(if lists_all { Since::EVER } else { since }, evicting, &new_hosts);
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
@@ -138,7 +144,10 @@ impl Case<'_> {
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
-        Verdict { open, search: Some(search), since: Some(since) }
+        let is_plain = |edge: &Edge<'_>| edge.call.reply.is_some_and(|reply| !reply.has_trail);
+        let may_have_stock_callee =
+            shape.edges.iter().any(|edge| is_plain(edge) && !edge.is_matched && edge.call.layer == FRESH);
+        Verdict { open, search: Some(search), since: Some(since), may_have_stock_callee }
     }
 
     fn search(&self, since: Since, evicting: impl Iterator<Item = HostId>, new_hosts: &[HostId]) -> Search {

@@ -7,7 +7,7 @@ use backtrail_rules::Rules;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::agenda::{MS, NEVER, SECOND, Time};
-use crate::application::{EXPORT_DELAY, Machine};
+use crate::application::{ANNOUNCED_EXPORT_DELAY, Machine};
 use crate::scenario::{HORIZON, Scenario};
 use crate::truth::HostHistory;
 use crate::world::Bottleneck;
@@ -127,7 +127,7 @@ impl Host {
             }
             self.fed_bytes += ring.records.len();
             let fired = |(trace, class)| Fired { trace, class, unix_us: now.unix_us, cause: Cause::default() };
-            let delay_ms = (EXPORT_DELAY / MS) as u32 + 500;
+            let delay_ms = (ANNOUNCED_EXPORT_DELAY / MS) as u32;
             let batch = Batch {
                 feed: if ring.exported { Feed::Exporter { delay_ms } } else { Feed::Process(ring.id) },
                 sources: &[Source { service: service_name(ring.service).into(), ..Source::default() }],

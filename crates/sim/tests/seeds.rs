@@ -16,7 +16,7 @@ const PAST_FAILURES: &[u64] = &[
 const PAST_HARSH_FAILURES: &[u64] = &[
     2159, 7847, 23516, 25825, 27339, 34989, 41316, 120101, 145941, 148984, 154284, 37234, 114793, 139127, 200545,
     304592, 341173, 2108535, 2117875, 2105425, 7101345, 7103987, 8102122, 8103509, 8104382, 8105798, 8105854, 12102600,
-    12103837, 13102838, 13105988,
+    12103837, 13102838, 13105988, 2544, 101008, 101031, 20000810, 20001983,
 ];
 const HARSH_SEEDS: u64 = 100;
 const STALLING_SEEDS: u64 = 60;
@@ -150,13 +150,6 @@ fn some_seed_shows(scenario: fn(u64) -> Scenario, known: &[u64], is_it: impl Fn(
 fn is_untrue(violation: &Violation, gap: &str) -> bool {
     matches!(violation.check, Check::WrongReason | Check::NeedlessGap)
         && violation.detail.contains(&format!("{gap}` is not true"))
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a host in no gap")]
-fn known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed() {
-    let fails = some_seed_shows(Scenario::harsh, &[2544, 101008, 101031], |found| found.check == Check::HostNotNamed);
-    assert!(!fails, "KNOWN ISSUE: a host in no gap, where nothing dates the request");
 }
 
 #[test]

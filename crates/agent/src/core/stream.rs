@@ -23,7 +23,8 @@ const ROUND_TRIP_MS: u64 = 200;
 impl Agent {
     pub(super) fn ask(&mut self, link: usize, trace: TraceId, ticket: Ticket, trigger: Trigger, allowance: u64) {
         let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
-        if !self.pin(trace, hash, trigger.class, 0) {
+        let is_crowded_out = trigger.is_related() && self.pins.get(hash).is_none() && !self.pins.has_spare_room();
+        if is_crowded_out || !self.pin(trace, hash, trigger.class, 0) {
             self.reports.pins_given_up += 1;
             return self.links[link].out.push(ToCoordinator::GaveUp { trace });
         }

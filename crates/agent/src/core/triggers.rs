@@ -22,7 +22,8 @@ impl Agent {
         self.totals.ledger[class as usize].fired += 1;
         self.changes.any = true;
         let is_settled = |pin: &Pin| !pin.unstored && pin.asked.is_none() && pin.pending.is_empty();
-        if class != Class::Manual
+        // A stored trace gets a revision to list any trigger but a related one.
+        if cause.related_to.is_some()
             && matches!(self.ending(hash), Some(Ending::Stored(stored)) if class <= stored)
             && self.pins.get(hash).is_none_or(is_settled)
         {

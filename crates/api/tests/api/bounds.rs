@@ -76,3 +76,16 @@ async fn a_group_is_cut_where_its_scope_on_each_span_would_pass_a_piece() {
     let window = node.ok("/api/v1/traces/1?offset=10&limit=42").await;
     assert_eq!((names(&window).len(), window["more_spans"].as_bool()), (42, Some(true)));
 }
+
+#[tokio::test]
+async fn many_readers_of_a_small_trace_with_several_revisions_are_served_at_once() {
+    let node = Node::start().await;
+    let revise = |base: u32| node.put(&[seal(1, base, vec![group("h", "s", [span(u64::from(base) + 1, 0, "step")])])]);
+    let positions: Vec<u64> = (0..5).map(revise).collect();
+    node.store.state().stuck.insert(positions[0]);
+    let reads = (0..150).map(|_| Box::pin(node.fetch("/api/v1/traces/1?revision=latest")));
+    tokio::select! {
+        (answer, ..) = futures::future::select_all(reads) => panic!("a reader got {}", answer.status()),
+        () = until(async || node.store.state().stuck_reads >= 150) => {}
+    }
+}

@@ -89,3 +89,10 @@ async fn every_refusal_is_json_and_no_filter_is_ignored() {
     let status = node.client.post(format!("{}/api/v1/bulk/status?revision=2", node.url)).body(vec![1; 16]);
     assert_eq!(status.send().await.unwrap().status(), 400);
 }
+
+#[tokio::test]
+async fn an_idle_host_whose_next_report_is_on_its_way_is_up() {
+    let node = Node::start().await;
+    node.store.state().fleet.hosts = vec![FleetHost { report_age_ms: Some(12_000), ..Default::default() }];
+    assert_eq!(node.ok("/api/v1/fleet").await["hosts"][0]["state"], "up");
+}

@@ -197,6 +197,9 @@ fn explain(id: TraceId, absence: &Value) -> String {
         }
         "pending" => "is still being collected".into(),
         "refused" if field("reason") == "not_found" => "was triggered, but no host holds any of it".into(),
+        "refused" if field("reason") == "unreachable" => {
+            "was triggered, but no host that answered holds any of it, and another stayed silent".into()
+        }
         "refused" => {
             format!("was flagged as {} on {}, and refused: {}", field("class"), field("host"), field("reason"))
         }

@@ -3,9 +3,10 @@
 //! In a large fleet a hold costs as much as collecting the trace. Unbounded, holds would take the bandwidth of the traces
 //! being collected, and make still more of them wait.
 
-use backtrail_model::{Class, Fingerprint};
+use backtrail_model::{Class, Fingerprint, Trigger};
 use backtrail_wire::link::HOLD_MS;
 
+use super::Place;
 use crate::ids::PARTS;
 use crate::time::{Time, millis};
 
@@ -25,9 +26,15 @@ pub(crate) struct Holds {
 }
 
 impl Holds {
-    /// Whether one more trace may begin to be held. Slow traces leave half of the bucket to the others.
-    pub(crate) fn take(&mut self, class: Class, hosts: usize, now: Time) -> bool {
-        let depth = if class == Class::Slow { RENEW_HOLDS_EVERY / 2 } else { RENEW_HOLDS_EVERY };
+    /// Whether one more trace may begin to be held. Slow traces leave half of the bucket to the others, and related ones
+    /// three quarters.
+    pub(crate) fn take(&mut self, place: Place, hosts: usize, now: Time) -> bool {
+        let Place { class, kind, .. } = place;
+        let depth = match class {
+            Class::Slow if kind == Trigger::RELATED => RENEW_HOLDS_EVERY / 4,
+            Class::Slow => RENEW_HOLDS_EVERY / 2,
+            _ => RENEW_HOLDS_EVERY,
+        };
         let has_room = self.empty_at - now < depth || class == Class::Manual;
         if has_room {
             self.empty_at = self.empty_at.max(now) + RENEW_HOLDS_EVERY / most_held(hosts) as Time;
@@ -39,8 +46,17 @@ impl Holds {
 #[test]
 fn a_burst_is_held_and_a_flood_is_paced_with_errors_first() {
     let mut holds = Holds::default();
-    let mut taken = |class, now| (0..100_000).filter(|_| holds.take(class, 2_000, now)).count();
+    let mut taken =
+        |class, now| (0..100_000).filter(|_| holds.take(Place { class, kind: 0, since: now }, 2_000, now)).count();
     assert_eq!([taken(Class::Slow, 0), taken(Class::Error, 0), taken(Class::Slow, 0)], [2_500, 2_500, 0]);
     assert_eq!([taken(Class::Slow, millis(3_000)), taken(Class::Error, millis(3_000))], [0, 1_000]);
     assert_eq!(taken(Class::Slow, millis(60_000)), 2_500);
+}
+
+#[test]
+fn related_traces_leave_holds_for_slow_ones() {
+    let mut holds = Holds::default();
+    let mut taken =
+        |kind| (0..100_000).filter(|_| holds.take(Place { class: Class::Slow, kind, since: 0 }, 2_000, 0)).count();
+    assert_eq!([taken(Trigger::RELATED), taken(0), taken(Trigger::RELATED)], [1_250, 1_250, 0]);
 }

@@ -63,13 +63,15 @@ impl Coordinator {
         tracing::debug!(?load, limit, weight, traces, backlog, stored, rolled, held, "reviewed the limit");
         fleet
             .set_congestion(self.limit.is_near_target(), if self.tier.version > 0 { self.weight } else { FULL_WEIGHT });
+        fleet.date_founding(*now);
         rounds.trim(fleet, *now);
         self.inherited.tick(fleet, *now);
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
         let has_room = !load.is_blocked && !self.limit.is_near_target() && !self.is_draining;
         let room = if has_room { REVISITS.min(settings.max_traces.div_ceil(16)) } else { 0 };
-        rounds.evicted.drain(..).for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
+        let lossy = rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..));
+        lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
         let due = self.absences.take_due(fleet, *now, room);
         let doubted = rounds.take_doubted(room - due.len()).into_iter().map(|trace| (trace, Revisit::Search));
         for (trace, revisit) in due.into_iter().chain(doubted) {

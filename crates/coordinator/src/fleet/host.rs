@@ -143,7 +143,7 @@ impl Host {
     }
 
     /// Whether it is in the roster, or only silence has taken it out.
-    pub(super) fn may_return(&self) -> bool {
+    pub(crate) fn may_return(&self) -> bool {
         self.departure.as_ref().is_none_or(|departure| departure.at == NEVER)
     }
 
@@ -182,14 +182,29 @@ impl Host {
         }
     }
 
+    /// No earlier than it last lost a pool.
+    pub(super) fn pool_lost_at(&self, now: Time) -> Option<Time> {
+        (!self.lost_epochs.is_empty()).then(|| self.clock.latest(self.pool_made_at_ms, now))
+    }
+
+    /// By when it is known to have had a pool.
+    pub(super) fn known_since(&self, now: Time) -> Time {
+        self.clock.latest(self.pool_made_at_ms, now).min(self.admitted_at)
+    }
+
+    /// When it left the roster, if it did so without a goodbye.
+    pub(crate) fn vanished_at(&self) -> Option<Time> {
+        self.departure.as_ref().filter(|departure| departure.farewell.is_none()).map(|departure| departure.at)
+    }
+
     /// The witness that its answer to a roll call gives.
     pub(super) fn answer(&self, losses: Losses, now: Time) -> Answer {
         let date = |host_ms| self.clock.latest(host_ms, now);
         Answer {
             epoch_tag: self.info.epoch.tag(),
             former_epoch_tags: self.lost_epochs.iter().map(|epoch| epoch.tag()).collect(),
-            pool_lost_at: (!self.lost_epochs.is_empty()).then(|| date(self.pool_made_at_ms)),
-            first_pool_at: self.lost_epochs.is_empty().then(|| date(self.pool_made_at_ms).min(self.admitted_at)),
+            pool_lost_at: self.pool_lost_at(now),
+            first_pool_at: self.lost_epochs.is_empty().then(|| self.known_since(now)),
             dropped_at: losses.dropped_at_ms.map(date),
             forgot_at: losses.forgot_at_ms.map(date),
             vanished_at: None,

@@ -13,11 +13,12 @@
 //! ```
 //!
 //! The heir also takes the last look that the dead would have taken as each watch ends, since a host's table of watches
-//! may have overflowed.
+//! may have overflowed. If a host has lost records or its pool by then, the watch's traces are judged again.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use backtrail_model::{Class, ClusterKey, Epoch, HostId};
+use backtrail_model::{Class, ClusterKey, Epoch, HostId, TraceId};
 use backtrail_store::fleet::EXPIRE_MS;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::store::{StoreRequest, Succession, Watched};
@@ -25,9 +26,9 @@ use bytes::Bytes;
 use foldhash::HashMap;
 
 use super::looks::TIME_TO_VOUCH;
-use super::{Fleet, RemoteClock};
+use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
-use crate::time::{HORIZON, Time, millis};
+use crate::time::{DELIVERY, HORIZON, Time, millis};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
 const CALL_BYTES: usize = 512 << 10;
@@ -42,6 +43,8 @@ struct Batch {
     round: u64,
     watched_until: Time,
     fingerprints: [Vec<u8>; Class::ALL.len()],
+    /// Empty once they are in doubt, and where their sealer outlived the watch.
+    traces: Vec<TraceId>,
 }
 
 /// How far a host has got with one succession's batches.
@@ -77,6 +80,8 @@ pub(crate) struct Inherited {
     looks: HashMap<HostId, Looks>,
     read_at: Time,
     calls: u64,
+    /// The traces whose late work a host may have lost, for the caller to take.
+    pub doubted: Vec<TraceId>,
 }
 
 impl Inherited {
@@ -96,16 +101,20 @@ impl Inherited {
         fleet: &mut Fleet,
         now: Time,
     ) {
-        let mut batches = BTreeMap::<_, [Vec<u8>; Class::ALL.len()]>::new();
+        let mut batches = BTreeMap::<_, ([Vec<u8>; Class::ALL.len()], Vec<TraceId>)>::new();
+        let last_watches: HashMap<u64, u64> =
+            watched.iter().map(|seal| (seal.sealer, seal.watch.until_unix_s)).collect();
         for Watched { trace, class, sealer, watch } in watched {
-            let batch = batches.entry((watch.until_unix_s, *sealer, watch.round)).or_default();
-            key.fingerprint(*trace).append_to(&mut batch[*class as usize]);
+            let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, watch.round)).or_default();
+            key.fingerprint(*trace).append_to(&mut fingerprints[*class as usize]);
+            let outlived_by = last_watches[sealer].saturating_sub(watch.until_unix_s) as Time * millis(1000) - HORIZON;
+            traces.extend((outlived_by < DELIVERY).then_some(trace));
         }
-        let batch = |((until_unix_s, sealer, round), fingerprints): ((u64, _, _), _)| {
+        let batch = |((until_unix_s, sealer, round), (fingerprints, traces)): ((u64, _, _), _)| {
             // The store's clock gives no upper bound on a time to come, so this dates its start.
             let watched_until =
                 clock.latest((until_unix_s * 1000).saturating_sub(HORIZON as u64 / 1000), now) + HORIZON;
-            Batch { sealer, round, watched_until, fingerprints }
+            Batch { sealer, round, watched_until, fingerprints, traces }
         };
         (self.batches, self.read_at, self.is_reading) = (batches.into_iter().map(batch).collect(), now, false);
         self.looks.clear();
@@ -140,12 +149,16 @@ impl Inherited {
         let host = &fleet[index];
         let mut looks = self.looks.get(&host.id).copied().unwrap_or_default();
         let is_asked = looks.asked.is_some_and(|(generation, ..)| generation == host.generation);
-        if looks.next >= ended || is_asked || host.link.is_none() {
+        if looks.next >= ended || is_asked || (host.link.is_none() && host.vanished_at().is_none()) {
             return;
         }
         let id = host.id;
         let (first_end, last_end) = (self.batches[looks.next].watched_until, self.batches[ended - 1].watched_until);
-        if host.watching.vouched_at >= last_end && host.clock.latest(host.pool_made_at_ms, now) <= first_end {
+        if host.link.is_none() {
+            // It is still owed its last look, in case it comes back.
+            return self.doubt(looks.next..ended, host, None, now);
+        } else if host.watching.vouched_at >= last_end && host.clock.latest(host.pool_made_at_ms, now) <= first_end {
+            self.doubt(looks.next..ended, host, host.watching.dropped_at_ms, now);
             looks = Looks { next: ended, asked: None };
         } else {
             let (asked, next) = fill(&self.batches[..ended], looks.next, |_| true);
@@ -157,12 +170,25 @@ impl Inherited {
         self.looks.insert(id, looks);
     }
 
+    /// Puts in doubt those of the batches whose watch began before the host's latest loss.
+    fn doubt(&mut self, batches: Range<usize>, host: &Host, dropped_at_ms: Option<u64>, now: Time) {
+        let dropped_at = dropped_at_ms.map(|at_ms| host.clock.latest(at_ms, now));
+        let Some(lost_at) = host.vanished_at().or(dropped_at.max(host.pool_lost_at(now))) else { return };
+        // A batch's time is rounded up to a second.
+        let is_watched = |batch: &&mut Batch| batch.watched_until - HORIZON - millis(1000) <= lost_at;
+        self.batches[batches]
+            .iter_mut()
+            .take_while(is_watched)
+            .for_each(|batch| self.doubted.append(&mut batch.traces));
+    }
+
     pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {
         let host = &mut fleet[index];
         if let Some(looks) = self.looks.get_mut(&host.id)
             && let Some((.., next)) = looks.asked.take_if(|(_, round, _)| *round == answer.round)
         {
-            looks.next = next;
+            let looked_at = std::mem::replace(&mut looks.next, next)..next;
+            self.doubt(looked_at, host, answer.losses.dropped_at_ms, now);
         }
         let Replay::Asked { round, next, .. } = host.replay else { return };
         if round != answer.round {

@@ -6,7 +6,8 @@
 //! | --- | --- |
 //! | had no room to watch a round | A look every few seconds, until it has room or the watch ends |
 //! | did not say, after a round's watch had ended, that it had kept all its watches | A last look, whenever it is back |
-//! | has dropped records during a round's watch, or forgotten some between two looks | Its doubt in each of the round's traces |
+//! | has dropped records or lost its pool during a round's watch, or forgotten records between two looks | Its doubt in each of the round's traces |
+//! | is taken out of the roster before it has vouched for a round's watch | The same |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,7 +38,7 @@ pub(crate) struct Watching {
     pub(super) vouched_at: Time,
     /// When the latest call that it has answered was sent, and the last drop that it told of.
     answered_at: Time,
-    dropped_at_ms: Option<u64>,
+    pub(super) dropped_at_ms: Option<u64>,
     /// The traces of the rounds before this number have been given the doubt of a drop, where they need it.
     doubted_until: u64,
 }
@@ -115,6 +116,7 @@ impl Rounds {
 
     /// Takes what an answer says of the host's watch.
     pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Time) {
+        let pool_lost_at = host.pool_lost_at(now);
         let Host { watching, clock, .. } = host;
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;
@@ -131,6 +133,10 @@ impl Rounds {
                 watching.unwatched.insert(sent.number, sent.at);
             }
         }
+        // A new pool is sent every round that the last one had not vouched for.
+        if sent.look_since.is_none() && self.get(sent.number).is_some_and(|round| pool_lost_at > Some(round.asked_at)) {
+            self.in_doubt.insert(sent.number);
+        }
         // The drop came after the last answer. Its records name no trace, so they may be of any that was watched then.
         if let Some(at_ms) = answer.losses.dropped_at_ms.filter(|&at_ms| Some(at_ms) != watching.dropped_at_ms) {
             let dropped_at = clock.latest(at_ms, now);
@@ -139,6 +145,16 @@ impl Rounds {
             self.in_doubt.extend(from..watching.doubted_until);
         }
         (watching.answered_at, watching.dropped_at_ms) = (sent.at, answer.losses.dropped_at_ms);
+    }
+
+    /// Ends the watch of a host that is out of the roster. Unless it said goodbye, late work may have gone with it.
+    pub(super) fn end_watch_of(&mut self, host: &mut Host) {
+        let Watching { looks_unsent, answered_at, .. } = std::mem::take(&mut host.watching);
+        if answered_at > LONG_AGO && host.vanished_at().is_some() {
+            let unvouched = looks_unsent.into_iter().chain(self.watched_from.max(self.first)..self.next_number());
+            // The traces of a round that it never answered list it already.
+            self.in_doubt.extend(unvouched.filter(|number| !host.rounds_unsent.contains(number)));
+        }
     }
 
     /// Takes the traces of the rounds that are in doubt, until it has at least `count` or none is left.

@@ -12,6 +12,8 @@ use crate::time::{HORIZON, NEVER, Time, millis};
 /// How long agents may take to dial a coordinator that has just started: their keep-alive probes take this long to find
 /// that an old link is dead.
 const REDIAL: Time = millis(3000);
+/// A host that first appears this long after all the others is a newcomer.
+const FOUNDING_PAUSE: Time = millis(2000);
 
 impl Fleet {
     /// Finds or adds the host, or says why it cannot join.
@@ -96,6 +98,13 @@ impl Fleet {
         if is_first && !self.is_gathered() {
             self.listening_since = now + REDIAL;
         }
+    }
+
+    pub(crate) fn date_founding(&mut self, now: Time) {
+        let mut dates: Vec<Time> = self.iter().map(|(_, host)| host.known_since(now)).collect();
+        dates.sort_unstable();
+        let founders = dates.chunk_by(|earlier, later| later - earlier < FOUNDING_PAUSE).next();
+        self.founded_by = founders.and_then(<[Time]>::last).map_or(now, |last| last + FOUNDING_PAUSE / 2);
     }
 
     /// Whether every host has dialled this coordinator.

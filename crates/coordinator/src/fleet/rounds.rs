@@ -195,6 +195,7 @@ impl Rounds {
             (round.tally, round.tickets) = (None, Vec::new());
             self.tallied_from += 1;
         }
+        fleet.hosts.iter_mut().filter(|host| host.departure.is_some()).for_each(|host| self.end_watch_of(host));
         self.end_watches(fleet, now);
         self.look_again(fleet, now);
         let oldest = |host: &Host| {
@@ -264,7 +265,7 @@ impl Rounds {
 
     fn answer_in_absence(&mut self, fleet: &mut Fleet, index: HostIndex) {
         let host = &mut fleet[index];
-        host.watching = Default::default();
+        self.end_watch_of(host);
         let unanswered = host.link.iter_mut().flat_map(|link| link.rounds.drain(..)).map(|sent| sent.number);
         let numbers: Vec<u64> = unanswered.chain(std::mem::take(&mut host.rounds_unsent)).collect();
         let Some(departure) = &host.departure else { return };

@@ -75,8 +75,9 @@ impl Turn<'_> {
     fn advance(&mut self, ticket: Ticket) {
         let Some(collection) = self.table.get(ticket) else { return };
         collection.is_dirty = false;
-        if collection.is_due_first_hold(self.shared.now)
-            && !self.budget.holds.take(collection.triggers.class, self.shared.fleet.len(), self.shared.now)
+        if let Phase::Queued(place) = collection.phase
+            && collection.is_due_first_hold(self.shared.now)
+            && !self.budget.holds.take(place, self.shared.fleet.len(), self.shared.now)
         {
             return self.refuse(ticket, RefusalReason::Overload);
         }

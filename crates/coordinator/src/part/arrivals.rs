@@ -119,6 +119,15 @@ impl Turn<'_> {
         collection.follow(&crumbs, shared);
     }
 
+    /// Lists a trigger whose origin has been told that its trace is stored.
+    pub(super) fn list_late_trigger(&mut self, trace: TraceId, trigger: Trigger, cause: Cause) {
+        if let Some(collection) =
+            self.find_or_admit(trace, Some(trigger), 0).ok().and_then(|ticket| self.table.touch(ticket))
+        {
+            collection.add_trigger(trigger, cause, &mut self.shared);
+        }
+    }
+
     pub(super) fn handle_manual(&mut self, Manual { trace, trigger, cause, waited_ms }: Manual) {
         let ticket = match self.find_or_admit(trace, Some(trigger), waited_ms) {
             Ok(ticket) => ticket,

@@ -75,7 +75,9 @@ impl Turn<'_> {
                 if now - sealed.at > DELIVERY {
                     collection.next_revisit = Some(Revisit::Search);
                 }
+                let (trace, unlisted) = (collection.trace, std::mem::take(&mut collection.triggers.after_seal));
                 self.finish_stored(ticket);
+                unlisted.into_iter().for_each(|(trigger, cause)| self.list_late_trigger(trace, trigger, cause));
             }
             SealResult::Conflict if collection.has_lost_pin => self.finish(ticket, |_, _| Outcome::Later),
             SealResult::Conflict => {

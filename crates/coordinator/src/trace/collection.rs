@@ -189,6 +189,9 @@ impl Collection {
         if trigger.class > self.triggers.class {
             self.hold_at = self.hold_at.min(shared.now);
         }
+        if self.phase == Phase::Sealing {
+            self.triggers.put_off(trigger, &cause);
+        }
         self.triggers.add(trigger, cause);
         self.place_triggers(shared);
     }

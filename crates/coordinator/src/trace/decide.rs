@@ -119,9 +119,14 @@ impl Collection {
         }
         let (tally, is_pending) = self.roll(deadline, common);
         let verdict = self.judge(tally, common);
+        let exported_at = self.first_export_by(&verdict, common).min(last_call);
+        if self.changed_at < exported_at && exported_at <= now {
+            self.search_until = exported_at;
+            return self.collect(shared);
+        }
         // Whoever triggers a stored trace by hand wants it looked for again.
         let is_sought = !self.triggers.manual.is_empty() && verdict.search.is_some() && tally.is_none();
-        if has_roster && ((verdict.open.is_empty() && !is_sought) || self.is_over_limit) {
+        if has_roster && ((verdict.open.is_empty() && !is_sought && exported_at <= now) || self.is_over_limit) {
             return self.seal(Some((verdict, tally)), shared);
         }
         if self.ask_named_hosts(&verdict, shared) && now < deadline {
@@ -134,7 +139,7 @@ impl Collection {
             return Next::Wait(look_at);
         }
         let findings = Reasons::new(self, &verdict, tally, common).findings();
-        let expiry = findings.iter().map(|finding| finding.expiry).max().unwrap_or(LONG_AGO).min(last_call);
+        let expiry = findings.iter().map(|finding| finding.expiry).fold(exported_at, Time::max).min(last_call);
         let running = running_visit(&findings);
         let covers = |time| tally.is_some_and(|tally| tally.asked_at() >= time);
         if self.closing.is_none() {
@@ -174,6 +179,12 @@ impl Collection {
             return Next::Wait(look_at);
         }
         self.seal(Some((verdict, tally)), shared)
+    }
+
+    /// When a stock SDK that took one of the calls will have made itself known. Only a roll call after that can rule it out.
+    fn first_export_by(&self, verdict: &Verdict, common: &Common) -> Time {
+        let last_record_at = self.last_records.filter(|_| verdict.may_have_stock_callee);
+        last_record_at.map_or(LONG_AGO, |(at, _)| at + common.settings.export_delay.as_micros() as Time)
     }
 
     /// The last roll call can tell a host that has just stalled from one that stopped long ago only if it was heard lately.
@@ -344,6 +355,7 @@ impl Collection {
             changed_at: self.changed_at,
             born_at: self.born_at,
             began_by,
+            newcomers_since: (self.born_at - HORIZON).max(common.fleet.founded_by),
             // A hop outside the fleet may hide a caller inside it, so losses from a while before the request count too. A busy
             // host forgets all the time, so for that the margin is the least history in which a trace can be delivered.
             before_birth: Since { lost: self.born_at - HORIZON, forgot: self.born_at - DELIVERY },

@@ -12,7 +12,7 @@ use super::collection::{Collection, Phase};
 use super::reasons::{Finding, Reasons};
 use super::skeleton::{Base, Head};
 use super::{Next, Shared};
-use crate::fleet::Revisit;
+use crate::fleet::{Fleet, Host, Revisit};
 use crate::time::{DEADLINE, HORIZON, LONG_AGO, NEVER, SILENCE, Time};
 
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
@@ -55,11 +55,21 @@ fn is_news(gaps: &[Gap], stored: &[Gap]) -> bool {
         || stored.iter().any(is_back)
 }
 
-/// Whether a host is in doubt for lost records, and no stored gap says so.
-fn has_new_doubt(gaps: &[Gap], stored: &[Gap]) -> bool {
-    let is_for_records = |gap: &&Gap| gap.reason == GapReason::Evicted || gap.cause == Some(Doubt::Evicted);
-    let known: HashSet<_> = stored.iter().filter(is_for_records).map(|gap| &gap.host).collect();
-    gaps.iter().filter(is_for_records).any(|gap| !known.contains(&gap.host))
+/// Whether a host is in doubt for lost records, a lost pool or having vanished, and no stored gap says so.
+fn has_new_doubt(gaps: &[Gap], stored: &[Gap], fleet: &Fleet) -> bool {
+    let loss = |gap: &Gap| {
+        let host = gap.host.as_deref().map(HostId::of);
+        let has_vanished = || host.and_then(|id| fleet.get(id)?.vanished_at()).is_some();
+        let cause = match gap.reason {
+            GapReason::Evicted => Doubt::Evicted,
+            GapReason::Crashed => Doubt::Crashed,
+            _ if gap.awaits_host() => has_vanished().then_some(Doubt::Unreachable)?,
+            _ => gap.cause.filter(|&cause| cause != Doubt::NoCounts)?,
+        };
+        Some((host, cause))
+    };
+    let known: HashSet<_> = stored.iter().filter_map(loss).collect();
+    gaps.iter().filter_map(loss).any(|loss| !known.contains(&loss))
 }
 
 fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
@@ -79,7 +89,7 @@ fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
 }
 
 impl Collection {
-    /// With no verdict, nothing has changed since the stored revision, unless it is the class.
+    /// With no verdict, nothing has changed since the stored revision, unless it is the triggers.
     pub(super) fn seal(&mut self, judged: Option<(Verdict, Option<&RollCall>)>, shared: &mut Shared) -> Next {
         let common = shared.common();
         let is_judged = judged.is_some();
@@ -107,7 +117,7 @@ impl Collection {
         let evicting = |search: Option<&Search>| search.map_or(0, |search| search.evicting.len());
         let has_news = |base: &Base| {
             is_news(&gaps, &base.gaps)
-                || (self.revisit == Some(Revisit::Search) && has_new_doubt(&gaps, &base.gaps))
+                || (self.revisit == Some(Revisit::Search) && has_new_doubt(&gaps, &base.gaps, &common.fleet))
                 || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
         };
         let same = self.base.as_deref().filter(|base| self.weight <= base.weight && !(is_judged && has_news(base)));
@@ -120,7 +130,7 @@ impl Collection {
             self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
         }
         match same {
-            Some(base) if self.triggers.class <= base.class => return Next::Unchanged,
+            Some(base) if self.triggers.class <= base.class && !self.triggers.has_unstored() => return Next::Unchanged,
             Some(base) => (gaps, verdict.search, as_of) = (base.gaps.clone(), base.search.clone(), base.as_of),
             None => {}
         }
@@ -145,12 +155,14 @@ impl Collection {
         // A silent host may have it all, so the trigger stays pending for as long as that host would keep it.
         let silent =
             findings.iter().filter(|found| may_close(&found.gap)).filter_map(|found| shared.fleet.get(found.host?));
+        let may_have_it = silent.clone().any(Host::may_return);
         let may_return = silent.filter(|host| host.departure.is_none() && shared.now < self.fired_at + HORIZON);
         self.awaited_hosts = may_return.map(|host| host.info.name.clone()).take(MOST_AWAITED_NAMED).collect();
         // Another coordinator may hold the only copy of what a host has lost with its pool, and be about to store it.
         let has_lost_pool = findings.iter().any(|found| found.gap.cause == Some(Doubt::Crashed));
         let may_be_held = has_lost_pool && shared.now < self.fired_at + DEADLINE;
         Some(match self.awaited_hosts.is_empty() && !may_be_held {
+            true if may_have_it => Next::Refuse(RefusalReason::Unreachable),
             true => Next::Refuse(RefusalReason::NotFound),
             false => Next::Wait(shared.now + SILENCE),
         })

@@ -15,10 +15,14 @@ pub(crate) struct Triggers {
     highest: Option<Trigger>,
     pub class: Class,
     pub notes: Vec<TriggerNote>,
-    /// The ID of each note's trigger. A stored note has none, until its trigger is offered again.
+    /// The ID of each note's trigger. A stored note but the first has none, until its trigger is offered again.
     ids: Vec<Option<TriggerId>>,
     /// Those whose origin has yet to be found in the roster, and put in the walk.
     pub unplaced: Vec<(Trigger, Cause)>,
+    /// Those that came while a seal was in flight, which cannot list them.
+    pub after_seal: Vec<(Trigger, Cause)>,
+    /// How many of the notes are stored.
+    stored: usize,
     /// Those from the query API that wait for this collection.
     pub manual: Vec<TriggerId>,
 }
@@ -32,6 +36,8 @@ impl Triggers {
             notes: Vec::new(),
             ids: Vec::new(),
             unplaced: Vec::new(),
+            after_seal: Vec::new(),
+            stored: 0,
             manual: Vec::new(),
         }
     }
@@ -58,11 +64,29 @@ impl Triggers {
         self.add_note(Some(trigger.id), TriggerNote { host, class: trigger.class, unix_us: trigger.unix_us, cause });
     }
 
+    pub(crate) fn put_off(&mut self, trigger: Trigger, cause: &Cause) {
+        if self.notes.len() < MOST_LISTED && !self.ids.contains(&Some(trigger.id)) {
+            self.after_seal.push((trigger, cause.clone()));
+        }
+    }
+
+    /// Whether a trigger is listed here that the stored revision lacks. Being related is worth no revision.
+    pub(crate) fn has_unstored(&self) -> bool {
+        self.notes[self.stored..].iter().any(|note| note.cause.related_to.is_none())
+    }
+
     /// Puts a stored revision's triggers before these.
     pub(crate) fn build_on(&mut self, first: Trigger, stored: Vec<TriggerNote>) {
         let class = self.class;
+        self.stored = stored.len();
         (self.first, self.class) = (Some(first), stored.iter().map(|note| note.class).fold(first.class, Class::max));
         let ids = std::mem::replace(&mut self.ids, vec![None; stored.len()]);
+        let is_first = |note: &TriggerNote| {
+            (note.unix_us, note.class, HostId::of(&note.host)) == (first.unix_us, first.class, first.id.host)
+        };
+        if let Some(place) = stored.iter().position(is_first) {
+            self.ids[place] = Some(first.id);
+        }
         std::iter::zip(ids, std::mem::replace(&mut self.notes, stored)).for_each(|(id, note)| self.add_note(id, note));
         self.class = self.class.max(class);
     }

@@ -45,13 +45,25 @@ fn triggers_of_one_instant_are_each_listed_once() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a later trigger is not listed")]
-fn known_issue_a_trigger_that_brings_no_span_and_no_higher_class_is_listed() {
+fn a_trigger_that_brings_no_span_and_no_higher_class_is_listed() {
     let mut rig = chain(Via::Direct);
     fire_together(&mut rig, [1]);
     assert_eq!(listed(&rig), 1);
     fire_together(&mut rig, [2]);
-    assert_eq!(listed(&rig), 2, "KNOWN ISSUE: a later trigger is not listed");
+    assert_eq!(listed(&rig), 2);
+    fire_together(&mut rig, [2, 1]);
+    assert_eq!(rig.revisions.len(), 2);
+}
+
+#[test]
+fn a_trigger_that_comes_while_the_seal_is_in_flight_is_listed() {
+    let mut rig = chain(Via::Direct);
+    rig.held_seals = Some(Vec::new());
+    fire_together(&mut rig, [1]);
+    fire_together(&mut rig, [2]);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.run(1000);
+    assert_eq!((rig.revisions.len(), listed(&rig)), (2, 2));
 }
 
 #[test]

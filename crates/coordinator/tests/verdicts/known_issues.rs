@@ -1,38 +1,9 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
-use backtrail_model::{Class, RefusalReason};
-use backtrail_wire::link::Outcome;
+use backtrail_model::{Cause, Class, Epoch, HostId, Trigger, TriggerId};
+use backtrail_wire::link::OfferReason;
 
 use crate::rig::{Rig, Via};
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a new stock SDK")]
-fn known_issue_the_first_request_through_a_new_stock_sdk_is_complete_without_it() {
-    let mut rig = Rig::new(4);
-    let entry = rig.begin(0, 0, "");
-    rig.send_call(entry, 1, Via::Stock);
-    rig.end(&[entry], 0);
-    rig.collect(0, 5000);
-    rig.describe(1, |info| info.uncounted = true);
-    rig.loose_span(1, entry, 10);
-    assert!(rig.revise(1, 7100).starts_with("2 spans"));
-    assert_ne!(rig.verdicts()[0], "1 spans", "KNOWN ISSUE: a new stock SDK is in no gap before its first export");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: not_found")]
-fn known_issue_a_trace_whose_only_host_is_silent_for_a_minute_is_called_not_found() {
-    let mut rig = Rig::new(4);
-    rig.visit(1, 0, "");
-    rig.kill(1);
-    rig.fire(0, Class::Manual);
-    rig.run(65_000);
-    let not_found = Outcome::Refused { class: Class::Manual, reason: RefusalReason::NotFound };
-    assert!(
-        !rig.hosts[0].released.contains(&not_found),
-        "KNOWN ISSUE: not_found, though a silent host holds the trace"
-    );
-}
 
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: a late seal")]
@@ -47,18 +18,6 @@ fn known_issue_a_seal_is_late_when_most_hosts_hang() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a pool lost during the watch")]
-fn known_issue_late_work_that_is_lost_with_its_pool_leaves_the_trace_complete() {
-    let mut rig = Rig::new(4);
-    let (entry, trail) = rig.pair(Via::Queue);
-    assert_eq!(rig.collect(0, 10_000), ["2 spans"]);
-    rig.visit(3, entry, &trail);
-    rig.lose_pool(3);
-    rig.run(70_000);
-    assert!(rig.verdicts().len() > 1, "KNOWN ISSUE: a pool lost during the watch brings no revision with a gap");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a loss from before")]
 fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
     let mut rig = Rig::new(4);
@@ -67,4 +26,53 @@ fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
     rig.run(300);
     rig.pair(Via::Direct);
     assert_eq!(rig.collect(0, 2000), ["2 spans"], "KNOWN ISSUE: a loss from before the request is dated into it");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a new stock SDK")]
+fn known_issue_a_request_that_enters_at_a_new_stock_sdk_is_complete_without_it() {
+    let mut rig = Rig::new(4);
+    rig.visit(0, 70, "");
+    rig.collect(0, 5000);
+    rig.describe(1, |info| info.uncounted = true);
+    rig.loose_span(1, 0, 10);
+    assert!(rig.revise(1, 7100).starts_with("2 spans"));
+    assert_ne!(rig.verdicts()[0], "1 spans", "KNOWN ISSUE: a new stock SDK passes for a caller outside the fleet");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an old caller")]
+fn known_issue_an_old_caller_behind_a_hop_that_replaces_the_parent_is_not_missed() {
+    let mut rig = Rig::new(4);
+    let caller = rig.begin(0, 0, "");
+    rig.send_call(caller, 1, Via::Queue);
+    rig.end(&[caller], 0);
+    rig.lose_pool(0);
+    rig.run(65_000);
+    rig.visit(1, 70, "");
+    assert_ne!(rig.collect(1, 7100), ["1 spans"], "KNOWN ISSUE: an old caller is lost, and the trace is complete");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a related trace")]
+fn known_issue_a_related_trace_is_stored_below_a_slow_one() {
+    let mut rig = Rig::new(2);
+    rig.visit(0, 0, "");
+    let id = TriggerId { host: HostId::of("host-1"), epoch: Epoch(1), sequence: 1 };
+    let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: 1 };
+    rig.offer(1, OfferReason::Fired { trigger, cause: Cause::related_to(1.into()) });
+    rig.run(1000);
+    assert_eq!(rig.verdicts(), ["1 spans"]);
+    assert!(rig.revisions[0].1.class < Class::Slow, "KNOWN ISSUE: a related trace's seal ranks as a slow one's");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a host in no gap")]
+fn known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed() {
+    let mut rig = Rig::new(2);
+    // Host 1 served the entry into a pool that no coordinator heard of, and its message has no trail.
+    rig.visit(0, backtrail_model::trail::mark_span_id(70), "");
+    let verdict = rig.collect(0, 7100).remove(0);
+    assert!(verdict.starts_with("1 spans, ? unanswered"));
+    assert!(verdict.contains("host-1"), "KNOWN ISSUE: a host in no gap, where nothing dates the request");
 }

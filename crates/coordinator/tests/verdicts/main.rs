@@ -267,15 +267,15 @@ fn a_visit_that_begins_after_the_last_call_comes_in_the_next_revision() {
 }
 
 #[test]
-fn only_a_higher_class_makes_a_revision_of_the_same_spans() {
+fn each_new_trigger_makes_a_revision_of_the_same_spans() {
     let mut rig = chain(Via::Direct);
     for class in [Class::Slow, Class::Slow, Class::Error] {
         rig.fire(2, class);
         rig.run(200);
     }
     let classes: Vec<Class> = rig.revisions.iter().map(|(_, seal)| seal.class).collect();
-    assert_eq!(classes, [Class::Slow, Class::Error]);
-    assert_eq!(rig.verdicts(), ["4 spans", "4 spans"]);
+    assert_eq!(classes, [Class::Slow, Class::Slow, Class::Error]);
+    assert_eq!(rig.verdicts(), ["4 spans"; 3]);
 }
 
 #[test]

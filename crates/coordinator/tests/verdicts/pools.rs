@@ -44,7 +44,11 @@ fn a_pool_that_another_has_replaced_is_rejected() {
 
 #[test]
 fn a_span_that_was_read_into_two_pools_is_counted_once() {
-    let mut rig = Rig::new(2).declaring_all_calls_direct();
+    assert_eq!(read_into_two_pools(Rig::new(2).declaring_all_calls_direct()), ["2 spans"]);
+    assert_eq!(read_into_two_pools(Rig::new(2)), ["2 spans, host-0 unverified"]);
+}
+
+fn read_into_two_pools(mut rig: Rig) -> Vec<String> {
     let entry = rig.begin(0, 0, "");
     let callee = rig.call(entry, 1, Via::Direct);
     let unread = rig.remove(entry, |_| true);
@@ -54,7 +58,7 @@ fn a_span_that_was_read_into_two_pools_is_counted_once() {
     rig.append(0, &unread);
     rig.end(&[entry, callee], 0);
     rig.run(1000);
-    assert_eq!(rig.verdicts(), ["2 spans"]);
+    rig.verdicts()
 }
 
 #[test]

@@ -27,6 +27,10 @@ fn a_host_is_listed_however_long_it_is_silent_and_costs_no_wait() {
         let mut rig = with_an_expired_host().declaring_all_calls_direct();
         rig.pair(via);
         assert_eq!(rig.collect(0, 100), [verdict]);
+
+        let mut rig = with_an_expired_host();
+        rig.pair(via);
+        assert_eq!(rig.collect(0, 100), ["2 spans, host-2 unverified"]);
     }
 }
 

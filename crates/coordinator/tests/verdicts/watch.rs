@@ -1,5 +1,7 @@
 //! Work that comes during a revision's watch is in a later revision, or that revision says that it may be lost.
 
+use backtrail_wire::store::Succession;
+
 use crate::rig::{Rig, Via};
 
 /// A complete trace whose message can be delivered again.
@@ -78,4 +80,47 @@ fn work_that_hosts_gave_up_while_the_first_revision_took_long_to_commit_is_looke
     rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
     rig.run(3000);
     assert_eq!(rig.verdicts(), ["2 spans", "3 spans"]);
+}
+
+#[test]
+fn a_host_that_loses_its_pool_during_the_watch_is_in_doubt_once() {
+    for (wait_ms, later) in [(10_000, &["2 spans, host-3 unverified"][..]), (70_000, &[])] {
+        let mut rig = Rig::new(4);
+        let (entry, trail) = watched(&mut rig);
+        rig.run(wait_ms);
+        rig.visit(3, entry, &trail);
+        rig.lose_pool(3);
+        rig.run(200_000);
+        assert_eq!(rig.verdicts()[1..], *later);
+    }
+}
+
+#[test]
+fn a_host_that_dies_for_good_during_the_watch_is_in_doubt() {
+    for (wait_ms, later) in [(10_000, &["2 spans, host-3 unverified"][..]), (70_000, &[])] {
+        let mut rig = Rig::new(4);
+        watched(&mut rig);
+        rig.run(wait_ms);
+        rig.kill(3);
+        rig.run(300_000);
+        (rig.roster[3].departed, rig.roster[3].may_be_serving) = (true, true);
+        rig.roster_version += 1;
+        rig.run(100_000);
+        assert_eq!(rig.verdicts()[1..], *later);
+    }
+}
+
+#[test]
+fn a_loss_during_the_watch_is_noticed_though_its_coordinator_has_died() {
+    let losses: [fn(&mut Rig); 3] = [|rig| rig.lose_pool(3), |rig| rig.hosts[3].lost_ms = Some(rig.now_ms), |_| {}];
+    for (lose, revisions) in losses.into_iter().zip([2, 2, 1]) {
+        let mut rig = Rig::new(4);
+        watched(&mut rig);
+        rig.replace_coordinator();
+        rig.succession = Some(Succession { id: 1, live: Vec::new() });
+        rig.run(10_000);
+        lose(&mut rig);
+        rig.run(100_000);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"][..revisions]);
+    }
 }

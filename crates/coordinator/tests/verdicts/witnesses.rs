@@ -1,7 +1,7 @@
 //! A host's "no" where the host cannot know, and gaps that must claim neither more nor less than is known.
 
 use backtrail_model::trail::mark_span_id;
-use backtrail_model::{Class, Crumb, Doubt, Epoch, HostId, HostInfo};
+use backtrail_model::{Class, Crumb, Doubt, Epoch, HostId, HostInfo, RefusalReason};
 use backtrail_wire::link::Outcome;
 
 use crate::rig::{Host, Rig, Via};
@@ -133,4 +133,54 @@ fn a_dialled_host_that_joined_since_is_not_said_to_have_crashed() {
     rig.run(1000);
     join(&mut rig, "new");
     assert_eq!(rig.collect(0, 7100), ["1 spans, new unanswered, new unverified"]);
+}
+
+#[test]
+fn a_host_that_has_just_joined_is_in_doubt_for_a_request_whose_entry_is_missing() {
+    for (wait_ms, verdict) in [(30_000, "1 spans, ? unanswered, new unverified"), (70_000, "1 spans, ? unanswered")] {
+        let mut rig = Rig::new(2);
+        rig.run(5000);
+        join(&mut rig, "new");
+        rig.run(wait_ms);
+        rig.visit(0, mark_span_id(70), "");
+        assert_eq!(rig.collect(0, 7100), [verdict]);
+    }
+}
+
+#[test]
+fn a_reply_with_no_trail_waits_for_the_first_export_of_a_new_stock_sdk() {
+    for (has_sdk, verdict) in [(true, "2 spans, host-1 unverified"), (false, "1 spans")] {
+        let mut rig = Rig::new(4);
+        let entry = rig.begin(0, 0, "");
+        rig.send_call(entry, 1, Via::Outside);
+        rig.end(&[entry], 0);
+        rig.collect(0, 5200);
+        if has_sdk {
+            rig.describe(1, |info| info.uncounted = true);
+            rig.loose_span(1, entry, 10);
+        }
+        rig.run(1800);
+        assert_eq!(rig.verdicts(), [verdict]);
+    }
+}
+
+#[test]
+fn a_request_that_ended_an_export_delay_ago_waits_for_no_new_stock_sdk() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Outside);
+    rig.end(&[entry], 0);
+    rig.run(6100);
+    assert_eq!(rig.collect(0, 200), ["1 spans"]);
+}
+
+#[test]
+fn a_trace_that_a_silent_host_may_hold_is_refused_as_unreachable() {
+    for (is_silent, reason) in [(true, RefusalReason::Unreachable), (false, RefusalReason::NotFound)] {
+        let mut rig = Rig::new(4);
+        rig.hosts[1].is_paused = is_silent;
+        rig.fire(0, Class::Manual);
+        rig.run(65_000);
+        assert_eq!(rig.hosts[0].released, [Outcome::Refused { class: Class::Manual, reason }]);
+    }
 }

@@ -99,6 +99,7 @@ impl Collector {
             changed_at: self.changed_at,
             born_at: self.born_at,
             began_by: self.born_at,
+            newcomers_since: self.born_at,
             before_birth: Since { lost: self.born_at - 2 * look_back, forgot: self.born_at - look_back },
             earlier: self.stored.search.as_ref(),
             roll: self.roll.as_ref(),

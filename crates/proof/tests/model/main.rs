@@ -89,6 +89,15 @@ fn every_request_gets_true_verdicts_in_any_order() {
 }
 
 #[test]
+fn closed_requests_get_true_verdicts_where_no_call_is_declared_direct() {
+    let closed = Request::all().into_iter().filter(|request| request.expected == Expected::Closed);
+    let undeclared: Vec<_> =
+        closed.map(|request| Request { expected: Expected::Complete, ..request.undeclared() }).collect();
+    assert!(!undeclared.is_empty());
+    check(undeclared, ONE_REVISION);
+}
+
+#[test]
 fn every_request_gets_true_verdicts_in_a_second_revision() {
     check(Request::all(), IN_TURN);
 }

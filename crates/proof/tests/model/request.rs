@@ -98,7 +98,7 @@ impl Request {
         }
     }
 
-    fn undeclared(self) -> Self {
+    pub fn undeclared(self) -> Self {
         Self { all_calls_direct: false, ..self }
     }
 

@@ -18,6 +18,8 @@ use crate::workload::{Step, Workload};
 
 /// How long an OpenTelemetry SDK holds a span at most.
 pub const EXPORT_DELAY: Time = 2 * SECOND;
+/// What agents and coordinators are told of it.
+pub const ANNOUNCED_EXPORT_DELAY: Time = EXPORT_DELAY + 500 * MS;
 
 pub struct Applications {
     pub workload: Workload,

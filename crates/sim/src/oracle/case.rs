@@ -4,10 +4,13 @@ use backtrail_model::Gap;
 
 use super::{Check, Revision, Violation};
 use crate::agenda::{SECOND, Time};
-use crate::truth::{Trace, Truth, Visit};
+use crate::application::EXPORT_DELAY;
+use crate::truth::{Call, Trace, Truth, Visit};
 
 /// A coordinator reads the store's roster several times in this time.
 pub const ROSTER_LAG: Time = SECOND;
+/// From the trigger.
+const LONGEST_EXPORT_WAIT: Time = 5 * SECOND;
 
 pub type Finding = Result<(), Violation>;
 
@@ -63,10 +66,18 @@ impl Case<'_> {
         self.truth.hosts[host].joined.is_some_and(|joined| joined + ROSTER_LAG < self.revision().as_of)
     }
 
+    /// A stock SDK that has replied to a visit of the revision is given the time for its first export.
+    fn awaits_export_until(&self, visit: &Visit) -> Time {
+        let has_replied = |call: &&Call| call.is_reply_plain && self.is_sound(&self.trace.visits[call.visit]);
+        let call = self.trace.call_of(visit).filter(has_replied);
+        call.map_or(0, |call| call.replied.saturating_add(EXPORT_DELAY).min(self.trace.flagged + LONGEST_EXPORT_WAIT))
+    }
+
     /// The design's three limits of scope. They are the only reasons for which a verdict may pass over a visit.
     pub fn is_in_scope(&self, visit: &Visit) -> bool {
         let as_of = self.revision().as_of;
-        let is_unheard_of = visit.exported && self.truth.hosts[visit.host].first_contact(visit.process) > as_of;
+        let is_unheard_of = visit.exported
+            && self.truth.hosts[visit.host].first_contact(visit.process) > as_of.max(self.awaits_export_until(visit));
         self.is_in_roster(visit.host) && !is_unheard_of && visit.begun < as_of
     }
 }

@@ -4,6 +4,7 @@ use backtrail_model::Class;
 
 use super::{Aftermath, Check, Oracle};
 use crate::agenda::{MS, NEVER, SECOND, Time};
+use crate::application::ANNOUNCED_EXPORT_DELAY;
 use crate::host_name;
 use crate::truth::{Trace, Trigger, Visit};
 
@@ -129,7 +130,9 @@ impl Oracle {
             !truth.needs_no_roll_call(trace) && truth.hosts.iter().any(|host| host.was_troubled(trace.flagged, sealed));
         let walk = 2 * end.scenario.link_delay * (trace.visits.len() as Time + 4);
         let limit = walk + if is_doubted { DOUBT_LIMIT } else { PROMPT_LIMIT };
-        let ready = trace.visits.iter().map(|visit| visit.ended).fold(trigger.at, Time::max);
+        // A reply with no trail may be from a stock SDK that has yet to export for the first time.
+        let first_export = if trace.calls.iter().any(|call| call.is_reply_plain) { ANNOUNCED_EXPORT_DELAY } else { 0 };
+        let ready = trace.visits.iter().map(|visit| visit.ended + first_export).fold(trigger.at, Time::max);
         if sealed > ready + limit {
             self.report(
                 Check::NeedlessWait,

@@ -3,7 +3,7 @@
 use backtrail_model::GapReason;
 
 use super::Check;
-use super::case::{Case, Finding};
+use super::case::{Case, Finding, ROSTER_LAG};
 use crate::agenda::{SECOND, Time};
 use crate::host_name;
 use crate::truth::{Trigger, Visit};
@@ -27,6 +27,21 @@ impl Case<'_> {
             }
         }
         Ok(())
+    }
+
+    /// If the first revision's watch covers a visit that a pool was then lost with, the last revision has it or a gap for its host.
+    pub fn check_late_losses(&self, now: Time, is_up: impl Fn(usize) -> bool) -> Finding {
+        let first = &self.revisions[0];
+        let is_untold = |visit: &Visit| {
+            let history = &self.truth.hosts[visit.host];
+            (first.as_of..first.watched_until.saturating_sub(SECOND)).contains(&visit.begun)
+                && history.joined.is_some_and(|joined| joined + ROSTER_LAG < first.as_of)
+                && (is_up(visit.host) && history.lost_pool(visit.begun, now))
+                && !self.has_every_span(visit)
+                && self.gaps_on(visit.host).next().is_none()
+        };
+        let Some(place) = self.trace.visits.iter().position(is_untold) else { return Ok(()) };
+        self.violation(Check::LateWorkLost, format!("no gap tells of visit {place}, which was lost with its pool"))
     }
 
     fn is_accounted_for(&self, visit: &Visit, now: Time) -> bool {

@@ -74,6 +74,7 @@ impl Oracle {
             RefusalReason::PinSpace => !end.scenario.has_small_pools(),
             RefusalReason::StoreFull => !was_full,
             RefusalReason::TooLarge | RefusalReason::OriginLost => true,
+            RefusalReason::Unreachable => !end.truth.hosts.iter().any(|host| host.was_troubled(0, end.now)),
             // `Oracle::refuse` judges each trace that is called not found.
             RefusalReason::LaneFull | RefusalReason::NotFound => false,
         };

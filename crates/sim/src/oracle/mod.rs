@@ -207,6 +207,7 @@ impl Oracle {
             {
                 let case = Case { truth: end.truth, trace, revisions };
                 let late_work = case.check_late_work(end.now, is_up).and(case.check_running(end.now, is_up));
+                let late_work = late_work.and(case.check_late_losses(end.now, is_up));
                 let class = if self.refused.contains(&trace.id) { Ok(()) } else { case.check_class(is_up) };
                 self.violations
                     .extend([late_work, class, case.check_returns(is_up)].into_iter().filter_map(Result::err));

@@ -153,10 +153,10 @@ impl Case<'_> {
     }
 
     /// Nothing can show that a host's first known pool is its first. That matters if the host joined after the request began,
-    /// or if a trail names another pool of it.
+    /// if nothing dates the request, or if a trail names another pool of it.
     fn may_have_had_an_unknown_pool(&self, host: usize) -> bool {
         let joined = self.truth.hosts[host].joined.unwrap_or(NEVER);
-        joined >= self.trace.begun().saturating_sub(self.dating_error(host)) || self.trace.forged.contains(&host)
+        joined >= self.earliest_possible_start(host) || self.trace.forged.contains(&host)
     }
 
     /// How far back a loss on the host may count against the request. Without its entry, nothing dates a request.

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::{Bottleneck, Drag, Event, World};
 use crate::agenda::{MS, NEVER, Time};
-use crate::application::EXPORT_DELAY;
+use crate::application::ANNOUNCED_EXPORT_DELAY;
 use crate::network::{Frame, Link};
 use crate::{KEY, coordinator_identity, service_name};
 
@@ -53,7 +53,7 @@ impl World<'_> {
             identity: coordinator_identity(coordinator),
             cluster_key: KEY,
             sealer: self.rng.random(),
-            export_delay: Duration::from_micros(EXPORT_DELAY + 500 * MS),
+            export_delay: Duration::from_micros(ANNOUNCED_EXPORT_DELAY),
             all_calls_direct: self.scenario.all_calls_direct,
             ..Settings::default()
         };

@@ -1,7 +1,7 @@
 //! One origin's counts: what it reported, corrected by what the shards committed.
 
 use backtrail_api::Stretch;
-use backtrail_model::{Class, Counts, Ledger, PendingTrigger, RefusalReason};
+use backtrail_model::{ByReason, Class, Counts, Ledger, PendingTrigger, RefusalReason};
 use serde::{Deserialize, Serialize};
 
 /// What the store knows of one pool's triggers, beyond the counts in its last status.
@@ -16,7 +16,7 @@ pub(super) struct Account {
     /// Those of the last status, by sequence number, each with whether its trace is known to be stored.
     pending: Vec<(PendingTrigger, bool)>,
     /// The refused triggers whose trace is stored, by class and reason.
-    overturned: [[u64; RefusalReason::ALL.len()]; Class::ALL.len()],
+    overturned: [ByReason; Class::ALL.len()],
     /// How many of the pool's refusals have been read. A status repeats them until it is acknowledged.
     pub refusals_read: u64,
     pub reported_unix_ms: Option<u64>,
@@ -77,7 +77,7 @@ impl Account {
     }
 
     pub fn overturn(&mut self, class: Class, reason: RefusalReason, count: u64) {
-        self.overturned[class as usize][reason as usize] += count;
+        self.overturned[class as usize].0[reason as usize] += count;
     }
 
     /// The time in which the pool's triggers may have fired and been counted nowhere.
@@ -96,7 +96,7 @@ impl Account {
         let mut counts = Counts { fired: reported.fired + unreported, stored, merged: 0, refused: reported.refused };
         let found = self.pending.iter().filter(|(trigger, is_stored)| *is_stored && trigger.class == class);
         let mut learned: u64 = found.map(|(trigger, _)| u64::from(trigger.count)).sum();
-        for (refused, overturned) in counts.refused.iter_mut().zip(self.overturned[class as usize]) {
+        for (refused, overturned) in counts.refused.iter_mut().zip(self.overturned[class as usize].0) {
             learned += take(refused, overturned);
         }
         // Of the triggers whose trace is stored, each trace has one that stored it, and the rest are merged.

@@ -168,17 +168,16 @@ fn a_refusal_waits_for_another_live_subscriber() {
 }
 
 #[test]
-fn a_trigger_for_a_stored_trace_merges_here_unless_it_is_higher_manual_or_has_new_records() {
+fn a_trigger_for_a_stored_trace_is_offered_so_that_a_revision_can_list_it() {
     let mut rig = flagged(1, Class::Slow);
     rig.store(1, Class::Slow, None);
     rig = rig.restart();
-    rig.fire(1, Class::Slow);
-    assert_eq!((rig.counts(Class::Slow).merged, rig.offers().len()), (2, 0));
-    for class in [Class::Error, Class::Manual, Class::Manual] {
+    for class in [Class::Slow, Class::Error, Class::Manual, Class::Manual] {
         rig.fire(1, class);
         assert_eq!(rig.offers().len(), 1);
         rig.store(1, class, None);
     }
+    assert_eq!(rig.counts(Class::Slow).merged, 2);
     rig.ingest(Batch { records: &span(1, 1, 100), triggers: &[fired(1, Class::Slow)], ..Batch::new(PROCESS) });
     assert_eq!(rig.counts(Class::Slow).pending(), 1);
 }
@@ -261,7 +260,7 @@ fn refused_triggers_are_reported() {
         .unwrap();
     let host = HostId::of("host");
     assert_eq!(refusals, [Refusal { trace: id(1), class: Class::Slow, reason: RefusalReason::Overload, host }]);
-    assert_eq!(status.ledger[0], Counts { fired: 6, refused: [1, 0, 4, 0, 0, 0, 0], ..Counts::default() });
+    assert_eq!(status.ledger[0], Counts { fired: 6, refused: [1, 0, 4, 0, 0, 0, 0, 0], ..Counts::default() });
 }
 
 #[test]

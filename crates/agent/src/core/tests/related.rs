@@ -43,3 +43,17 @@ fn related_traces_leave_half_of_the_room_for_flagged_ones() {
     (1..related).for_each(|trace| rig.fire(trace << 32, Class::Slow));
     assert_eq!(rig.refused(Class::Slow, RefusalReason::PinSpace), 1);
 }
+
+#[test]
+fn a_host_with_little_room_gives_no_pin_to_a_related_trace() {
+    let mut rig = Rig::new(1 << 20);
+    let mut asks = (1..).map(|trace| (trace, ask(trace, trace, Class::Slow)));
+    while rig.agent.pins.has_spare_room() {
+        rig.receive(0, asks.next().unwrap().1);
+    }
+    for (kind, is_pinned) in [(Trigger::RELATED, false), (0, true)] {
+        let (number, ToAgent::Ask { trace, ticket, trigger, allowance }) = asks.next().unwrap() else { unreachable!() };
+        rig.receive(0, ToAgent::Ask { trace, ticket, trigger: Trigger { kind, ..trigger }, allowance });
+        assert_eq!(rig.is_pinned(number), is_pinned);
+    }
+}

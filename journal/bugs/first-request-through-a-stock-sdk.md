@@ -1,0 +1,19 @@
+# The first request through a new stock SDK was `complete` without it
+
+**Found by** a review of loosened tests, and shown by a tester of the clients.
+
+**Cause.** Until its first export nothing on its host knows of the SDK. Its reply has no trail, like that of an outside API, so the roll call's "no" closed the call.
+
+**Fix.** A call that has such a reply and no receiver holds the seal until `--export-delay` after the trace's last record, or until the last call. Only a roll call
+after that counts. A stock SDK exports within 5 s by default, so its host then has the span.
+
+**Tests.** `a_reply_with_no_trail_waits_for_the_first_export_of_a_new_stock_sdk`. The simulator's oracle now owes such a visit, and allows the wait.
+
+**Not chosen.** A doubt on every such call would leave no trace with an outside API `complete`. Remembering which addresses have proved to be outside
+would miss the usual case, a service that gets its SDK and keeps its address.
+
+**Cost.** A trace with a call to an outside API, or one that failed to connect, is sealed after 5.8 s instead of about 0.3 s, with three roll calls
+instead of one. Its spans wait in the coordinator meanwhile. `--export-delay 0s` turns that off.
+
+**Still open.** A new stock SDK that is the request's entry looks like a caller outside the fleet, and one that exports later than the last call is missed too.
+See [what is still open](verdicts-still-open.md).
