@@ -29,6 +29,8 @@ pub const REDACTED: &str = "[redacted]";
 const VALUE_BITS: u32 = 40;
 /// Values that are nested deeper than this in arrays and maps are hashed whole. Redaction leaves none so deep.
 const MAX_DEPTH: u32 = 40;
+/// The status adds nothing to the frame, so only this tells its place from that of the attribute before it.
+const STATUS_PATH: u64 = 15;
 
 /// Stored with each revision's proof, so a change to its hashes is a change of format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,7 +87,7 @@ impl Identifier {
             (11, Value::Bytes(event)) => hashes.add_message(event, 3),
             (13, Value::Bytes(link)) => hashes.add_message(link, 4),
             (15, Value::Bytes(status)) => hashes.add_fields(status, |hashes, field| match field {
-                (2, Value::Bytes(message)) if message == REDACTED.as_bytes() => hashes.mask_place(0),
+                (2, Value::Bytes(message)) if message == REDACTED.as_bytes() => hashes.mask_place(STATUS_PATH),
                 (number, value) => mix(&mut hashes.values, number, value),
             }),
             (number, value) => mix(&mut hashes.frame, number, value),
@@ -182,4 +184,19 @@ impl DistinctSpans {
         *spans = shown.max(*spans);
         is_new
     }
+}
+
+#[test]
+fn a_hidden_status_is_not_taken_for_a_hidden_last_attribute() {
+    let message = |fields: &[(u32, &[u8])]| {
+        let mut out = Vec::new();
+        fields.iter().for_each(|&(number, bytes)| crate::proto::write_field(&mut out, number, Value::Bytes(bytes)));
+        out
+    };
+    let identity = |[value, status]: [&str; 2]| {
+        let pair = message(&[(1, b"user"), (2, &message(&[(1, value.as_bytes())]))]);
+        Identifier::default().identify(&message(&[(9, &pair), (15, &message(&[(2, status.as_bytes())]))]))
+    };
+    let mut spans = DistinctSpans::default();
+    assert_eq!([[REDACTED, "declined"], ["ada", REDACTED]].map(|copy| spans.insert(identity(copy))), [true, false]);
 }

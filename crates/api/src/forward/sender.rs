@@ -24,6 +24,8 @@ use crate::{Api, Commit, Revision, Unavailable};
 const BATCH_BYTES: usize = 1 << 20;
 pub(super) const COMMITS_AT_ONCE: usize = 32;
 const TRACES_AHEAD: usize = 16;
+/// A failed request may hang each time, so a backlog gets this many times as long as sending it again took.
+const BACKLOG_SHARE: u32 = 3;
 
 /// What a shard's sender shares with the tasks beside it.
 pub(super) struct Shard<'a> {
@@ -56,12 +58,17 @@ impl<'a> Sender<'a> {
 
     /// Once told to stop, it ends at a commit's end, so that the next leader sends nothing twice.
     pub async fn run(mut self, stop: &CancellationToken) {
-        let mut backoff = new_backoff();
+        let (mut backoff, mut resend_at) = (new_backoff(), Instant::now());
         while !stop.is_cancelled() {
-            let has_resent = self.resend_one().await;
+            let began_at = Instant::now();
+            let has_resent = began_at >= resend_at && self.resend_one().await;
+            if has_resent {
+                resend_at = Instant::now() + began_at.elapsed() * BACKLOG_SHARE;
+            }
             let has_more = self.step(stop).await;
             if !matches!(has_more, Ok(true)) {
                 self.flush().await;
+                resend_at = began_at;
             }
             match has_more {
                 Ok(false) if !has_resent => _ = stop.run_until_cancelled(sleep(IDLE_INTERVAL)).await,

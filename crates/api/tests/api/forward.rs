@@ -7,12 +7,13 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, IntoResponse};
 use axum::routing::post;
 use backtrail_api::Config;
-use backtrail_model::{GapReason, Seal};
+use backtrail_model::{GapReason, Seal, TraceId};
 use bytes::Bytes;
 use opentelemetry_proto::tonic::common::v1::KeyValue;
 use opentelemetry_proto::tonic::trace::v1::{Span, TracesData};
 use prost::Message;
 
+use crate::memory::SHARDS;
 use crate::support::*;
 
 #[derive(Default)]
@@ -37,6 +38,11 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
     let shared = backend.clone();
     let receive = async move |headers: HeaderMap, body: Bytes| {
         assert_eq!([&headers["x-token"], &headers["content-type"]], ["secret", "application/x-protobuf"]);
+        if body.windows(7).any(|name| name == b"hanging") {
+            shared.lock().unwrap().arrived.push("hanging".into());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            return StatusCode::GATEWAY_TIMEOUT.into_response();
+        }
         let (mut backend, mut spans) = (shared.lock().unwrap(), Vec::new());
         for resource in TracesData::decode(body).unwrap().resource_spans {
             let attributes = resource.resource.unwrap_or_default().attributes;
@@ -238,6 +244,22 @@ async fn a_span_that_never_passes_is_found_among_passing_failures() {
         backend.lock().unwrap().taken.iter().any(|(name, _)| name == "beside it")
     })
     .await;
+}
+
+#[tokio::test]
+async fn requests_that_hang_do_not_take_turns_with_a_backlog() {
+    const COMMITS: usize = 640;
+    let (node, _, backend) = start().await;
+    let hangs = || backend.lock().unwrap().arrived.iter().filter(|name| *name == "hanging").count();
+    let mut traces = (1..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0);
+    for round in 1..=3 {
+        node.put(&[one(traces.next().unwrap(), 0, "hanging")]);
+        until(async || hangs() >= 2 * round).await;
+    }
+    traces.take(COMMITS).for_each(|trace| _ = node.put(&[one(trace, 0, "good")]));
+    let before = hangs();
+    taken(&backend, COMMITS).await;
+    assert!(hangs() - before < 6, "the backlog waited for {} of them", hangs() - before);
 }
 
 #[tokio::test]
