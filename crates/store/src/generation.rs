@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! era: 14 bits      rises when the group is founded anew after an abandon, or grows from one voter
-//! start: 30 bits    the second at which all its voters last started together, as they do after a restore
+//! start: 30 bits    the second at which that happened, or all its voters last started together, as they do after a restore
 //! count: 20 bits    elections
 //! ```
 //!
@@ -39,8 +39,18 @@ impl Generation {
         self.0 >> START_BITS << START_BITS
     }
 
+    pub fn start_unix_s(self) -> u64 {
+        FIRST_UNIX_S + self.0 - self.era_start()
+    }
+
+    /// It must be given a [start](Self::next_start) too, or a store that is restored would repeat an era's terms.
     pub fn next_era(self) -> Self {
-        Self(self.era_start() + (1 << START_BITS))
+        Self(self.0 + (1 << START_BITS))
+    }
+
+    /// Whether this began later than `other`, and in an earlier era. Both rise along one history, so these are two.
+    pub fn is_restarted_behind(self, other: Self) -> bool {
+        self.era_start() < other.era_start() && self.start_unix_s() > other.start_unix_s()
     }
 
     /// For voters that all start at this time.
@@ -50,7 +60,7 @@ impl Generation {
 
     /// Whether an entry of this term founded its group anew. No election gives a generation's first term.
     pub fn is_refounding(term: u64) -> bool {
-        term > 0 && term == Self(Self::of(term).era_start()).first_term()
+        term > 0 && term == Self::of(term).first_term()
     }
 }
 
@@ -61,6 +71,9 @@ fn a_later_start_beats_any_number_of_earlier_ones_and_a_new_era_beats_any_start(
     assert!(backup.next_start(now) > given_up && given_up > backup);
     let wrong = backup.next_start(u64::MAX);
     assert!(wrong.next_start(now) > wrong && backup.next_era() > wrong.next_start(now));
-    let terms = [0, 7, backup.first_term(), backup.next_era().first_term(), backup.next_era().first_term() + 1];
-    assert_eq!(terms.map(Generation::is_refounding), [false, false, false, true, false]);
+    let era = backup.next_era().next_start(now - 20);
+    assert!(backup.next_era().next_start(now) > era && backup.next_start(now).is_restarted_behind(era));
+    assert!(!wrong.is_restarted_behind(wrong.next_era().next_start(now)));
+    let terms = [0, 7, era.first_term(), era.first_term() + 1];
+    assert_eq!(terms.map(Generation::is_refounding), [false, false, true, false]);
 }

@@ -11,7 +11,7 @@ use crate::raft::Group;
 use crate::space::Space;
 
 pub const REPLICAS: usize = 3;
-/// At most this many lost nodes stay listed after their replicas have moved. Any other joins as a new node if it returns.
+/// At most this many lost nodes stay listed after their replicas have moved. Any other returns only with an empty folder.
 const MAX_LOST: usize = 64;
 /// The layout remembers this many nodes that were removed or abandoned, the latest ones.
 const MAX_BARS: usize = 256;

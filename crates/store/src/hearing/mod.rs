@@ -41,7 +41,7 @@ pub enum Finding {
     /// old memberships, and one of those may have no other voter to hear from.
     Join { vote: Option<Vote>, floor: Option<LogId>, membership: Membership },
     /// Abandoned or emptied nodes took the quorum with them, and this replica has the best log that is left: it founds the group
-    /// anew in this term, the first of a new era.
+    /// anew in the era of this term.
     Refound { term: u64 },
 }
 

@@ -117,12 +117,22 @@ impl Context {
             return Some(format!("another store node answers at {}: give each its own --advertise", self.address));
         }
         let layout = self.view.layout()?;
-        let is_shut_out = layout.shuts_out(&self.address, self.joined(&layout));
-        is_shut_out.then(|| {
-            format!(
+        if layout.shuts_out(&self.address, self.joined(&layout)) {
+            return Some(format!(
                 "an operator has removed or abandoned this node, and {dir} is from before that: empty it to join again"
-            )
-        })
+            ));
+        }
+        (self.view.is_given_up(&layout) || self.is_left_over(&layout)).then(|| self.describe_fork("a history"))
+    }
+
+    /// Whether this node started with logs, and most members say that the cluster has never heard of it.
+    fn is_left_over(&self, layout: &Layout) -> bool {
+        let agrees = |node: &&String| {
+            self.view.peer(node).fresh().is_some_and(|it| it.layout_version == layout.version && it.has_counted_bytes())
+        };
+        self.view.is_stranger(layout, &self.address)
+            && 2 * layout.active().filter(agrees).count() > layout.active().count()
+            && self.replicas().iter().any(|replica| replica.log.committed_at_start().is_some())
     }
 
     /// This folder's [`Owner::joined`]. An abandon can commit after its node was emptied and started, and does not bar a
@@ -141,7 +151,11 @@ impl Context {
 
     async fn until_forked(&self) -> String {
         self.fork.subscribe().wait_for(Option::is_some).await.ok();
-        let (group, dir) = (self.fork.borrow().clone().unwrap_or_default(), self.data_dir.display());
+        self.describe_fork(&self.fork.borrow().clone().unwrap_or_default())
+    }
+
+    fn describe_fork(&self, group: &str) -> String {
+        let dir = self.data_dir.display();
         format!(
             "{dir} holds entries of {group} that the cluster went on without, as after an abandon or a \
              restore: move it away, and start this node with an empty folder"

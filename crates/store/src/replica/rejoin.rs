@@ -71,7 +71,9 @@ impl Replica {
                     Some(latest) => return self.join(latest, vote, floor, membership).await,
                     None => sleep(BEAT).await,
                 },
-                Finding::Refound { term } => return self.refound(term).await,
+                Finding::Refound { term } => {
+                    return self.refound(self.date_era(Generation::of(term)).first_term()).await;
+                }
                 Finding::Waiting(_) if began.elapsed() < Duration::from_secs(3) => {
                     context.view.hurry();
                     sleep(BEAT / 8).await;
@@ -152,7 +154,7 @@ impl Replica {
             self.joined.was_alone.store(true, Relaxed);
             None
         } else if is_sole_voter {
-            Some(latest.max(voted).next_era())
+            Some(self.date_era(latest.max(voted).next_era()))
         } else if voted >= latest.next_start(now_s.saturating_sub(STARTS_TOGETHER_S)) {
             // Another voter has just begun the generation, and no log has reached it yet.
             latest = voted;
@@ -171,6 +173,12 @@ impl Replica {
             Some(vote) => self.log.save_vote(vote).await,
             None => Ok(()),
         }
+    }
+
+    /// Gives a new era its start, which a wrong clock must not put before the layout's.
+    fn date_era(&self, era: Generation) -> Generation {
+        let known_s = self.context.view.layout().map_or(0, |layout| Generation::of(layout.version).start_unix_s());
+        era.next_start(known_s.max(self.context.now_us() / 1_000_000))
     }
 
     /// Writes the only two entries that an era's first term ever has: the new membership, and the date.

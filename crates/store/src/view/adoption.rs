@@ -10,7 +10,7 @@ use crate::protocol::Status;
 
 impl View {
     /// Whether the status is of a node that this process must not hear: one of another cluster, or one whose folder is
-    /// from before it was removed or abandoned.
+    /// from before it was removed or abandoned, or from before a restore.
     pub(super) fn is_foreign(&self, status: &Status) -> bool {
         let Some((layout, cluster)) = self.layout().zip(status.cluster) else { return false };
         if !layout.cluster.matches(cluster) {
@@ -19,7 +19,7 @@ impl View {
             throttled!(error, store = status.address, its = %cluster, own = %layout.cluster, "a store node is in another cluster: {advice}");
             return true;
         }
-        self.shuts_out(status)
+        self.shuts_out(status) || self.is_left_over(&layout, status)
     }
 
     pub(super) fn shuts_out(&self, status: &Status) -> bool {

@@ -3,6 +3,7 @@
 
 mod adoption;
 mod peer;
+mod restore;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -348,7 +349,7 @@ impl View {
 
     fn take_status(&self, peer: &Peer, status: Status, asked: Instant) {
         if self.layout().is_some() {
-            status.layout.iter().for_each(|layout| self.offer(layout));
+            status.layout.iter().filter(|layout| !self.is_given_up(layout)).for_each(|layout| self.offer(layout));
         }
         if self.is_foreign(&status) {
             let seen = &mut *peer.seen.lock();

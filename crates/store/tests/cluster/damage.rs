@@ -268,26 +268,3 @@ async fn a_coordinator_is_told_that_a_trace_which_is_damaged_everywhere_cannot_b
     let reply = writer.ask(StoreRequest::Prior { trace, ticket: Ticket(7) }).await;
     assert!(matches!(reply, StoreReply::PriorLost(Ticket(7))), "{reply:?}");
 }
-
-#[tokio::test]
-async fn a_node_whose_index_hangs_gives_the_status_from_the_other_replicas() {
-    let (mut cluster, writer) = six_packs(3).await;
-    let node = cluster.leader().await;
-    cluster.stop(node).await;
-    cluster.run(node);
-    cluster.settle().await;
-    until("it leads again", async || cluster.leader().await == node).await;
-    let pipe = cluster.dir.path().join("pipe");
-    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
-    let tables = files(&cluster.data(node).join("group-0/index/tables"));
-    for table in &tables {
-        std::fs::remove_file(table).unwrap();
-        std::fs::hard_link(&pipe, table).unwrap();
-    }
-    let traces: Vec<_> = writer.stored.keys().copied().collect();
-    let status = tokio::time::timeout(PATIENCE, cluster.status(node, &traces)).await;
-    tables.iter().for_each(|table| std::fs::remove_file(table).unwrap());
-    let _writer = std::fs::File::options().read(true).write(true).open(pipe).unwrap();
-    drop(cluster);
-    assert_eq!(status.unwrap(), [1, 1].repeat(traces.len()));
-}

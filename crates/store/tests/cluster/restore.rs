@@ -197,3 +197,55 @@ async fn a_trigger_whose_commit_was_lost_with_the_store_does_not_stay_pending() 
     })
     .await;
 }
+
+/// Backs up `first` nodes, begins an era with three, adds a fourth, restores the backup, and starts the fourth unemptied.
+async fn restore_across_an_era(first: usize) {
+    let mut cluster = Cluster::start(first, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    let before = writer.stored.clone();
+    for node in 0..first {
+        cluster.crash(node).await;
+        copy(&cluster.data(node), &backup(&cluster, node));
+    }
+    (first..3).for_each(|_| _ = cluster.add());
+    cluster.stores[0].config.peers = cluster.addresses();
+    cluster.run(0);
+    for gone in 1..first {
+        cluster.abandon(gone).await;
+        cluster.wipe(gone);
+    }
+    if first > 1 {
+        writer.store(10).await;
+    }
+    let added = cluster.add();
+    (1..4).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    writer.store(20).await;
+    for node in 0..4 {
+        cluster.crash(node).await;
+    }
+    // Generations are dated to the second, and voters that start within five share one.
+    cluster.set_clocks(10);
+    (0..3).for_each(|node| cluster.wipe(node));
+    (0..first).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
+    let mut writer = writer.restarted(&cluster);
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    writer.stored = before;
+    writer.store(20).await;
+    cluster.run(added);
+    assert!(cluster.refusal(added).await.contains("the cluster went on without"));
+    writer.store(20).await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_store_that_grows_again_after_a_restore_takes_nothing_from_a_node_of_its_first_growth() {
+    restore_across_an_era(1).await;
+}
+
+#[tokio::test]
+async fn a_restored_store_does_not_give_way_to_a_node_from_after_an_abandon() {
+    restore_across_an_era(3).await;
+}

@@ -85,6 +85,11 @@ pub struct Writer {
 }
 
 impl Writer {
+    /// New coordinators, which know nothing of the cluster and go on with new traces.
+    pub fn restarted(self, cluster: &Cluster) -> Self {
+        Self { next: self.next, ..cluster.writer() }
+    }
+
     /// A first seal of a new trace, with one span named after its ticket.
     pub fn seal(&mut self) -> Seal {
         self.next += 1;
