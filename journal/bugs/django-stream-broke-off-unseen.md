@@ -8,4 +8,8 @@
 
 **Fix.** The plug-in watches Django's streams, plain and asynchronous, and the generators that Falcon and Pyramid return. Files are left alone, so that servers can still send them quickly.
 
-**Test.** `test_a_body_that_raises_fails_its_request`.
+The same tester found it in FastAPI behind `@app.middleware("http")`, which sends the last message and only then raises. An exception that leaves an ASGI application now fails its request even after that message.
+
+**Tests.** `test_a_body_that_raises_fails_its_request` and `test_an_asgi_application_that_raises_after_its_last_message_has_failed`.
+
+**Cost.** A Starlette background task that raises looks the same, so it fails its request too.

@@ -159,6 +159,17 @@ def test_a_body_that_raises_fails_its_request(sdk, read):
     assert [span.status.is_unset for span in sdk.exporter.get_finished_spans()] == [True]
 
 
+def test_an_asgi_application_that_raises_after_its_last_message_has_failed(sdk):
+    async def app(*arguments):
+        # Starlette's `BaseHTTPMiddleware` ends a stream that breaks off, and only then raises.
+        await answering(lambda: {"type": "http.response.start", "status": 200})(*arguments)
+        raise KeyError
+
+    with pytest.raises(KeyError):
+        ask(traced(sdk, app), {})
+    assert (outlines(sdk)[-1][0], sdk.spooled()[-1]["status"]["code"]) == ("entry", 2)
+
+
 def call_grpc(sdk, handler):
     """Takes the whole stream of a handler, and returns the code with which it ended."""
     handlers = grpc.method_handlers_generic_handler("a.B", {"C": grpc.unary_stream_rpc_method_handler(handler)})

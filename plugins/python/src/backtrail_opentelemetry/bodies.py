@@ -5,6 +5,7 @@ import contextlib
 import functools
 import sys
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
+from contextvars import ContextVar
 from types import GeneratorType, ModuleType
 from typing import Any
 
@@ -18,6 +19,7 @@ _Wsgi = Callable[..., Iterable[bytes]]
 
 def install(processor: Processor) -> None:
     watcher = _Watcher(processor)
+    on_import(f"{STOCK}.asgi", watcher.patch_asgi)
     on_import(f"{STOCK}.flask", watcher.patch_flask)
     on_import(f"{STOCK}.django.middleware.otel_middleware", watcher.patch_django)
     on_import("falcon.app", lambda module: watcher.patch_app(module.App, "opentelemetry-falcon.span_key"))
@@ -66,6 +68,28 @@ class _Watcher:
     def _watch_wsgi(self, body: Any, kind: type, span: Span | None) -> Any:
         """Watches a body of this kind. A server has quicker ways to send others, such as its file wrapper."""
         return _Body(self._watch(body, span), body.close) if span and issubclass(type(body), kind) else body
+
+    def patch_asgi(self, asgi: ModuleType) -> None:
+        """The span ends with the last message. A middleware may send that for a broken body, and raise later."""
+        kind, spans = asgi.OpenTelemetryMiddleware, ContextVar[list[Span]]("backtrail-asgi-spans")
+        stock_call, stock_wrap = kind.__call__, kind._get_otel_send
+
+        def wrap(middleware: object, server_span: Span, *args: Any, **kwargs: Any) -> Any:
+            spans.get([]).append(server_span)
+            return stock_wrap(middleware, server_span, *args, **kwargs)
+
+        @functools.wraps(stock_call)
+        async def call(middleware: object, scope: object, receive: object, send: object) -> Any:
+            own: list[Span] = []
+            spans.set(own)
+            try:
+                return await stock_call(middleware, scope, receive, send)
+            except Exception as error:
+                for span in own:
+                    self._processor.fail_late(span, error)
+                raise
+
+        kind.__call__, kind._get_otel_send = call, wrap
 
     def patch_flask(self, flask: Any) -> None:
         stock_wrap, closing_iterator = flask._rewrapped_app, sys.modules["werkzeug.wsgi"].ClosingIterator
