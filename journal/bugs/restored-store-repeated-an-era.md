@@ -11,6 +11,8 @@ started on its own folder after the restore.
 **Fix.** An era's first generation holds the time too. A layout of a later era is not taken if a node that it counts as its own runs in a generation that began later, and its holder exits.
 A node that has logs, and that no member knows of, is not heard and exits. That covers a shard whose era rose without the fleet's.
 
+At first the second test failed in most runs: the nodes were ready a moment before they had the layout of the new generation. Readiness now waits for that.
+
 The tester proposed to put the time above the era. Then two abandoned nodes that start together would outrank their survivor.
 
 **Tests.** `a_store_that_grows_again_after_a_restore_takes_nothing_from_a_node_of_its_first_growth` and `a_restored_store_does_not_give_way_to_a_node_from_after_an_abandon`.

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::Context;
 use super::members::RECOVERY;
 use crate::beat::BEAT;
+use crate::generation::Generation;
 use crate::layout::{Layout, Standing};
 use crate::protocol::Status;
 use crate::raft::{Group, entry_len};
@@ -74,7 +75,12 @@ impl Context {
             };
             let is_active = layout.members.get(&self.address) == Some(&Standing::Active);
             let is_named = layout.cluster.is_named() && self.members.saved_version.load(Relaxed) == layout.version;
-            if !goals.is_empty() && is_active && is_named && (0..).zip(&goals).all(reached) {
+            if !goals.is_empty()
+                && is_active
+                && is_named
+                && self.is_generation_known(&layout)
+                && (0..).zip(&goals).all(reached)
+            {
                 return;
             }
             let is_shut_out = layout.members.len() == 1 && !layout.members.contains_key(&self.address);
@@ -89,6 +95,15 @@ impl Context {
             }
             sleep(BEAT / 4).await;
         }
+    }
+
+    /// Whether every live member has a layout of the fleet's present generation. Until then, a restored store would take
+    /// the layout of a node from after the backup.
+    fn is_generation_known(&self, layout: &Layout) -> bool {
+        let fleet = layout.fleet_group();
+        let last = self.view.leader(fleet).and_then(|leader| leader.fresh()?.replica(fleet)?.testimony.last);
+        let mut statuses = layout.active().filter_map(|member| self.view.peer(member).fresh());
+        last.is_some() && statuses.all(|status| Generation::of(status.layout_version) >= Generation::of_entry(last))
     }
 
     /// The disks of the nodes that answer. One that has not counted its bytes is left out.
