@@ -12,3 +12,6 @@ the cursor. Leadership also moves when a node comes back, so the handover is tie
 **Test.** `an_orderly_restart_sends_nothing_twice`.
 
 **Cost.** Forwarding begins 2 s later after each change of leader, and a node can take 1.6 s longer to stop. A crash still repeats up to a second.
+
+**What is left.** A tester of forwarding showed that a backend which takes 2 s outlasts the handover: 238 to 419 of 3,000 traces came twice over three restarts.
+Waiting out a request's 30 s would hold up every stop and every change of leader, for a delivery that is at least once anyway. So it stays.
