@@ -1,4 +1,4 @@
-# A failure just before a kill was lost, without the agent's folder (open for Node)
+# A failure just before a kill was lost, without the agent's folder
 
 **Found by** a review of the manual's limits, and shown by a tester of the clients.
 
@@ -7,10 +7,10 @@
 **Cause.** Lines waited up to 0.2 s for a thread or a timer.
 
 **Fix.** Python writes a failed entry's span to a new non-blocking connection before the application goes on, and its thread reads the
-answer later. The agent now finishes a request whose client has closed. Node cannot connect without a turn of its event loop, so it sends at
-the next turn. The visit's other spans are still lost in such a kill, which is a gap.
+answer later. The agent now finishes a request whose client has closed. Node cannot connect without a turn of its event loop, so it keeps a connection
+open, where a write reaches the kernel at once. It sends the span again the usual way, and the agent drops the repeat. The visit's other spans are still lost in such a kill, which is a gap.
 
 **Tests.** `test_without_the_folder_a_failure_leaves_at_once_and_is_not_sent_again` in Python, and
-`known_issue_a_failure_just_before_a_kill_reaches_the_agent_without_the_folder` in Node.
+`without the folder, a failure just before a kill reaches the agent` in Node.
 
-**Cost.** Without the folder, a failed Python request makes a connection, up to 16 in 0.2 s.
+**Cost.** Without the folder, a failed Python request makes a connection, up to 16 in 0.2 s. A Node process keeps one more connection, and sends each failure twice.

@@ -3,6 +3,7 @@
 
 // Taken before the SDK patches the module, so that these requests are not traced.
 const { Agent, request } = require("node:http");
+const { connect } = require("node:net");
 const { text } = require("node:stream/consumers");
 const { MessageChannel, Worker, receiveMessageOnPort } = require("node:worker_threads");
 const { ROOT_CONTEXT, context, createContextKey } = require("@opentelemetry/api");
@@ -84,4 +85,34 @@ function askAndWait(address) {
   return receiveMessageOnPort(port1)?.message ?? "";
 }
 
-module.exports = { Refusal, addressOf, agentAddress, ask, askAndWait, send };
+/**
+ * A connection that is kept open, because a write to one reaches the kernel at once, and so outlives this process. A new
+ * connection needs a turn of the event loop. Its answers are not read, so whatever it takes must be sent again.
+ */
+class Hotline {
+  /** @type {import("node:net").Socket | undefined} */
+  #socket;
+
+  /**
+   * @param {string} address
+   * @returns {Promise<void>} Also if it fails.
+   */
+  async keepOpen(address) {
+    if (this.#socket?.writable) return;
+    const { hostname, port } = new URL(`http://${address}`);
+    const options = { host: hostname.replace(/^\[|]$/g, ""), port: Number(port || 80), noDelay: true, timeout: TIMEOUT_MS };
+    const socket = context.with(UNTRACED, () => connect(options));
+    socket.on("error", () => {}).on("timeout", () => socket.destroy());
+    await new Promise((resolve) => socket.on("connect", resolve).on("close", resolve));
+    this.#socket = socket.setTimeout(0).resume().unref();
+  }
+
+  /** @param {string} body An export request. It is left out while the agent is not reading. */
+  post(body) {
+    if (!this.#socket?.writable || this.#socket.writableLength > 0) return;
+    const head = `POST /v1/traces HTTP/1.1\r\nHost: agent\r\nContent-Type: application/json\r\nContent-Length: ${Buffer.byteLength(body)}`;
+    this.#socket.write(`${head}\r\n\r\n${body}`);
+  }
+}
+
+module.exports = { Hotline, Refusal, addressOf, agentAddress, ask, askAndWait, send };

@@ -26,6 +26,8 @@ class Outbox {
   #characters = 0;
   /** The failures that were dropped since the last note about them, and the source of the latest. */
   #dropped = { failures: 0, source: "" };
+  /** Takes each failure at once. The agent counts a line once, though it comes by both ways. */
+  hotline = new agent.Hotline();
   #hurry;
 
   /** @param {() => void} hurry Has the lines sent without waiting for the timer. */
@@ -44,7 +46,9 @@ class Outbox {
       return;
     }
     this.#queue(source, span);
-    if (isFailure) this.#hurry();
+    if (!isFailure) return;
+    this.hotline.post(requestOf([[source, span]]));
+    this.#hurry();
   }
 
   /**
@@ -70,12 +74,8 @@ class Outbox {
    */
   async send(url, count = this.#lines.length) {
     if (count === 0) return;
-    /** @type {Record<string, string[]>} */
-    const bySource = {};
-    for (const [source, span] of this.#lines.slice(0, count)) (bySource[source] ??= []).push(span);
-    const resources = Object.entries(bySource).map((pair) => otlp.withSpans(...pair));
     try {
-      await agent.send(url, `{"resourceSpans":[${resources.join(",")}]}`);
+      await agent.send(url, requestOf(this.#lines.slice(0, count)));
     } catch (error) {
       if (!(error instanceof agent.Refusal)) throw error;
       if (count > 1) {
@@ -85,6 +85,17 @@ class Outbox {
     }
     for (const [, span] of this.#lines.splice(0, count)) this.#characters -= span.length;
   }
+}
+
+/**
+ * @param {[string, string][]} lines
+ * @returns {string} An export request.
+ */
+function requestOf(lines) {
+  /** @type {Record<string, string[]>} */
+  const bySource = {};
+  for (const [source, span] of lines) (bySource[source] ??= []).push(span);
+  return `{"resourceSpans":[${Object.entries(bySource).map((pair) => otlp.withSpans(...pair)).join(",")}]}`;
 }
 
 /**
@@ -182,6 +193,7 @@ class Link {
       }
       this.#outbox.noteDrops();
       await this.#outbox.send(`http://${this.#address}/v1/traces`);
+      if (!this.#spool) await this.#outbox.hotline.keepOpen(this.#address);
     } catch (error) {
       this.#introductionExpires = 0;
       this.#warn(`No Backtrail agent answers at ${this.#address}; still trying: ${error}`);

@@ -7,7 +7,6 @@ const { Link } = require("../src/link.js");
 const otlp = require("../src/otlp.js");
 const { Spool } = require("../src/spool.js");
 const { spools, stampOf, startAgent } = require("./agent.js");
-const { knownIssue } = require("./known-issue.js");
 
 const SOURCE = '{"scopeSpans":[{"scope":{}}]}';
 const HEARTBEAT = "1 1 note 700\n.";
@@ -127,7 +126,7 @@ test("failures that a full outbox drops are told to the agent once", async (t) =
   assert.deepEqual((await agent.received()).map(stampOf).filter((stamp) => stamp.startsWith("dropped")), ["dropped 2"]);
 });
 
-knownIssue("a_failure_just_before_a_kill_reaches_the_agent_without_the_folder", "Node cannot connect at once", async (t, issue) => {
+test("without the folder, a failure just before a kill reaches the agent", { timeout: 20_000 }, async (t) => {
   const { agent } = await start(t, { mounted: false });
   const program = `
     const link = new (require("../src/link.js").Link)("${agent.address}", { source: () => ${JSON.stringify(SOURCE)}, seesCalls: () => true, onAgent() {} });
@@ -136,5 +135,5 @@ knownIssue("a_failure_just_before_a_kill_reaches_the_agent_without_the_folder", 
       process.kill(process.pid, "SIGKILL");
     });`;
   assert.equal(require("node:child_process").spawnSync(process.execPath, ["-e", program], { cwd: __dirname }).signal, "SIGKILL");
-  if (!(await agent.received()).map(stampOf).includes("failure")) throw issue;
+  while (!(await agent.received()).map(stampOf).includes("failure")) t.signal.throwIfAborted();
 });
