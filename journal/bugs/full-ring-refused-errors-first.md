@@ -18,3 +18,4 @@ Firing the refused triggers late would keep more traces. But a process that died
 
 **Cost, and what is left.** An application reserves 2 MiB for each class with a ring of 32 MiB, and touches it only after a refusal. Memory is bounded and refusals are not, so past either bound, or if the process dies first, a refusal
 is still only counted: `known_issue_every_refused_trigger_is_named`.
+No fix can name them all, since an ID is 16 random bytes. A ring of the default size names 131,072 of each class.

@@ -91,10 +91,7 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
             span = self.begin_visit(attributes);
         }
         if !span.is_recording() {
-            let mut ancestors = registry.span_scope(id).into_iter().flatten();
-            if let Some(late) = ancestors.find_map(|data| data.extensions().get::<Inbound<'static>>().copied()) {
-                span = self.recorder.visit(name, late);
-            }
+            span = late_work(&registry, id).map_or(span, |(_, late)| self.recorder.visit(name, late));
         }
         if let Some(data) = registry.span(id).filter(|_| span.is_recording()) {
             set_fields(&mut span, |visitor| attributes.record(visitor));
@@ -119,7 +116,16 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
     fn on_event(&self, event: &Event<'_>, registry: Context<'_, S>) {
         let metadata = event.metadata();
         let (recording, entered) = current::with_innermost(|context, id| (context.is_recording(), id));
-        if *metadata.level() > self.max_level || (event.parent().is_none() && !(recording && event.is_contextual())) {
+        if *metadata.level() > self.max_level {
+            return;
+        }
+        let has_place = match event.parent() {
+            Some(parent) => edit_nearest(&registry, parent, |_| true),
+            None => recording && event.is_contextual(),
+        };
+        // In a task that has no recorded span, the event is late work under the name of the task's span.
+        let late = (!has_place).then(|| late_work(&registry, &registry.event_span(event)?.id())).flatten();
+        if !has_place && late.is_none() {
             return;
         }
         Scratch::with(|scratch| {
@@ -137,13 +143,17 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
             attributes.attribute("level", metadata.level().as_str().into());
             attributes.attribute("target", metadata.target().into());
             let name = [message, error].into_iter().find(|text| !text.is_empty()).map_or(metadata.name(), |text| text);
+            let add = |span: &mut Span| {
+                span.encoded_event(name, attributes);
+                if *metadata.level() == Level::ERROR {
+                    span.fail_unless_failed(name);
+                }
+            };
+            if let Some((task, late)) = late {
+                return add(&mut self.recorder.visit(task, late));
+            }
             match event.parent().cloned().or(entered.map(Id::from_u64)) {
-                Some(id) => edit_nearest(&registry, &id, |span| {
-                    span.encoded_event(name, attributes);
-                    if *metadata.level() == Level::ERROR {
-                        span.fail_unless_failed(name);
-                    }
-                }),
+                Some(id) => edit_nearest(&registry, &id, add),
                 // A logged error may have been handled: the response decides whether a server's own span failed.
                 None => with_current(|span| span.encoded_event(name, attributes)),
             }
@@ -182,6 +192,14 @@ where
 {
     let mut ancestors = registry.span_scope(id).into_iter().flatten();
     ancestors.find_map(|data| data.extensions_mut().get_mut().map(&mut edit)).unwrap_or_default()
+}
+
+/// The name of the nearest span that was made in a visit but is not recorded, and how work under it joins the trace.
+fn late_work<S>(registry: &Context<'_, S>, id: &Id) -> Option<(&'static str, Inbound<'static>)>
+where
+    S: Subscriber + for<'a> LookupSpan<'a>,
+{
+    registry.span_scope(id)?.find_map(|data| Some((data.name(), *data.extensions().get::<Inbound<'static>>()?)))
 }
 
 fn set_fields(span: &mut Span, record: impl FnOnce(&mut dyn Visit)) {

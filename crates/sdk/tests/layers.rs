@@ -389,8 +389,7 @@ fn known_issue_a_long_lived_debug_span_does_not_keep_its_visit_open() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: the event has no recorded span to go in")]
-fn known_issue_an_event_of_a_task_in_a_debug_span_directly_under_the_request_is_kept() {
+fn an_event_of_a_task_in_a_debug_span_directly_under_the_request_is_kept() {
     let mut host = Host::new("host-0");
     let _subscriber = subscribe(&host);
     let mut visit = host.recorder.visit("request", Inbound::default());
@@ -398,5 +397,5 @@ fn known_issue_an_event_of_a_task_in_a_debug_span_directly_under_the_request_is_
     drop(visit);
     assert_eq!(host.drain().whole_visits(), host.spans().len());
     let events: usize = host.spans().iter().map(|span| span.events.len()).sum();
-    assert_eq!(events, 1, "KNOWN ISSUE: the event has no recorded span to go in");
+    assert_eq!(events, 1);
 }
