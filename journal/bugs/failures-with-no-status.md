@@ -12,7 +12,12 @@ Flask's span ends before the body is made. Node reports 200 for any response tha
 inside an `except`. A Flask body that raises adds one failed span. Node looks at who closed an unfinished response: the server's doing is a
 failure, and a client's before the head is `cancelled`. Only the agent's copy of the span is changed.
 
-**Tests.** `test_a_request_that_is_aborted…`, `test_a_flask_body_that_raises…` and `test_a_grpc_handler_that_raises…` in
+A later tester found two more. Django's middleware ends no span when a worker is aborted or a client leaves, so the plug-in ends it. Node took the server's own `socket.end()` for
+its client's leaving, so it notes which side ended first.
+
+**Tests.** `test_a_django_request_that_is_cancelled_or_aborted_ends`, `test_a_request_that_is_aborted…`, `test_a_body_that_raises…` and `test_a_grpc_handler_that_raises…` in
 `plugins/python/tests`; `a response is recorded as…` in `plugins/node/test`; `a_request_whose_client_gave_up_fires_as_slow` in the agent.
 
 **Cost.** An ASGI server that cancels its application when a client leaves makes that request an error.
+
+**Still open.** gRPC encodes a response outside its handler's span, so one that cannot be encoded fires nothing: `test_known_issue_a_grpc_response_that_cannot_be_encoded_fails_its_request`.

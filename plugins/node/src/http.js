@@ -8,6 +8,9 @@ const trail = require("./trail.js");
 /** @typedef {import("node:http").IncomingMessage} IncomingMessage */
 /** @typedef {{request: IncomingMessage, response: import("node:http").ServerResponse, socket: import("node:net").Socket}} Exchange */
 
+/** @type {WeakMap<import("node:net").Socket, boolean>} Whether this server had ended it before its client did. */
+const endedHere = new WeakMap();
+
 /**
  * Whether a request failed before any of it was sent.
  * @param {{syscall?: string, errors?: object[]}} error With several addresses to try, it holds an error for each.
@@ -84,7 +87,11 @@ function watchRequests() {
   /** @type {Exchange | undefined} */
   let latest;
   channels.subscribe("http.server.request.start", (message) => {
-    latest = /** @type {Exchange} */ (message);
+    const { socket } = (latest = /** @type {Exchange} */ (message));
+    if (endedHere.has(socket)) return;
+    endedHere.set(socket, false);
+    // The server's own listener answers a client's end with its own.
+    socket.prependOnceListener("end", () => endedHere.set(socket, socket.writableEnded));
   });
   return () => {
     const exchange = latest;
@@ -114,4 +121,4 @@ function answerTrail({ request, response, socket }, visit, link) {
   Object.defineProperty(response, "_storeHeader", { value: store, configurable: true, writable: true });
 }
 
-module.exports = { answerTrail, watchReplies, watchRequests };
+module.exports = { answerTrail, endedHere, watchReplies, watchRequests };

@@ -2,6 +2,7 @@
 // How a request or a call ended, where its span's status does not say.
 
 const { SpanKind, SpanStatusCode } = require("@opentelemetry/api");
+const { endedHere } = require("./http.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 
@@ -48,7 +49,7 @@ function interruption({ socket, response }) {
   if (response.writableEnded || !(response.destroyed || socket.destroyed)) return {};
   /** @type {(NodeJS.ErrnoException | null)[]} */
   const [own, sockets] = [response.errored, socket.errored];
-  if (!own && (socket.readableEnded || CLIENT_LEFT.test(String(sockets?.code)))) return { isCancelled: !response.headersSent };
+  if (!own && !endedHere.get(socket) && (socket.readableEnded || CLIENT_LEFT.test(String(sockets?.code)))) return { isCancelled: !response.headersSent };
   const error = own ?? sockets;
   return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff") };
 }

@@ -270,6 +270,7 @@ for (const [form, headers] of Object.entries({ pairs: COOKIES, flat: COOKIES.fla
 
 const ENDINGS = {
   "its socket is destroyed midway": [(request, response) => response.write("row", () => request.socket.destroy()), "entry", 2],
+  "the server ends its socket midway": [(request, response) => response.write("row", () => request.socket.end()), "entry", 2],
   "it is destroyed with an error": [(_, response) => response.destroy(new Error("no file")), "entry", 2],
   "its client gives up": [() => {}, "cancelled", 0, (socket, own) => own.on("request", () => socket.destroy())],
   "its client leaves a stream": [(_, response) => response.write("row"), "entry", 0, (socket) => socket.once("data", () => socket.destroy())],
@@ -354,7 +355,6 @@ async function callGrpc(handler, responseStream) {
   return code;
 }
 
-const lastStatus = () => JSON.parse(spools(agent.rings)[0].bytes.toString().trimEnd().split("\n").at(-1).replace(/^\d+ /, "")).status?.code;
 const throwing = () => assert.fail("the database is down");
 
 for (const [name, handler, isStream, expected] of [
@@ -364,7 +364,7 @@ for (const [name, handler, isStream, expected] of [
   ["answers", (_, answer) => answer(null, Buffer.alloc(0)), false, [0, 0]],
 ]) {
   test(`a gRPC handler that ${name} is recorded as its client saw it`, async () => {
-    assert.deepEqual([await callGrpc(handler, isStream), lastStatus()], expected);
+    assert.deepEqual([await callGrpc(handler, isStream), spooled().at(-1).status?.code], expected);
     assert.deepEqual(outlines().at(-1), ["entry", "end 1"]);
   });
 }

@@ -14,7 +14,7 @@ import grpc
 import pytest
 import tornado.web
 from aiohttp.test_utils import make_mocked_request
-from conftest import INBOUND, outlines
+from conftest import INBOUND, KnownIssue, outlines
 from django.http import StreamingHttpResponse
 from django.test import RequestFactory
 from opentelemetry import propagate, trace
@@ -133,10 +133,14 @@ def read_from_falcon(sdk):
     Client(app).get("/").get_data()
 
 
-def django_response(sdk, body):
+def start_django(sdk):
     if not django.conf.settings.configured:
         django.conf.settings.configure(ALLOWED_HOSTS=["*"], MIDDLEWARE=[], ROOT_URLCONF=())
         DjangoInstrumentor().instrument(tracer_provider=sdk.provider)
+
+
+def django_response(sdk, body):
+    start_django(sdk)
     return _DjangoMiddleware(lambda _: StreamingHttpResponse(body))(RequestFactory().get("/"))
 
 
@@ -159,6 +163,18 @@ def test_a_body_that_raises_fails_its_request(sdk, read):
     assert [span.status.is_unset for span in sdk.exporter.get_finished_spans()] == [True]
 
 
+@pytest.mark.parametrize(
+    ("error", "expected"), [(asyncio.CancelledError, ("cancelled", 0)), (SystemExit, ("entry", 2))]
+)
+def test_a_django_request_that_is_cancelled_or_aborted_ends(sdk, error, expected):
+    start_django(sdk)
+    request = RequestFactory().get("/")
+    with pytest.raises(error):
+        _DjangoMiddleware(Mock(side_effect=error))(request)
+    assert (outlines(sdk)[-1], sdk.spooled()[-1]["status"]["code"]) == ([expected[0], "end 1"], expected[1])
+    assert not trace.get_current_span().is_recording()
+
+
 def test_an_asgi_application_that_raises_after_its_last_message_has_failed(sdk):
     async def app(*arguments):
         # Starlette's `BaseHTTPMiddleware` ends a stream that breaks off, and only then raises.
@@ -170,9 +186,11 @@ def test_an_asgi_application_that_raises_after_its_last_message_has_failed(sdk):
     assert (outlines(sdk)[-1][0], sdk.spooled()[-1]["status"]["code"]) == ("entry", 2)
 
 
-def call_grpc(sdk, handler):
+def call_grpc(sdk, handler, **options):
     """Takes the whole stream of a handler, and returns the code with which it ended."""
-    handlers = grpc.method_handlers_generic_handler("a.B", {"C": grpc.unary_stream_rpc_method_handler(handler)})
+    handlers = grpc.method_handlers_generic_handler(
+        "a.B", {"C": grpc.unary_stream_rpc_method_handler(handler, **options)}
+    )
     with ThreadPoolExecutor(1) as pool:
         server = grpc.server(pool, [handlers], [server_interceptor(sdk.provider)])
         port = server.add_insecure_port("127.0.0.1:0")
@@ -208,6 +226,13 @@ def test_a_grpc_abort_with_a_status_is_judged_by_its_code(sdk, code, status):
         yield context.abort_with_status(Mock(code=grpc.StatusCode[code], details="", trailing_metadata=()))
 
     assert (call_grpc(sdk, handler), sdk.spooled()[-1]["status"]["code"]) == (code, status)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="gRPC encodes a response outside its handler's span")
+def test_known_issue_a_grpc_response_that_cannot_be_encoded_fails_its_request(sdk):
+    assert call_grpc(sdk, lambda *_: iter([b"moved"]), response_serializer=Mock(side_effect=TypeError)) == "INTERNAL"
+    if not any(span.get("status", {}).get("code") == 2 for span in sdk.spooled()):
+        raise KnownIssue
 
 
 def test_a_grpc_stream_is_marked_once_it_has_sent_a_message(sdk, monkeypatch):

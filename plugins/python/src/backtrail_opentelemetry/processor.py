@@ -160,7 +160,7 @@ class Processor(SpanProcessor):
             if place.role == "entry":
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
-        if is_request or span.kind is SpanKind.CONSUMER:
+        if (is_request or span.kind is SpanKind.CONSUMER) and place.role != "cancelled":
             place.interruption = outcome.interruption(span)
         if place.call and outcome.is_answered(span):
             number, dialled = place.call

@@ -1,5 +1,6 @@
 """The hooks into the stock instrumentation of servers: a request's parent, and how its response ends."""
 
+import asyncio
 import contextlib
 import functools
 import importlib
@@ -29,6 +30,7 @@ def install(processor: Processor) -> None:
     _read_every_requests_headers()
     on_import(f"{STOCK}.grpc", functools.partial(_watch_grpc_streams, processor.streams))
     on_import(f"{STOCK}.grpc", _watch_grpc_aborts)
+    on_import(f"{STOCK}.django.middleware.otel_middleware", _end_interrupted_django_spans)
 
 
 def _read_every_requests_headers() -> None:
@@ -66,6 +68,29 @@ def _is_new_request(carrier: Any, getter: Getter[Any]) -> bool:
         return True
     caller = get_current_span(propagate.extract(carrier, Context(), getter)).get_span_context()
     return caller.is_valid and (caller.trace_id, caller.span_id) != (current.trace_id, place.request.parent_id)
+
+
+def _end_interrupted_django_spans(module: ModuleType) -> None:
+    """The stock middleware ends no span if a worker is aborted, or if Django cancels a request that its client left."""
+    kind = module._DjangoMiddleware
+    stock_call = kind.__call__
+    keys = kind._environ_span_key, kind._environ_activation_key, kind._environ_token
+
+    def call(middleware: object, request: Any) -> Any:
+        try:
+            return stock_call(middleware, request)
+        except BaseException as error:
+            span, activation, token = (request.META.pop(key, None) for key in keys)
+            place = place_of(span.get_span_context()) if span else None
+            if place and place.visit and place.role == "entry" and isinstance(error, asyncio.CancelledError):
+                place.role = "cancelled"
+            if activation:
+                activation.__exit__(type(error), error, error.__traceback__)
+            if token:
+                contexts.detach(token)
+            raise
+
+    kind.__call__ = call
 
 
 def _watch_grpc_streams(streams: Streams, grpc: ModuleType) -> None:
