@@ -18,4 +18,8 @@ is now dropped, and its revisions are counted, as soon as all its commits have e
 
 **Tests.** `revisions_that_expire_unsent_are_counted` demands that sent and expired add up exactly. `a_revision_that_expires_in_the_outbox_is_counted_at_once`.
 
-**Cost, and what is left.** A backlog's heads are read twice. What expires while no node leads the shard is not counted.
+A tester of forwarding also read that the lag showed zero while a commit could not be read. That commit now counts as waiting: `a_commit_that_cannot_be_read_shows_in_the_lag`.
+
+**Cost, and what is left.** A backlog's heads are read twice. What expires while no node leads the shard, or in a new leader's first seconds, is not counted. With a retention of 20 s
+and a node paused every 13 s, that was 30%. A fix needs the store to keep a running count of revisions beside its cursor, and was not tried. Test:
+`known_issue_a_revision_that_expires_while_no_node_forwards_is_counted`.

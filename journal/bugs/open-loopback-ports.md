@@ -21,3 +21,6 @@ A lone `--metrics-token-file` was suspected of going unchecked. It cannot be giv
 `a_socket_has_its_user_only_while_it_is_open` and `the_otlp_ports_leave_loopback_only_when_told_to`.
 
 **Cost.** One netlink exchange for each plain connection. Nodes without TLS must run as one user.
+
+**A regression.** A tester of forwarding saw `curl --interface lo` refused, even as root. The kernel was asked for a socket on no device. It is now asked for one on
+the loopback device, which finds both sorts. Test: `a_socket_that_is_bound_to_the_loopback_device_has_its_user`.

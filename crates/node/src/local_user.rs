@@ -16,6 +16,8 @@ const STATE_AT: usize = 17;
 const USER_AT: usize = 80;
 const INODE_AT: usize = 84;
 const TCP_LISTEN: u8 = 10;
+/// Its index in every network namespace. Asking by it also finds a socket that is bound to no device.
+const LOOPBACK_DEVICE: u32 = 1;
 
 /// Whether the connection was made by this process's user, or by root.
 pub(crate) fn is_own(connection: &TcpStream) -> bool {
@@ -32,7 +34,7 @@ fn owner(from: SocketAddr, to: SocketAddr) -> io::Result<Option<u32>> {
         IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
         IpAddr::V6(ip) => ip.octets(),
     };
-    let (sequence_and_port, any_state, any_interface, no_cookie) = ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let (sequence_and_port, any_state, no_cookie) = ([0; 8], [0xff; 4], [0xff; 8]);
     let request: [&[u8]; 12] = [
         &REQUEST_BYTES.to_ne_bytes(),
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
@@ -44,7 +46,7 @@ fn owner(from: SocketAddr, to: SocketAddr) -> io::Result<Option<u32>> {
         &to.port().to_be_bytes(),
         &padded(from_ip),
         &padded(to_ip),
-        &any_interface,
+        &LOOPBACK_DEVICE.to_ne_bytes(),
         &no_cookie,
     ];
     let protocol = Protocol::from(libc::NETLINK_SOCK_DIAG);
@@ -68,4 +70,14 @@ fn a_socket_has_its_user_only_while_it_is_open() {
     drop(client);
     assert_eq!(owner(from, to).unwrap(), None);
     assert_eq!(owner(to, SocketAddr::new(to.ip(), 1)).unwrap(), None);
+}
+
+#[test]
+fn a_socket_that_is_bound_to_the_loopback_device_has_its_user() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (to, client) = (listener.local_addr().unwrap(), Socket::new(Domain::IPV4, Type::STREAM, None).unwrap());
+    client.bind_device(Some(b"lo")).unwrap();
+    client.connect(&to.into()).unwrap();
+    let (_accepted, from) = listener.accept().unwrap();
+    assert_eq!(owner(from, to).unwrap(), Some(rustix::process::geteuid().as_raw()));
 }

@@ -43,7 +43,7 @@ pub(super) struct Sender<'a> {
     /// Spans that have not been sent once, and the first commit among them.
     batch: Vec<u8>,
     batch_origin: Option<Origin>,
-    /// The commit that is being read, and the last whose reading has begun.
+    /// The commit that is being read or could not be, and the last whose reading has begun.
     reading: Option<Origin>,
     last_position: u64,
     /// By position, the trace of each revision that has been read and is after the cursor.
@@ -87,6 +87,7 @@ impl<'a> Sender<'a> {
         let Shard { api, number, backlog, forwarder, .. } = self.shard;
         let after = locked(backlog).read_through();
         let commits = api.store.commits(*number, after, COMMITS_AT_ONCE).await?;
+        self.reading = None;
         locked(backlog).fetch(commits.iter().map(revisions_in));
         for commit in commits.iter().take_while(|_| !stop.is_cancelled()) {
             let origin = Origin { position: commit.position, committed_unix_us: commit.committed_unix_us };
@@ -94,13 +95,12 @@ impl<'a> Sender<'a> {
             self.unconfirmed.insert(origin.position, Vec::new());
             self.confirm();
             let unsent = self.batch.len();
-            let added = self.add(commit, origin).await;
-            self.reading = None;
-            let (revisions, has_sent) = added.inspect_err(|_| {
+            let (revisions, has_sent) = self.add(commit, origin).await.inspect_err(|_| {
                 // The commit is read again, so its spans must not stay in the batch.
                 self.batch.truncate(if self.batch_origin == Some(origin) { 0 } else { unsent });
                 self.unconfirmed.remove(&origin.position);
             })?;
+            self.reading = None;
             let sealed = commit.sealed.len() as u64;
             let expired = locked(backlog).read(commit.position, sealed) + sealed - revisions;
             forwarder.progress().note_expired(expired);

@@ -304,3 +304,26 @@ async fn revisions_that_expire_unsent_are_counted() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_commit_that_cannot_be_read_shows_in_the_lag() {
+    let (node, _, _) = start().await;
+    node.store.state().lost.insert(1);
+    assert_eq!(node.put(&[one(1, 0, "a")]), 1);
+    node.store.state().elapsed_us = 3_600_000_000;
+    until(async || node.ok("/api/v1/forwarding").await["retries"].as_u64() >= Some(3)).await;
+    assert_ne!(node.ok("/api/v1/forwarding").await["lag_ms"], 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: it is counted nowhere")]
+async fn known_issue_a_revision_that_expires_while_no_node_forwards_is_counted() {
+    let (node, config, backend) = start().await;
+    node.store.state().is_follower = true;
+    let node = node.restart(config).await;
+    node.store.expire_through(node.put(&[one(1, 0, "a")]));
+    node.store.state().is_follower = false;
+    node.put(&(2..20).map(|trace| one(trace, 0, "b")).collect::<Vec<_>>());
+    assert_eq!(taken(&backend, 18).await, ["b"; 18]);
+    assert!(node.ok("/api/v1/forwarding").await["expired_revisions"] == 1, "KNOWN ISSUE: it is counted nowhere");
+}
