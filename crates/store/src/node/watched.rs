@@ -1,7 +1,7 @@
 //! Reads back which traces the fleet was told to watch, from the directories of a shard's recent packs.
 
 use backtrail_api::Unavailable;
-use backtrail_pack::Directory;
+use backtrail_pack::{Directory, Entry};
 use backtrail_wire::store::Watched;
 use openraft::LogIdOptionExt;
 
@@ -35,16 +35,20 @@ impl Context {
         };
         let (directories, next): (Vec<_>, _) = blocking(read).await;
         let mut watched = Vec::new();
-        for (position, mut directory) in directories {
-            // The entry has no pack, is not on the disk yet, or is damaged. The replica tells these apart.
-            if directory.is_none() {
-                let commit = replica.commits(position - 1, 1).await?.pop().filter(|commit| commit.position == position);
-                directory = commit.map(|commit| Directory::parse(&commit.head)).transpose().map_err(unavailable)?;
+        let is_wanted = |entry: &Entry, watch: &Option<_>| watch.is_some() && !live.contains(&entry.attempt.sealer);
+        for (position, directory) in directories {
+            // Without a directory the entry has no pack, is not on the disk yet, or is damaged. The replica tells these apart.
+            if directory.is_some_and(|it| !it.entries.iter().zip(&it.watches).any(|(one, watch)| is_wanted(one, watch)))
+            {
+                continue;
             }
-            let Some(Directory { entries, watches, .. }) = directory else { continue };
-            let of_the_dead =
-                entries.into_iter().zip(watches).filter(|(entry, _)| !live.contains(&entry.attempt.sealer));
-            watched.extend(of_the_dead.filter_map(|(entry, watch)| {
+            // Only the commit says which of the pack's seals won.
+            let commit = replica.commits(position - 1, 1).await?.pop().filter(|commit| commit.position == position);
+            let Some(commit) = commit else { continue };
+            let Directory { entries, watches, .. } = Directory::parse(&commit.head).map_err(unavailable)?;
+            let won =
+                commit.sealed.iter().filter_map(|&place| entries.get(place as usize).zip(watches.get(place as usize)));
+            watched.extend(won.filter(|(entry, watch)| is_wanted(entry, watch)).filter_map(|(entry, &watch)| {
                 Some(Watched { trace: entry.trace, class: entry.class, sealer: entry.attempt.sealer, watch: watch? })
             }));
         }

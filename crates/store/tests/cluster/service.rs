@@ -85,6 +85,13 @@ async fn the_watched_seals_of_dead_processes_are_read_back_after_every_node_has_
         expected.extend(round.filter(|_| sealer == 1).map(|round| (seal.trace, round, 61)));
         writer.commit(Seal { attempt, round, watched_until_unix_us: 60_500_000, ..seal }).await;
     }
+    // These share a pack, in which the second loses.
+    let winner = Seal { round: Some(100), watched_until_unix_us: 60_500_000, ..writer.seal() };
+    let loser = Seal { round: Some(101), attempt: writer.seal().attempt, ..winner.clone() };
+    expected.insert((winner.trace, 100, 61));
+    writer.client.send(StoreRequest::Seal(winner.into()));
+    writer.commit(loser).await;
+    writer.reply().await;
     for node in 0..3 {
         cluster.crash(node).await;
     }
