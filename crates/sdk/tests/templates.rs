@@ -121,24 +121,43 @@ fn an_agent_with_a_new_pool_or_a_new_ring_finds_the_templates_that_an_earlier_on
     check(&mut host, &expected);
 }
 
-#[test]
-fn templates_stay_within_their_room_and_spans_without_one_are_whole() {
+/// Records a span with one attribute, and returns whether it came as a template's values.
+fn once(host: &mut Host, name: &str, statement: &str) -> bool {
+    let planned = host.planned;
+    host.recorder.visit(name, Inbound::default()).attribute(name, statement);
+    assert_eq!(show(&host.drain().spans()[0].attributes), format!("{name}='{statement}'"));
+    host.forget();
+    host.planned > planned
+}
+
+/// A host whose room for templates is taken by the first three of these statements.
+fn with_full_templates() -> (Host, [String; 4]) {
     let mut host = Host::with("host-0", Epoch(1), |builder| builder.ring_bytes(256 << 10));
     let random = &mut SmallRng::seed_from_u64(3);
-    let once = |host: &mut Host, name: &str, statement: &str| {
-        let planned = host.planned;
-        host.recorder.visit(name, Inbound::default()).attribute(name, statement);
-        assert_eq!(show(&host.drain().spans()[0].attributes), format!("{name}='{statement}'"));
-        host.forget();
-        host.planned > planned
-    };
     // The ring has 4 KiB for templates, and each of these takes over one.
     let statements = [(); 4].map(|()| Alphanumeric.sample_string(random, 1100));
     for (name, statement) in ["a", "b", "c"].iter().zip(&statements) {
         while !once(&mut host, name, statement) {}
     }
+    (host, statements)
+}
+
+#[test]
+fn templates_stay_within_their_room_and_spans_without_one_are_whole() {
+    let (mut host, statements) = with_full_templates();
     let started = Instant::now();
     while started.elapsed() < Duration::from_secs(1) {
         assert!(!once(&mut host, "d", &statements[3]) && once(&mut host, "a", &statements[0]));
     }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the SDK retires no template")]
+fn known_issue_a_template_that_is_no_longer_used_makes_room_for_a_new_one() {
+    let (mut host, statements) = with_full_templates();
+    let is_learnt = (0..1_000).any(|_| {
+        std::thread::sleep(Duration::from_millis(1));
+        once(&mut host, "d", &statements[3])
+    });
+    assert!(is_learnt, "KNOWN ISSUE: the SDK retires no template");
 }

@@ -8,6 +8,8 @@ mod cost;
 mod host;
 mod network;
 mod oracle;
+#[cfg(test)]
+mod overload_tests;
 mod recording;
 mod scenario;
 mod staging;

@@ -372,6 +372,14 @@ mod tests {
         }
     }
 
+    /// With all twelve shards each disk would be 77% full, where nothing is refused yet.
+    #[test]
+    #[should_panic(expected = "KNOWN ISSUE: shards stay on two replicas")]
+    fn known_issue_every_lost_replica_is_rebuilt_if_the_other_disks_can_hold_it() {
+        let shards = Disks::filled_to(58).settle(Some(3));
+        assert!(shards == [12, 12, 12, 0], "KNOWN ISSUE: shards stay on two replicas: {shards:?}");
+    }
+
     #[test]
     fn a_crowded_node_that_grows_to_three_gives_every_shard_a_second_replica() {
         let layout = Layout::founding(&addresses(1), 12);

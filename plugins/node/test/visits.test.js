@@ -389,3 +389,19 @@ knownIssue("a_call_through_a_bundled_copy_of_the_propagator_is_counted", "no fil
   assert.ok(headers.traceparent);
   if (!outlines().flat().includes("call request")) throw issue;
 });
+
+knownIssue("tracing_adds_at_most_three_percent_to_a_handler_of_600_microseconds", "a span in Node costs more", async (_, issue) => {
+  // About 500 bytes, as a span of the usual instrumentations has.
+  const attributes = Object.fromEntries(Array.from({ length: 12 }, (_, place) => [`attribute.${place}`, "v".repeat(24)]));
+  function nanoseconds() {
+    const began = process.hrtime.bigint();
+    const top = tracer.startSpan("GET /", { kind: SpanKind.SERVER, attributes }, ROOT_CONTEXT);
+    for (const name of ["SELECT", "render"]) tracer.startSpan(name, { attributes }, under(top)).end();
+    top.end();
+    return Number(process.hrtime.bigint() - began);
+  }
+  // Every request pays at least the least of these, so the p99 does too. A busy machine only makes it longer.
+  const added = Math.min(...Array.from({ length: 500 }, nanoseconds));
+  assert.ok(spooled().length >= 1500);
+  if (added > 0.03 * 600_000) throw issue;
+});

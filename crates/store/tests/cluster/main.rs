@@ -7,6 +7,7 @@ mod expiry;
 mod faults;
 mod harness;
 mod identity;
+mod known_limits;
 mod ledger;
 mod membership;
 mod old_disks;
