@@ -13,3 +13,6 @@ own would have needed no file, but leaves each name open until its host first jo
 **Test.** `the_shared_certificate_cannot_take_the_name_of_a_host_that_has_its_own`.
 
 **Cost, and what is left.** Adding such a host now means copying a file to the coordinators. The first version read it only at start, which the tester's script, that restarts nothing, showed to be too little. Any agent can still supply spans for any trace ID, which is what an agent is for.
+
+A tester of the operator's tools noticed that a folder from 0.4.0 has no list of those hosts, so `--new-authority` left them on the old one. `init` now also takes
+the names from the folders in `agents/`. Test: `new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_authority_is_refused`.

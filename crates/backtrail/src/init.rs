@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use backtrail_node::certificates::{Authority, CA_FILE, NAMED_FILE, write_private};
+use backtrail_node::certificates::{Authority, CA_FILE, CERT_FILE, NAMED_FILE, write_private};
 use backtrail_node::{Role, Token, parse};
 use toml::{Table, Value};
 
@@ -118,8 +118,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let cluster = Cluster::open(&args.dir, args.new_authority)?;
     let dialled = |places: &[Place]| Value::from(places.iter().map(Place::dialled).collect::<Vec<_>>());
-    let (web_names, agents) =
-        (cluster.remember("web-names", &args.web_names)?, cluster.remember("agents", &args.agents)?);
+    let web_names = cluster.remember("web-names", &args.web_names)?;
+    let agents = cluster.remember("agents", &[&cluster.agents_with_folders()[..], &args.agents].concat())?;
     for (role, places) in [(Role::Store, &args.stores), (Role::Coordinator, &args.coordinators)] {
         for place in places {
             let name = cluster.name(role, place)?;
@@ -206,6 +206,12 @@ impl<'a> Cluster<'a> {
             }
         }
         Ok(known)
+    }
+
+    fn agents_with_folders(&self) -> Vec<String> {
+        let folders = self.dir.join("agents").read_dir().into_iter().flatten().flatten();
+        let issued = folders.filter(|folder| folder.path().join(CERT_FILE).exists());
+        issued.filter_map(|folder| parse::name(folder.file_name().to_str()?).ok()).collect()
     }
 
     /// The addresses that have been given a folder.

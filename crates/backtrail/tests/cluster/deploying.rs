@@ -155,6 +155,12 @@ fn new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_aut
     let after = secrets();
     assert_eq!([0, 1, 2, 3].map(|place| after[place] == before[place]), [false, false, false, true]);
 
+    // Version 0.4.0 kept no list of the hosts that have their own certificates.
+    std::fs::remove_file(dir.path().join("authority/agents.json")).unwrap();
+    init(&["--stores", "a,b", "--new-authority"]).unwrap();
+    assert_eq!(read("agents/till/ca.pem"), read("store-0/ca.pem"));
+    let after = secrets();
+
     std::fs::rename(dir.path().join("authority"), dir.path().join("safe")).unwrap();
     assert!(init(&["--stores", "a,b,d"]).unwrap_err().contains("but not their authority/"));
     assert_eq!(read("store-0/ca.pem"), after[0]);
