@@ -1,7 +1,7 @@
 # Late work that was lost with its pool left the trace `complete`
 
 **Found by** reading, while fixing the same for a full ring. A message was delivered again to a host that then rebooted. Revision 1 stayed the latest, with no gap.
-So it did if the host never came back, and for any loss once the sealing coordinator had died.
+So it did if the host never came back, and for any loss once the sealing coordinator had died. A tester of the core showed both on processes.
 
 **Cause.** Only a drop had stored traces judged again, and only by the coordinator that had called their roll.
 

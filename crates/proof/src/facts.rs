@@ -298,7 +298,11 @@ impl Facts {
     /// been read into both, and then none is missing, so the visit's own count is the answer.
     fn spans_of(&self, streams: &[Visit]) -> u64 {
         let pools = streams.chunk_by(|a, b| a.epoch_tag == b.epoch_tag);
-        let sum = pools.filter_map(|pool| pool.iter().map(|visit| u64::from(visit.spans)).max()).sum();
+        let most = |pool: &[Visit]| pool.iter().map(|visit| u64::from(visit.spans)).max().unwrap_or(0);
+        // A pool that takes a new epoch keeps its records, so each one that has the beginning has the same first spans.
+        let has_begin = |pool: &&[Visit]| pool.iter().any(|visit| visit.begin.is_some());
+        let first = pools.clone().filter(has_begin).map(most).max().unwrap_or(0);
+        let sum = first + pools.filter(|pool| !has_begin(pool)).map(most).sum::<u64>();
         let Some(records) = streams.iter().filter_map(|visit| visit.end).max().filter(|_| streams.len() > 1) else {
             return sum;
         };

@@ -113,8 +113,9 @@ impl Store {
                 self.tally();
                 StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
             }
-            StoreRequest::Watched { live } => {
-                let recent = self.watched.iter().filter(|(at, _)| now - at <= EXPIRE_MS * MS);
+            StoreRequest::Watched { live, during_unix_us } => {
+                let during = during_unix_us.unwrap_or(crate::UNIX_US + now - EXPIRE_MS * MS..u64::MAX);
+                let recent = self.watched.iter().filter(|(at, _)| during.contains(&(crate::UNIX_US + at)));
                 StoreReply::Watched(recent.map(|&(_, seal)| seal).filter(|seal| !live.contains(&seal.sealer)).collect())
             }
             StoreRequest::Pending { .. } => return (None, None),

@@ -185,8 +185,8 @@ impl Shared {
                         self.spawn(self.clone().sync(shards, sync));
                         continue;
                     }
-                    StoreRequest::Watched { live } => {
-                        self.spawn(self.clone().read_watched(shards, live));
+                    StoreRequest::Watched { live, during_unix_us } => {
+                        self.spawn(self.clone().read_watched(shards, live, during_unix_us));
                         continue;
                     }
                     StoreRequest::Pending { query, pending } => {
@@ -302,12 +302,13 @@ impl Shared {
     }
 
     /// Reads one page at a time, since a coordinator's death is when the store is busiest.
-    async fn read_watched(self: Arc<Self>, shards: u32, live: Vec<u64>) {
+    async fn read_watched(self: Arc<Self>, shards: u32, live: Vec<u64>, during_unix_us: Option<std::ops::Range<u64>>) {
         let mut watched = Vec::new();
         for shard in 0..shards {
             let mut from = None;
             loop {
-                let request = Request::Watched { shard, live: live.clone(), from };
+                let request =
+                    Request::Watched { shard, live: live.clone(), during_unix_us: during_unix_us.clone(), from };
                 let page: Vec<Watched>;
                 (page, from) = self.insist(shard, request, None).await;
                 watched.extend(page);

@@ -172,7 +172,7 @@ impl Fleet {
         let (others, left): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| heard_ms_ago(it) < DEPARTED_LISTED_MS);
         let left = left.into_iter().map(heard_ms_ago).min();
         let left = left.map(|departed_ms_ago| RosterEntry { departed_ms_ago, ..stand_in(RosterEntry::LEFT) });
-        let listed = expired.into_iter().take(MOST_EXPIRED_LISTED).map(Host::entry);
+        let listed = expired.into_iter().take(MOST_EXPIRED_LISTED).map(dated);
         others.into_iter().map(dated).chain(listed).chain(unlisted).chain(left).collect()
     }
 

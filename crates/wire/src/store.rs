@@ -27,6 +27,8 @@ pub enum StoreRequest {
     /// Reads the watched seals of all other processes than these, as far back as a host in the roster can have been silent.
     Watched {
         live: Vec<u64>,
+        /// Reads those that were committed in this time instead.
+        during_unix_us: Option<std::ops::Range<u64>>,
     },
     /// Answers [`StoreReply::IsPending`]. It has no reply.
     Pending {

@@ -47,7 +47,7 @@ impl Coordinator {
     }
 
     fn do_chores(&mut self) {
-        let Common { settings, fleet, rounds, now, .. } = &mut self.common;
+        let Common { settings, fleet, rounds, store_clock, now, .. } = &mut self.common;
         let blocked = self.parts.iter_mut().map(|part| std::mem::take(&mut part.budget.was_blocked));
         let load = Load {
             round_trip: fleet.measure(*now),
@@ -66,6 +66,7 @@ impl Coordinator {
         fleet.date_founding(*now);
         rounds.trim(fleet, *now);
         self.inherited.tick(fleet, *now);
+        self.to_store.extend(self.inherited.read_back(fleet, *store_clock, *now));
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
         let has_room = !load.is_blocked && !self.limit.is_near_target() && !self.is_draining;

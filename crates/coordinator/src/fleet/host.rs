@@ -87,6 +87,8 @@ pub(crate) struct Host {
     /// stored one.
     pub(super) pongs_wanted: usize,
     pub departure: Option<Departure>,
+    /// When it was last heard before it expired, until the traces of that time have been read back.
+    pub(super) silent_since: Option<Time>,
     /// The store's roster has `info`.
     pub(super) is_registered: bool,
     /// Neither the roster nor a link has it, so its place is free once no trace refers to it.

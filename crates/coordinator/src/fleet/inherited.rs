@@ -14,8 +14,11 @@
 //!
 //! The heir also takes the last look that the dead would have taken as each watch ends, since a host's table of watches
 //! may have overflowed. If a host has lost records or its pool by then, the watch's traces are judged again.
+//!
+//! A succession reads only the last five minutes. When a host returns after longer, the heir also reads the dead ones'
+//! seals from the first hour of its silence, for those that wait for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use backtrail_model::{Class, ClusterKey, Epoch, HostId, TraceId};
@@ -28,10 +31,13 @@ use foldhash::HashMap;
 use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
-use crate::time::{DELIVERY, HORIZON, Time, millis};
+use crate::time::{DELIVERY, HORIZON, Time, millis, next_beat};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
 const CALL_BYTES: usize = 512 << 10;
+/// Older seals are read this much time at once, so that hosts which return together share the reading.
+const SLOT: Time = millis(600_000);
+const SILENCE_READ: Time = 6 * SLOT;
 
 /// A call's fingerprints, by class.
 type Asked = [Bytes; Class::ALL.len()];
@@ -70,11 +76,19 @@ struct Looks {
     asked: Option<(u32, u64, usize)>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reading {
+    Succession,
+    Slot,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Inherited {
     /// The latest succession that this coordinator was given.
-    succession: Option<u64>,
-    is_reading: bool,
+    succession: Option<Succession>,
+    reading: Option<Reading>,
+    /// By their start, the slots in which a host that has returned was silent.
+    slots_unread: BTreeSet<Time>,
     /// Oldest first, so that a host whose table overflows forgets the oldest.
     batches: Vec<Batch>,
     looks: HashMap<HostId, Looks>,
@@ -87,12 +101,32 @@ pub(crate) struct Inherited {
 impl Inherited {
     /// Takes what a sync's answer says. One reading is in flight at a time, and the next sync starts the next.
     pub(crate) fn succeed(&mut self, succession: Option<Succession>) -> Option<StoreRequest> {
-        let Succession { id, live } = succession.filter(|new| !self.is_reading && Some(new.id) != self.succession)?;
-        (self.succession, self.is_reading) = (Some(id), true);
-        Some(StoreRequest::Watched { live })
+        let last = self.succession.as_ref().map(|last| last.id);
+        let live = self
+            .succession
+            .insert(succession.filter(|new| self.reading.is_none() && Some(new.id) != last)?)
+            .live
+            .clone();
+        self.reading = Some(Reading::Succession);
+        Some(StoreRequest::Watched { live, during_unix_us: None })
     }
 
-    /// Each reading has the seals of all the dead, so it replaces the last.
+    /// Reads the next slot in which a host that has returned was silent.
+    pub(crate) fn read_back(&mut self, fleet: &mut Fleet, clock: RemoteClock, now: Time) -> Option<StoreRequest> {
+        let live = self.succession.as_ref().filter(|_| self.reading.is_none())?.live.clone();
+        let returned = fleet.hosts.iter_mut().filter(|host| host.link.is_some());
+        for since in returned.filter_map(|host| host.silent_since.take()) {
+            // The roster's clock stands still while no coordinator reports, so its date may be late.
+            let first = next_beat(since - millis(EXPIRE_MS), SLOT) - SLOT;
+            self.slots_unread.extend((first..now.min(since + SILENCE_READ)).step_by(SLOT as usize));
+        }
+        let start = self.slots_unread.pop_first()?;
+        self.reading = Some(Reading::Slot);
+        let during_unix_us = Some(clock.remote_us(start, now)..clock.remote_us(start + SLOT + DELIVERY, now));
+        Some(StoreRequest::Watched { live, during_unix_us })
+    }
+
+    /// A succession's reading has the seals of all the dead, so it replaces the last.
     pub(crate) fn take(
         &mut self,
         watched: &[Watched],
@@ -101,6 +135,9 @@ impl Inherited {
         fleet: &mut Fleet,
         now: Time,
     ) {
+        if self.reading.take() == Some(Reading::Slot) {
+            return;
+        }
         let mut batches = BTreeMap::<_, ([Vec<u8>; Class::ALL.len()], Vec<TraceId>)>::new();
         let last_watches: HashMap<u64, u64> =
             watched.iter().map(|seal| (seal.sealer, seal.watch.until_unix_s)).collect();
@@ -116,7 +153,7 @@ impl Inherited {
                 clock.latest((until_unix_s * 1000).saturating_sub(HORIZON as u64 / 1000), now) + HORIZON;
             Batch { sealer, round, watched_until, fingerprints, traces }
         };
-        (self.batches, self.read_at, self.is_reading) = (batches.into_iter().map(batch).collect(), now, false);
+        (self.batches, self.read_at) = (batches.into_iter().map(batch).collect(), now);
         self.looks.clear();
         fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
     }
@@ -171,9 +208,9 @@ impl Inherited {
     }
 
     /// Puts in doubt those of the batches whose watch began before the host's latest loss.
-    fn doubt(&mut self, batches: Range<usize>, host: &Host, dropped_at_ms: Option<u64>, now: Time) {
-        let dropped_at = dropped_at_ms.map(|at_ms| host.clock.latest(at_ms, now));
-        let Some(lost_at) = host.vanished_at().or(dropped_at.max(host.pool_lost_at(now))) else { return };
+    fn doubt(&mut self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Time) {
+        let lost_records_at = lost_records_at_ms.map(|at_ms| host.clock.latest(at_ms, now));
+        let Some(lost_at) = host.vanished_at().or(lost_records_at.max(host.pool_lost_at(now))) else { return };
         // A batch's time is rounded up to a second.
         let is_watched = |batch: &&mut Batch| batch.watched_until - HORIZON - millis(1000) <= lost_at;
         self.batches[batches]
@@ -188,7 +225,10 @@ impl Inherited {
             && let Some((.., next)) = looks.asked.take_if(|(_, round, _)| *round == answer.round)
         {
             let looked_at = std::mem::replace(&mut looks.next, next)..next;
-            self.doubt(looked_at, host, answer.losses.dropped_at_ms, now);
+            // A host that could not keep its watches may have evicted late work before this look.
+            let forgot_at_ms = answer.losses.forgot_at_ms.filter(|_| !answer.has_kept_watches);
+            let evicted_at_ms = (!answer.evicted.is_empty()).then(|| host.clock.remote_us(now, now) / 1000);
+            self.doubt(looked_at, host, answer.losses.dropped_at_ms.max(forgot_at_ms).max(evicted_at_ms), now);
         }
         let Replay::Asked { round, next, .. } = host.replay else { return };
         if round != answer.round {

@@ -119,6 +119,9 @@ impl Fleet {
         let is_replaced = host.stored_epoch.replace(stored_epoch) != Some(stored_epoch);
         host.barred_epochs.clone_from(&entry.lost_epochs);
         host.is_forgotten = false;
+        if entry.may_be_serving && host.link.is_none() {
+            host.silent_since = Some(now - millis(entry.departed_ms_ago));
+        }
         let has_said_goodbye = host.departure.as_ref().is_some_and(|departure| departure.farewell.is_some());
         // A pool that went away before it could register expires with the stored one. Its goodbye speaks only for itself,
         // and stands until another pool registers.

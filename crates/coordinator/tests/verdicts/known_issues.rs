@@ -2,6 +2,7 @@
 
 use backtrail_model::{Cause, Class, Epoch, HostId, Trigger, TriggerId};
 use backtrail_wire::link::OfferReason;
+use backtrail_wire::store::Succession;
 
 use crate::rig::{Rig, Via};
 
@@ -75,4 +76,25 @@ fn known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed() {
     let verdict = rig.collect(0, 7100).remove(0);
     assert!(verdict.starts_with("1 spans, ? unanswered"));
     assert!(verdict.contains("host-1"), "KNOWN ISSUE: a host in no gap, where nothing dates the request");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a long silence")]
+fn known_issue_a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_was_replaced() {
+    let mut rig = Rig::new(4);
+    rig.kill(2);
+    let silent_since_ms = rig.now_ms;
+    rig.now_ms += 2 * 3_600_000;
+    rig.run(5000);
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 400_000), ["2 spans, host-2 unverified"]);
+    let entry = rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap();
+    (entry.departed, entry.may_be_serving, entry.departed_ms_ago) = (true, true, rig.now_ms - silent_since_ms);
+    rig.roster_version += 1;
+    rig.replace_coordinator();
+    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig.run(5000);
+    rig.start(2);
+    rig.run(5000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans"], "KNOWN ISSUE: a long silence is read back only for its first hour");
 }

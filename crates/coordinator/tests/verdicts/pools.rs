@@ -83,3 +83,19 @@ fn a_trigger_that_outlives_its_pool_is_not_waited_for_because_its_host_has_an_ex
     rig.run(1000);
     assert_eq!(rig.collect(0, 1000), ["0 spans, host-0 crashed"]);
 }
+
+#[test]
+fn the_spans_of_a_running_visit_are_counted_once_though_its_pool_takes_a_new_epoch() {
+    let mut rig = Rig::new(2);
+    rig.begin(0, 0, "");
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 running"]);
+    rig.describe(0, |info| info.epoch = Epoch(2));
+    rig.run(500);
+    rig.fire(0, Class::Manual);
+    rig.run(7100);
+    assert!(
+        rig.verdicts().len() > 1 && rig.verdicts().iter().all(|it| it.starts_with("1 spans")),
+        "{:?}",
+        rig.verdicts()
+    );
+}

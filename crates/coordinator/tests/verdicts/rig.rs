@@ -503,7 +503,8 @@ impl Rig {
                     succession: self.succession.clone(),
                 }))
             }
-            StoreRequest::Watched { .. } => {
+            StoreRequest::Watched { during_unix_us, .. } => {
+                let during = during_unix_us.unwrap_or(self.now_ms.saturating_sub(300_000) * 1000..u64::MAX);
                 let watched = |(_, seal): &(u64, Seal)| {
                     Some(Watched {
                         trace: seal.trace,
@@ -512,7 +513,8 @@ impl Rig {
                         watch: seal.watch()?,
                     })
                 };
-                StoreReply::Watched(self.revisions.iter().filter_map(watched).collect())
+                let seals = self.revisions.iter().filter(|(at_ms, _)| during.contains(&(at_ms * 1000)));
+                StoreReply::Watched(seals.filter_map(watched).collect())
             }
             StoreRequest::Pending { pending, .. } => return self.pending = pending,
         };

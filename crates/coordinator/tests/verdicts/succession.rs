@@ -104,3 +104,20 @@ fn the_heir_does_not_ask_about_a_trace_whose_doubt_the_dead_had_cleared() {
     rig.run(3000);
     assert_eq!(rig.prior_reads, reads);
 }
+
+#[test]
+fn a_host_that_returns_after_it_has_expired_is_collected_though_the_coordinator_was_replaced() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Direct);
+    rig.kill(1);
+    assert_eq!(rig.collect(0, 400_000), ["1 spans, host-1 unreachable"]);
+    let entry = rig.roster.iter_mut().find(|entry| entry.info.name == "host-1").unwrap();
+    (entry.departed, entry.may_be_serving, entry.departed_ms_ago) = (true, true, 400_000);
+    rig.roster_version += 1;
+    rig.replace_coordinator();
+    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig.run(5000);
+    rig.start(1);
+    rig.run(5000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans"]);
+}

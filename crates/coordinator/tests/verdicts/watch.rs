@@ -112,8 +112,13 @@ fn a_host_that_dies_for_good_during_the_watch_is_in_doubt() {
 
 #[test]
 fn a_loss_during_the_watch_is_noticed_though_its_coordinator_has_died() {
-    let losses: [fn(&mut Rig); 3] = [|rig| rig.lose_pool(3), |rig| rig.hosts[3].lost_ms = Some(rig.now_ms), |_| {}];
-    for (lose, revisions) in losses.into_iter().zip([2, 2, 1]) {
+    let losses: [fn(&mut Rig); 4] = [
+        |rig| rig.lose_pool(3),
+        |rig| rig.hosts[3].lost_ms = Some(rig.now_ms),
+        |rig| (rig.hosts[3].has_full_watch_table, rig.hosts[3].forgot_ms) = (true, Some(rig.now_ms)),
+        |_| {},
+    ];
+    for (lose, revisions) in losses.into_iter().zip([2, 2, 2, 1]) {
         let mut rig = Rig::new(4);
         watched(&mut rig);
         rig.replace_coordinator();

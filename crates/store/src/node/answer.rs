@@ -56,7 +56,9 @@ impl Context {
                 plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body))).await?)
             }
             Request::Priors(shard, traces) => plain(Box::pin(self.priors(shard, traces)).await?),
-            Request::Watched { shard, live, from } => plain(Box::pin(self.watched(shard, live, from)).await?),
+            Request::Watched { shard, live, during_unix_us, from } => {
+                plain(Box::pin(self.watched(shard, live, during_unix_us, from)).await?)
+            }
             Request::Sync(sync, vitals) => plain(Box::pin(self.sync(Box::new(Sync { vitals, ..*sync }))).await?),
             Request::Notes { refusals, thresholds } => {
                 self.notes.add_refusals(&refusals);

@@ -1,5 +1,7 @@
 //! Reads back which traces the fleet was told to watch, from the directories of a shard's recent packs.
 
+use std::ops::Range;
+
 use backtrail_api::Unavailable;
 use backtrail_pack::{Directory, Entry};
 use backtrail_wire::store::Watched;
@@ -14,24 +16,28 @@ use crate::{blocking, unavailable};
 const MOST_ENTRIES: u64 = 512;
 
 impl Context {
-    /// The watched traces that other processes than the `live` ones sealed, from a position in the log or else from
-    /// [`EXPIRE_MS`] ago, since a host that has been silent for longer has left the roster.
-    /// Also gives the position to go on from, unless that was all.
+    /// The watched traces that other processes than the `live` ones sealed, in the given time or else since
+    /// [`EXPIRE_MS`] ago. It begins at a position in the log if it is given one, and gives the position to go on from, unless that was all.
     pub(super) async fn watched(
         &self,
         shard: Group,
         live: Vec<u64>,
+        during_unix_us: Option<Range<u64>>,
         from: Option<u64>,
     ) -> Result<(Vec<Watched>, Option<u64>), Unavailable> {
         let replica = self.replica(shard)?;
         replica.barrier().await?;
         let (reader, now_us, end) = (replica.clone(), self.now_us(), replica.applied().next_index());
         let read = move || {
-            let (log, oldest_us) = (&reader.log, now_us.saturating_sub(EXPIRE_MS * 1000));
+            let log = &reader.log;
             let purged = log.purged().index().unwrap_or(0);
-            let first = from.unwrap_or_else(|| log.last_older(purged, oldest_us, now_us).unwrap_or(purged) + 1);
+            let first_at = |unix_us: u64| log.last_older(purged, unix_us.min(now_us), now_us).unwrap_or(purged) + 1;
+            let oldest_us = during_unix_us.as_ref().map_or(now_us.saturating_sub(EXPIRE_MS * 1000), |time| time.start);
+            let first = from.unwrap_or_else(|| first_at(oldest_us));
+            let end = during_unix_us.map_or(end, |time| end.min(first_at(time.end)));
             let positions = first..end.min(first + MOST_ENTRIES);
-            (positions.clone().map(|position| (position, reader.directory(position))).collect(), positions.end)
+            let next = (positions.end < end).then_some(positions.end);
+            (positions.map(|position| (position, reader.directory(position))).collect(), next)
         };
         let (directories, next): (Vec<_>, _) = blocking(read).await;
         let mut watched = Vec::new();
@@ -52,6 +58,6 @@ impl Context {
                 Some(Watched { trace: entry.trace, class: entry.class, sealer: entry.attempt.sealer, watch: watch? })
             }));
         }
-        Ok((watched, (next < end).then_some(next)))
+        Ok((watched, next))
     }
 }

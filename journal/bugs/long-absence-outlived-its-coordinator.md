@@ -1,0 +1,16 @@
+# A host that was away for over five minutes was never collected after a coordinator's restart
+
+**Found by** a tester of the core. Five traces were stored with a callee `unreachable`. After 315 s the coordinators were restarted in turn, and the agent came back with
+its pool. No revision followed.
+
+**Cause.** The list of traces to judge again is in the sealer's memory, and an heir rebuilt it from the last five minutes' seals.
+
+**Fix.** The roster dates an expired host's silence. When that host is back, the heir reads the dead coordinators' seals from the first hour of it, ten minutes at a time, and judges
+again those that wait for a host.
+
+**Test.** `a_host_that_returns_after_it_has_expired_is_collected_though_the_coordinator_was_replaced`.
+
+**Not chosen.** Reading back that far at every succession would judge a week's traces again for each restart, while a dead host is listed.
+
+**Still open.** A dead coordinator's traces from later than that hour, and before its last five minutes, keep their gap. A manual trigger judges one again.
+See `known_issue_a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_was_replaced`.
