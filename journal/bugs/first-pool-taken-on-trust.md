@@ -14,6 +14,7 @@ that doubt for a host that joined during the request.
 
 **Wrong guess.** Comparing the pool with the early bound of the request's start put every host in doubt in a cluster's first seconds, whenever a stall,
 an export or an eviction had blurred the date. The late bound is used.
+A later revision has only the early one, and the history check saw it list every host. There the hosts that began the cluster are left out.
 
 A host that was only dialled was also called `crashed` for joining late, though it may never have had the call. It is `unanswered` and in doubt.
 

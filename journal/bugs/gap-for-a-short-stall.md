@@ -17,3 +17,6 @@ The hosts of a waiting trace are now pinged, and only one that was heard in the 
 **Tests.** The last two in `stalls.rs`, among the coordinator's tests, and `a_relay_that_has_just_stalled_is_chosen_only_if_there_is_no_other`.
 
 **Cost.** When a host hangs, the traces of the next second are stored up to 1 s later.
+
+**Still open.** A later revision waits only 1 s, as a tester of the core found. The next one clears the gap. Waiting there too was tried, and made a silent host cost
+one trace two waits. See `known_issue_a_later_revision_waits_out_a_stall_of_under_two_seconds`.

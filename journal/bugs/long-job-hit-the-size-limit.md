@@ -6,11 +6,11 @@
 
 **Cause.** Each revision pulls a running visit from its start, and only whole visits were left out. The copies were stored, and counted towards 8 GiB.
 
-**Fix.** A pin remembers how many bytes of its stream a revision has taken, and marks the pieces inside them as repeats. The coordinator drops a repeat's spans, as far as the stored revision
-has that many of their visit. A change of redaction or an eviction ends the marks.
+**Fix.** A pin remembers how much of its stream a revision has taken, and marks the pieces inside that as repeats. The coordinator drops a repeat's spans, as far as the stored revision
+has that many of their visit. A change of redaction ends the marks.
 
 Skipping by the stored count alone needs nothing from the agent, but is wrong once a host has evicted a stored start: it would skip new spans.
 
 **Tests.** `the_stored_start_of_a_running_visit_is_called_a_repeat_until_the_rules_change`, `a_later_revision_of_a_running_visit_keeps_only_the_spans_that_the_store_lacks`.
 
-**What is left.** The repeats still cross the link. Each revision stores one piece again, of up to 64 KiB, and a restart of the agent costs one whole copy. So does each revision of a pin that has evicted records.
+**What is left.** The repeats still cross the link. A restart of the agent costs one whole copy.

@@ -216,6 +216,24 @@ impl Facts {
         self.marks.extend(stored.marks.into_iter().map(|mark| Mark { layer, ..mark }));
     }
 
+    /// A pool's stream has repeated what it still has of the stored records, and goes on with new ones. Those it has
+    /// evicted are counted into the stream, so that the new ones add to them.
+    pub fn resume(&mut self, pool: Crumb, stream: u32) {
+        self.tidy();
+        let is_of_pool = |streams: &&[Visit]| (streams[0].id.host, streams[0].epoch_tag) == (pool.host, pool.epoch_tag);
+        let evicted = |streams: &[Visit]| {
+            let stored = streams.iter().find(|visit| visit.layer != FRESH && !visit.is_whole())?;
+            let repeated =
+                streams.iter().find(|visit| visit.stream == stream).copied().unwrap_or(Visit::new(stored.id));
+            let (records, spans) =
+                (stored.records.saturating_sub(repeated.records), stored.spans.saturating_sub(repeated.spans));
+            Some(Visit { stream, epoch_tag: pool.epoch_tag, records, spans, ..Visit::new(stored.id) })
+        };
+        let pools = self.visits.chunk_by(|a, b| (a.id, a.epoch_tag) == (b.id, b.epoch_tag));
+        let evicted: Vec<Visit> = pools.filter(is_of_pool).filter_map(evicted).collect();
+        self.visits.extend(evicted);
+    }
+
     /// The facts that the revisions up to `layer` lack.
     pub fn above(&self, layer: u32) -> Cow<'_, Self> {
         if layer == 0 && self.visits.array_windows().all(|[a, b]| a.id != b.id) {

@@ -17,6 +17,8 @@ use crate::pool::Pool;
 const MOST_CRUMBS: usize = 4096;
 /// This many crumbs are searched in a row, and the rest in a set.
 const SCANNED_CRUMBS: usize = 16;
+/// Enough for the pieces that follow a seal while it commits.
+const MOST_PIECE_ENDS: usize = 256;
 
 /// A trigger that fired here and has no outcome yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +43,9 @@ pub struct Part {
     pub carried: u32,
 }
 
+/// A part, and the bytes of the piece in that part. Neither redaction nor an eviction moves a record's place.
+pub type Place = (u32, u32);
+
 #[derive(Clone, Debug, Default)]
 pub struct Subscription {
     pub link: u16,
@@ -59,6 +64,8 @@ pub struct Subscription {
     pub read: u64,
     /// No piece with records is begun once `sent` has reached this.
     pub allowed: u64,
+    /// For a running trace: `sent` and the place in the stream after each of its latest pieces.
+    pub piece_ends: Vec<(u64, Place)>,
     pub crumbs_sent: u16,
     /// A piece must go out, even an empty one.
     pub owed: bool,
@@ -73,6 +80,19 @@ impl Subscription {
     pub fn left(&self, pool_bytes: u64) -> u64 {
         let growth = self.sent.max(1) as f64 / self.read.max(1) as f64;
         (pool_bytes.saturating_sub(self.read) as f64 * growth) as u64
+    }
+
+    pub fn note_piece_end(&mut self) {
+        if self.piece_ends.len() >= MOST_PIECE_ENDS {
+            self.piece_ends.drain(..MOST_PIECE_ENDS / 2);
+        }
+        self.piece_ends.push((self.sent, (self.part, self.offset)));
+    }
+
+    /// A place up to which the stream's first `taken` bytes reach.
+    pub fn place_after(&self, taken: u64) -> Place {
+        let end = self.piece_ends.iter().rfind(|&&(sent, _)| sent <= taken).map(|&(_, place)| place);
+        if taken >= self.sent { (self.part, self.offset) } else { end.unwrap_or_default() }
     }
 
     /// Takes a place in its link's queue, unless it has one or has used up its allowance.
@@ -134,8 +154,8 @@ pub struct Pin {
     /// When one of those came, if that is known: the first since the pin was made or last stored.
     pub unstored_at_ms: Option<u64>,
     pub late_loss: LateLoss,
-    /// A version of the rules, and how many bytes at the start of a stream under them an acknowledged revision has.
-    pub stored: (u32, u64),
+    /// A version of the rules, and the place up to which an acknowledged revision has a stream under them.
+    pub stored: (u32, Place),
     /// When it was made, or last released.
     pub quiet_ms: u64,
     /// No `Late` offer is made before this time.
@@ -183,7 +203,7 @@ impl Pin {
             unstored: false,
             unstored_at_ms: None,
             late_loss: LateLoss::None,
-            stored: (0, 0),
+            stored: (0, (0, 0)),
             quiet_ms: now_ms,
             hold_ms: 0,
             denials: 0,

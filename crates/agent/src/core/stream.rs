@@ -4,7 +4,7 @@ use backtrail_model::{Source, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
 use super::links::{Link, Owed};
-use super::pin::{Offered, Subscription};
+use super::pin::{Offered, Place, Subscription};
 use super::templates::append_outbound;
 use super::watch::Ending;
 use super::{Agent, sources};
@@ -110,6 +110,8 @@ impl Agent {
             return 0;
         }
         let (mut piece, mut size, mut age_ms, mut newest_at_ms) = (Piece::default(), 0, None, None);
+        let is_same_stream = [pin.stored.0, subscription.rules] == [self.judge.version(); 2];
+        let (stored, mut is_repeat) = (if is_same_stream { pin.stored.1 } else { Place::default() }, false);
         if has_records {
             piece.records.reserve(pin.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
             let redactor = self.judge.redactor();
@@ -122,6 +124,12 @@ impl Agent {
                     if offset <= subscription.offset {
                         continue;
                     }
+                    // No piece has both stored records and new ones.
+                    let is_stored = (subscription.part, offset) <= stored;
+                    if size > 0 && is_stored != is_repeat {
+                        break 'parts;
+                    }
+                    is_repeat = is_stored;
                     let number = record.header.source;
                     let source = record.body.has_source().then(|| self.sources.named(number, came_ms));
                     let before = (piece.records.len(), piece.templates.len());
@@ -161,6 +169,9 @@ impl Agent {
             }
         }
         subscription.sent += size as u64;
+        if size > 0 && self.visits.is_running(pin.trace) {
+            subscription.note_piece_end();
+        }
         let more = subscription.caught_up != pin.version;
         if more && subscription.enqueue() {
             link.turns[pin.class as usize].push_back(hash);
@@ -177,9 +188,6 @@ impl Agent {
         let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + size);
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
-        // A change of rules or an eviction moves the later records' places in a stream.
-        let is_same_stream = [pin.stored.0, subscription.rules] == [self.judge.version(); 2] && !pin.evicted;
-        let is_repeat = is_same_stream && size > 0 && subscription.sent <= pin.stored.1;
         self.reports.sent_bytes += size as u64;
         link.out.push(ToCoordinator::Piece(Piece {
             ticket: subscription.ticket,
@@ -190,7 +198,7 @@ impl Agent {
             newest_at_ms,
             evicted: pin.evicted,
             is_stored,
-            is_repeat,
+            is_repeat: is_repeat && size > 0,
             ..piece
         }));
         self.follow_links(hash);

@@ -64,6 +64,8 @@ pub(crate) struct Collection {
     /// The facts' weight when they were last judged, and when it last grew.
     pub(super) weight: u64,
     pub(super) changed_at: Time,
+    /// A host that has evicted stored records has sent newer ones, so its counts need not have grown.
+    pub(super) has_uncounted_spans: bool,
     /// No earlier than the newest record was written, and its host.
     pub(super) last_records: Option<(Time, HostIndex)>,
     pub(super) digest: Merger,
@@ -133,6 +135,7 @@ impl Collection {
             facts: Facts::default(),
             weight: 0,
             changed_at: place.since,
+            has_uncounted_spans: false,
             last_records: None,
             digest: Merger::default(),
             spool: Spool::default(),
@@ -388,8 +391,15 @@ impl Collection {
             self.facts.tidy();
             self.whole = self.facts.whole_visits();
         }
-        let (first_visit, first_call) = (self.facts.visits.len(), self.facts.calls.len());
         let pool = Crumb { host: host.id, epoch_tag };
+        if piece.record_bytes > 0
+            && std::mem::replace(&mut stream.is_repeating, piece.is_repeat)
+            && !piece.is_repeat
+            && piece.evicted
+        {
+            self.facts.resume(pool, host.generation);
+        }
+        let (first_visit, first_call) = (self.facts.visits.len(), self.facts.calls.len());
         let crumbs = facts::read(&contents.bytes[facts.range()], pool, host.generation, &mut self.facts);
         // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
         piece.evicted |= crumbs.is_err();
@@ -429,6 +439,9 @@ impl Collection {
                 continue;
             }
             if let Some(group) = Base::unstored(self.base.as_deref(), &self.whole, visit, group) {
+                let newest_at = piece.newest_at_ms.map(|at_ms| host.clock.earliest(at_ms, *now));
+                self.has_uncounted_spans |=
+                    piece.evicted && self.base.as_ref().is_some_and(|base| newest_at > Some(base.as_of));
                 self.spool.push(visit, group, shared);
             }
         }

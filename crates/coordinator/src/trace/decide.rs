@@ -286,7 +286,7 @@ impl Collection {
 
     pub(super) fn weigh(&mut self) {
         self.facts.tidy();
-        let weight = self.facts.weight();
+        let weight = self.facts.weight() + u64::from(self.has_uncounted_spans);
         if weight > self.weight {
             self.changed_at = self.changed_at.max(self.last_records.map_or(LONG_AGO, |(at, _)| at));
         }
@@ -348,7 +348,9 @@ impl Collection {
         let began_by = match &self.base {
             None if self.began_by < NEVER || !is_born_at_close => self.began_by,
             Some(base) if !is_born_at_close => self.began_by.min(base.as_of),
-            _ => self.born_at,
+            // Each passage between clocks errs early, which must not put a request before the whole fleet.
+            Some(base) => self.born_at.max(common.fleet.founded_by.min(base.as_of)),
+            None => self.born_at,
         };
         let case = Case {
             facts: &self.facts,

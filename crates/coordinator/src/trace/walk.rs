@@ -33,6 +33,8 @@ pub(crate) struct Stream {
     /// It has made an offer that no ask has answered.
     pub is_offering: bool,
     pub is_stored: bool,
+    /// Its last records were stored ones.
+    pub is_repeating: bool,
     pub has_evicted: bool,
     pub has_lost_pin: bool,
 }
@@ -63,6 +65,7 @@ impl Stream {
             is_wanted: false,
             is_offering: false,
             is_stored: false,
+            is_repeating: false,
             has_evicted: false,
             has_lost_pin: false,
         }

@@ -98,3 +98,41 @@ fn known_issue_a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_w
     rig.run(5000);
     assert_eq!(rig.verdicts()[1..], ["2 spans"], "KNOWN ISSUE: a long silence is read back only for its first hour");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: span_count")]
+fn known_issue_a_visit_that_has_shed_spans_is_counted_right_after_its_agent_restarts() {
+    let mut rig = Rig::new(2);
+    let job = rig.begin(0, 0, "");
+    rig.collect(0, 10_000);
+    rig.evict(0);
+    rig.describe(0, |_| {});
+    rig.write_span(job, 100, 0);
+    rig.revise(0, 7100);
+    assert_eq!(rig.revisions[1].1.headline.spans, 2, "KNOWN ISSUE: span_count leaves out spans that are stored");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a short stall")]
+fn known_issue_a_later_revision_waits_out_a_stall_of_under_two_seconds() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 5000);
+    rig.visit(3, entry, &trail);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1600;
+    assert_eq!(rig.revise(3, 3000), "3 spans");
+    assert_eq!(rig.verdicts()[1], "3 spans", "KNOWN ISSUE: a short stall gives a later revision a gap");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a removed host")]
+fn known_issue_a_removed_host_is_not_listed_for_a_later_request_that_enters_at_a_stock_sdk() {
+    let mut rig = Rig::new(4);
+    rig.kill(2);
+    rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap().departed = true;
+    rig.roster_version += 1;
+    rig.run(100_000);
+    rig.loose_span(0, 0, 10);
+    let verdict = rig.collect(0, 7100).remove(0);
+    assert!(!verdict.contains("host-2"), "KNOWN ISSUE: a removed host stays in doubt where nothing dates a request");
+}

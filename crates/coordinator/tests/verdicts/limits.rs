@@ -96,3 +96,22 @@ fn a_later_revision_of_a_running_visit_keeps_only_the_spans_that_the_store_lacks
         assert_eq!(rig.revisions[1].1.spans.iter().map(|group| group.count).sum::<u32>(), kept);
     }
 }
+
+#[test]
+fn a_running_visit_that_has_shed_stored_spans_still_gets_revisions_with_its_new_ones() {
+    for knows_what_is_stored in [true, false] {
+        let mut rig = Rig::new(2);
+        let job = rig.begin(0, 0, "");
+        (100..110).for_each(|id| rig.write_span(job, id, 0));
+        assert_eq!(rig.collect(0, 10_000), ["11 spans, host-0 running"]);
+        rig.evict(0);
+        (105..110).for_each(|id| rig.write_span(job, id, 0));
+        rig.hosts[0].repeated_bytes = if knows_what_is_stored { rig.hosts[0].records.len() } else { 0 };
+        (110..113).for_each(|id| rig.write_span(job, id, 0));
+        rig.revise(0, 7100);
+        let (_, seal) = rig.revisions.get(1).expect("the new spans make a revision");
+        let stored: u32 = seal.spans.iter().map(|group| group.count).sum();
+        assert_eq!(stored, if knows_what_is_stored { 3 } else { 8 });
+        assert!(seal.headline.spans == 14 || !knows_what_is_stored, "{}", seal.headline.spans);
+    }
+}

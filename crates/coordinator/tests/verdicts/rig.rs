@@ -275,10 +275,14 @@ impl Rig {
             0,
             Body::Begin { start_unix_ns: 1, parent_span, start_boot_ms: 0, trail: trail.as_bytes(), operation: b"op" },
         );
-        let mut span = Vec::new();
-        write_field(&mut span, 2, Value::Bytes(&visit.to_be_bytes()));
-        self.write(visit, flag::TOP, Body::Span(&span));
+        self.write_span(visit, visit, flag::TOP);
         visit
+    }
+
+    pub fn write_span(&mut self, visit: u64, id: u64, flags: u8) {
+        let mut span = Vec::new();
+        write_field(&mut span, 2, Value::Bytes(&id.to_be_bytes()));
+        self.write(visit, flags, Body::Span(&span));
     }
 
     /// Records a call to `host`'s service, and returns its trail.

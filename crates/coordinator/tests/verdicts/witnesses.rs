@@ -184,3 +184,16 @@ fn a_trace_that_a_silent_host_may_hold_is_refused_as_unreachable() {
         assert_eq!(rig.hosts[0].released, [Outcome::Refused { class: Class::Manual, reason }]);
     }
 }
+
+#[test]
+fn a_later_revision_does_not_take_the_whole_fleet_for_newcomers() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 5000);
+    // The store dates the revision early, as it can after an outage.
+    rig.revisions[0].0 = 0;
+    rig.hosts.iter_mut().for_each(|host| host.pool_born_ms = 500);
+    rig.replace_coordinator();
+    rig.visit(3, entry, &trail);
+    assert_eq!(rig.revise(3, 1000), "3 spans");
+}

@@ -342,6 +342,8 @@ fn the_stored_start_of_a_running_visit_is_called_a_repeat_until_the_rules_change
         rig.pieces().iter().map(|piece| piece.is_repeat).collect::<Vec<_>>()
     };
     assert_eq!(repeats(&mut rig, 2), [true, true, false]);
+    rig.agent.pins.mark_evicted(rig.agent.settings.key.hash(id(1)));
+    assert_eq!(repeats(&mut rig, 4), [true, true, false], "an eviction moves no record's place");
     rig.agent.set_rules(Rules::parse("redact = ['card']").unwrap());
     assert!(!repeats(&mut rig, 3).contains(&true));
 }
