@@ -15,6 +15,7 @@ use backtrail_wire::link::ToAgent;
 
 use super::collection::{Collection, Phase};
 use super::reasons::{Finding, Reasons};
+use super::skeleton::Base;
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::admission::RENEW_HOLDS_EVERY;
@@ -345,11 +346,12 @@ impl Collection {
         let is_born_at_close = self.facts.loose().next().is_none()
             && !self.walk.iter().any(|stream| stream.has_evicted)
             && !self.stored_gaps().iter().any(has_evicted);
+        let as_of = |base: &Base| base.as_of.max(common.store_clock.latest(base.as_of_unix_us / 1000, common.now));
         let began_by = match &self.base {
             None if self.began_by < NEVER || !is_born_at_close => self.began_by,
-            Some(base) if !is_born_at_close => self.began_by.min(base.as_of),
+            Some(base) if !is_born_at_close => self.began_by.min(as_of(base)),
             // Each passage between clocks errs early, which must not put a request before the whole fleet.
-            Some(base) => self.born_at.max(common.fleet.founded_by.min(base.as_of)),
+            Some(base) => self.born_at.max(common.fleet.founded_by.min(as_of(base))),
             None => self.born_at,
         };
         let case = Case {
