@@ -114,7 +114,7 @@ impl Store {
                 StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
             }
             StoreRequest::Watched { live, during_unix_us } => {
-                let during = during_unix_us.unwrap_or(crate::UNIX_US + now - EXPIRE_MS * MS..u64::MAX);
+                let during = during_unix_us.clone().unwrap_or(crate::UNIX_US + now - EXPIRE_MS * MS..u64::MAX);
                 let recent = self.watched.iter().filter(|(at, _)| during.contains(&(crate::UNIX_US + at)));
                 StoreReply::Watched(recent.map(|&(_, seal)| seal).filter(|seal| !live.contains(&seal.sealer)).collect())
             }
