@@ -127,6 +127,8 @@ pub struct Pin {
     /// The sum of its parts' weights.
     pub carried: usize,
     pub evicted: bool,
+    /// Records may have been evicted before it was made, stored or not. So a Begin that it holds may have lost its End.
+    pub may_lack_ends: bool,
     pub crumbs: Vec<Crumb>,
     /// Those of `crumbs` after the first [`SCANNED_CRUMBS`].
     later_crumbs: BTreeSet<Crumb>,
@@ -186,6 +188,7 @@ impl Pin {
             bytes: 0,
             carried: 0,
             evicted: false,
+            may_lack_ends: false,
             crumbs: Vec::new(),
             later_crumbs: BTreeSet::new(),
             sources: BTreeSet::new(),

@@ -270,7 +270,12 @@ impl Agent {
         let (mut pin, pool) = (Box::new(Pin::new(trace, self.now.ms)), &mut self.pool);
         pin.parts.extend(pool.log.extents(hash).map(|extent| Part { extent: Some(extent), carried: 0 }));
         pin.parts.reverse();
-        if let Some(earliest_ms) = pool.evicted.earliest_ms(&pool.memory, hash).filter(|_| !is_stored) {
+        let (evicted_ms, forgotten_ms) =
+            (pool.evicted.earliest_ms(&pool.memory, hash), pool.evicted.forgotten_ms(&pool.memory));
+        let mut times = pin.parts.iter().filter_map(|part| Some(pool.log.extent_ms(part.extent?)));
+        pin.may_lack_ends =
+            evicted_ms.is_some() || forgotten_ms.is_some_and(|forgotten_ms| times.any(|ms| ms <= forgotten_ms));
+        if let Some(earliest_ms) = evicted_ms.filter(|_| !is_stored) {
             pin.evicted = true;
             pin.raise_age(self.now.ms.saturating_sub(earliest_ms.max(pool.created_ms)), self.now.ms);
         }

@@ -68,6 +68,7 @@ enum Entry<'a> {
         pending: Cow<'a, [Pending]>,
         /// A pin can outlast the pool's memory of its eviction.
         evicted: bool,
+        may_lack_ends: bool,
     },
     PinGone {
         hash: u64,
@@ -159,8 +160,11 @@ impl Agent {
                     self.sources.restore(number, Some((process, source.into_owned(), since_ms)), now.ms)?;
                 }
                 Entry::SourceGone { number } => self.sources.restore(number, None, now.ms)?,
-                Entry::Pin { trace, asked, pending, evicted } => {
-                    pins.insert(key.hash(trace), (trace, asked, pending.into_owned(), evicted));
+                Entry::Pin { trace, asked, pending, evicted, may_lack_ends } => {
+                    pins.insert(
+                        key.hash(trace),
+                        (trace, asked, pending.into_owned(), evicted, evicted || may_lack_ends),
+                    );
                 }
                 Entry::PinGone { hash } => drop(pins.remove(&hash)),
                 Entry::Template { number, bytes } => {
@@ -192,14 +196,15 @@ impl Agent {
         // A Begin that was carried round the log can outlive its End, unless its own trace is pinned.
         let forgotten_ms = pool.evicted.forgotten_ms(&pool.memory);
         self.visits.disarm(now.ms, |trace, visit| {
-            let was_evicted = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
-            was_evicted
+            let may_lack_end = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
+            may_lack_end
                 || pool.evicted.contains(&pool.memory, key.hash(trace))
                 || visit.since_ms < self.totals.rewound_ms
         });
-        for (hash, (trace, asked, pending, evicted)) in pins {
+        for (hash, (trace, asked, pending, evicted, may_lack_ends)) in pins {
             let mut pin = self.gather(trace, hash);
             (pin.asked, pin.pending, pin.evicted) = (asked, pending, pin.evicted || evicted);
+            pin.may_lack_ends = may_lack_ends;
             pin.raise_class(Class::Slow);
             if !self.pins.restore(hash, pin) {
                 return Err(Unusable::Corrupt);
@@ -219,5 +224,11 @@ impl Agent {
 fn pin_entry(pin: &Pin) -> Entry<'_> {
     // While a trigger is pending, a restarted agent offers that and is asked again.
     let asked = pin.asked.filter(|_| pin.pending.is_empty());
-    Entry::Pin { trace: pin.trace, asked, pending: Cow::Borrowed(&pin.pending), evicted: pin.evicted }
+    Entry::Pin {
+        trace: pin.trace,
+        asked,
+        pending: Cow::Borrowed(&pin.pending),
+        evicted: pin.evicted,
+        may_lack_ends: pin.may_lack_ends,
+    }
 }

@@ -196,16 +196,36 @@ fn a_pinned_visit_that_is_older_than_the_forgotten_evictions_still_runs_after_a_
     assert_eq!(causes(&mut rig), [(id(1), Class::Error, "crash rates GET /".into())]);
 }
 
-#[test]
-fn a_pin_remembers_its_eviction_over_a_restart_and_its_lone_begin_does_not_run() {
+/// A pool in which trace 1's Begin has been carried with a pinned neighbour, and its End has been evicted.
+fn with_a_lone_begin(is_stored_first: bool) -> Rig {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.ask(0, 2, Class::Error);
     rig.record(&[begin(1, 1, AUTOMATIC_ENTRY), span(2, 0, 1_800)]);
     rig.fill(8_000);
     rig.record(&[end(1, 1)]);
+    if is_stored_first {
+        rig.store(1, Class::Slow, None);
+    }
     while !rig.agent.pool.evicted.contains(&rig.agent.pool.memory, rig.agent.settings.key.hash(id(1))) {
         rig.fill(4_000);
     }
+    rig
+}
+
+#[test]
+fn a_lone_begin_that_is_pinned_again_after_it_was_stored_does_not_run_after_a_restart() {
+    let mut rig = with_a_lone_begin(true);
+    rig.ask(1, 1, Class::Error);
+    rig.wait(2_000);
+    rig.fill(4 << 20);
+    rig = rig.restart();
+    rig.wait(HORIZON_MS + 5_000);
+    assert!(!rig.agent.visits.is_running(id(1)));
+}
+
+#[test]
+fn a_pin_remembers_its_eviction_over_a_restart_and_its_lone_begin_does_not_run() {
+    let mut rig = with_a_lone_begin(false);
     rig.fire(1, Class::Slow);
     rig.wait(2_000);
     rig.fill(4 << 20);
