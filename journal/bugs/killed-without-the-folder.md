@@ -8,7 +8,8 @@
 
 **Fix.** Python writes a failed entry's span to a new non-blocking connection before the application goes on, and its thread reads the
 answer later. The agent now finishes a request whose client has closed. Node cannot connect without a turn of its event loop, so it keeps a connection
-open, where a write reaches the kernel at once. It sends the span again the usual way, and the agent drops the repeat. The visit's other spans are still lost in such a kill, which is a gap.
+open, where a write reaches the kernel at once. It sends the span again the usual way, and the agent drops the repeat. A reviewing tester found that a write
+which a paused agent did not take kept the process from ending, so such a write now closes the connection. The visit's other spans are still lost in such a kill, which is a gap.
 
 **Tests.** `test_without_the_folder_a_failure_leaves_at_once_and_is_not_sent_again` in Python, and
 `without the folder, a failure just before a kill reaches the agent` in Node.

@@ -13,7 +13,8 @@ views of its headers, and Python off none.
 **Fix.** Node adds the line in the response's `_storeHeader`, through which every head is written. That method is private, but wrapping
 `writeHead` would have meant copying Node's rules for each form of argument. Python gives the ASGI instrumentation a copy of each message,
 and removes any trail before it sets its own. Falcon's response has a method of its own for that. Tornado's is offered before its handler runs, and
-plain WSGI's and aiohttp's never, so the plug-in wraps the call that sends their headers. Taking the trail off in each HTTP client was
+plain WSGI's and aiohttp's never, so the plug-in wraps the call that sends their headers. The first version gave a Tornado response the trail of whichever request was current, so a long poll
+got its waker's; a reviewing tester found that. Taking the trail off in each HTTP client was
 considered, but aiohttp's headers are read-only there.
 
 **Tests.** `headers given to writeHead as … gain only the trail` and `http records a call…` in `plugins/node/test/visits.test.js`, and the

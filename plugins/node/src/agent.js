@@ -109,9 +109,11 @@ class Hotline {
 
   /** @param {string} body An export request. It is left out while the agent is not reading. */
   post(body) {
-    if (!this.#socket?.writable || this.#socket.writableLength > 0) return;
+    if (!this.#socket?.writable) return;
     const head = `POST /v1/traces HTTP/1.1\r\nHost: agent\r\nContent-Type: application/json\r\nContent-Length: ${Buffer.byteLength(body)}`;
     this.#socket.write(`${head}\r\n\r\n${body}`);
+    // A write that the kernel has not taken would keep the process from ending.
+    if (this.#socket.writableLength > 0) this.#socket.destroy();
   }
 }
 

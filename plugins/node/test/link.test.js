@@ -137,3 +137,13 @@ test("without the folder, a failure just before a kill reaches the agent", { tim
   assert.equal(require("node:child_process").spawnSync(process.execPath, ["-e", program], { cwd: __dirname }).signal, "SIGKILL");
   while (!(await agent.received()).map(stampOf).includes("failure")) t.signal.throwIfAborted();
 });
+
+test("a failure that the agent does not read keeps no process from ending", async (t) => {
+  const deaf = require("node:net").createServer({ pauseOnConnect: true }, (socket) => t.after(() => socket.destroy()));
+  await require("node:events").once(deaf.listen(0, "127.0.0.1").unref(), "listening");
+  const program = `
+    const hotline = new (require("../src/agent.js").Hotline)();
+    hotline.keepOpen("127.0.0.1:${deaf.address().port}").then(() => hotline.post("x".repeat(64 << 20)));`;
+  const run = require("node:util").promisify(require("node:child_process").execFile);
+  await assert.doesNotReject(run(process.execPath, ["-e", program], { cwd: __dirname, timeout: 20_000 }));
+});

@@ -126,7 +126,7 @@ def read_from_falcon(sdk):
     def handle(request, response):
         # As its instrumentation does, which ends the span when the response starts.
         with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER) as span:
-            request.env["opentelemetry-falcon.span_key"], response.stream = span, rows()
+            request.env["opentelemetry-falcon.span_key"], response.stream = span, map(bytes, rows())
 
     app = falcon.App()
     app.add_sink(handle)
@@ -267,6 +267,9 @@ def test_a_tornado_proxy_does_not_pass_on_its_callees_trail(sdk, headers, trails
         # The instrumentation does this before the handler runs.
         get_global_response_propagator().inject(handler, setter=FuncSetter(tornado.web.RequestHandler.add_header))
         handler.add_header("Backtrail-Trail", "1CALLEECALLEE")
+    # In long polling, another request's handler sends the response.
+    other = INBOUND | {"tracestate": INBOUND["tracestate"].replace("aa1.", "bb1.")}
+    with sdk.tracer.start_as_current_span("POST", propagate.extract(other), trace.SpanKind.SERVER):
         handler.flush()
     assert request.connection.write_headers.call_args.args[1].get_list("backtrail-trail") == trails
 
@@ -288,3 +291,17 @@ def test_an_aiohttp_proxy_does_not_pass_on_its_callees_trail(sdk):
 
     asyncio.run(answer())
     assert response.prepared and "backtrail-trail" not in response.headers
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="aiohttp's instrumentation keeps no span with its request")
+def test_known_issue_an_aiohttp_body_that_raises_fails_its_request(sdk):
+    async def answer():
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            response = aiohttp.web.Response(body=async_rows())
+        await response.prepare(make_mocked_request("GET", "/"))
+        await response.write_eof()
+
+    with pytest.raises(KeyError):
+        asyncio.run(answer())
+    if sdk.spooled()[-1]["status"]["code"] != 2:
+        raise KnownIssue

@@ -3,10 +3,9 @@
 import asyncio
 import contextlib
 import functools
-import sys
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Sized
 from contextvars import ContextVar
-from types import GeneratorType, ModuleType
+from types import ModuleType
 from typing import Any
 
 from opentelemetry.trace import Span
@@ -65,9 +64,13 @@ class _Watcher:
             async for chunk in chunks:
                 yield chunk
 
-    def _watch_wsgi(self, body: Any, kind: type, span: Span | None) -> Any:
-        """Watches a body of this kind. A server has quicker ways to send others, such as its file wrapper."""
-        return _Body(self._watch(body, span), body.close) if span and issubclass(type(body), kind) else body
+    def _watch_wsgi(self, body: Any, environ: dict[str, Any], span_key: str) -> Any:
+        """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
+        span, file_wrapper = environ.get(span_key), environ.get("wsgi.file_wrapper")
+        is_file = hasattr(body, "read") or (isinstance(file_wrapper, type) and isinstance(body, file_wrapper))
+        if span is None or is_file or isinstance(body, Sized):
+            return body
+        return _Body(self._watch(body, span), getattr(body, "close", lambda: None))
 
     def patch_asgi(self, asgi: ModuleType) -> None:
         """The span ends with the last message. A middleware may send that for a broken body, and raise later."""
@@ -92,14 +95,13 @@ class _Watcher:
         kind.__call__, kind._get_otel_send = call, wrap
 
     def patch_flask(self, flask: Any) -> None:
-        stock_wrap, closing_iterator = flask._rewrapped_app, sys.modules["werkzeug.wsgi"].ClosingIterator
+        stock_wrap, span_key = flask._rewrapped_app, flask._ENVIRON_SPAN_KEY
 
         def wrap(*args: Any, **kwargs: Any) -> _Wsgi:
             stock_app: _Wsgi = stock_wrap(*args, **kwargs)
 
             def app(environ: dict[str, Any], start_response: object) -> Any:
-                body = stock_app(environ, start_response)
-                return self._watch_wsgi(body, closing_iterator, environ.get(flask._ENVIRON_SPAN_KEY))
+                return self._watch_wsgi(stock_app(environ, start_response), environ, span_key)
 
             return app
 
@@ -111,8 +113,7 @@ class _Watcher:
 
         @functools.wraps(stock_call)
         def call(app: object, environ: dict[str, Any], start_response: object) -> Any:
-            body = stock_call(app, environ, start_response)
-            return self._watch_wsgi(body, GeneratorType, environ.get(span_key))
+            return self._watch_wsgi(stock_call(app, environ, start_response), environ, span_key)
 
         kind.__call__ = call
 

@@ -4,10 +4,11 @@ import functools
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from types import ModuleType
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from opentelemetry.context import Context
 from opentelemetry.instrumentation import propagators as responses
-from opentelemetry.trace import get_current_span
+from opentelemetry.trace import get_current_span, set_span_in_context
 
 from . import trail
 from .guard import guarded
@@ -33,6 +34,8 @@ class _ReplyPropagator(responses.ResponsePropagator):
     def __init__(self, inner: responses.ResponsePropagator | None, processor: Processor) -> None:
         self._inner = inner
         self.count_loss = processor.count_loss
+        #: The context of each Tornado handler's own request. Another request's may be current when it is flushed.
+        self.handlers: WeakKeyDictionary[object, Context] = WeakKeyDictionary()
 
     def inject(self, carrier: Any, context: Context | None = None, setter: Any = responses.default_setter) -> None:
         if self._inner is not None:
@@ -49,6 +52,8 @@ class _ReplyPropagator(responses.ResponsePropagator):
         elif hasattr(carrier, "delete_header"):
             # Falcon's response.
             carrier.delete_header(trail.REPLY_HEADER)
+        elif hasattr(carrier, "clear_header"):
+            self.handlers[carrier] = set_span_in_context(get_current_span(context), Context())
         place = place_of(get_current_span(context).get_span_context())
         # Only a caller inside the fleet gets a trail. It names no address, since WSGI and ASGI instrumentation knows
         # only the Host header, which proxies pass on.
@@ -110,7 +115,8 @@ def _set_tornado_trails_last(propagator: _ReplyPropagator, web: ModuleType) -> N
     @functools.wraps(stock_flush)
     def flush(handler: Any, *args: Any, **kwargs: Any) -> object:
         handler.clear_header(trail.REPLY_HEADER)
-        propagator.set_trail(handler, None, setter)
+        if context := propagator.handlers.get(handler):
+            propagator.set_trail(handler, context, setter)
         return stock_flush(handler, *args, **kwargs)
 
     web.RequestHandler.flush = flush
