@@ -8,7 +8,7 @@
 | All three nodes of a shard were emptied | The shard never had a leader again, even after `abandon` | Two empty voters are a quorum, but neither has the membership in its log. |
 | A node was emptied and started before its abandon committed | It exited, and asked to be emptied | Its new folder was older than the bar. |
 
-**Fix.** A group in which most voters are empty or abandoned is founded anew, so what it lacks reads `maybe_lost`. With no log at all it first hears every node, and needs an abandon,
+**Fix.** A group in which most voters are empty or abandoned is founded anew, so what it lacks reads `maybe_lost`, and "cannot know" in the bulk status. With no log at all it first hears every node, and needs an abandon,
 because the disks may only be unmounted. An abandon does not bar a folder that was empty at the start and has not been ready since.
 
 The first try at the last case asked that the folder still have no entries. Its test then failed under load, since the leader's appends can arrive first.

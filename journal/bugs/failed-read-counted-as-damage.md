@@ -11,6 +11,8 @@ file reads, and an index that lacks such an entry is rebuilt at a start that can
 replica that cannot open waits, while the node reports no capacity and goes on answering. A trace's read leaves a hung disk after 3 s, and at most
 four such reads hold a thread for each replica.
 
+A later tester saw that a failed read of the file `cluster` advised emptying the folder. It now advises checking the disk (`logs_whose_owner_is_not_on_record_are_refused`).
+
 **Tests.** `a_lone_node_waits_for_a_segment_that_it_cannot_read`, `a_node_answers_while_a_replica_cannot_open_and_rebuilds_one_whose_base_is_damaged`
 and `a_node_whose_reads_hang_answers_from_the_other_replicas`.
 

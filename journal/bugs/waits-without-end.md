@@ -13,5 +13,6 @@ A search was suspected too, but has a deadline for each shard, and names those t
 
 **Tests.** `a_lone_node_starts_although_its_small_files_are_on_bad_sectors` and `a_coordinator_is_told_that_a_trace_which_is_damaged_everywhere_cannot_be_revised`.
 The two hangs have no test. A pipe in place of the index's files did not make the old code hang, because the index keeps them open.
+With reads of the index delayed by a preloaded library, five bulk statuses had no answer in 20 s before, and were right after 3 s with the fix.
 
 **Cost.** A short bulk status is handed to another thread. A trace whose spans lie in another shard, and are damaged there, is still asked for until it expires.

@@ -115,6 +115,12 @@ pub enum Inner {
     RemoveHost(HostId),
     /// Whether the group has this entry, from a replica whose log has reached that generation.
     Holds(Group, LogId, Generation),
+    /// Whether the body's shard went on without it.
+    HasLostBody(Body),
+    Void {
+        shard: Group,
+        position: u64,
+    },
     /// An `expired::Page`.
     Expired {
         shard: Group,

@@ -96,6 +96,8 @@ pub enum Note {
     Refounded,
     /// The commits of these claims were lost before they were counted.
     Grant(Claims),
+    /// The head at this position has lost its body, and counts as never written.
+    Void(u64),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

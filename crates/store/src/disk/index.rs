@@ -3,6 +3,7 @@
 //! It is an LSM tree with no journal of its own. The log is its journal, and an index that is damaged is deleted and
 //! built again from the log.
 
+use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -46,6 +47,7 @@ type FirstRevisions = Vec<(TraceId, Placed)>;
 pub struct Saving {
     placed: Arc<HashMap<Key, Placed>>,
     refusals: Arc<HashMap<TraceId, (u64, Filed)>>,
+    void: BTreeSet<u64>,
 }
 
 pub struct Index {
@@ -56,6 +58,8 @@ pub struct Index {
     placed: Unsaved<Key, Placed>,
     /// Each with the position of its entry. The key in the tree is the trace's ID alone.
     refusals: Unsaved<TraceId, (u64, Filed)>,
+    /// The positions of the packs that count as never written. They are saved after the [`Progress`].
+    void: RwLock<BTreeSet<u64>>,
 }
 
 /// New keys wait in hash maps and enter the tree as whole sorted tables, which costs less than its own skip list.
@@ -117,10 +121,19 @@ impl Index {
         let tree = config.open().map_err(damage)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         // Older versions wrote fewer fields. Zeros after their value are the defaults, and are otherwise unread.
-        let padded = |value: Slice| Slice::from([&value[..], &[0; 5]].concat());
-        let progress = decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
+        let padded = |value: Slice| Slice::from([&value[..], &[0; 6]].concat());
+        let (progress, void): (_, BTreeSet<u64>) =
+            decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((
-            Self { dir: dir.into(), tree, sequence, forget, placed: Unsaved::new(), refusals: Unsaved::new() },
+            Self {
+                dir: dir.into(),
+                tree,
+                sequence,
+                forget,
+                placed: Unsaved::new(),
+                refusals: Unsaved::new(),
+                void: void.into(),
+            },
             progress,
         ))
     }
@@ -131,6 +144,18 @@ impl Index {
 
     pub fn insert_refusals(&self, position: u64, filed: impl IntoIterator<Item = (TraceId, Filed)>) {
         self.refusals.insert(filed.into_iter().map(|(trace, filed)| (trace, (position, filed))));
+    }
+
+    pub fn make_void(&self, position: u64) {
+        self.void.write().insert(position);
+    }
+
+    pub fn is_void(&self, position: u64) -> bool {
+        self.void.read().contains(&position)
+    }
+
+    fn get_even_if_void(&self, key: Key) -> io::Result<Option<Placed>> {
+        self.placed.get(&key).map_or_else(|| decode(self.tree.get(encode_key(key), SeqNo::MAX)), |it| Ok(Some(it)))
     }
 
     /// Those that have not expired.
@@ -169,7 +194,11 @@ impl Index {
 
     /// Sets aside the keys that are in memory now. Later ones wait for the next save.
     pub fn begin_save(&self) -> Saving {
-        Saving { placed: self.placed.begin_save(), refusals: self.refusals.begin_save() }
+        Saving {
+            placed: self.placed.begin_save(),
+            refusals: self.refusals.begin_save(),
+            void: self.void.read().clone(),
+        }
     }
 
     /// Writes the keys, which are those of the entries up to `progress`, and merges tables. Merging drops the keys that
@@ -190,7 +219,7 @@ impl Index {
         Ok(())
     }
 
-    fn write(&self, Saving { placed, refusals }: Saving, progress: Progress) -> io::Result<()> {
+    fn write(&self, Saving { placed, refusals, void }: Saving, progress: Progress) -> io::Result<()> {
         *self.forget.0.lock().expect("no holder panics") = progress.horizon;
         let mut value = [0; 96];
         let placed = placed.iter().map(|(key, placed)| {
@@ -203,7 +232,7 @@ impl Index {
         for (key, value) in sorted {
             table.write(key, value).map_err(damage)?;
         }
-        table.write(PROGRESS_KEY, crate::encode(&progress)).and_then(|()| table.finish()).map_err(damage)?;
+        table.write(PROGRESS_KEY, crate::encode(&(progress, void))).and_then(|()| table.finish()).map_err(damage)?;
         self.placed.end_save();
         self.refusals.end_save();
 
@@ -221,8 +250,18 @@ impl Index {
 impl Catalog for Index {
     type Error = io::Error;
 
+    /// A seal is void with any of its chunks.
     fn get(&self, key: Key) -> io::Result<Option<Placed>> {
-        self.placed.get(&key).map_or_else(|| decode(self.tree.get(encode_key(key), SeqNo::MAX)), |it| Ok(Some(it)))
+        let found = self.get_even_if_void(key)?;
+        let Some(placed) = found.filter(|_| !self.void.read().is_empty()) else { return Ok(found) };
+        let (Key::Revision(trace, _) | Key::Chunk(trace, ..)) = key;
+        for number in 0..placed.chunks {
+            let chunk = self.get_even_if_void(Key::Chunk(trace, placed.attempt, number))?;
+            if chunk.is_some_and(|chunk| self.is_void(chunk.stored.position)) {
+                return Ok(None);
+            }
+        }
+        Ok(found.filter(|_| !self.is_void(placed.stored.position)))
     }
 }
 

@@ -147,6 +147,8 @@ impl Context {
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
             Inner::Abandon(address) => plain(Box::pin(self.abandon(address)).await?),
             Inner::Expired { shard, through, from } => plain(self.replica(shard)?.expired_page(through, from).await?),
+            Inner::HasLostBody(body) => plain(self.replica(body.shard)?.has_lost_body(body).await?),
+            Inner::Void { shard, position } => plain(self.replica(shard)?.propose(&Note::Void(position)).await?),
             Inner::Holds(group, id, generation) => plain(self.replica(group)?.holds(id, generation)?),
         }
     }

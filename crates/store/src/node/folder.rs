@@ -46,8 +46,13 @@ impl Owner {
                     return Ok(Some(owner));
                 }
                 Err(error) if error.kind() == ErrorKind::Unsupported => return Err(error.into()),
-                Err(error) => damage = Some(error),
+                Err(error) => {
+                    damage = damage.filter(|first: &io::Error| first.raw_os_error().is_some()).or(Some(error))
+                }
             }
+        }
+        if let Some(error) = damage.take_if(|error| error.raw_os_error().is_some() && has_entries(dir)) {
+            bail!("cannot read the file `cluster` in {} ({error}): check the disk, and start again", dir.display());
         }
         let cause = damage.map_or("has no file `cluster`".into(), |error| format!("cannot be read ({error})"));
         ensure!(

@@ -33,7 +33,7 @@ const SECOND_GLANCE_PATIENCE: Duration = Duration::from_secs(1);
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Context {
-    pub(super) async fn at_leader<T: DeserializeOwned>(&self, group: Group, request: Inner) -> Result<T, Unavailable> {
+    pub async fn at_leader<T: DeserializeOwned>(&self, group: Group, request: Inner) -> Result<T, Unavailable> {
         self.view.call_leader(group, &request.into(), None, PATIENCE).await
     }
 

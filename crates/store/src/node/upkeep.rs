@@ -16,7 +16,7 @@ use crate::beat::BEAT;
 use crate::generation::Generation;
 use crate::layout::{Layout, Standing};
 use crate::protocol::Status;
-use crate::raft::{Group, entry_len};
+use crate::raft::{Command, Group, Note, entry_len};
 use crate::space::{Space, Usage};
 use crate::view::Peer;
 use crate::{blocking, disk};
@@ -187,6 +187,14 @@ impl Context {
                     let entries = replica.entries(next..end.max(next + 1)).await.unwrap_or_default();
                     let bytes: usize = entries.iter().map(|entry| entry_len(entry).max(4096)).sum();
                     next += entries.len().max(1) as u64;
+                    for entry in entries.iter().filter(|_| replica.leadership().is_ok()) {
+                        let note = Command::of(entry)
+                            .filter(|it| !it.pack.is_empty())
+                            .map(|it| postcard::from_bytes(&it.note));
+                        if let Some(Ok(Note::WrittenHead(_, body))) = note {
+                            replica.void_if_lost(entry.log_id.index, body).await;
+                        }
+                    }
                     drop((replica, entries));
                     sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S)).await;
                 }

@@ -4,13 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
+use backtrail_node::throttled;
 use backtrail_pack::{Extent, is_intact};
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use tokio::time::timeout;
 
 use super::Replica;
+use crate::generation::Generation;
 use crate::placement::Body;
+use crate::protocol::Inner;
 use crate::raft::{Command, Entry, Note};
 
 const LOST_PATIENCE: Duration = Duration::from_secs(3);
@@ -28,8 +31,38 @@ impl Replica {
         }
         match self.find(position, extent).await? {
             Found::Here(part) => Ok(part),
-            Found::Elsewhere(body) => self.context.read_body(body, extent).await,
+            Found::Elsewhere(body) => {
+                let part = self.context.read_body(body, extent).await;
+                if part.is_err() {
+                    self.void_if_lost(position, body).await;
+                }
+                part
+            }
         }
+    }
+
+    /// A restore or an abandon can take a body's shard further back than its head's. Nothing brings that body back.
+    pub async fn void_if_lost(&self, position: u64, body: Body) {
+        let (context, shard) = (&self.context, self.group);
+        let last = context.view.leader(body.shard).and_then(|it| it.fresh()?.replica(body.shard)?.testimony.last);
+        if Generation::of_entry(last) > Generation::of_entry(Some(body.id))
+            && self.index.as_ref().is_some_and(|index| !index.is_void(position))
+            && context.at_leader(body.shard, Inner::HasLostBody(body)).await == Ok(true)
+        {
+            throttled!(
+                warn,
+                shard,
+                position,
+                "the shard that had a pack's spans went on without them; its traces are lost"
+            );
+            context.at_leader::<()>(shard, Inner::Void { shard, position }).await.ok();
+        }
+    }
+
+    /// Only a leader knows that no other replica has it.
+    pub async fn has_lost_body(&self, body: Body) -> Result<bool, Unavailable> {
+        self.barrier().await?;
+        Ok(self.log.log_id(body.id.index) != Some(body.id) && Some(body.id.index) > self.log.purged().index())
     }
 
     /// A checked part of a pack that this shard keeps for another. The body's ID proves that the entry is the committed

@@ -74,6 +74,13 @@ impl Replica {
     }
 
     pub async fn commits(self: &Arc<Self>, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {
+        let mut commits = self.commits_as_written(after, limit).await?;
+        let is_void = |commit: &&mut Commit| self.index.as_ref().is_some_and(|index| index.is_void(commit.position));
+        commits.iter_mut().filter(is_void).for_each(|commit| commit.sealed.clear());
+        Ok(commits)
+    }
+
+    async fn commits_as_written(self: &Arc<Self>, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {
         let (mut next, end, mut commits) = (after.saturating_add(1), self.applied().next_index(), Vec::new());
         loop {
             next = next.max(self.log.purged().next_index());

@@ -53,9 +53,12 @@ impl Replica {
 
     /// By what this replica has applied. It gives none if its disk hangs.
     pub async fn glances(self: &Arc<Self>, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
-        let glance = |replica: &Replica, trace| {
+        let may_have_lost = self.may_have_lost_traces();
+        let glance = move |replica: &Replica, trace| {
             let history = replica.read_index(|index, horizon| replica.history(index, trace, horizon)).ok()?;
-            (history != History::MaybeLost).then(|| Glance::of(&history.revisions()))
+            let is_in_doubt =
+                history == History::MaybeLost || (may_have_lost && history == History::Revisions(Vec::new()));
+            (!is_in_doubt).then(|| Glance::of(&history.revisions()))
         };
         let look_up = move |replica: &Replica| traces.into_iter().map(|trace| glance(replica, trace)).collect();
         self.read_disk(look_up).await.unwrap_or_default()

@@ -182,6 +182,7 @@ impl Replica {
                 index.insert_refusals(position, filed);
                 self.unsaved_bytes.fetch_add(command.note.len() as u64, Relaxed);
             }
+            Note::Void(head) => self.index.iter().for_each(|index| index.make_void(head)),
             Note::Lost => self.lost.store(position, Relaxed),
             Note::Body => self.expiring.may_hold_body(position),
             Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),

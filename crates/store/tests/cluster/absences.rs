@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use backtrail_model::{Class, OpenTriggers, PendingTrigger, RefusalReason, RefusedTriggers, TraceId};
 
-use crate::harness::{Cluster, SHARDS, until};
+use crate::harness::{CANNOT_KNOW, Cluster, SHARDS, until};
 
 pub fn overloaded(trace: TraceId) -> RefusedTriggers {
     RefusedTriggers { trace, class: Class::Slow, reason: RefusalReason::Overload, count: 1 }
@@ -74,6 +74,7 @@ async fn what_an_abandon_may_have_lost_is_not_called_unknown() {
     for _ in 0..2 {
         for &trace in writer.stored.keys() {
             assert_eq!(cluster.read(0, trace, "1").await, state("maybe_lost"));
+            assert_eq!(cluster.status(0, &[trace]).await, CANNOT_KNOW);
         }
         cluster.stop(0).await;
         cluster.run(0);

@@ -140,7 +140,16 @@ async fn logs_whose_owner_is_not_on_record_are_refused() {
     cluster.run(0);
     cluster.settle().await;
     cluster.stop(0).await;
-    ["cluster", "cluster-copy"].iter().for_each(|file| std::fs::remove_file(cluster.data(0).join(file)).unwrap());
+    let files = ["cluster", "cluster-copy"].map(|file| cluster.data(0).join(file));
+    for file in &files {
+        std::fs::remove_file(file).unwrap();
+        // Reading its first byte gives EIO, which says nothing about the folder.
+        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+    }
+    cluster.run(0);
+    let reason = cluster.refusal(0).await;
+    assert!(reason.contains("check the disk") && !reason.contains("empty"), "{reason}");
+    files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
     cluster.run(0);
     assert!(cluster.refusal(0).await.contains("may be another cluster's"));
 }

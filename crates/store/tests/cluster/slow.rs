@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, copy, until};
 use crate::relay::has_pack;
 use crate::writer::Writer;
 
@@ -68,6 +68,52 @@ async fn store_apart(cluster: &Cluster, writer: &mut Writer) -> usize {
     set_slow(false);
     assert!(cluster.total("placed_bytes_total").await > 0);
     placed().await as usize
+}
+
+#[tokio::test]
+async fn traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search() {
+    let mut cluster = Cluster::plan(4, |_| {});
+    cluster.found(4).await;
+    let shard = cluster.places().await.iter().position(|nodes| !nodes.contains(&cluster.address(0).into())).unwrap();
+    let dirs = |cluster: &Cluster, node| {
+        [cluster.data(node).join(format!("group-{shard}")), cluster.dir.path().join(format!("backup-{node}"))]
+    };
+    for node in 1..4 {
+        cluster.stop(node).await;
+        let [live, backup] = dirs(&cluster, node);
+        copy(&live, &backup);
+        cluster.run(node);
+        cluster.settle().await;
+    }
+    let mut writer = cluster.writer();
+    store_apart(&cluster, &mut writer).await;
+    cluster.settle().await;
+    for node in 0..4 {
+        cluster.crash(node).await;
+    }
+    (1..4).map(|node| dirs(&cluster, node)).for_each(|[live, backup]| copy(&backup, &live));
+    // Voters that start within five seconds share a generation.
+    cluster.set_clocks(10);
+    (0..4).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+
+    let (mut kept, mut lost) = (0, Vec::new());
+    for (&trace, name) in &writer.stored {
+        match cluster.read(1, trace, "1").await {
+            Ok(names) => kept += usize::from(names == [name.clone()]),
+            Err(state) => lost.extend((state == (404, "unknown".into())).then_some(trace)),
+        }
+    }
+    assert_eq!(kept + lost.len(), writer.stored.len());
+    let trace = lost.into_iter().find(|trace| trace.shard(4) as usize != shard).unwrap();
+    cluster.stop(1).await;
+    cluster.run(1);
+    cluster.settle().await;
+    let found = cluster.answer(1, "/api/v1/traces?limit=1000").await.1["traces"].take();
+    assert_eq!(found.as_array().unwrap().len(), kept.min(1000));
+    let again = backtrail_model::Seal { trace, ..writer.seal() };
+    assert_eq!(writer.commit(again).await, backtrail_wire::store::SealResult::Committed);
+    assert!(cluster.read(1, trace, "1").await.is_ok());
 }
 
 #[tokio::test]
