@@ -293,15 +293,16 @@ def test_an_aiohttp_proxy_does_not_pass_on_its_callees_trail(sdk):
     assert response.prepared and "backtrail-trail" not in response.headers
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="aiohttp's instrumentation keeps no span with its request")
-def test_known_issue_an_aiohttp_body_that_raises_fails_its_request(sdk):
+@pytest.mark.parametrize(("has_client_left", "status"), [(False, 2), (True, 0)])
+def test_an_aiohttp_body_that_raises_fails_its_request_unless_its_client_has_left(sdk, has_client_left, status):
     async def answer():
         with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
             response = aiohttp.web.Response(body=async_rows())
-        await response.prepare(make_mocked_request("GET", "/"))
+        request = make_mocked_request("GET", "/")
+        request.transport.is_closing.return_value = has_client_left
+        await response.prepare(request)
         await response.write_eof()
 
     with pytest.raises(KeyError):
         asyncio.run(answer())
-    if sdk.spooled()[-1]["status"]["code"] != 2:
-        raise KnownIssue
+    assert sdk.spooled()[-1]["status"]["code"] == status

@@ -11,7 +11,7 @@ from typing import Any
 from opentelemetry.trace import Span
 
 from .patches import STOCK, on_import
-from .processor import Processor
+from .processor import LAST_REQUEST, Processor
 
 _Wsgi = Callable[..., Iterable[bytes]]
 
@@ -21,6 +21,7 @@ def install(processor: Processor) -> None:
     on_import(f"{STOCK}.asgi", watcher.patch_asgi)
     on_import(f"{STOCK}.flask", watcher.patch_flask)
     on_import(f"{STOCK}.django.middleware.otel_middleware", watcher.patch_django)
+    on_import("aiohttp.web_response", watcher.patch_aiohttp)
     on_import("falcon.app", lambda module: watcher.patch_app(module.App, "opentelemetry-falcon.span_key"))
     on_import("pyramid.router", lambda module: watcher.patch_app(module.Router, "opentelemetry-pyramid.span_key"))
 
@@ -93,6 +94,22 @@ class _Watcher:
                 raise
 
         kind.__call__, kind._get_otel_send = call, wrap
+
+    def patch_aiohttp(self, module: ModuleType) -> None:
+        """It sends a body after the span's end, in the request's own task."""
+        stock_write = module.Response.write_eof
+
+        @functools.wraps(stock_write)
+        async def write_eof(response: Any, *args: Any, **kwargs: Any) -> Any:
+            try:
+                return await stock_write(response, *args, **kwargs)
+            except Exception as error:
+                transport = getattr(getattr(response, "_req", None), "transport", None)
+                if (span := LAST_REQUEST.get()) and transport and not transport.is_closing():
+                    self._processor.fail_late(span, error)
+                raise
+
+        module.Response.write_eof = write_eof
 
     def patch_flask(self, flask: Any) -> None:
         stock_wrap, span_key = flask._rewrapped_app, flask._ENVIRON_SPAN_KEY

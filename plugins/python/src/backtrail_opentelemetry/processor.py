@@ -7,6 +7,7 @@ import re
 import threading
 import time
 from collections.abc import Callable
+from contextvars import ContextVar
 from dataclasses import dataclass
 
 from opentelemetry import propagate
@@ -25,6 +26,8 @@ from .visit import Begin, Process, Visit
 
 #: The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
 W3C_PARENT = create_key("backtrail-w3c-parent")
+#: The span of the latest request that this task or thread has taken, also after its end.
+LAST_REQUEST: ContextVar[Span | None] = ContextVar("backtrail-last-request", default=None)
 CAPTURED_HEADERS = (trail.REPLY_HEADER, *trail.PROXY_HEADERS)
 CAPTURE_SETTING = "OTEL_INSTRUMENTATION_HTTP_CAPTURE_HEADERS_CLIENT_RESPONSE"
 
@@ -121,6 +124,7 @@ class Processor(SpanProcessor):
         # A request that finds some other span current, such as the one that started its server, is new all the same.
         if not (request and request.is_open) and _takes_request(span):
             above, request = None, _Request(own.span_id, parent.span_id if parent else 0)
+            LAST_REQUEST.set(span)
         consumes = span.kind is SpanKind.CONSUMER
         if above is None:
             down = _trail_of(parent, parent_context)
